@@ -4,6 +4,101 @@
 It now has `MachineSpeed` and `PacedReads`. Both judges also check that extra copies stop after the last fault, and that the debt falls, since the worst stuck state refuses no frame at all.
 
 **How we know.** `TestNoOverloadOutlastsItsCause` has four stories, each with 12 streams of 50 MB frames on four stores a site. Usual running needs machines of 1.63 times the data rate, and disks of 1.08, or 1.63 if reads count.
-All four stick, and are expected to fail. In two, a frame that closes 31 or 45 s after the last fault still gets an extra copy. In the others the debt grows in 30 s from 123 s of data to 161, and from 68 to 80.
+All four stuck under the old scheduler. In two, a frame that closes 31 or 45 s after the last fault still gets an extra copy. In the others the debt grows in 30 s from 123 s of data to 161, and from 68 to 80.
 
 **Cause.** Each site is first for half of the streams. When both lag, both make extra copies, and a frame then costs each site's machines 2.08 or 2.63 in place of 1.63.
+
+**The replacement** is in [the links](../docs/links.md#which-copies-are-made). Orders and receipts share one lasting connection to each store, and each write carries all that are waiting.
+A Step looks at the frames that have changed, and ten times a second at those under way. It looks at all of them only when a store comes or goes, or a split begins or ends.
+
+## Where it stands
+
+Every figure is one play of one seed. A play such as `story=dark,machine=2.75,after=20` is `go test ./lab/sim -v -run SweepPoint -point ...`.
+The first three rows' old figures are from an earlier study. The disks' row is not like for like, because the simulation's disks changed too (trial 4).
+
+| To reach | Old | Aim | Now |
+|---|---|---|---|
+| Recovery with a tenth to spare | sticks | always | **In part**: see the next table |
+| Disks for 240 dark seconds on 16 stores | 751 refused at 1.8 | 1.8, towards 1.26 | **1.55**, with buffers at 95%. An earlier build refused 18 at 1.45 |
+| Machines for the same on 4 stores | 3.5 | 2.75, towards 1.9 | **2.75**, with buffers at 88%. An earlier build refused 75 at 2.5 |
+| Large prompt outputs on machines of 2.75 (bug 1020) | refuses frames | none | none |
+| Frames finished under four times too many | a quarter | 0.9 | **Not measured.** The one pair of runs was starved of processors |
+| Two outages in turn, with little to spare (a drill) | fails; catch-up 1.6 | passes; 1.2 | **Failed** on attempts, before the mend of bug 971, with none refused. Catch-up is still 1.6 |
+| Lines of `custody` and `link`; their conditions | 2,162; 358 | fewer | **2,381**; 346 |
+
+| Recovery after | With | Outcome |
+|---|---|---|
+| Both links short for 40 s | machines 1.8, 4 stores, 4 MB | Gains at 1.1 times the data rate. 12 more extra copies as it catches up, probably from a new split |
+| The readout cut for 40 s | the same | Loses ground for 50 s more, and then gains (last build but one) |
+| The readout cut for 30 s | disks 1.19, links 1.14, 8 stores, hot streams | Gains at once, with no extra copy and disks 98% busy (last build but one) |
+| A site dark for 30 s | machines 2.2, 8 stores, hot streams, 4 MB | Holds its ground for 60 s, with some extra copies, and then gains. The old scheduler's buffers fill |
+| The same | machines 1.8 | **Still losing after 75 s**, with machines 70 to 90% used. It lags before the fault too (last build but one) |
+
+| Other stories | Old | Now |
+|---|---|---|
+| A sag, links of 1.1: gaps; live p99 | 47; 3.3 s | 33; 2.2 s |
+| The readout's uplink at 1.3: extra copies; seconds lacking at the end; p99 | 1,649; 99; 60 s | 0; 0; 28 s |
+| Both links at 40%, a hot buffer of 12 s, machines 3.5: refused | 15 | **20** |
+| `TestAWeakStoreLeavesNewFramesToOthers`: worst transit | under 20 s | 3.7 s |
+
+**Passed on the last build,** with `-full`: the kept schedules, `NoOverloadOutlastsItsCause`, the `Links` stories but the even contest, the `OnBusyDisks` stories, `SlowConnections`, the relay stories, `LargeOutputs`, and 30 seeds each of `SlowDisks` and `FullBuffersOnShortLinks`.
+The last is at its limit: 3 late refusals against the plain sender's 3, and 193 in all against 332. An early build had 0 against 4 in 60 seeds.
+`Halcyon`, `BusyDisks` and 100 new seeds of `AnySchedule`, from 7,000,000, passed too.
+
+**Passed on earlier builds only:** the simulation's whole sample without `-full` and without the planted bugs; 200 seeds of `RandomFaults`; `AHotBufferGetsItsShareAfterAnOutage`; 66 tests of lab/e2e; and these drills, all before trials 9 to 14.
+
+| Drill | Catch-up over what the link allows | Link use | Live p99 meanwhile |
+|---|---|---|---|
+| half-links | 1.16 | 0.90 | 5.6 s |
+| corbel-sag | 1.22 | 0.97 | 1.8 s |
+| site-dark | 1.13 | 0.93 | 1.7 s |
+| stays-late-after-a-cut | disks set the pace | | 5.7 s |
+| big-frames, cut to 60 s, on nine cores | 1.59 | 0.86 | 7.6 s |
+
+**Still expected to fail.** Bug 301: `AFullBufferOnBusyDisks` refuses a frame 17 s late, and `SlowDisks` seeds 19 and 24 refuse one 11 and 9 s late. Bug 304: both schedules of `FullBuffersAtTheEdge` did at their first or second seed, on an earlier build.
+
+## Trials
+
+1. **One order, only a leader holds, and a split once the backlog had grown by a fifth of the buffer,** with no word from the stores. It seemed to need none. But the testbed's story then split for 50 s, with 969 extra copies,
+   and with both links short a buffer of 90 s split so late that p99 was 24 s. Splitting as soon as a frame is late, and stopping when extra copies are slow, gave 212 extra copies and 7.5 s.
+2. **An extra copy's time tells links from stores:** 0.3 to 0.6 s with both links short, and 1.7 to 4 s on full machines. But pinned frames get none, so a split ran blind through a quarter of the buffer. Stores now say whether they are busy.
+3. **Skipping 16 s of a stream at a time** cut a sag's gaps from 188 to 51, together with newest-first for spare copies. Just after a return it made live frames wait 20 s, so it is not done then.
+4. **Disks were only 75 to 88% busy, and that was the simulation's fault.** Letting more of a copy queue for its disk gained 4 points. A trace then showed a disk's backlog jump from nothing to a whole frame:
+   the disk's chunk had not been shrunk with the frames, so 50 MB was one write. With chunks that stand for 8 MiB, the same scheduler kept them 100% busy. Smaller chunks would need another alignment.
+5. **Paced reads then stuck,** because a small piece paid for a block of 4 MiB, where a real one has 64 KiB. A block that was read in the last second is now free, and the story passes. Both changes to the simulation want a second reader.
+6. **Connecting for orders while a store is still silent** took live p99 after a return, at a round trip of 250 ms, from 3.7 s to 2.9. Skipping every frame of a dark site at once gave 5.3 s. More spare orders gained nothing. Link use there is 0.94 against the old 0.96, which we did not trace.
+7. **Offering a late frame to both sites, for whichever began first,** made 200 orders a second, and left many copies half across. A frame now has one live order.
+8. **Ending any split that lost a fifth of the buffer** failed half-links, with 92 refused: the links have a twentieth to spare, and cannot win that back. Without the rule it passed.
+9. **Spare copies waited 20 s at a weak home.** They now leave a busy store while they are young: 3.7 s. The stores' beat on the order connection had never been started, which we found only then.
+10. **A copy that was wholly read, and waited for a slow disk, was taken for stalled,** moved, and written twice. That failed `FewStreamsOnBusyDisks`.
+11. **Moving an extra copy that others had overtaken** wrote about a sixth of them twice: 72 refused with machines of 2.9. Moving it only from a silent store: none at 2.75.
+12. **Late reads were the sign of a full machine,** but reads of 4 MB are never late, and the split stuck at machines of 1.8. The sign is now the share of time in which transfers inside the site are under way. **No real process has run with this.**
+    A worker that reads slowly, or is paused, may make its store look busy.
+13. **Two busy sites each led at some buffers,** and both made extra copies. The lead must now be 16 s if both are busy. We did not measure that apart from 12.
+14. **Keeping a split whose need is proven,** with a margin of an eighth, took the hot buffer of 12 s from 23 refused to 20, which may be chance.
+
+## What to try next
+
+1. Play all drills, the whole simulation and 10,000 new seeds on the last build. No random schedule has a limit on machines yet, and no play had 32 stores.
+2. Hot streams on tight machines: a store is chosen by one buffer's orders alone. Have receipts give the store's whole queue.
+3. Machines below 2.75: workers' reads still take about a sixth of the leader's network. They could yield further while a buffer is nearly full.
+4. Bugs 301 and 304 have one stream and little to spare. Only the first was traced, in a relative: small frames are read at once, and queue at one disk before it can say that it is busy.
+5. Size: `owesRoom` and `nearbyShare` in `link` may be needless now, and so may `split.proven` and the keepers' `Recent` fetches.
+
+## Tests that changed
+
+| Removed | Successor |
+|---|---|
+| `AStreamLeavesASiteWhoseLinkLags`, `ASlowFirstCopyIsRescued...`, `ACrowdedBufferSendsItsBacklogToOneSiteOnly` | `SitesWhoseLinksAreBothShortTakeDifferentFrames` |
+| `ALargeFrameIsGivenTimeToCross...` | `AFrameThatIsCrossingGetsNoExtraCopy` |
+| `ABufferThatIsBehindHasSecondCopiesFetched...` | `InASplitAFrameLeavesTheReadoutOnce` |
+| `ACrowdedBufferSendsItsSecondCopiesItself`, `APinnedFrameGetsNoExtraCopyAtAStrainedSite...` | `APinnedFrameGetsNoExtraCopy`. In a split, even a crowded buffer now leaves them to the other site |
+| `AStrainedSiteGetsOneStreamsFramesAtAllItsStores` | `BusyStoresShareOneStreamsFrames` |
+| `APinnedFrameGivesWayWhileAFrameWaitsForRoom` | `InACrowdedBufferPinnedFramesGiveWay...` |
+| `ACrowdedBufferThatWaitsForDisksFinishes...` | `ASiteFinishesFramesBeforeItBeginsMore` |
+| `AStrainedSiteIsAskedForAnExtraCopyOnlyOnce` | `AnExtraCopyStaysWithItsStoreUntilThatFallsSilent` |
+| `ALiveCopyThatHasWaitedGivesWayToANewOne` | `CopiesThatFreeABufferGoByAge...`, `OnlyASiteThatIsWellAheadHoldsFrames` |
+| `RanksKeepTheirNumbersBetweenNodes` | None: older nodes cannot take these orders |
+
+Four other tests of `custody` no longer expect an extra copy of a pinned frame, or expect a dark site's two seconds later. `BusyDisksTakeCopiesInTheLinksOrder` and the store's `ACopyThatWaitsForItsDiskHoldsUpNoOther` use the new ranks.
+`AFullStoreDoesNotScatterAStream` was expected to fail, and passes. No second reader has checked any of these.

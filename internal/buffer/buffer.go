@@ -39,9 +39,6 @@ import (
 const (
 	// tick is how often custody is stepped when nothing happens.
 	tick = 100 * time.Millisecond
-	// After a Step that takes longer than longStep, custody rests for restFactor times as long.
-	longStep   = 100 * time.Microsecond
-	restFactor = 20
 )
 
 type buffer struct {
@@ -68,7 +65,7 @@ type buffer struct {
 
 	mu       sync.Mutex
 	custody  *custody.Custody
-	orders   map[*custody.Order]context.CancelFunc
+	orders   map[*cluster.Node]*orderConn
 	followed map[*cluster.Node]context.CancelFunc
 	relaying map[frame.Key]*relayed
 	takings  takings
@@ -89,7 +86,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		Node: n, storage: h, custody: custody.New(n.Config, n.Self),
 		turns: make(turns, maxTurns), wake: make(chan struct{}, 1), recalled: make(chan struct{}),
 		unsized: newHeadBudget(int64(n.Self.Capacity)),
-		orders:  map[*custody.Order]context.CancelFunc{}, followed: map[*cluster.Node]context.CancelFunc{},
+		orders:  map[*cluster.Node]*orderConn{}, followed: map[*cluster.Node]context.CancelFunc{},
 		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{}, takings: takings{},
 	}
 	b.relayedSums = assert.Must(lru.New[frame.Key, frame.Copy](relaysRemembered))
@@ -191,9 +188,7 @@ func (b *buffer) drive(ctx context.Context) {
 			return
 		}
 		b.mu.Lock()
-		began := time.Now()
-		actions := b.custody.Step(began)
-		took := time.Since(began)
+		actions := b.custody.Step(time.Now())
 		for _, order := range actions.Order {
 			b.send(ctx, order)
 		}
@@ -205,56 +200,6 @@ func (b *buffer) drive(ctx context.Context) {
 		}
 		b.mu.Unlock()
 		b.announce(actions.Saved)
-		// A Step looks at every frame. With a backlog, events gather between two.
-		if took > longStep {
-			clock.Sleep(ctx, min(restFactor*took, tick))
-		}
-	}
-}
-
-// A buffer is filling once one part in backlogShare of it, beyond its pins, is in use.
-const backlogShare = 8
-
-// send has a store take a copy. The caller holds mu.
-func (b *buffer) send(ctx context.Context, o *custody.Order) {
-	b.follow(ctx, o.To)
-	req := protocol.TakeRequest{
-		Key: o.Copy.Key, Sum: o.Copy.Sum, Size: o.Copy.Size, Mark: o.Copy.Mark,
-		Incarnation: b.storage.IncarnationOf(o.Copy.Key), From: b.Self.Name, Rank: o.Rank(), Insist: o.Insist,
-	}
-	used, pinned := b.custody.Usage()
-	req.Filling = used-pinned > int64(b.Self.Capacity)/backlogShare
-	if o.From != nil {
-		req.From = o.From.Name
-	}
-	if b.storage.Run(req.Key.Run).Deleted() {
-		req.Closed = o.Copy.Closed
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	b.orders[o] = cancel
-	b.tasks.Go(func() {
-		defer cancel()
-		taken, err := protocol.Take.Call(ctx, b.Client, o.To, req)
-		b.tell(func(c *custody.Custody) {
-			delete(b.orders, o)
-			switch status := wire.Status(err); {
-			case err == nil:
-				c.Taken(time.Now(), o, taken.Boot)
-			case status == 0 || status == http.StatusBadGateway:
-				c.Broke(time.Now(), o)
-			default:
-				c.Refused(time.Now(), o)
-			}
-		})
-	})
-}
-
-// cancel stops waiting for orders. The caller holds mu.
-func (b *buffer) cancel(orders []*custody.Order) {
-	for _, o := range orders {
-		if cancel := b.orders[o]; cancel != nil {
-			cancel()
-		}
 	}
 }
 
@@ -279,14 +224,22 @@ func (b *buffer) follow(ctx context.Context, store *cluster.Node) {
 	if b.followed[store] != nil {
 		return
 	}
-	ctx, b.followed[store] = context.WithCancel(ctx)
+	following, stop := context.WithCancel(ctx)
+	b.followed[store] = stop
 	b.tasks.Go(func() {
-		protocol.Follow(ctx, b.Client, store, func(boot uint64) {
+		answered := false
+		protocol.Follow(following, b.Client, store, func(boot uint64) {
 			b.tell(func(c *custody.Custody) {
-				if ctx.Err() == nil {
-					c.StoreIs(store, boot)
+				if following.Err() != nil {
+					return
+				}
+				c.StoreIs(store, boot)
+				// Connecting before there is an order saves the first frames after an outage two round trips.
+				if conn := b.connect(ctx, store); answered && boot == 0 {
+					conn.hangUp()
 				}
 			})
+			answered = boot != 0
 		})
 	})
 }
@@ -310,14 +263,14 @@ func (b *buffer) release(ctx context.Context, copies []frame.Copy) {
 
 // read opens a piece of a frame for a store. If the bytes have rotted there is nothing left
 // to have custody of: keepers repair from a site's copy, or record the loss.
-func (b *buffer) read(p protocol.Piece) (protocol.PieceSource, error) {
+func (b *buffer) read(by wire.Peer, p protocol.Piece) (protocol.PieceSource, error) {
 	key, sum := p.Key, p.Sum
 	b.mu.Lock()
 	r := b.relaying[key]
 	if r != nil {
 		r.read = true
 	}
-	b.custody.Read(time.Now())
+	b.custody.Read(time.Now(), key, p.Offset+p.Length, b.Config.Node(by.Name))
 	b.mu.Unlock()
 	if r != nil && r.copy.Sum == sum {
 		rest := r.data[min(p.Offset, r.copy.Size):]

@@ -105,7 +105,7 @@ func (a *Allocator) Allocate(now time.Time, store string, r Report) Grant {
 	share, full := a.share(mine, size)
 	step := &w.queue.step
 	step.full, step.inFlight = step.full || full, inFlight
-	step.owing = step.owing || len(r.Wants) > 0 && r.Wants[len(r.Wants)-1].Place.Rank > Live
+	step.owing = step.owing || len(r.Wants) > 0 && !r.Wants[len(r.Wants)-1].Place.Rank.Urgent()
 	credit := max(min(share, size+size/overcommit-others), 0)
 	mine.expected = max(credit, r.InFlight)
 	return Grant{Credit: credit, Window: size, Rate: w.best, Quickest: a.quickestOfAll(now, r)}
@@ -150,7 +150,7 @@ func (a *Allocator) share(mine *storeState, room int64) (share int64, full bool)
 			return share, false
 		}
 		want := best.Wants[best.served]
-		if want.Place.Rank > Live {
+		if !want.Place.Rank.Urgent() {
 			room, urgent = max(room-urgent/2, 0), 0
 		} else {
 			urgent += want.Bytes

@@ -32,7 +32,7 @@ func (r Rank) Class() Class {
 }
 
 // HoldsBuffer reports whether a buffer cannot free a frame until its copy of this rank is made.
-func (r Rank) HoldsBuffer() bool { return r == First || r == Freeing || r == Extra || r == Ahead }
+func (r Rank) HoldsBuffer() bool { return r == First || r == Extra }
 
 // RankOfOutputs is the rank of a series that is made at the sites, and of the reads that go into making it.
 func RankOfOutputs(config *cluster.Config, s frame.Series) Rank {

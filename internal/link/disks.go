@@ -1,12 +1,12 @@
 package link
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // A disk knows nothing of ranks either. If the disks are slower than the link, copies would wait there in the order
@@ -17,6 +17,8 @@ const (
 	// Copies from a neighbour need no credit and are there at once, so they would always get in first. They wait
 	// until a disk is down to one part in nearbyShare of that, which it is not while better copies keep it busy.
 	nearbyShare = 2
+	// busyUse is the share of the time from which a store's disks or its network count as busy.
+	busyUse = 2.0 / 3
 )
 
 // A Disk is what the Queue knows of one of the store's.
@@ -26,13 +28,25 @@ type Disk struct {
 	Rate    float64 // in bytes a second
 }
 
+func (d Disk) fill() int64 { return max(int64(d.Rate*diskTime.Seconds()), leastForADisk) }
+
+// heldUp reports whether so much of a copy waits for its disk that no more should be asked for.
+// That must last the disk until further pieces can have come, and leave memory for the next copy and the other disks.
+func (q *Queue[T]) heldUp(t *Transfer[T]) bool {
+	if t.queued < leastQueued {
+		return false
+	}
+	i := slices.IndexFunc(q.Disks, func(d Disk) bool { return d.Name == t.Disk })
+	return i < 0 || t.queued >= min(q.Disks[i].fill(), q.memory()/int64(2*len(q.Disks)))
+}
+
 // room is how many more bytes the disks should be given, if each is to have one part in so many of its fill.
 func (q *Queue[T]) room(share int64) (room int64) {
 	if len(q.Disks) == 0 {
 		return math.MaxInt32 * frame.MiB // every copy is about to fail, and should not wait for that
 	}
 	for _, d := range q.Disks {
-		left := max(int64(d.Rate*diskTime.Seconds()), leastForADisk)/share - d.Backlog
+		left := d.fill()/share - d.Backlog
 		for _, t := range q.transfers {
 			if t.queued > 0 && t.Disk == d.Name {
 				left -= t.queued
@@ -43,13 +57,41 @@ func (q *Queue[T]) room(share int64) (room int64) {
 	return room
 }
 
-// Swamped reports whether the disks cannot keep up with new frames: they have no room, and one has waited until it is late.
-// Their own queues are kept too short to show that.
-func (q *Queue[T]) Swamped(now time.Time) bool {
-	return now.Sub(q.roomless) < diskTime && slices.ContainsFunc(q.transfers, func(t *Transfer[T]) bool {
-		return t.fresh && !t.Begun() && now.Sub(t.added) > timing.FrameLate
-	})
+// appetite is the most of the site's window that the store can use. More would be lacking to other stores,
+// and the window, which follows what arrives, would shrink until it served this store alone.
+func (q *Queue[T]) appetite() (bytes int64) {
+	const lasts = horizon / 2
+	for _, d := range q.Disks {
+		bytes += max(int64(d.Rate*lasts.Seconds()), leastForADisk)
+	}
+	if q.machineUse > busyUse {
+		bytes = min(bytes, max(int64(q.intake*lasts.Seconds()), minWindow))
+	}
+	return cmp.Or(bytes, math.MaxInt32*frame.MiB)
 }
+
+// measureUse takes in the time since the last report, and the bytes that have arrived in it.
+func (q *Queue[T]) measureUse(took time.Duration, arrived map[string]int64) {
+	kept := math.Exp(-took.Seconds())
+	q.intake *= kept
+	for _, s := range q.sources {
+		q.intake += float64(arrived[s.node.Name])
+	}
+	if q.machineUse *= kept; q.MovingNearby {
+		q.machineUse += 1 - kept
+	}
+	var use float64
+	for _, d := range q.Disks {
+		if d.Backlog > 0 {
+			use += 1 / float64(len(q.Disks))
+		}
+	}
+	q.diskUse += (use - q.diskUse) * (1 - kept)
+}
+
+// Busy reports whether the store's disks or its own network have little time to spare. Transfers inside a site
+// take whatever the link leaves of that network, so they are under way most of the time only if it is nearly full.
+func (q *Queue[T]) Busy() bool { return max(q.diskUse, q.machineUse) > busyUse }
 
 // A Nearby is a copy from a store of the same site. It crosses no link, and waits only for the disks.
 type Nearby[T any] struct {

@@ -6,12 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
-	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
@@ -307,16 +303,38 @@ func TestOnlyAFirstCopyOrAnOutputBeginsWithoutCredit(t *testing.T) {
 	}
 }
 
-func TestALiveCopyThatHasWaitedGivesWayToANewOne(t *testing.T) {
-	m := newModel(megabyte, megabyte, 1)
-	q := m.stores[0]
-	m.add(0, buffer, Live, 0, megabyte)
-	m.now = m.now.Add(timing.FrameLate + tick)
-	fresh := m.add(0, buffer, Live, 2, megabyte)
-	q.Report(m.now)
-	q.Grant(m.now, Grant{Credit: 1, Window: megabyte})
-	if q.Next(m.now)[0].Transfer.Owner != fresh {
-		t.Error("the late one went first")
+func TestCopiesThatFreeABufferGoByAgeAndSkippedOnesGiveWay(t *testing.T) {
+	order := []Place{
+		{Rank: Live, Frame: 9, Begun: true}, {Rank: Extra, Frame: 3}, {Rank: Live, Frame: 4}, {Rank: First, Frame: 5},
+		{Rank: Live, Frame: 5}, {Rank: Late, Frame: 2}, {Rank: Late, Frame: 1}, {Rank: Backfill},
+	}
+	for i, earlier := range order {
+		for _, later := range order[i+1:] {
+			if earlier.Compare(later) >= 0 || later.Compare(earlier) <= 0 {
+				t.Errorf("%+v does not come before %+v", earlier, later)
+			}
+		}
+	}
+}
+
+func TestAStoreWantsNoMoreOfTheWindowThanItCanUse(t *testing.T) {
+	for name, q := range map[string]*Queue[int]{
+		"a slow disk":    {Disks: []Disk{{Rate: 10 * megabyte}}},
+		"a busy machine": {Disks: []Disk{{Rate: 1000 * megabyte}}, MovingNearby: true, machineUse: 1, intake: 1e7},
+	} {
+		now := time.Unix(1000, 0)
+		q.Grant(now, Grant{Window: 500 * megabyte})
+		for n := range uint32(10) {
+			q.Add(now, 0, buffer, First, frame.Key{N: n}, 0, 50*megabyte)
+		}
+		q.byNode[buffer].rate = 1000 * megabyte
+		var wanted int64
+		for _, want := range q.Report(now).Wants {
+			wanted += want.Bytes
+		}
+		if wanted == 0 || wanted > 5*megabyte {
+			t.Errorf("with %s, it wants %d bytes", name, wanted)
+		}
 	}
 }
 
@@ -467,7 +485,7 @@ func TestNoMoreIsAskedOfACopyThatItsDiskHoldsUp(t *testing.T) {
 	now := time.Now()
 	slow := q.Add(now, "slow", buffer, Live, frame.Key{N: 0}, 0, 50*megabyte)
 	q.Add(now, "sound", buffer, Live, frame.Key{N: 1}, 0, 50*megabyte)
-	slow.Queued(maxQueued)
+	slow.Queued(leastQueued)
 	q.Grant(now, Grant{Credit: 1, Window: megabyte})
 	if asked := q.Next(now); len(asked) != 1 || asked[0].Transfer.Owner != "sound" {
 		t.Fatalf("it asked for %+v; want a piece of the copy whose disk keeps up", asked)
@@ -498,7 +516,7 @@ func TestCopiesThatWaitForOneDiskLeaveTheOtherItsWork(t *testing.T) {
 		for n, disk := range disks {
 			waiting := q.Add(now, "waiting", buffer, Live, frame.Key{N: uint32(n)}, 0, 50*megabyte)
 			waiting.Disk = disk
-			waiting.Queued(maxQueued)
+			waiting.Queued(leastQueued)
 		}
 		q.Add(now, "next", buffer, Live, frame.Key{N: 3}, 0, 50*megabyte)
 		q.Grant(now, Grant{Credit: 1, Window: megabyte})
@@ -529,8 +547,8 @@ func TestBusyDisksTakeCopiesInTheLinksOrder(t *testing.T) {
 		}
 	}
 	q.Add(now, "backfill", otherSite, Backfill, frame.Key{}, 0, 1000)
-	second := q.Add(now, "second", buffer, Late, frame.Key{N: 2}, 0, 1000)
-	q.AddNearby("extra", Extra, frame.Key{N: 1}, 1000)
+	second := q.Add(now, "second", buffer, Live, frame.Key{N: 1}, 0, 1000)
+	q.AddNearby("extra", Extra, frame.Key{N: 2}, 1000)
 	q.AddNearby("output", Output, frame.Key{N: 3}, 1000)
 	expect("with a second of work at the disk", "output")
 	q.Disks[0].Backlog = 0
@@ -558,25 +576,6 @@ func TestAnAnswerThatWaitedOutACutIsNotTakenForTheRoute(t *testing.T) {
 	w.count(now, "store", map[string]int64{"buffer": 1}, true)
 	if w.sample(now, "a keeper", 19*time.Second); w.queue.step.roundTrip > 0 {
 		t.Errorf("the window will not change for %v", w.queue.step.roundTrip)
-	}
-}
-
-// A cluster is upgraded one node at a time, and an older store refuses a number above five.
-func TestRanksKeepTheirNumbersBetweenNodes(t *testing.T) {
-	for rank, want := range map[Rank]int{Output: 0, First: 1, Stranded: 2, Live: 3, Late: 4, Backfill: 5, Freeing: 2, Extra: 3, Ahead: 5} {
-		var number int
-		if err := cbor.Unmarshal(assert.Must(cbor.Marshal(rank)), &number); err != nil || number != want {
-			t.Errorf("rank %d is sent as %d, and not as %d: %v", rank, number, want, err)
-		}
-	}
-	ordered := map[Rank]frame.Mark{
-		First: frame.Primary, Freeing: frame.Primary, Live: frame.Primary, Late: frame.Primary, Ahead: frame.Primary, Extra: frame.Extra, Backfill: frame.Extra,
-	}
-	for rank, mark := range ordered {
-		var got Rank
-		if err := cbor.Unmarshal(assert.Must(cbor.Marshal(rank)), &got); err != nil || got.OfBuffer(mark) != rank {
-			t.Errorf("a buffer's rank %d arrives as %d: %v", rank, got.OfBuffer(mark), err)
-		}
 	}
 }
 

@@ -7,15 +7,14 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
 	// maxEarly bounds a store's memory for pieces that are not yet written: they have overtaken an earlier one of their
 	// copy, or wait for its disk. Each further disk adds earlyForADisk, so that a slow one leaves some to the rest.
 	maxEarly, earlyForADisk = 64 * frame.MiB, 16 * frame.MiB
-	// maxQueued is how much of a copy may wait for its disk before no more of it is asked for.
-	maxQueued = 4 * frame.MiB
+	// leastQueued is how much of a copy may wait for even a slow disk before no more of it is asked for.
+	leastQueued = 4 * frame.MiB
 	// maxBreaks is how many new connections to a source may break in a row before it is taken to be gone.
 	maxBreaks = 3
 	// wantsInWindow is about how many wants make a window, when copies are small.
@@ -26,6 +25,7 @@ const (
 type Queue[T any] struct {
 	FurtherDisks int    // how many the store has beyond one
 	Disks        []Disk // those in service, which the caller keeps up to date
+	MovingNearby bool   // whether frames are moving between the store and its own site; the same
 
 	transfers []*Transfer[T] // in the link's order
 	// nearby wait for the disks, in the same order, and reading have just begun.
@@ -36,6 +36,9 @@ type Queue[T any] struct {
 	grant           Grant
 	granted         time.Time
 	roomless        time.Time // when the disks last had no room for another piece
+	diskUse         float64   // the share of the last second or so for which they had something to write
+	machineUse      float64   // the same for MovingNearby
+	intake          float64   // the bytes that have arrived in that time
 	early           int64
 	report          Report // what has happened since the last
 	reported        time.Time
@@ -48,7 +51,6 @@ type Transfer[T any] struct {
 	place  Place
 	source *source[T]
 	added  time.Time
-	fresh  bool // it was added as a new frame
 	// Bytes below asked have been requested. The size is a guess until a piece has arrived.
 	asked, size int64
 	inFlight    int64
@@ -90,7 +92,7 @@ func (t *Transfer[T]) Rank() Rank { return t.place.Rank }
 // Add begins a transfer at an offset. The size may be a guess.
 func (q *Queue[T]) Add(now time.Time, owner T, from *cluster.Node, rank Rank, key frame.Key, offset, size int64) *Transfer[T] {
 	t := &Transfer[T]{Owner: owner, place: placeOf(rank, key, size), source: q.sourceOf(from), added: now, asked: offset, size: max(size, offset+1)}
-	t.place.Begun, t.fresh = offset > 0, rank.Fresh()
+	t.place.Begun = offset > 0
 	i, _ := slices.BinarySearchFunc(q.transfers, t, (*Transfer[T]).compare)
 	q.transfers = slices.Insert(q.transfers, i, t)
 	return t
@@ -142,7 +144,7 @@ func (q *Queue[T]) wanted(yield func(*Transfer[T], int64) bool) {
 		}
 		// Once more copies wait for a disk than there are disks, the rest would only take memory and the disks' time from better ones.
 		// A disk counts for the copy that it writes and the next, and no more, or a slow one would leave the others idle.
-		if t.queued >= maxQueued && onDisk[t.Disk] < 2 {
+		if q.heldUp(t) && onDisk[t.Disk] < 2 {
 			onDisk[t.Disk]++
 			if heldUp++; heldUp > q.FurtherDisks+1 {
 				return
@@ -150,7 +152,7 @@ func (q *Queue[T]) wanted(yield func(*Transfer[T], int64) bool) {
 		}
 		s, want := t.source, t.inFlight
 		if q.mayAsk(t) {
-			want = max(s.carry(t.size, q.grant.Quickest[s.node.Location]), want)
+			want = max(min(s.carry(t.size, q.grant.Quickest[s.node.Location]), q.appetite()), want)
 		}
 		if s.wanted == 0 {
 			want = max(min(want, s.mayWant()), (min(want, q.window())+leastWant-1)/leastWant)
@@ -168,10 +170,12 @@ func (q *Queue[T]) wanted(yield func(*Transfer[T], int64) bool) {
 // mayAsk reports whether a transfer has a piece that there is memory for.
 // Pieces are written in their order, so only a broken one can free the memory of those behind it.
 func (q *Queue[T]) mayAsk(t *Transfer[T]) bool {
-	return len(t.again) > 0 || t.asked < t.size && t.queued < maxQueued && !q.memoryFull()
+	return len(t.again) > 0 || t.asked < t.size && !q.heldUp(t) && !q.memoryFull()
 }
 
-func (q *Queue[T]) memoryFull() bool { return q.early >= maxEarly+earlyForADisk*int64(q.FurtherDisks) }
+func (q *Queue[T]) memory() int64 { return maxEarly + earlyForADisk*int64(q.FurtherDisks) }
+
+func (q *Queue[T]) memoryFull() bool { return q.early >= q.memory() }
 
 // inFlight is the bytes that have been asked for and may be on the link. Most of a slow or dead source's are not.
 func (q *Queue[T]) inFlight() (bytes int64) {
@@ -189,7 +193,7 @@ func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
 	}
 	credit, inFlight, reordered := q.grant.Credit, q.inFlight(), false
 	if credit == 0 && len(q.transfers) > 0 && q.transfers[0].place.Rank <= First && now.Sub(q.granted) > 2*ReportEvery {
-		credit = minWindow // a frame that no site has, or an output, does not wait for a keeper that is slow to answer
+		credit = minWindow // it does not wait for a keeper that is slow to answer
 	}
 	unspent, limit, room := credit, credit, q.room(1)
 	if room <= inFlight {
@@ -331,7 +335,7 @@ func (q *Queue[T]) Idle() bool {
 func (q *Queue[T]) Report(now time.Time) Report {
 	r, took := q.report, min(now.Sub(q.reported), reportLife)
 	q.report, q.reported = newReport(), now
-	q.demote(now)
+	q.measureUse(took, r.Arrived)
 	for _, s := range q.sources {
 		s.waiting = false
 	}
@@ -357,30 +361,21 @@ func (q *Queue[T]) Report(now time.Time) Report {
 	return r
 }
 
-// demote makes the Live copies that have waited too long Late.
-func (q *Queue[T]) demote(now time.Time) {
-	demoted := false
-	for _, t := range q.transfers {
-		if t.place.Rank == Live && !t.place.Begun && now.Sub(t.added) > timing.FrameLate {
-			t.place.Rank, demoted = Late, true
-		}
-	}
-	if demoted {
-		q.sort()
-	}
-}
-
 // wants lists the wants for a report. No store can be given more than the window, which may have grown.
 func (q *Queue[T]) wants() (wants []Want) {
-	room := min(4*q.window(), 4*q.room(1))
+	var wanted int64
+	appetite := q.appetite()
 	for t, want := range q.wanted {
+		if t.place.Rank > Output {
+			want = min(want, max(appetite-wanted, minWindow))
+		}
 		// Small copies are wanted together, to keep the report short.
 		if last := len(wants) - 1; last >= 0 && wants[last].Bytes < q.window()/wantsInWindow && wants[last].Place.Rank == t.place.Rank {
 			wants[last].Bytes += want
 		} else {
 			wants = append(wants, Want{Place: t.place, Bytes: want})
 		}
-		if room -= want; room <= 0 && t.place.Rank > Output {
+		if wanted += want; wanted >= min(4*q.window(), appetite) && t.place.Rank > Output {
 			break
 		}
 	}

@@ -18,7 +18,6 @@ package link
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -29,57 +28,21 @@ type Rank uint8
 // The ranks, in their order of use.
 const (
 	Output     Rank = iota // a pack of results, or a copy whose class has had less than its share
-	First                  // a frame that no site has yet
-	Freeing                // the second copy of a frame whose crowded buffer waits for the sites' disks
+	First                  // a frame from its buffer, at the site that is likely to have it first
+	Live                   // the same at the other site
+	Extra                  // a neighbour's copy of a frame that the other site skips
 	Stranded               // a frame that nobody has processed, for a site with free workers
-	Live                   // a new frame that the other site has, or is getting
-	Late                   // the same, once it has waited so long that a queue of such would make every frame late
-	Extra                  // a neighbour's copy of a frame that the other site lacks, so that its buffer can let it go
-	Ahead                  // a frame that no site has yet, from a crowded buffer that has older ones to finish
+	Late                   // a frame that the site has only just skipped, or that its buffer still has
 	Prompt                 // an output of a pass that every run gets, or a file
 	Backfill               // a frame or such an output, owed from earlier
 	Background             // all else
 	Ranks      = iota
 )
 
-// Fresh reports whether the rank is that of a new frame's copy.
-func (r Rank) Fresh() bool { return r == First || r == Live }
+// Urgent reports whether a copy of this rank goes on even when no keeper gives credit.
+func (r Rank) Urgent() bool { return r <= Extra }
 
-// Between nodes the ranks are numbered in this order. Freeing, Extra and Ahead are each sent as
-// another, and since only buffers order them, a store tells them apart again with OfBuffer.
-var sentRanks = []Rank{Output, First, Stranded, Live, Late, Backfill, Prompt, Background}
-
-var sentAs = map[Rank]Rank{Freeing: Stranded, Extra: Live, Ahead: Backfill}
-
-// MarshalCBOR gives the rank's number between nodes. One byte is a number below 24.
-func (r Rank) MarshalCBOR() ([]byte, error) {
-	number := slices.Index(sentRanks, cmp.Or(sentAs[r], r))
-	if number < 0 {
-		number = len(sentRanks)
-	}
-	return []byte{byte(number)}, nil
-}
-
-// UnmarshalCBOR reads that number. Anything else becomes Ranks, which is no rank.
-func (r *Rank) UnmarshalCBOR(data []byte) error {
-	if *r = Ranks; len(data) == 1 && int(data[0]) < len(sentRanks) {
-		*r = sentRanks[data[0]]
-	}
-	return nil
-}
-
-// OfBuffer is the rank that a buffer meant, given the one that it sent and the mark of the copy.
-func (r Rank) OfBuffer(mark frame.Mark) Rank {
-	switch {
-	case r == Stranded:
-		return Freeing
-	case r == Live && mark == frame.Extra:
-		return Extra
-	case r == Backfill && mark != frame.Extra:
-		return Ahead
-	}
-	return r
-}
+func (r Rank) freesBuffer() bool { return First <= r && r <= Extra }
 
 // A Place is a copy's position in the link's one order.
 type Place struct {
@@ -97,12 +60,12 @@ func placeOf(rank Rank, key frame.Key, size int64) Place {
 
 // Compare puts older frames first within a rank, and then smaller ones, which shortens the mean wait.
 //
-// Of late copies the newest goes first, since its buffer still has it for a moment. A first or a late
-// copy that has begun is finished before another begins, since half a frame frees no room in its buffer.
+// The copies that free a buffer count as one rank, unless they are of one age. Of late copies the newest goes first,
+// since its buffer may still be waiting for it. Among either, one that has begun is finished before another begins.
 func (p Place) Compare(o Place) int {
 	age := cmp.Or(cmp.Compare(p.Run, o.Run), cmp.Compare(p.Frame, o.Frame))
 	switch {
-	case p.Rank != o.Rank:
+	case p.Rank != o.Rank && (!p.Rank.freesBuffer() || !o.Rank.freesBuffer()):
 		return cmp.Compare(p.Rank, o.Rank)
 	case p.Rank.finishes() && p.Begun && !o.Begun:
 		return -1
@@ -111,8 +74,8 @@ func (p Place) Compare(o Place) int {
 	case p.Rank == Late:
 		age = -age
 	}
-	return cmp.Or(age, cmp.Compare(p.Size, o.Size))
+	return cmp.Or(age, cmp.Compare(p.Rank, o.Rank), cmp.Compare(p.Size, o.Size))
 }
 
-// finishes reports whether a copy of this rank goes first once it has begun.
-func (r Rank) finishes() bool { return r == First || r == Late }
+// finishes reports whether a copy of this rank goes first once it has begun. Half a frame frees no room.
+func (r Rank) finishes() bool { return r.freesBuffer() || r == Late }

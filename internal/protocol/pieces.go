@@ -89,7 +89,7 @@ type PieceSource interface {
 }
 
 // ServePieces answers stores' requests for pieces with what open finds.
-func ServePieces(s *wire.Server, open func(Piece) (PieceSource, error)) {
+func ServePieces(s *wire.Server, open func(wire.Peer, Piece) (PieceSource, error)) {
 	s.Duplex(piecesPath, []cluster.Role{cluster.Store}, func(d *wire.Duplex) {
 		for {
 			var p Piece
@@ -100,12 +100,12 @@ func ServePieces(s *wire.Server, open func(Piece) (PieceSource, error)) {
 	})
 }
 
-func servePiece(d *wire.Duplex, p Piece, open func(Piece) (PieceSource, error)) error {
+func servePiece(d *wire.Duplex, p Piece, open func(wire.Peer, Piece) (PieceSource, error)) error {
 	var source PieceSource
 	began := time.Now()
 	err := p.check()
 	if err == nil {
-		source, err = open(p)
+		source, err = open(d.Caller, p)
 	}
 	if err != nil {
 		_, err = d.Write(appendMessage(nil, PieceHeader{Problem: fmt.Sprintf("%.400s", err)}))

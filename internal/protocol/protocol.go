@@ -1,7 +1,8 @@
 // Package protocol lists what buffers, stores and keepers say to each other.
 //
 //	from           to             message
-//	buffer keeper  store          Take     fetch a copy from a node, verify it, make it durable
+//	keeper         store          Take     fetch a copy from a node, verify it, make it durable
+//	buffer         store          Order    the same, for many frames on one connection
 //	store keeper   buffer store   Get      the bytes of a copy
 //	keeper         store          Put      the bytes of packed results
 //	store          keeper         Credit   how many bytes may I have on the link
@@ -43,7 +44,7 @@ import (
 
 // The messages, and the roles that may send each.
 var (
-	Take    = method[TakeRequest, Taken]("take", cluster.Buffer, cluster.Keeper)
+	Take    = method[TakeRequest, Taken]("take", cluster.Keeper)
 	Credit  = method[link.Report, link.Grant]("credit", cluster.Store)
 	Watch   = method[WatchRequest, inventory.Update]("watch", cluster.Keeper)
 	Note    = method[inventory.Records, Done]("note", cluster.Keeper)

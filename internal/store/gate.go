@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -37,6 +38,8 @@ type gate struct {
 	line, sliceFreed [link.Classes]chan struct{}
 	intakes          [link.Classes]intake
 	disks            int
+	// nearby counts the prompt pass's reads and the extra copies that are under way.
+	nearby atomic.Int64
 
 	mu          sync.Mutex
 	late        [link.Classes]int // transfers
@@ -101,7 +104,20 @@ type flow struct {
 }
 
 func (g *gate) begin(ctx context.Context, rank link.Rank) *flow {
-	return &flow{gate: g, ctx: ctx, class: rank.Class(), lane: rank.Class(), done: g.watch(rank, false)}
+	f := &flow{gate: g, ctx: ctx, class: rank.Class(), lane: rank.Class(), done: g.watch(rank, false)}
+	if rank == link.Extra {
+		f.countAsNearby()
+	}
+	return f
+}
+
+func (f *flow) countAsNearby() {
+	done := f.done
+	f.gate.nearby.Add(1)
+	f.done = sync.OnceFunc(func() {
+		done()
+		f.gate.nearby.Add(-1)
+	})
 }
 
 // beginInput is begin for a worker's read. The prompt pass reads each frame about once, whereas its outputs may have
@@ -110,6 +126,7 @@ func (g *gate) beginInput(ctx context.Context, rank link.Rank) *flow {
 	f := g.begin(ctx, rank)
 	if f.class == link.PromptClass {
 		f.lane = link.FrameClass
+		f.countAsNearby()
 	}
 	return f
 }

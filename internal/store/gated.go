@@ -26,7 +26,7 @@ func (s *store) read(ctx context.Context, rank link.Rank, key frame.Key, sum fra
 }
 
 // readPiece opens a piece for the other site. A piece cannot be cut short, so it goes whole after the longest hold.
-func (s *store) readPiece(p protocol.Piece) (protocol.PieceSource, error) {
+func (s *store) readPiece(_ wire.Peer, p protocol.Piece) (protocol.PieceSource, error) {
 	if c, err := s.storage.Find(p.Key, p.Sum); err == nil {
 		f := s.gate.begin(s.life, p.Rank)
 		defer f.end()

@@ -38,6 +38,7 @@ type receiver struct {
 	// credit calls a keeper.
 	credit func(*cluster.Node, link.Report) (link.Grant, error)
 
+	gate    *gate // nil only in tests
 	own     link.Allocator
 	keepers []*cluster.Node
 	asking  sync.Map  // the keepers that have yet to answer
@@ -71,8 +72,9 @@ type incoming struct {
 	err           error // why it is over, unless it is whole
 }
 
-func newReceiver(life context.Context, n *node.Node, disks *disk.Array) *receiver {
+func newReceiver(life context.Context, n *node.Node, disks *disk.Array, gate *gate) *receiver {
 	return &receiver{
+		gate: gate,
 		Node: n, life: life, backlogs: disks.Backlogs, wake: make(chan struct{}, 1), connections: map[*link.Connection[*incoming]]*connection{},
 		keepers: n.Config.Select(n.Self.Location, cluster.Keeper), queue: link.Queue[*incoming]{FurtherDisks: max(len(n.Self.Disks)-1, 0)},
 		credit: func(keeper *cluster.Node, report link.Report) (link.Grant, error) {
@@ -87,6 +89,7 @@ func (r *receiver) change(apply func()) {
 	defer r.mu.Unlock()
 	apply()
 	r.promote(time.Now())
+	r.queue.MovingNearby = r.gate != nil && r.gate.nearby.Load() > 0
 	if r.queue.Disks = r.queue.Disks[:0]; r.backlogs != nil {
 		r.backlogs(func(dir string, bytes int64, rate float64) {
 			r.queue.Disks = append(r.queue.Disks, link.Disk{Name: dir, Backlog: bytes, Rate: rate})
@@ -157,13 +160,6 @@ func (r *receiver) rerank(in *incoming, rank link.Rank) {
 
 // stop makes a copy fail, unless it is over.
 func (r *receiver) stop(in *incoming, err error) { r.change(func() { r.end(in, err) }) }
-
-// swamped is link.Queue.Swamped.
-func (r *receiver) swamped() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.queue.Swamped(time.Now())
-}
 
 // placed says which disk a copy is written to.
 func (r *receiver) placed(in *incoming, disk string) {
@@ -310,7 +306,8 @@ func (r *receiver) ask(report link.Report) link.Grant {
 	}
 	// The keeper may only be slow. If every store then helped itself, those with old copies would take the link from those with new ones.
 	if time.Since(r.granted) < timing.PeerSilence {
-		report.Wants = slices.DeleteFunc(slices.Clone(report.Wants), func(w link.Want) bool { return w.Place.Rank > link.First })
+		canWait := func(w link.Want) bool { return !w.Place.Rank.Urgent() }
+		report.Wants = slices.DeleteFunc(slices.Clone(report.Wants), canWait)
 	}
 	report.Last = link.Grant{} // that was the whole site's
 	return r.own.Allocate(time.Now(), r.Self.Name, report)

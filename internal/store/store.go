@@ -76,9 +76,12 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer tasks.Wait()
 	defer stop()
 
+	gate := newGate(len(h.Disk.Volumes()))
 	s := &store{
-		Node: n, life: ctx, storage: h, receiver: newReceiver(ctx, n, h.Disk), tickets: auth.NewTickets(), readScheduler: newReadScheduler(h.Disk.Volumes()),
-		gate: newGate(len(h.Disk.Volumes())), taking: map[frame.Key]*turn{}, partials: map[frame.Key]*partial{},
+		Node: n, life: ctx, storage: h, tickets: auth.NewTickets(),
+		readScheduler: newReadScheduler(h.Disk.Volumes()),
+		gate:          gate, receiver: newReceiver(ctx, n, h.Disk, gate),
+		taking: map[frame.Key]*turn{}, partials: map[frame.Key]*partial{},
 	}
 	s.offers = assert.Must(lru.New[string, protocol.BundleOffer](maxOffers))
 	s.tooLarge = assert.Must(lru.New[frame.Key, int64](maxTooLarge))
@@ -102,6 +105,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.ServeGetInput(n.Server, s.readInput)
 	protocol.ServePutOutput(n.Server, s.putOutput)
 	protocol.Take.Serve(n.Server, s.take)
+	protocol.ServeOrders(ctx, n.Server, s.serveOrders)
 	protocol.Stat.Serve(n.Server, s.stat)
 	protocol.List.Serve(n.Server, s.list)
 	protocol.Digests.Serve(n.Server, s.digests)

@@ -57,9 +57,6 @@ func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequ
 	if req.Incarnation.Conflicts(s.storage.Incarnation()) {
 		return protocol.Taken{}, storage.ErrForeign
 	}
-	if asker.Role == cluster.Buffer {
-		req.Rank = req.Rank.OfBuffer(req.Mark)
-	}
 	defer s.gate.watch(req.Rank, req.Filling)()
 	defer s.readScheduler.beginWork(req.Rank.Class())()
 	t, err := s.awaitTurn(ctx, req)
@@ -157,7 +154,7 @@ func (s *store) endTurn(key frame.Key, t *turn) {
 
 // fetch reads, verifies and syncs a copy.
 func (s *store) fetch(ctx context.Context, t *turn, from *cluster.Node, req protocol.TakeRequest) (frame.Copy, error) {
-	slow := s.storage.Disk.Lag() > disk.SlowAt || req.Rank.Fresh() && s.receiver.swamped()
+	slow := s.storage.Disk.Lag() > disk.SlowAt
 	if s.Self.Draining || slow && !req.Insist {
 		return frame.Copy{}, wire.Errorf(http.StatusServiceUnavailable, "%s is draining, or its disks are slow", s.Self.Name)
 	}

@@ -23,10 +23,9 @@ const (
 
 // A frame in its buffer.
 const (
-	// FrameLate is the age by which, on healthy links, both sites have a frame. A late frame gets an
-	// extra copy at the site that has it, and gives way to younger ones on the other's link.
+	// FrameLate is the age by which, on healthy links, both sites have a frame.
 	FrameLate = 2 * time.Second
-	// SecondSite is how long an unpinned frame waits for its second site. The buffer then lets it go as held.
+	// SecondSite is how long one site must have had a frame before the other skips it.
 	SecondSite = 4 * time.Second
 	// Relay is how long the sites have to take a frame from a buffer without a disk, beyond the time for its bytes. The detector then gets an error.
 	Relay = 10 * time.Second

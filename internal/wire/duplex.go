@@ -19,6 +19,9 @@ import (
 //
 // One goroutine may read while another writes. It is closed when its context ends.
 type Duplex struct {
+	// Caller is set at the end that answers.
+	Caller Peer
+
 	conn   net.Conn
 	ctx    context.Context // its cause says why the connection was closed
 	reader *bufio.Reader
@@ -66,7 +69,7 @@ func (c *Client) Duplex(ctx context.Context, to *cluster.Node, path string) (*Du
 
 // Duplex serves a path to nodes with one of the given roles. The connection is closed when fn returns.
 func (s *Server) Duplex(path string, callers []cluster.Role, fn func(*Duplex)) {
-	s.Bulk("GET "+path, callers, func(w http.ResponseWriter, r *http.Request, _ Peer) error {
+	s.Bulk("GET "+path, callers, func(w http.ResponseWriter, r *http.Request, caller Peer) error {
 		conn, buffered, err := http.NewResponseController(w).Hijack()
 		if err != nil {
 			return Errorf(http.StatusBadRequest, "%s needs a connection of its own: %w", path, err)
@@ -74,7 +77,7 @@ func (s *Server) Duplex(path string, callers []cluster.Role, fn func(*Duplex)) {
 		ctx, stop := context.WithCancel(r.Context())
 		defer stop()
 		d, dog := newDuplex(ctx, conn, buffered.Reader, serverPatience)
-		d.writing = dog
+		d.writing, d.Caller = dog, caller
 		accepted := http.Response{StatusCode: http.StatusOK, ProtoMajor: 1, ProtoMinor: 1, Header: w.Header()}
 		if d.Send(func(w io.Writer) error { return accepted.Write(w) }) == nil {
 			fn(d)

@@ -31,13 +31,12 @@ func TestLargeOutputsCostNoFrame(t *testing.T) {
 	}
 }
 
-// The outputs make frames late for a moment, and the extra copies that follow never stop.
-// It is expected to fail: see bug 1020 in journal/one-order.md.
+// The outputs make frames late for a moment, and the extra copies that follow must stop (bug 1020).
 func TestLargeOutputsCostNoFrameOnMachinesWithLittleToSpare(t *testing.T) {
 	needs(t, full, takesAMinute)
 	t.Parallel()
 	if f := besideLargeOutputs(t, "link=10,machine=2.75,after=100"); f.Refused > 0 {
-		t.Skipf("expected to fail: %d frames were refused, and %d had an extra copy", f.Refused, f.Extras)
+		t.Errorf("%d frames were refused, and %d had an extra copy", f.Refused, f.Extras)
 	}
 }
 

@@ -43,7 +43,7 @@ var plantedBugs = []plantedBug{{
 }, {
 	"a buffer believes a store's earlier life", 2,
 	[]lockstep.Edit{
-		{File: "internal/buffer/buffer.go", Old: "o, taken.Boot)", New: "o, min(taken.Boot, 1))"},
+		{File: "internal/buffer/orders.go", Old: "o, receipt.Boot)", New: "o, min(receipt.Boot, 1))"},
 		{File: "internal/buffer/buffer.go", Old: "c.StoreIs(store, boot)", New: "c.StoreIs(store, 1)"},
 	},
 	[]Fault{
@@ -85,7 +85,7 @@ var plantedBugs = []plantedBug{{
 	nil,
 }, {
 	"no frame is ever held", 6,
-	[]lockstep.Edit{{File: "internal/buffer/buffer.go", Old: "req.From = o.From.Name", New: "return"}},
+	[]lockstep.Edit{{File: "internal/buffer/orders.go", Old: "req.From = o.From.Name", New: "return"}},
 	[]Fault{corbelDark},
 }}
 

@@ -26,7 +26,12 @@ var plaintext = []lockstep.Edit{
 }
 
 // heavyBytes shrinks every limit that the roles set on a frame's bytes, so that one byte stands for a KiB.
-var heavyBytes = lockstep.Edit{File: "internal/frame/size.go", Old: "KiB = 1 << 10", New: "KiB = 1"}
+// The disk's own units shrink too, or it would begin to write a frame only when all of it had arrived.
+var heavyBytes = []lockstep.Edit{
+	{File: "internal/frame/size.go", Old: "KiB = 1 << 10", New: "KiB = 1"},
+	{File: "internal/disk/memory.go", Old: "blockSize = 64 << 10", New: "blockSize = 4 << 10"},
+	{File: "internal/disk/memory.go", Old: "chunkSize = 1 << 20", New: "chunkSize = 8 << 10"},
+}
 
 // A Simulator plays setups with the roles as they are in this source tree. It is safe for concurrent use.
 type Simulator struct {
@@ -45,7 +50,7 @@ func New(dir string, edits ...lockstep.Edit) *Simulator {
 			return lockstep.Build("github.com/halcyon-daq/butterfly/lab/sim/player", dir, append(append(more, plaintext...), edits...)...)
 		})
 	}
-	return &Simulator{dir: dir, players: map[bool]func() (string, error){true: build(), false: build(heavyBytes)}}
+	return &Simulator{dir: dir, players: map[bool]func() (string, error){true: build(), false: build(heavyBytes...)}}
 }
 
 // Keep builds the simulator's programs and copies them to dir, for Prebuilt.

@@ -49,6 +49,7 @@ func (p point) setup() Setup {
 	s.Skew, s.FrameSize, s.Buffer = p.number("skew", 0), int64(p.number("size", 50e6)), p.seconds("buffer", 90)
 	s.DiskSpeed, s.PacedReads, s.MachineSpeed = [2]float64{disk, disk}, p.text("reads") != "", p.number("machine", 0)
 	s.Stops, s.SlowDrain, s.Poll, s.RecoversIn = true, time.Hour, 5*time.Second, p.seconds("recovers", 0)
+	s.Uplink = p.number("uplink", 0)
 	for story := range strings.SplitSeq(p.text("story"), "+") {
 		s.addStory(story, begins, outage)
 	}
@@ -99,7 +100,6 @@ func TestSweepPoint(t *testing.T) {
 }
 
 // The stores have enough for usual running, but not for an extra copy of every frame.
-// It is expected to fail: see journal/scheduler.md.
 func TestNoOverloadOutlastsItsCause(t *testing.T) {
 	needs(t, full, takesAMinute)
 	t.Parallel()
@@ -111,11 +111,8 @@ func TestNoOverloadOutlastsItsCause(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			switch o := value(simulator.Run(p.setup())); {
-			case o.Violation != nil && strings.HasPrefix(o.Violation.What, outlasts):
-				t.Skipf("expected to fail: %v", o.Violation)
-			case o.Violation != nil || o.Refused > 0:
-				t.Errorf("%d frames are refused: %v", o.Refused, o.Violation)
+			if o := play(t, p.setup()); o.Refused > 0 {
+				t.Errorf("%d frames are refused", o.Refused)
 			}
 		})
 	}

@@ -14,9 +14,9 @@ func (c *Custody) Contacts(now time.Time) map[*cluster.Node]bool {
 	for _, stream := range c.streams {
 		streams[stream] = true
 	}
-	for _, e := range c.frames {
+	for e := range c.all() {
 		streams[e.Key.Stream] = true
-		for _, s := range []*slot{&e.primary[0], &e.primary[1], &e.extra[0], &e.extra[1]} {
+		for _, s := range e.slots() {
 			if s.order != nil {
 				contacts[s.order.To] = true
 			}

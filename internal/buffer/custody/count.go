@@ -1,4 +1,4 @@
 package custody
 
 // Frames is how many frames are in custody.
-func (c *Custody) Frames() int { return len(c.frames) }
+func (c *Custody) Frames() int { return c.frames.Len() }

@@ -3,20 +3,21 @@
 //
 // It does no I/O. The buffer tells it what has happened, calls Step, and does
 // what Step returns. The rules that the promises rest on are saved and mayRelease.
+// rules.go says which copies are wanted, orders.go when they are ordered, and stores.go where. See docs/links.md.
 package custody
 
 import (
+	"container/list"
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
-
 	// A full buffer is draining if a store has read from it, or taken a copy, within drainingFor. Frames cross a few at a
 	// time and so leave in lumps, and a new one may wait for the next lump for RoomWait.
 	drainingFor = 5 * time.Second
@@ -25,6 +26,9 @@ const (
 
 	// modestSpeed is what one connection across a busy link manages, in bytes a second.
 	modestSpeed = 24 * frame.MiB
+
+	// lookEvery is how often the frames that are under way are looked at, if nothing happens to them.
+	lookEvery = 90 * time.Millisecond
 )
 
 // Custody is the state of one buffer.
@@ -41,80 +45,63 @@ type Custody struct {
 	// each freed pin to the next frame would cut the held frames into many short gaps.
 	pinsOut bool
 
-	claims []*Claim // in order of arrival
-	frames []*entry // the same
-	stores map[*cluster.Node]*store
-	links  [2]route
-	// hasRoom is whether a site took the last live copy in time, so that its link carries more than first copies.
-	// One that has just come back is taken to have room, since a full buffer has no live copy to try it with.
-	hasRoom [2]bool
-	// firstSite is where each stream's first copies go, while that link does well.
-	firstSite map[string]int
-	switched  time.Time
-	read      time.Time // when a store last read a piece of a frame
-	returned  time.Time // when a site last came back
-	disksBusy time.Time // when an extra copy was last late
-	withheld  time.Time // when a first copy last had to wait its turn
-	// refused is when a store of each site last refused a copy.
-	refused [2]time.Time
+	claims []*Claim  // in order of arrival
+	frames list.List // of *entry, in the same order
+	added  int64     // how many there have ever been
+	byKey  map[frame.Key]*entry
+	// A Step looks only at the frames that have changed. Once in each lookEvery it also looks at those
+	// that are under way, for which the passing of time may change something.
+	changed, underWay []*entry
+	looked            time.Time
+
+	stores  map[*cluster.Node]*store
+	routes  [2]route
+	ordered uint64 // how many orders there have ever been
+	// bytesAt counts the frames' bytes by which sites have them.
+	bytesAt [bothSites + 1]int64
+	split   split
+	gaps    map[string]gap // by stream
+
+	moved    time.Time // when a store last read a piece of a frame, or acknowledged a copy
+	returned time.Time // when a site last came back
 }
 
 // An entry is a frame that the buffer has.
 type entry struct {
 	frame.Copy
-	since time.Time
+	since  time.Time
+	number int64         // in order of arrival
+	place  *list.Element // nil once it is forgotten
 	// primary and extra are the frame's two possible copies at each site.
 	primary, extra [2]slot
-	first          int  // the site that is to have it first, or unchosen
-	saved          bool // already announced
+	sites          siteSet // under which bytesAt counts it
+	saved          bool    // already announced
 	relayed        bool
+
+	changed, underWay bool // it is in Custody's list of that name
 }
 
-const unchosen = -1
-
-// delay is a frame's age, less the time that its bytes need to cross. Otherwise
-// large frames would all get extra copies, and slow the stores further, with nothing wrong.
-func (e *entry) delay(now time.Time) time.Duration {
-	return now.Sub(e.since) - Crossing(e.Size)
+func (e *entry) slots() [4]*slot {
+	return [4]*slot{&e.primary[0], &e.primary[1], &e.extra[0], &e.extra[1]}
 }
+
+// A siteSet has a bit for each site.
+type siteSet uint8
+
+const noSite, bothSites siteSet = 0, 3
+
+func only(site int) siteSet { return 1 << site }
 
 // Crossing is how long a frame's bytes may take to reach a site, with nothing wrong.
 func Crossing(size int64) time.Duration { return time.Duration(size) * time.Second / modestSpeed }
 
-// A slot is one copy at one site: wanted, ordered or acknowledged.
-type slot struct {
-	store *cluster.Node // the store that acknowledged it
-	boot  uint64        // in this life of that store
-	order *Order        // in flight
-	retry time.Time     // no new order before
-	// tries counts the orders that were refused, and insisted those of them that insisted.
-	tries, insisted int
-	// begun is the store that was last asked and did not refuse. It may have much of the copy, or be finishing it.
-	begun *cluster.Node
-	broke bool // an order has failed on the way
-}
-
-// A store is what the buffer knows of one.
-type store struct {
-	boot  uint64    // 0 while it does not answer
-	avoid time.Time // it has just refused a copy
-	heard time.Time // when it was last known to answer
-	took  time.Time // when it last acknowledged one
-	// ordered is the bytes of this buffer's that it has yet to take.
-	ordered int64
-}
-
 // New makes the custody of an empty buffer.
 func New(config *cluster.Config, self *cluster.Node) *Custody {
-	c := &Custody{
+	return &Custody{
 		sites: config.Sites, streams: self.Streams, placement: config.Placement(),
 		capacity: int64(self.Capacity), pinShare: config.PinShare,
-		stores: map[*cluster.Node]*store{}, firstSite: map[string]int{},
+		stores: map[*cluster.Node]*store{}, byKey: map[frame.Key]*entry{}, gaps: map[string]gap{},
 	}
-	for _, stream := range self.Streams {
-		c.firstSite[stream] = c.placement.FirstSite(stream)
-	}
-	return c
 }
 
 // Usage is the bytes in the buffer, and those of them that are pinned.
@@ -156,7 +143,11 @@ func (c *Custody) Grant(claim *Claim, lastTry bool) bool {
 	for _, earlier := range c.claims[:slices.Index(c.claims, claim)] {
 		needed += earlier.size
 	}
-	return (lastTry || c.used+needed <= c.capacity) && c.Reserve(claim.size)
+	granted := (lastTry || c.used+needed <= c.capacity) && c.Reserve(claim.size)
+	if lastTry && !granted {
+		c.split.refused += claim.size
+	}
+	return granted
 }
 
 // Withdraw takes a claim out of the queue.
@@ -164,29 +155,18 @@ func (c *Custody) Withdraw(claim *Claim) {
 	c.claims = slices.DeleteFunc(c.claims, func(o *Claim) bool { return o == claim })
 }
 
-// Read notes that a store is reading a piece of a frame.
-func (c *Custody) Read(now time.Time) { c.read = now }
-
 // Patience is how long a frame that finds no room should wait before it is refused. A refusal
 // is for good, so it is worth a moment of the detector's time, but only while room is being made.
 func (c *Custody) Patience(now time.Time) time.Duration {
-	for _, s := range c.stores {
-		if now.Sub(s.took) <= drainingFor {
-			return RoomWait
-		}
+	if now.Sub(c.moved) <= drainingFor {
+		return RoomWait
 	}
 	if now.Sub(c.returned) <= drainingFor {
 		// Room is about to be made. A full wait now would leave none to spare for the frames behind.
 		return RoomWait / 2
 	}
-	if now.Sub(c.read) <= drainingFor {
-		return RoomWait
-	}
 	return 0
 }
-
-// HearsAStore reports whether any store of either site answers.
-func (c *Custody) HearsAStore() bool { return c.links[0].up || c.links[1].up }
 
 // DiskHas says how many bytes the disk has free. On one that is smaller than it should be,
 // or that something else is filling, pins must still leave room for frames to pass through.
@@ -202,7 +182,7 @@ func (c *Custody) Unreserve(size int64) { c.used -= size }
 // Pin decides the mark of a frame that is about to be made durable. The mark is
 // written with it, so a pin outlives a restart. If the write fails, call Unpin.
 func (c *Custody) Pin(size int64) frame.Mark {
-	if c.pinned+size > int64(float64(c.capacity-c.short)*c.pinShare) {
+	if c.pinned+size > int64(float64(c.room())*c.pinShare) {
 		c.pinsOut = true
 	} else if c.pinned == 0 {
 		c.pinsOut = false
@@ -222,13 +202,40 @@ func (c *Custody) Unpin(mark frame.Mark, size int64) {
 }
 
 // Add takes charge of a durable frame, for which Reserve and Pin were called.
-func (c *Custody) Add(now time.Time, copy frame.Copy) {
-	c.frames = append(c.frames, &entry{Copy: copy, since: now, first: unchosen})
-}
+func (c *Custody) Add(now time.Time, copy frame.Copy) { c.add(&entry{Copy: copy, since: now}) }
 
 // Relay takes charge of an unpinned frame that is only in memory, and for whose release the detector waits.
 func (c *Custody) Relay(now time.Time, copy frame.Copy) {
-	c.frames = append(c.frames, &entry{Copy: copy, since: now, first: unchosen, relayed: true})
+	c.add(&entry{Copy: copy, since: now, relayed: true})
+}
+
+func (c *Custody) add(e *entry) {
+	c.added++
+	e.number, e.place, c.byKey[e.Key] = c.added, c.frames.PushBack(e), e
+	for site := range c.sites {
+		e.primary[site], e.extra[site] = slot{frame: e, site: site}, slot{frame: e, site: site}
+	}
+	c.bytesAt[noSite] += e.Size
+	c.touch(e)
+}
+
+// all yields the frames, oldest first. The caller may forget each as it comes.
+func (c *Custody) all() iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		for next := c.frames.Front(); next != nil; {
+			e := next.Value.(*entry)
+			if next = next.Next(); !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// touch has the next Step look at a frame.
+func (c *Custody) touch(e *entry) {
+	if !e.changed {
+		e.changed, c.changed = true, append(c.changed, e)
+	}
 }
 
 // Recover takes charge of a frame found on the disk at start-up. What stores
@@ -255,32 +262,22 @@ func (c *Custody) EndRelay(key frame.Key) []*Order {
 
 func (c *Custody) discard(match func(*entry) bool) []*Order {
 	var actions Actions
-	c.frames = slices.DeleteFunc(c.frames, func(e *entry) bool {
+	for e := range c.all() {
 		if match(e) {
 			c.forget(e, &actions)
-			return true
 		}
-		return false
-	})
+	}
 	return actions.Cancel
 }
 
 // Unsaved lists the copies that have not been seen to make their frames saved.
 func (c *Custody) Unsaved() (copies []frame.Copy) {
-	for _, e := range c.frames {
+	for e := range c.all() {
 		if !e.saved {
 			copies = append(copies, e.Copy)
 		}
 	}
 	return copies
-}
-
-// StoreIs records the life that a store is in, or 0 if it does not answer.
-func (c *Custody) StoreIs(n *cluster.Node, boot uint64) {
-	if c.stores[n] == nil {
-		c.stores[n] = &store{}
-	}
-	c.stores[n].boot = boot
 }
 
 // Actions are what the buffer must do after a Step.
@@ -295,23 +292,70 @@ type Actions struct {
 // Step decides what to do next. It is called after every event, and a few times a second.
 func (c *Custody) Step(now time.Time) Actions {
 	var actions Actions
-	c.survey(now)
-	c.frames = slices.DeleteFunc(c.frames, func(e *entry) bool {
-		if !e.saved && c.saved(e) {
-			e.saved = true
-			actions.Saved = append(actions.Saved, e.Key)
+	storesChanged := c.countStores(now)
+	if splitChanged := c.decideSplit(now); storesChanged || splitChanged {
+		for e := range c.all() {
+			c.touch(e)
 		}
-		if c.mayRelease(e) && c.shouldRelease(now, e) {
-			c.assertSafeWithoutBuffer(e)
-			c.forget(e, &actions)
-			actions.Release = append(actions.Release, e.Copy)
-			return true
+	}
+	if now.Sub(c.looked) >= lookEvery {
+		for _, e := range c.underWay {
+			e.underWay = false
+			c.touch(e)
 		}
-		c.order(now, e, &actions)
-		c.countUnfinished(e)
-		return false
-	})
+		c.underWay, c.looked = nil, now
+	}
+	for _, e := range c.changed {
+		if e.changed = false; e.place != nil {
+			c.step(now, e, &actions)
+		}
+	}
+	c.changed = nil
+	for site := range c.sites {
+		c.fill(now, site, &actions)
+	}
 	return actions
+}
+
+// step decides for one frame.
+func (c *Custody) step(now time.Time, e *entry, actions *Actions) {
+	c.recount(e)
+	if !e.saved && c.saved(e) {
+		e.saved = true
+		actions.Saved = append(actions.Saved, e.Key)
+	}
+	if c.mayRelease(e) && !c.awaits(now, &e.primary[0]) && !c.awaits(now, &e.primary[1]) {
+		c.assertSafeWithoutBuffer(e)
+		c.forget(e, actions)
+		actions.Release = append(actions.Release, e.Copy)
+		return
+	}
+	c.split.noteLateness(now, e)
+	c.noteSkip(now, &e.primary[0], &e.primary[1])
+	c.noteSkip(now, &e.primary[1], &e.primary[0])
+	for site := range c.sites {
+		c.want(now, &e.primary[site], c.primaryWanted(now, e, site), actions)
+		c.want(now, &e.extra[site], c.extraWanted(e, site), actions)
+	}
+}
+
+// watch counts a frame as under way, until it has been looked at again.
+func (c *Custody) watch(e *entry) {
+	if !e.underWay {
+		e.underWay, c.underWay = true, append(c.underWay, e)
+	}
+}
+
+// recount brings a frame's part in bytesAt up to date.
+func (c *Custody) recount(e *entry) {
+	c.bytesAt[e.sites] -= e.Size
+	e.sites = noSite
+	for site := range c.sites {
+		if c.at(e, site) {
+			e.sites |= only(site)
+		}
+	}
+	c.bytesAt[e.sites] += e.Size
 }
 
 // has reports whether a slot's copy can be counted on. A store that has stopped
@@ -346,7 +390,7 @@ func (c *Custody) mayRelease(e *entry) bool {
 // assertSafeWithoutBuffer checks mayRelease's verdict in other terms, since a release cannot be undone.
 func (c *Custody) assertSafeWithoutBuffer(e *entry) {
 	machines, sites := map[*cluster.Node]bool{}, map[string]bool{}
-	for _, s := range []*slot{&e.primary[0], &e.primary[1], &e.extra[0], &e.extra[1]} {
+	for _, s := range e.slots() {
 		if c.has(s) {
 			machines[s.store], sites[s.store.Location] = true, true
 		}
@@ -355,25 +399,24 @@ func (c *Custody) assertSafeWithoutBuffer(e *entry) {
 	assert.That(!e.saved || len(sites) == 2, "a saved frame stays in two locations", &e.Key)
 }
 
-// shouldRelease keeps a held frame a little longer, while its second site may yet take it live and nobody waits for it.
-func (c *Custody) shouldRelease(now time.Time, e *entry) bool {
-	wait := timing.SecondSite
-	if !c.links[0].up || !c.links[1].up {
-		wait = timing.FrameLate
-	}
-	return c.at(e, 0) && c.at(e, 1) || e.relayed || c.crowded() || e.delay(now) > wait
-}
-
 // Crowded reports whether a buffer is so full that freeing room comes before all else.
 func Crowded(used, capacity int64) bool { return used > capacity/2 }
 
-func (c *Custody) crowded() bool { return Crowded(c.used, c.capacity-c.short) }
+func (c *Custody) crowded() bool { return Crowded(c.used, c.room()) }
+
+// room is as much of the capacity as the disk has room for.
+func (c *Custody) room() int64 { return c.capacity - c.short }
 
 func (c *Custody) forget(e *entry, actions *Actions) {
 	c.Unreserve(e.Size)
 	c.Unpin(e.Mark, e.Size)
-	for site := range c.sites {
-		c.cancel(&e.primary[site], actions)
-		c.cancel(&e.extra[site], actions)
+	c.bytesAt[e.sites] -= e.Size
+	c.frames.Remove(e.place)
+	if e.place = nil; c.byKey[e.Key] == e {
+		delete(c.byKey, e.Key)
+	}
+	for _, s := range e.slots() {
+		s.leaveLine()
+		c.cancel(s, actions)
 	}
 }

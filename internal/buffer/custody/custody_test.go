@@ -8,7 +8,6 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
@@ -20,6 +19,7 @@ type story struct {
 	now             time.Time
 	open            []*Order
 	saved, released frame.Set
+	busy            bool // what the stores say of themselves
 }
 
 func newStory(t *testing.T) *story {
@@ -79,6 +79,7 @@ func (s *story) order(n uint32, site string, mark frame.Mark) *Order {
 func (s *story) lands(n uint32, site string, mark frame.Mark) {
 	s.Helper()
 	o := s.order(n, site, mark)
+	s.StoreSays(s.now, o.To, s.busy)
 	s.Taken(s.now, o, s.stores[o.To].boot)
 	s.wait(0)
 }
@@ -97,7 +98,6 @@ func TestAPinnedFrameIsSavedAtOneSiteAndKeptUntilTheOtherHasIt(t *testing.T) {
 	s.lands(0, "ridgeway", frame.Primary)
 	s.expect("0", "")
 	s.wait(time.Hour)
-	s.lands(0, "ridgeway", frame.Extra)
 	s.expect("0", "")
 	s.lands(0, "corbel", frame.Primary)
 	s.expect("0", "0")
@@ -111,9 +111,9 @@ func TestOncePinsRunOutFramesAreHeldAndNeverCalledSaved(t *testing.T) {
 	s.frame(1, 10)
 	s.lands(1, "ridgeway", frame.Primary)
 	s.expect("0", "")
-	s.lands(1, "ridgeway", frame.Extra)
-	s.expect("0", "")
 	s.wait(timing.FrameLate + time.Millisecond) // not timing.SecondSite: there is no second site to wait for
+	s.expect("0", "")
+	s.lands(1, "ridgeway", frame.Extra)
 	s.expect("0", "1")
 
 	if s.frame(2, 1) == frame.Pinned {
@@ -159,19 +159,6 @@ func TestARefusedCopyGoesToAnotherStore(t *testing.T) {
 	}
 }
 
-func TestAStreamLeavesASiteWhoseLinkLags(t *testing.T) {
-	s := newStory(t)
-	s.frame(0, 1)
-	if s.order(0, "ridgeway", frame.Primary).Rank() != link.First {
-		t.Fatal("the stream did not begin at Ridgeway")
-	}
-	s.wait(2 * lagMargin)
-	s.frame(1, 1)
-	if s.order(1, "corbel", frame.Primary).Rank() != link.First {
-		t.Fatal("first copies still go to the site that lags")
-	}
-}
-
 func TestOnlyAFullBufferRefuses(t *testing.T) {
 	s := newStory(t)
 	s.siteIs("ridgeway", 0)
@@ -185,20 +172,6 @@ func TestOnlyAFullBufferRefuses(t *testing.T) {
 	s.expect("", "")
 }
 
-func TestALargeFrameIsGivenTimeToCrossBeforeItGetsAnExtraCopy(t *testing.T) {
-	const size = 3 * modestSpeed
-	s := newStory(t)
-	s.capacity = 100 * size
-	s.frame(0, size)
-	s.lands(0, "ridgeway", frame.Primary)
-	s.wait(timing.FrameLate + 2*time.Second)
-	if slices.ContainsFunc(s.open, func(o *Order) bool { return o.Copy.Mark == frame.Extra }) {
-		t.Fatal("an extra copy was ordered while the second could still be on its way")
-	}
-	s.wait(2 * time.Second)
-	s.order(0, "ridgeway", frame.Extra)
-}
-
 // Pins used to fill it, and the buffer then refused every frame until the dark site returned.
 func TestADiskWithLessRoomThanThePinsStillLetsFramesThrough(t *testing.T) {
 	const disk = 20
@@ -209,69 +182,11 @@ func TestADiskWithLessRoomThanThePinsStillLetsFramesThrough(t *testing.T) {
 		if s.DiskHas(disk - used); used+4 > disk {
 			t.Fatalf("the disk has no room for frame %d", n)
 		}
-		s.frame(n, 4)
-		for _, mark := range []frame.Mark{frame.Primary, frame.Extra} {
-			s.Taken(s.now, s.order(n, "ridgeway", mark), 1)
-			s.wait(100 * time.Millisecond)
+		mark := s.frame(n, 4)
+		s.lands(n, "ridgeway", frame.Primary)
+		if s.wait(timing.FrameLate + time.Millisecond); mark == frame.Unpinned {
+			s.lands(n, "ridgeway", frame.Extra)
 		}
-	}
-}
-
-// With both links short, rescues once took a fifth of what they carried, and the buffer refused frames.
-func TestASlowFirstCopyIsRescuedOnlyByALinkWithRoom(t *testing.T) {
-	s := newStory(t)
-	s.frame(0, 1)
-	rescued := func() bool {
-		return slices.ContainsFunc(s.open, func(o *Order) bool {
-			return o.Copy.Key.N == 0 && o.To.Location == "corbel" && o.Rank() == link.First
-		})
-	}
-	s.wait(rescueAfter + time.Millisecond)
-	if s.wait(0); rescued() {
-		t.Fatal("a link that has no room for live copies was asked for a rescue")
-	}
-	s.firstSite["s"], s.switched = 0, s.now
-	s.frame(1, 1)
-	if s.lands(1, "corbel", frame.Primary); !rescued() {
-		t.Fatal("the link took a live copy in time, and the first copy was not rescued")
-	}
-}
-
-// One buffer on a slow machine once had sixty transfers open, and the others' second copies found both gates shut.
-func TestABufferThatIsBehindHasSecondCopiesFetchedFromTheOtherSite(t *testing.T) {
-	const size, fit = 50_000_000, maxDirect / 50_000_000
-	s := newStory(t)
-	s.capacity = 1000 * size
-	for n := range uint32(3 * fit) {
-		s.frame(n, size)
-	}
-	if seconds := len(s.open) - 3*fit; seconds != fit {
-		t.Fatalf("beside its first copies the buffer sends %d second ones; want %d", seconds, fit)
-	}
-
-	s.lands(fit, "ridgeway", frame.Primary)
-	s.wait(timing.FrameLate + time.Millisecond) // a change of class must not change the source
-	relayed := s.order(fit, "corbel", frame.Primary)
-	if relayed.From == nil || relayed.From.Location != "ridgeway" {
-		t.Fatalf("the second copy comes from %v", relayed.From)
-	}
-
-	s.Refused(s.now, relayed)
-	s.wait(retryAfter)
-	s.lands(0, "corbel", frame.Primary)
-	if again := s.order(fit, "corbel", frame.Primary); again.From != nil {
-		t.Fatal("the other site was tried again, though the two may be cut off from each other")
-	}
-}
-
-func TestACrowdedBufferSendsItsSecondCopiesItself(t *testing.T) {
-	s := newStory(t)
-	s.capacity = 3 * maxDirect
-	s.firstSite["s"] = 1
-	s.frame(0, 2*maxDirect)
-	s.frame(1, 1) // Corbel has its share of first copies, and Ridgeway is sent frame 0
-	if s.order(1, "corbel", frame.Primary).From != nil {
-		t.Fatal("the second copy was left to the other site")
 	}
 }
 
@@ -348,7 +263,7 @@ func TestAFrameWaitsForRoomWhileStoresAreReading(t *testing.T) {
 	s := newStory(t)
 	s.frame(0, 90)
 	s.wait(time.Minute)
-	s.Read(s.now)
+	s.reads(0, "ridgeway")
 	if soon, later := s.Patience(s.now), s.Patience(s.now.Add(2*drainingFor)); soon != RoomWait || later != 0 {
 		t.Errorf("a frame waits %v just after a store has read, and %v long after", soon, later)
 	}
@@ -379,31 +294,11 @@ func TestASiteThatComesBackGetsItsLateCopiesAtTheirHomes(t *testing.T) {
 	}
 }
 
-// Stores that get no word from a keeper cannot rank their copies against each other's, so the buffer must.
-func TestACrowdedBufferSendsItsBacklogToOneSiteOnly(t *testing.T) {
-	s := newStory(t)
-	s.siteIs("ridgeway", 0)
-	s.siteIs("corbel", 0)
-	for n, size := range []int64{25, 15, 15} {
-		s.frame(uint32(n), size)
-	}
-	s.wait(time.Minute)
-	s.siteIs("ridgeway", 1)
-	s.siteIs("corbel", 1)
-	for range 3 {
-		s.wait(2 * withheldFor / 3)
-	}
-	if len(s.open) != 2 || s.open[0].Rank() != link.First || s.open[1].Rank() != link.First {
-		t.Errorf("%d copies are on order; want only the first copies of the two frames that are not pinned", len(s.open))
-	}
-}
-
 func TestOneBrokenConnectionMakesNoFrameCrossAgain(t *testing.T) {
 	s := newStory(t)
 	s.siteIs("corbel", 0)
 	s.frame(0, 10)
 	s.lands(0, "ridgeway", frame.Primary)
-	s.lands(0, "ridgeway", frame.Extra)
 	s.StoreIs(s.placement.Homes("ridgeway", frame.Key{Stream: "s"})[0], 0)
 	if s.wait(time.Second); len(s.open) > 0 {
 		t.Fatalf("it was ordered again at %s, a second after its store fell silent", s.open[0].To.Name)
@@ -470,94 +365,6 @@ func TestACopyGoesBackToItsStoreWheneverOnlyTheConnectionBroke(t *testing.T) {
 	}
 }
 
-// strain has a store of Ridgeway refuse frame 0, which the other then takes. The refusal is no longer held against it.
-func (s *story) strain() {
-	s.frame(0, 1)
-	s.Refused(s.now, s.order(0, "ridgeway", frame.Primary))
-	s.wait(retryAfter)
-	s.lands(0, "ridgeway", frame.Primary)
-	s.lands(0, "corbel", frame.Primary)
-	s.wait(avoidFor)
-}
-
-func TestAStrainedSiteGetsOneStreamsFramesAtAllItsStores(t *testing.T) {
-	s := newStory(t)
-	s.strain()
-	s.frame(1, 1)
-	s.frame(2, 1)
-	for site, spread := range map[string]bool{"ridgeway": true, "corbel": false} {
-		if one, two := s.order(1, site, frame.Primary).To, s.order(2, site, frame.Primary).To; (one != two) != spread {
-			t.Errorf("%s and %s are asked", one.Name, two.Name)
-		}
-	}
-}
-
-func TestAPinnedFrameGetsNoExtraCopyAtAStrainedSiteWhileTheOtherIsThere(t *testing.T) {
-	s := newStory(t)
-	s.strain()
-	s.frame(1, 1)
-	s.lands(1, "ridgeway", frame.Primary)
-	s.wait(2 * timing.FrameLate)
-	if slices.ContainsFunc(s.open, func(o *Order) bool { return o.Copy.Mark == frame.Extra }) {
-		t.Error("a copy that frees no room takes the disks' time")
-	}
-	s.siteIs("corbel", 0)
-	s.wait(0)
-	s.lands(1, "ridgeway", frame.Extra)
-}
-
-func TestAPinnedFrameGivesWayWhileAFrameWaitsForRoom(t *testing.T) {
-	s := newStory(t)
-	s.frame(0, 20)
-	s.frame(1, 80)
-	s.Claim(10)
-	s.wait(0)
-	if slices.ContainsFunc(s.open, func(o *Order) bool { return o.Copy.Key.N == 0 && o.Rank() == link.First }) {
-		t.Error("a copy that frees no room goes first")
-	}
-}
-
-func TestACrowdedBufferThatWaitsForDisksFinishesFramesBeforeItBeginsMore(t *testing.T) {
-	s := newStory(t)
-	s.pinShare = 0
-	for n := range uint32(20) {
-		s.frame(n, 3)
-	}
-	s.lands(0, "ridgeway", frame.Primary)
-	s.wait(timing.FrameLate + time.Millisecond)
-	for _, want := range []struct {
-		n    uint32
-		site string
-		mark frame.Mark
-		rank link.Rank
-	}{
-		{0, "corbel", frame.Primary, link.Freeing}, {0, "ridgeway", frame.Extra, link.Extra},
-		{1, "ridgeway", frame.Primary, link.First}, {5, "ridgeway", frame.Primary, link.Ahead},
-	} {
-		if rank := s.order(want.n, want.site, want.mark).Rank(); rank != want.rank {
-			t.Errorf("%+v has the rank %d", want, rank)
-		}
-	}
-}
-
-// A store finishes a copy that it has begun, so each store that was asked in turn wrote one.
-func TestAStrainedSiteIsAskedForAnExtraCopyOnlyOnce(t *testing.T) {
-	s := newStory(t)
-	s.strain()
-	s.frame(1, 60)
-	s.lands(1, "ridgeway", frame.Primary)
-	i := slices.IndexFunc(s.open, func(o *Order) bool { return o.Copy.Key.N == 1 && o.Copy.Mark == frame.Extra })
-	if i < 0 {
-		t.Fatal("a crowded buffer ordered no extra copy")
-	}
-	extra := s.open[i]
-	s.wait(2 * neglectAfter)
-	if !slices.Contains(s.open, extra) {
-		t.Error("a busy store was taken for a dead one")
-	}
-}
-
-// TestAFullStoreDoesNotScatterAStream is expected to fail: see journal/bug-301-overload-outlasts-its-outage.md.
 // Each site has a third store here. At Ridgeway the stream's first home refuses every copy, and the other two keep up.
 func TestAFullStoreDoesNotScatterAStream(t *testing.T) {
 	s := newStory(t)
@@ -587,6 +394,6 @@ func TestAFullStoreDoesNotScatterAStream(t *testing.T) {
 		pieces[store.Location] += len(frames)
 	}
 	if pieces["ridgeway"] > 2*pieces["corbel"] {
-		t.Skipf("expected to fail: the stream lies in %d pieces at Ridgeway, and in %d at Corbel", pieces["ridgeway"], pieces["corbel"])
+		t.Errorf("the stream lies in %d pieces at Ridgeway, and in %d at Corbel", pieces["ridgeway"], pieces["corbel"])
 	}
 }

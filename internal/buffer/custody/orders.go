@@ -1,9 +1,8 @@
 package custody
 
 import (
-	"cmp"
+	"container/heap"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -13,124 +12,244 @@ import (
 )
 
 const (
-	// maxOrders bounds the orders in flight to one site, first copies and the
-	// rest apart. Further frames wait their turn, oldest first.
-	maxOrders = 256
-
-	// firstShare bounds the bytes of first copies in flight to one site, as a
-	// share of the buffer. The rest stay free to go to whichever site is quicker.
-	firstShare = 4
-
-	// maxDirect is the bytes in flight to one site, two seconds of a buffer's true rate, from which
-	// second copies come from the other site instead. A buffer whose own link is short would
-	// otherwise open ever more transfers, each slower, until they filled both sites' windows.
-	maxDirect = 300_000_000
-
-	// overdueAfter is the age from which a frame counts as part of a backlog.
-	overdueAfter = 5 * time.Second
-
-	// While it waits for the disks, a buffer works on one part in unfinishedShare of itself at each site, and on at least leastUnfinished frames.
-	unfinishedShare, leastUnfinished = 16, 3
-
-	// busyFor is how long the sites' disks are taken to be busy after an extra copy was last late, or a copy was refused.
-	busyFor = 10 * time.Second
-
-	// lagMargin is how much later one site's first copies must be than the
-	// other's before a stream moves, and how often one may. Moving is rare, so that
-	// each site lacks long spans of a stream and not every other frame.
-	lagMargin = time.Second
-
-	// rescueAfter is how long a first copy may take before the other site, if its
-	// link has room, is asked for one too.
-	rescueAfter = 3 * time.Second
+	// A lane has at most ordersForAStream orders for each stream, and as many more as it has finished in the last
+	// second, up to maxOrders. Further copies wait in the buffer, and so get their store only when their turn is near.
+	// Spare copies mostly go to their homes in any case, and have only maxOrders.
+	ordersForAStream, maxOrders = 4, 512
 
 	// distrustAfter is how many extra copies may fail before their source is doubted.
 	distrustAfter = 3
 
-	// A store that has acknowledged nothing for neglectAfter, beyond the time that
-	// a copy takes at slowestTransfer bytes a second, may be dead.
-	neglectAfter, slowestTransfer = 750 * time.Millisecond, 10 * frame.MiB
-
-	// withheldFor is how long a backlog is assumed after a first copy last had to wait its turn, or was overdue in a crowded buffer.
-	withheldFor = time.Second
-
 	retryAfter = 200 * time.Millisecond
-	avoidFor   = 2 * time.Second
 )
 
-// An Order asks a store for a copy.
-type Order struct {
-	Copy frame.Copy // with the mark that the store is to give it
-	To   *cluster.Node
-	// From is the store to copy from, or nil for the buffer itself.
-	From   *cluster.Node
-	Insist bool
-
-	kind   kind
-	rank   link.Rank
-	slot   *slot
-	source *slot // the copy at From
-	sent   time.Time
-}
-
-// A kind is why a copy is ordered.
+// A kind is why a copy is wanted.
 type kind uint8
 
 const (
-	firstCopy kind = iota
-	secondCopy
-	// lateCopy is a second copy of a frame that was already late. They are counted apart, so that a backlog cannot keep new frames from being ordered.
-	lateCopy
-	extraCopy
-	// spareCopy is an extra copy of a pinned frame, which frees no room.
-	spareCopy
+	noCopy    kind = iota
+	extraCopy      // a neighbour's, of a frame that the other site skips
+	liveCopy       // a site's own
+	spareCopy      // the same, if the site has time to spare
 	kinds
 )
 
-// Rank is the order's claim on the link.
-func (o *Order) Rank() link.Rank { return o.rank }
+// A slot is one copy at one site: wanted, ordered or acknowledged.
+type slot struct {
+	frame *entry
+	site  int
 
-// rank is the claim that a copy has now.
-func (c *Custody) rank(now time.Time, e *entry, site int, why kind) link.Rank {
-	switch {
-	case why == firstCopy && c.ahead(now, site):
-		return link.Ahead
-	case (why == secondCopy || why == lateCopy) && c.at(e, 1-site) && c.waitsForDisks(now):
-		// It costs the same write as an extra copy, and saves the frame. It goes by age, so that the fullest buffer is served first.
-		return link.Freeing
-	}
-	return [kinds]link.Rank{firstCopy: link.First, secondCopy: link.Live, lateCopy: link.Late, extraCopy: link.Extra, spareCopy: link.Backfill}[why]
+	store *cluster.Node // the store that acknowledged it
+	boot  uint64        // in this life of that store
+	taken time.Time
+
+	line      *line // the one that it waits in, if any
+	turn      int64 // the lowest goes first
+	index     int   // in that
+	order     *Order
+	read      time.Time // when the site last read a piece of the frame
+	readToEnd bool
+	skipped   bool // the buffer no longer waits for it
+
+	retry time.Time // no new order before
+	// tries counts the orders that were refused, and insisted those of them that insisted.
+	tries, insisted int
+	// asked is the store that was last asked and did not refuse. It may have much of the copy, or be finishing it.
+	asked *cluster.Node
+	broke bool // an order has failed on the way
+	moved bool // an order has been taken from a slow store
 }
 
-// A route is how the way to one site is doing.
-type route struct {
-	known, up  bool          // any of its stores has been tried; any answers
-	lag        time.Duration // the age of the oldest first copy in flight
-	firstBytes int64
-	direct     int64      // the bytes lately ordered from the buffer itself; older ones are waiting for the site's link, and not for ours
-	orders     [kinds]int // in flight
-	// unfinished are the frames, so far in this Step, whose room waits for the site to take their first or their extra copy.
-	unfinished struct{ frames, bytes int64 }
+// crossing reports whether the site is reading the frame, or has read all of it and has yet to answer.
+func (s *slot) crossing(now time.Time) bool {
+	return now.Sub(s.read) < timing.FrameLate || s.order != nil && s.readToEnd
+}
+
+func (s *slot) live() bool { return s.order != nil && s.order.kind == liveCopy }
+
+// An Order asks a store for a copy.
+type Order struct {
+	Number uint64     // from 1 on
+	Copy   frame.Copy // with the mark that the store is to give it
+	To     *cluster.Node
+	// From is the store to copy from, or nil for the buffer itself.
+	From   *cluster.Node
+	Rank   link.Rank
+	Insist bool
+
+	kind kind
+	slot *slot
+	sent time.Time
+}
+
+// A lane is the copies of one kind at one site.
+type lane struct {
+	waiting line
+	ordered int
+	// finished counts the orders that were carried out, as of finishedAt. Each fades in about a second.
+	finished   float64
+	finishedAt time.Time
+	front      time.Time // when the latest of them had been sent, or the lane was last empty
+}
+
+func (l *lane) lately(now time.Time) float64 {
+	return l.finished * math.Exp(-now.Sub(l.finishedAt).Seconds())
+}
+
+// lag is about how long the lane's oldest order has waited.
+func (l *lane) lag(now time.Time) time.Duration {
+	if l.ordered == 0 {
+		return 0
+	}
+	return now.Sub(l.front)
+}
+
+func (c *Custody) full(now time.Time, r *route, why kind) bool {
+	l := &r.lanes[why]
+	enough := ordersForAStream*max(len(c.streams), 2) + int(l.lately(now))
+	return l.ordered >= maxOrders || why != spareCopy && l.ordered >= enough
+}
+
+func (c *Custody) laneOf(o *Order) *lane { return &c.routes[o.slot.site].lanes[o.kind] }
+
+// want puts a copy in line for the kind of order that it needs, and calls off one that it no longer does.
+func (c *Custody) want(now time.Time, s *slot, why kind, actions *Actions) {
+	s.leaveLine()
+	l, o := &c.routes[s.site].lanes[why], s.order
+	switch {
+	case o == nil:
+	case o.kind != why:
+		c.cancel(s, actions)
+	case !s.moved && !s.crossing(now) && c.waitsForItsStore(now, o):
+		c.cancel(s, actions)
+		c.avoid(now, o.To)
+		s.asked, s.moved = nil, true
+	}
+	switch {
+	case why == noCopy:
+	case s.order != nil || now.Before(s.retry):
+		c.watch(s.frame)
+	default:
+		if s.turn = s.frame.number; why == spareCopy {
+			s.turn = -s.turn // the newest first, as on the link
+		}
+		heap.Push(&l.waiting, s)
+	}
+}
+
+// waitsForItsStore reports whether it is an order's store that is slow, and not the link.
+func (c *Custody) waitsForItsStore(now time.Time, o *Order) bool {
+	waited := now.Sub(o.sent)
+	switch o.kind {
+	case spareCopy: // any other copy may overtake it
+		return waited > timing.FrameLate && c.busy(now, o.To) && !o.slot.frame.overdue(now)
+	case extraCopy: // it may have begun, and would be written twice unless its store has fallen silent
+		return min(waited, now.Sub(c.stores[o.To].said)) > timing.FrameLate
+	default:
+		return c.laneOf(o).front.Sub(o.sent) > timing.FrameLate
+	}
+}
+
+// fill orders the copies that wait at a site, as far as its lanes have room. One copy frees no room, so
+// no more frames are begun while older ones wait in the buffer for their extra copies.
+func (c *Custody) fill(now time.Time, site int, actions *Actions) {
+	r := &c.routes[site]
+	fill := func(why kind) {
+		for l := &r.lanes[why]; len(l.waiting) > 0 && !c.full(now, r, why); {
+			c.order(now, heap.Pop(&l.waiting).(*slot), why, actions)
+		}
+	}
+	if r.answering > 1 {
+		fill(extraCopy)
+	}
+	if r.answering > 0 && !c.full(now, r, extraCopy) {
+		fill(liveCopy)
+	}
+	if r.answering > 0 {
+		fill(spareCopy)
+	}
+}
+
+// order asks a store for a copy, if there is one to ask.
+func (c *Custody) order(now time.Time, s *slot, why kind, actions *Actions) {
+	e := s.frame
+	c.watch(e)
+	o := &Order{Copy: e.Copy, Rank: link.Live, kind: why, slot: s, sent: now}
+	o.Copy.Mark = frame.Primary
+	switch {
+	case why == extraCopy:
+		o.Rank, o.Copy.Mark, o.From = link.Extra, frame.Extra, e.primary[s.site].store
+	case why == spareCopy:
+		o.Rank, o.From = link.Late, c.spareSource(s)
+	case s.site == c.quickerSite(now, e):
+		o.Rank = link.First
+	}
+	if o.To, o.Insist = c.pick(now, o); o.To == nil {
+		return
+	}
+	if s.order = o; why != extraCopy {
+		s.asked = o.To
+	}
+	c.ordered++
+	o.Number = c.ordered
+	l := c.laneOf(o)
+	if l.ordered++; l.ordered == 1 {
+		l.front = now
+	}
+	if c.split.on && why == liveCopy {
+		e.primary[1-s.site].leaveLine()
+	}
+	c.stores[o.To].ordered[why] += o.Copy.Size
+	actions.Order = append(actions.Order, o)
+}
+
+func (c *Custody) cancel(s *slot, actions *Actions) {
+	if o := s.order; o != nil {
+		c.end(o)
+		actions.Cancel = append(actions.Cancel, o)
+	}
+}
+
+// end strikes an order off. It reports false for one that had been called off.
+func (c *Custody) end(o *Order) bool {
+	if o.slot.order != o {
+		return false
+	}
+	o.slot.order = nil
+	c.laneOf(o).ordered--
+	c.stores[o.To].ordered[o.kind] -= o.Copy.Size
+	return true
+}
+
+// Read notes that a store is reading the piece of a frame that ends at an offset.
+func (c *Custody) Read(now time.Time, key frame.Key, end int64, by *cluster.Node) {
+	if e := c.byKey[key]; e != nil && by != nil {
+		s := &e.primary[c.siteOf(by)]
+		s.read, s.readToEnd = now, s.readToEnd || end >= e.Size
+	}
+	c.moved = now
 }
 
 // Taken records that an order's copy is durable, in the given life of its store.
 func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
-	if s := o.slot; s.order == o {
-		*s = slot{store: o.To, boot: boot, retry: now.Add(retryAfter)}
-		if known := c.stores[o.To]; known != nil {
-			known.took = now
-		}
-		if o.kind == secondCopy && now.Sub(o.sent) <= timing.FrameLate {
-			c.hasRoom[c.siteOf(o.To)] = true
-		}
+	if !c.end(o) {
+		return
 	}
+	s, l := o.slot, c.laneOf(o)
+	*s = slot{frame: s.frame, site: s.site, store: o.To, boot: boot, taken: now, retry: now.Add(retryAfter)}
+	c.touch(s.frame)
+	l.finished, l.finishedAt, c.moved = l.lately(now)+1, now, now
+	if o.sent.After(l.front) {
+		l.front = o.sent
+	}
+	c.routes[s.site].noteStrain(c.busy(now, o.To) || o.kind == extraCopy && c.extraWasSlow(now, o))
 }
 
 // Broke records that an order failed on the way: the store did not answer, or lost its source.
 // The first time, that is not held against the store, since the copy would cross the link again to any other.
 func (c *Custody) Broke(now time.Time, o *Order) {
-	if s := o.slot; s.order == o && !s.broke && o.source == nil {
-		s.order, s.retry, s.broke = nil, now.Add(retryAfter), true
+	if s := o.slot; !s.broke && o.kind != extraCopy && c.end(o) {
+		s.retry, s.broke, s.readToEnd = now.Add(retryAfter), true, false
 		return
 	}
 	c.Refused(now, o)
@@ -138,343 +257,46 @@ func (c *Custody) Broke(now time.Time, o *Order) {
 
 // Refused records that an order failed in any other way.
 func (c *Custody) Refused(now time.Time, o *Order) {
-	if s := o.slot; s.order == o {
-		s.order, s.retry, s.begun = nil, now.Add(retryAfter), nil
-		if c.refused[c.siteOf(o.To)] = now; o.Insist {
-			s.insisted++
-		}
-		// The copy to be doubled may have rotted. Asking for it again costs nothing if it has not.
-		if s.tries++; o.source != nil && o.source.store == o.From && s.tries%distrustAfter == 0 {
-			o.source.store = nil
-		}
-		if known := c.stores[o.To]; known != nil {
-			known.avoid = now.Add(avoidFor)
-		}
-	}
-}
-
-func (c *Custody) siteOf(n *cluster.Node) int { return slices.Index(c.sites[:], n.Location) }
-
-// survey works out how each link is doing.
-func (c *Custody) survey(now time.Time) {
-	before := c.links
-	c.links = [2]route{}
-	for n, s := range c.stores {
-		c.links[c.siteOf(n)].known, s.ordered = true, 0
-		if s.boot != 0 {
-			c.links[c.siteOf(n)].up, s.heard = true, now
-		}
-	}
-	for site, l := range c.links {
-		c.hasRoom[site] = c.hasRoom[site] || !l.up
-		if l.up && before[site].known && !before[site].up {
-			c.returned = now
-		}
-	}
-	for _, e := range c.frames {
-		for site := range c.sites {
-			if o := e.primary[site].order; c.neglected(now, o) {
-				c.stores[o.To].avoid = now.Add(retryAfter)
-				c.links[site].orders[o.kind]++
-				if o.kind == firstCopy { // it may be the whole link that is slow
-					c.links[site].lag = max(c.links[site].lag, now.Sub(o.sent))
-				}
-			} else {
-				c.links[site].count(now, o)
-			}
-			// A break is held against a store only if it went on answering. Otherwise it was the connection that broke.
-			if known := c.stores[e.primary[site].begun]; known != nil && known.boot == 0 {
-				e.primary[site].broke = false
-			}
-			c.links[site].count(now, e.extra[site].order)
-			c.countOrdered(e.primary[site].order)
-			c.countOrdered(e.extra[site].order)
-			if o := e.extra[site].order; o != nil && o.kind == extraCopy && now.Sub(o.sent) > timing.FrameLate {
-				c.disksBusy = now
-			}
-		}
-	}
-}
-
-// countOrdered adds an order, if there is one, to what its store has yet to take.
-func (c *Custody) countOrdered(o *Order) {
-	if o != nil && c.stores[o.To] != nil {
-		c.stores[o.To].ordered += o.Copy.Size
-	}
-}
-
-// waitsForDisks reports whether the buffer is crowded, and it is the sites' disks that set the pace, and not their links.
-// An extra copy crosses no link, so only disks make it late.
-func (c *Custody) waitsForDisks(now time.Time) bool {
-	return c.crowded() && now.Sub(c.disksBusy) < busyFor
-}
-
-// strained reports whether a store of a site has lately refused a copy.
-func (c *Custody) strained(now time.Time, site int) bool { return now.Sub(c.refused[site]) < busyFor }
-
-// ahead reports whether the next frame's first copy should give way. One copy frees no room, so a crowded
-// buffer whose first copies all went first would refuse frames for as long as those kept the disks busy.
-func (c *Custody) ahead(now time.Time, site int) bool {
-	older := c.links[site].unfinished
-	return c.waitsForDisks(now) && older.frames >= leastUnfinished && older.bytes > c.capacity/unfinishedShare
-}
-
-// countUnfinished is told of the frames in their order, once their copies are ordered.
-func (c *Custody) countUnfinished(e *entry) {
-	for site := range c.sites {
-		first, extra := e.primary[site].order, e.extra[site].order
-		if first != nil && first.kind == firstCopy || extra != nil && extra.kind == extraCopy {
-			c.links[site].unfinished.frames++
-			c.links[site].unfinished.bytes += e.Size
-		}
-	}
-}
-
-// neglected reports whether the store of a first or an extra copy may have died. It takes
-// seconds to be sure, which a crowded buffer does not have. So it asks another store for the
-// extra copy, and for the next first copies: this one may be half across the link.
-func (c *Custody) neglected(now time.Time, o *Order) bool {
-	if o == nil || o.kind != firstCopy && o.kind != extraCopy || !c.crowded() || c.stores[o.To] == nil {
-		return false
-	}
-	// At a strained site the store is more likely busy. It would finish the copy all the same, and the frame would cost a write more.
-	if o.kind == extraCopy && c.strained(now, c.siteOf(o.To)) {
-		return false
-	}
-	patience := neglectAfter + time.Duration(o.Copy.Size)*time.Second/slowestTransfer
-	return now.Sub(o.sent) > patience && now.Sub(c.stores[o.To].took) > patience
-}
-
-func (l *route) count(now time.Time, o *Order) {
-	if o == nil {
+	if !c.end(o) {
 		return
 	}
-	l.orders[o.kind]++
-	if o.From == nil && o.kind != lateCopy && now.Sub(o.sent) <= timing.SecondSite {
-		l.direct += o.Copy.Size
+	s := o.slot
+	s.retry, s.asked, s.read, s.readToEnd = now.Add(retryAfter), nil, time.Time{}, false
+	if c.avoid(now, o.To); o.Insist {
+		s.insisted++
 	}
-	if o.kind == firstCopy {
-		l.firstBytes += o.Copy.Size
-		l.lag = max(l.lag, now.Sub(o.sent))
+	// The copy to be doubled may have rotted. Asking for it again costs nothing if it has not.
+	source := &s.frame.primary[s.site]
+	if s.tries++; o.kind == extraCopy && source.store == o.From && s.tries%distrustAfter == 0 {
+		source.store = nil
 	}
+	c.touch(s.frame)
 }
 
-// order asks for whichever copies of a frame are due.
-func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
-	at := [2]bool{c.at(e, 0), c.at(e, 1)}
-	// A pinned frame frees no room until both sites have it, so in a crowded
-	// buffer's backlog it gives way to the frames that one site's word will free.
-	// That spares the links, and not the disks.
-	givesWay := e.Mark == frame.Pinned && c.crowded() && (now.Sub(e.since) > overdueAfter || len(c.claims) > 0) && !(c.waitsForDisks(now) && c.links[0].up && c.links[1].up)
-	first := !at[0] && !at[1] && !givesWay
-	if first && !c.chooseFirst(now, e) {
-		c.withheld = now
-		return
-	}
-	if first && c.crowded() && now.Sub(e.since) > overdueAfter {
-		c.withheld = now
-	}
-	backlog := now.Sub(c.withheld) < withheldFor
-	// The sites cannot see the first copies that wait here, and would fetch this frame before them.
-	if !first && !at[0] && !at[1] && backlog {
-		c.cancel(&e.primary[0], actions)
-		c.cancel(&e.primary[1], actions)
-		return
-	}
+// A line is a heap of the copies that wait to be ordered.
+type line []*slot
 
-	for site := range c.sites {
-		switch {
-		case at[site]:
-			if o := e.extra[site].order; c.neglected(now, o) {
-				c.stores[o.To].avoid = now.Add(retryAfter)
-				c.cancel(&e.extra[site], actions)
-			}
-			if !c.held(e, site) && (c.crowded() || !c.links[1-site].up || e.delay(now) > timing.FrameLate) {
-				why := extraCopy
-				if e.Mark == frame.Pinned {
-					why = spareCopy
-				}
-				// A spare copy would take the disks from the second copies, which free the pins.
-				if why == extraCopy || !c.links[1-site].up || !c.strained(now, site) {
-					c.send(now, e, site, &e.extra[site], why, actions)
-				}
-			}
-		case first && (site == e.first || c.needsRescue(now, e, site)):
-			c.send(now, e, site, &e.primary[site], firstCopy, actions)
-		case first && backlog && c.crowded() && e.primary[site].order == nil:
-			// A second copy would free no more room, and would take its share of the link from the first copies that do.
-		case now.Sub(e.since) > timing.FrameLate:
-			if o := e.primary[site].order; o != nil && o.kind == secondCopy && now.Sub(o.sent) > timing.FrameLate {
-				c.hasRoom[site] = false
-			}
-			c.send(now, e, site, &e.primary[site], lateCopy, actions)
-		default:
-			c.send(now, e, site, &e.primary[site], secondCopy, actions)
-		}
-	}
+func (l line) Len() int           { return len(l) }
+func (l line) Less(i, j int) bool { return l[i].turn < l[j].turn }
+
+func (l line) Swap(i, j int) {
+	l[i], l[j] = l[j], l[i]
+	l[i].index, l[j].index = i, j
 }
 
-// chooseFirst picks the site that is to have a frame first, and reports whether
-// either can take it now.
-func (c *Custody) chooseFirst(now time.Time, e *entry) bool {
-	if e.first != unchosen && e.primary[e.first].order != nil {
-		return true
-	}
-	site := c.firstSite[e.Key.Stream]
-	if c.links[site].lag > c.links[1-site].lag+lagMargin && c.links[1-site].up && now.Sub(c.switched) > lagMargin {
-		site = 1 - site
-		c.firstSite[e.Key.Stream], c.switched = site, now
-	}
-	if e.primary[site].tries > e.primary[1-site].tries {
-		site = 1 - site
-	}
-	for _, e.first = range []int{site, 1 - site} {
-		if l := c.links[e.first]; (l.up || c.crowded()) && l.firstBytes <= c.capacity/firstShare && l.orders[firstCopy] < maxOrders {
-			if to, _ := c.pick(now, e, e.first, &e.primary[e.first]); to != nil {
-				return true
-			}
-		}
-	}
-	e.first = unchosen
-	return false
+func (l *line) Push(x any) {
+	s := x.(*slot)
+	s.line, s.index, *l = l, len(*l), append(*l, s)
 }
 
-// needsRescue reports whether a frame's first copy is so slow that the other site should make one too.
-// That site must have room. When both links are short, every rescue is a frame that crosses twice.
-func (c *Custody) needsRescue(now time.Time, e *entry, site int) bool {
-	slow := e.primary[1-site].order
-	return slow != nil && now.Sub(slow.sent) > rescueAfter && c.hasRoom[site] && c.links[site].lag < lagMargin
+func (l *line) Pop() any {
+	s := (*l)[len(*l)-1]
+	s.line, *l = nil, (*l)[:len(*l)-1]
+	return s
 }
 
-// send orders a slot's copy, or orders it again if its rank has changed.
-func (c *Custody) send(now time.Time, e *entry, site int, s *slot, why kind, actions *Actions) {
-	rank := c.rank(now, e, site, why)
-	if o := s.order; o != nil && (o.kind == firstCopy) == (why == firstCopy) && differ(o.rank, rank) {
-		c.rerank(s, rank, actions)
-	}
-	if s.order != nil && (s.order.kind == firstCopy) == (why == firstCopy) || now.Before(s.retry) || c.links[site].orders[why] >= maxOrders {
-		return
-	}
-	if s.order == nil && !c.links[site].up && !c.crowded() {
-		return
-	}
-	if s != &e.extra[site] && c.mayReconnect(now, s.store) {
-		return
-	}
-	o := &Order{Copy: e.Copy, kind: why, rank: rank, slot: s, sent: now}
-	if why == secondCopy || why == lateCopy {
-		var ok bool
-		if o.From, ok = c.secondSource(e, site); !ok || s.order == nil && c.awaitsHome(now, e, site) {
-			return
-		}
-	}
-	if s.order != nil {
-		o.To, o.Insist = s.order.To, s.order.Insist // it may have begun, and must not cross twice
-	} else if o.To, o.Insist = c.pick(now, e, site, s); o.To == nil {
-		return
-	}
-	o.Copy.Mark = frame.Primary
-	if s == &e.extra[site] {
-		o.Copy.Mark, o.From, o.source = frame.Extra, e.primary[site].store, &e.primary[site]
-	}
-	c.cancel(s, actions)
-	if s.order = o; o.source == nil {
-		s.begun = o.To
-	}
-	c.links[site].count(now, o)
-	c.countOrdered(o)
-	actions.Order = append(actions.Order, o)
-}
-
-// differ reports whether a copy must be ordered again to change its rank. A store makes a Live one Late by itself.
-func differ(was, is link.Rank) bool { return was != is && (was != link.Live || is != link.Late) }
-
-// rerank orders a copy again from the same store, at another rank.
-func (c *Custody) rerank(s *slot, rank link.Rank, actions *Actions) {
-	o := *s.order
-	c.cancel(s, actions)
-	o.rank, s.order = rank, &o
-	actions.Order = append(actions.Order, &o)
-}
-
-// secondSource chooses where a site gets its second copy: a store of the other site, or nil for the
-// buffer. It reports false if the copy must wait. After a failure, the sites may be cut off from each other.
-func (c *Custody) secondSource(e *entry, site int) (from *cluster.Node, ok bool) {
-	switch s := &e.primary[site]; {
-	case s.order != nil:
-		return s.order.From, true
-	case c.links[site].direct < maxDirect || c.crowded():
-		// A crowded buffer needs its pins back, and the other site's link may be the one that sags.
-		return nil, true
-	default:
-		return e.primary[1-site].store, c.at(e, 1-site) && s.tries == 0 && !s.broke
-	}
-}
-
-// mayReconnect reports whether a store has only just stopped answering. One broken connection looks
-// like that, and all the frames that the store has would otherwise cross the link again, to another.
-func (c *Custody) mayReconnect(now time.Time, n *cluster.Node) bool {
-	known := c.stores[n]
-	return known != nil && known.boot == 0 && now.Sub(known.heard) < avoidFor
-}
-
-// awaitsHome reports whether a site has only just come back, and the frame's first home there has yet to answer. The site's
-// keepers are asking that store for the frame too. If the buffer asked whichever store answered first, the frame would cross twice.
-func (c *Custody) awaitsHome(now time.Time, e *entry, site int) bool {
-	if now.Sub(c.returned) > avoidFor {
-		return false
-	}
-	home := c.stores[c.placement.Homes(c.sites[site], e.Key)[0]]
-	return home != nil && (home.boot == 0 || now.Before(home.avoid))
-}
-
-// pick chooses the store for a slot: the one that has begun the copy, or else the first of the frame's homes that is up
-// and has not just refused. If all have, it insists on each in turn. At a strained site, the homes that have the
-// least on order come first. A few streams have only a few first homes, and the other stores would idle.
-func (c *Custody) pick(now time.Time, e *entry, site int, s *slot) (to *cluster.Node, insist bool) {
-	if known := c.stores[s.begun]; known != nil && known.boot != 0 {
-		return s.begun, false
-	} else if c.mayReconnect(now, s.begun) {
-		return nil, false
-	}
-	var reluctant []*cluster.Node
-	homes := c.placement.Homes(c.sites[site], e.Key)
-	if c.strained(now, site) {
-		slices.SortStableFunc(homes, func(a, b *cluster.Node) int { return cmp.Compare(c.onOrder(a), c.onOrder(b)) })
-	}
-	for _, n := range homes {
-		known := c.stores[n]
-		switch {
-		case s == &e.extra[site] && n == e.primary[site].store:
-		case known == nil:
-			// A buffer keeps to its near stores, until the choice is a stranger or a refused frame.
-			if c.crowded() {
-				return n, false
-			}
-		case known.boot == 0:
-		case now.Before(known.avoid):
-			reluctant = append(reluctant, n)
-		default:
-			return n, false
-		}
-	}
-	if len(reluctant) == 0 {
-		return nil, false
-	}
-	return reluctant[s.insisted%len(reluctant)], true
-}
-
-// onOrder is the bytes that a store has yet to take. A stranger counts as the busiest, so that it stays the last choice.
-func (c *Custody) onOrder(n *cluster.Node) int64 {
-	if known := c.stores[n]; known != nil {
-		return known.ordered
-	}
-	return math.MaxInt64
-}
-
-func (c *Custody) cancel(s *slot, actions *Actions) {
-	if s.order != nil {
-		actions.Cancel = append(actions.Cancel, s.order)
-		s.order = nil
+func (s *slot) leaveLine() {
+	if s.line != nil {
+		heap.Remove(s.line, s.index)
 	}
 }

@@ -1,0 +1,102 @@
+package custody
+
+import (
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+)
+
+// gapLength is for how long a site that has skipped a frame leaves that frame's stream to the other site.
+// A site that cannot keep up then lacks a few long spans, and not every other frame of every stream.
+const gapLength = 16 * time.Second
+
+// A gap is the frames of a stream that arrive until a certain time, and that one site takes only if it has time.
+type gap struct {
+	site  int
+	until time.Time
+}
+
+func (c *Custody) inGap(s *slot) bool {
+	g := c.gaps[s.frame.Key.Stream]
+	return g.site == s.site && s.frame.since.Before(g.until) && !c.split.on && !c.routes[1-s.site].down()
+}
+
+// primaryWanted is how a site is to take a frame. Both sites take every frame, oldest first. A copy that
+// the frame's room does not wait for is spare: it gets only the time that the site has left over.
+func (c *Custody) primaryWanted(now time.Time, e *entry, site int) kind {
+	mine, other := &e.primary[site], &e.primary[1-site]
+	switch {
+	case c.has(mine):
+		return noCopy
+	case mine.skipped, c.inGap(mine), c.split.on && c.has(other):
+		return spareCopy
+	case c.split.on && c.leftToOther(now, mine, other):
+		if c.watch(e); now.Sub(e.since) < timing.FrameLate {
+			return noCopy
+		}
+		return spareCopy
+	case e.Mark == frame.Pinned && c.crowded() && (c.split.on || c.routes[1-site].down()):
+		return spareCopy // one site can free the other frames' room, but not this one's
+	}
+	return liveCopy
+}
+
+// noteSkip decides whether the buffer has stopped waiting for a site to take a frame that the other has.
+func (c *Custody) noteSkip(now time.Time, mine, other *slot) {
+	switch {
+	case c.has(mine) || !c.has(other):
+		mine.skipped = false
+	case !mine.skipped && c.tooFarBehind(now, mine, other):
+		if mine.skipped = true; mine.live() && c.linkIsShort(now, mine.site) {
+			c.gaps[mine.frame.Key.Stream] = gap{mine.site, mine.frame.since.Add(gapLength)}
+		}
+	case !mine.skipped || mine.crossing(now):
+		c.watch(mine.frame)
+	}
+}
+
+// linkIsShort reports whether a site that skips frames is likely to go on doing so.
+func (c *Custody) linkIsShort(now time.Time, site int) bool {
+	r := &c.routes[site]
+	return !r.down() && now.Sub(r.returned) > gapLength && !c.split.on && !c.storesSetThePace()
+}
+
+// tooFarBehind goes by how long the other site has had the frame, or in a small buffer by how much more it has.
+func (c *Custody) tooFarBehind(now time.Time, mine, other *slot) bool {
+	switch lead := c.bytesAt[only(other.site)] - c.bytesAt[only(mine.site)]; {
+	case c.routes[mine.site].down():
+		return c.crowded() || mine.frame.relayed || now.Sub(mine.frame.since) > timing.FrameLate
+	case c.awaits(now, mine):
+		return false
+	case c.split.on:
+		return c.crowded() || now.Sub(mine.frame.since) > timing.SecondSite
+	case c.bothStrained(): // the other site has little time to spare either, so only a long lead is worth it
+		return now.Sub(other.taken) > 4*timing.SecondSite || lead > c.room()/2
+	default:
+		return now.Sub(other.taken) > timing.SecondSite || lead > c.room()/2
+	}
+}
+
+// awaits reports whether a copy is crossing its link, and the buffer can afford to let it finish.
+func (c *Custody) awaits(now time.Time, s *slot) bool {
+	return s.crossing(now) && !c.has(s) && !c.crowded() && !s.frame.relayed
+}
+
+// spareSource is where a spare copy comes from, or nil for the buffer. In a split, the short link may be the readout's
+// own, so it is the other site's store. After a failure, the sites may be cut off from each other.
+func (c *Custody) spareSource(s *slot) *cluster.Node {
+	if other := &s.frame.primary[1-s.site]; c.split.on && c.has(other) && s.tries == 0 && !s.broke {
+		return other.store
+	}
+	return nil
+}
+
+// extraWanted has a site hold the frames that the other skips. A pinned frame's second copy is the buffer's own.
+func (c *Custody) extraWanted(e *entry, site int) kind {
+	if e.primary[1-site].skipped && e.Mark != frame.Pinned && !c.held(e, site) {
+		return extraCopy
+	}
+	return noCopy
+}

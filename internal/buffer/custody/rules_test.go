@@ -1,0 +1,237 @@
+package custody
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+)
+
+const moment = 100 * time.Millisecond
+
+func withoutPins(t *testing.T) *story {
+	s := newStory(t)
+	s.pinShare = 0
+	return s
+}
+
+func (s *story) reads(n uint32, site string) {
+	s.Read(s.now, frame.Key{Stream: "s", N: n}, 0, s.config.Node(site+"0"))
+}
+
+// hasOnOrder compares a frame's orders with a list such as "corbel live, ridgeway extra".
+func (s *story) hasOnOrder(n uint32, want string) {
+	s.Helper()
+	var got []string
+	names := map[link.Rank]string{link.First: "live", link.Live: "live", link.Extra: "extra", link.Late: "spare"}
+	for _, o := range s.open {
+		if o.Copy.Key.N == n {
+			got = append(got, fmt.Sprint(o.To.Location, " ", names[o.Rank]))
+		}
+	}
+	if slices.Sort(got); strings.Join(got, ", ") != want {
+		s.Fatalf("frame %d has %q on order; want %q", n, got, want)
+	}
+}
+
+// bothLate makes frame 0 late at both sites.
+func (s *story) bothLate() {
+	s.frame(0, 1)
+	s.wait(timing.FrameLate + moment)
+	s.wait(moment)
+}
+
+func TestOnlyASiteThatIsWellAheadHoldsFrames(t *testing.T) {
+	s := withoutPins(t)
+	s.frame(0, 1)
+	s.hasOnOrder(0, "corbel live, ridgeway live")
+	s.lands(0, "corbel", frame.Primary)
+	s.wait(timing.SecondSite)
+	s.hasOnOrder(0, "ridgeway live")
+	s.wait(moment)
+	s.hasOnOrder(0, "corbel extra, ridgeway spare")
+}
+
+func TestASiteThatSkipsAFrameSkipsASpanOfItsStream(t *testing.T) {
+	s := withoutPins(t)
+	s.frame(0, 1)
+	s.lands(0, "corbel", frame.Primary)
+	s.wait(timing.SecondSite + moment)
+	s.frame(1, 1)
+	s.hasOnOrder(1, "corbel live, ridgeway spare")
+	s.lands(1, "corbel", frame.Primary)
+	s.wait(gapLength)
+	s.frame(2, 1)
+	s.hasOnOrder(2, "corbel live, ridgeway live")
+}
+
+func TestAFrameThatIsCrossingGetsNoExtraCopy(t *testing.T) {
+	s := withoutPins(t)
+	s.frame(0, 1)
+	s.lands(0, "ridgeway", frame.Primary)
+	for range 10 {
+		s.reads(0, "corbel")
+		s.wait(time.Second)
+	}
+	s.hasOnOrder(0, "corbel live")
+	s.wait(timing.FrameLate)
+	s.hasOnOrder(0, "corbel spare, ridgeway extra")
+}
+
+func TestAPinnedFrameGetsNoExtraCopy(t *testing.T) {
+	s := newStory(t)
+	s.frame(0, 1)
+	s.lands(0, "ridgeway", frame.Primary)
+	s.wait(time.Hour)
+	s.hasOnOrder(0, "corbel spare")
+	if from := s.order(0, "corbel", frame.Primary).From; from != nil {
+		t.Errorf("the buffer leaves the copy that frees its pin to %s", from.Name)
+	}
+}
+
+func TestSitesWhoseLinksAreBothShortTakeDifferentFrames(t *testing.T) {
+	s := withoutPins(t)
+	s.bothLate()
+	s.hasOnOrder(0, "corbel spare, ridgeway live")
+	s.frame(1, 1)
+	s.hasOnOrder(1, "corbel live") // Ridgeway lags
+}
+
+func TestInASplitAFrameLeavesTheReadoutOnce(t *testing.T) {
+	s := withoutPins(t)
+	s.bothLate()
+	s.frame(1, 1)
+	s.lands(1, "corbel", frame.Primary)
+	second := s.order(1, "ridgeway", frame.Primary)
+	if second.From == nil || second.From.Location != "corbel" {
+		t.Fatalf("the second copy comes from %v", second.From)
+	}
+	s.Broke(s.now, second)
+	if s.wait(retryAfter); s.order(1, "ridgeway", frame.Primary).From != nil {
+		t.Fatal("the other site was tried again, though the two may be cut off from each other")
+	}
+}
+
+func TestBusyStoresEndASplitUntilTheBacklogHasGrown(t *testing.T) {
+	s := withoutPins(t)
+	s.bothLate()
+	s.busy = true
+	for n := uint32(1); n < 5; n++ {
+		s.frame(n, 1)
+		s.lands(n, "corbel", frame.Primary)
+	}
+	s.hasOnOrder(0, "corbel live, ridgeway live")
+	s.wait(0)
+	s.frame(5, s.capacity/marginShare+1)
+	s.hasOnOrder(0, "corbel live, ridgeway spare")
+	s.frame(6, s.capacity/marginShare+1) // this split loses ground too
+	s.hasOnOrder(0, "corbel live, ridgeway live")
+}
+
+func TestInACrowdedBufferPinnedFramesGiveWayToThoseThatOneSiteCanFree(t *testing.T) {
+	s := newStory(t)
+	s.siteIs("corbel", 0)
+	s.frame(0, 20)
+	s.frame(1, 80)
+	s.wait(moment)
+	s.hasOnOrder(0, "ridgeway spare")
+	s.hasOnOrder(1, "ridgeway live")
+}
+
+func TestASiteFinishesFramesBeforeItBeginsMore(t *testing.T) {
+	const lane = 2 * ordersForAStream
+	s := withoutPins(t)
+	s.siteIs("corbel", 0)
+	for n := range uint32(lane) {
+		s.frame(n, 1)
+		s.lands(n, "ridgeway", frame.Primary)
+	}
+	s.wait(time.Minute)
+	s.frame(lane, 1)
+	s.hasOnOrder(lane, "")
+	s.lands(0, "ridgeway", frame.Extra)
+	s.hasOnOrder(lane, "ridgeway live")
+}
+
+func TestBusyStoresShareOneStreamsFrames(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		s := newStory(t)
+		s.busy = busy
+		s.frame(0, 1)
+		s.lands(0, "ridgeway", frame.Primary)
+		asked := map[string]bool{}
+		for n := uint32(1); n < 5; n++ {
+			s.frame(n, 1)
+			asked[s.order(n, "ridgeway", frame.Primary).To.Name] = true
+		}
+		if (len(asked) > 1) != busy {
+			t.Errorf("%v are asked (the home is busy: %t)", asked, busy)
+		}
+	}
+}
+
+// A store finishes a copy that it has begun, so each store that is asked in turn would write one.
+func TestAnOrderLeavesItsStoreOnlyIfOthersHaveOvertakenIt(t *testing.T) {
+	s := newStory(t)
+	s.siteIs("corbel", 0)
+	s.frame(0, 1)
+	first := s.open[0]
+	if s.wait(time.Minute); !slices.Contains(s.open, first) {
+		t.Fatal("a slow site was taken for a slow store")
+	}
+	s.frame(1, 1)
+	s.lands(1, "ridgeway", frame.Primary)
+	if s.wait(moment); s.order(0, "ridgeway", frame.Primary).To == first.To {
+		t.Fatal("the order stays with its store")
+	}
+}
+
+func TestACopyThatOnlyWaitsForItsDiskStaysWithItsStore(t *testing.T) {
+	s := newStory(t)
+	s.siteIs("corbel", 0)
+	s.frame(0, 1)
+	first := s.open[0]
+	s.Read(s.now, first.Copy.Key, first.Copy.Size, first.To)
+	s.wait(time.Minute)
+	s.frame(1, 1)
+	s.lands(1, "ridgeway", frame.Primary)
+	if s.wait(moment); !slices.Contains(s.open, first) {
+		t.Fatal("it will be written twice")
+	}
+}
+
+func TestAnExtraCopyStaysWithItsStoreUntilThatFallsSilent(t *testing.T) {
+	s := withoutPins(t)
+	s.frame(0, 60)
+	s.lands(0, "ridgeway", frame.Primary)
+	extra := s.open[slices.IndexFunc(s.open, func(o *Order) bool { return o.Copy.Mark == frame.Extra })]
+	for range 10 {
+		s.StoreSays(s.now, extra.To, false)
+		if s.wait(time.Second); !slices.Contains(s.open, extra) {
+			t.Fatal("a slow store was taken for a dead one")
+		}
+	}
+	if s.wait(timing.FrameLate); slices.Contains(s.open, extra) {
+		t.Fatal("the order stays with a silent store")
+	}
+}
+
+func TestAStepDoesNotLookAtFramesThatOnlyWait(t *testing.T) {
+	const frames = 20_000
+	s := withoutPins(t)
+	s.capacity = 10 * frames
+	for n := range uint32(frames) {
+		s.frame(n, 1)
+	}
+	for range 3 {
+		s.wait(timing.SecondSite)
+	}
+	if len(s.underWay) > 3*maxOrders {
+		t.Errorf("%d of %d frames are looked at again and again", len(s.underWay), frames)
+	}
+}

@@ -1,0 +1,108 @@
+package custody
+
+import (
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/timing"
+)
+
+const (
+	// splitHold is how long a split goes on after a frame was last late at both sites.
+	// It doubles, up to maxSplitHold, each time that frames are soon late again.
+	splitHold, maxSplitHold = 10 * time.Second, 160 * time.Second
+	// An extra copy crosses no link. If it takes longer than slowExtra, its stores are short of time.
+	slowExtra = timing.FrameLate / 2
+	// A backlog has grown once it is one part in marginShare of the buffer above its least. Less may be chance.
+	marginShare = 8
+)
+
+// While both sites are late, and links are the reason, the sites split the frames: each is left to one of them.
+// Two short links then add up, and a frame leaves the readout only once.
+//
+// A split costs the stores more, so it ends if they are busy. If the backlog then grows while they have time, that
+// proves that the links are short. The split begins again, and busy stores end it only if the backlog grows again.
+type split struct {
+	on, barred, proven bool
+
+	late time.Time     // when a frame was last late at both sites
+	hold time.Duration // for how long that counts
+	// The backlog is the bytes that no site has, with all that were ever refused.
+	refused, leastBacklog int64
+}
+
+// noteLateness is told of each frame that is under way.
+func (s *split) noteLateness(now time.Time, e *entry) {
+	if e.sites != noSite || now.Sub(e.since) <= timing.FrameLate+Crossing(e.Size) {
+		return
+	}
+	switch calm := now.Sub(s.late); {
+	case calm > s.hold+3*splitHold:
+		s.hold = splitHold
+	case calm > s.hold:
+		s.hold = min(2*s.hold, maxSplitHold)
+	}
+	s.late = now
+}
+
+// leftToOther reports whether, in a split, a frame that no site has is the other site's. A new one goes
+// to the quicker site, and a late one to whichever has room for it first.
+func (c *Custody) leftToOther(now time.Time, mine, other *slot) bool {
+	switch {
+	case mine.live() != other.live():
+		return other.live()
+	case mine.crossing(now) != other.crossing(now):
+		return other.crossing(now)
+	case !mine.live() && now.Sub(mine.frame.since) >= timing.FrameLate:
+		return false
+	}
+	return other.site == c.quickerSite(now, mine.frame)
+}
+
+// quickerSite is the stream's first site, unless the other is well ahead.
+func (c *Custody) quickerSite(now time.Time, e *entry) int {
+	first := c.placement.FirstSite(e.Key.Stream)
+	if c.routes[first].lanes[liveCopy].lag(now) > c.routes[1-first].lanes[liveCopy].lag(now)+timing.FrameLate {
+		return 1 - first
+	}
+	return first
+}
+
+// extraWasSlow also holds for a small copy that took as long as those that are queueing for the link do.
+func (c *Custody) extraWasSlow(now time.Time, o *Order) bool {
+	r, took := &c.routes[o.slot.site], now.Sub(o.sent)
+	return took > slowExtra || len(r.lanes[liveCopy].waiting) > 0 && took > r.lanes[liveCopy].lag(now)
+}
+
+// noteStrain is told of each copy that a site has made, and whether its store was short of time.
+func (r *route) noteStrain(strained bool) {
+	const kept = 7.0 / 8
+	if r.strain *= kept; strained {
+		r.strain += 1 - kept
+	}
+}
+
+// strained reports whether a third of the site's latest copies found their store short of time.
+func (r *route) strained() bool { return r.strain > 1.0/3 }
+
+func (c *Custody) storesSetThePace() bool { return c.routes[0].strained() || c.routes[1].strained() }
+
+func (c *Custody) bothStrained() bool { return c.routes[0].strained() && c.routes[1].strained() }
+
+// decideSplit begins or ends a split, and reports whether it has.
+func (c *Custody) decideSplit(now time.Time) bool {
+	s, was := &c.split, c.split.on
+	backlog := c.bytesAt[noSite] + s.refused
+	needed := min(c.routes[0].answering, c.routes[1].answering) > 0 && now.Sub(s.late) < s.hold
+	switch grown := backlog > s.leastBacklog+c.room()/marginShare; {
+	case !needed:
+		s.barred, s.proven = c.storesSetThePace(), false
+	case s.barred && grown && !c.bothStrained():
+		s.barred, s.proven = false, true
+	case c.storesSetThePace() && (grown || !s.proven):
+		s.barred = true
+	}
+	if s.on = needed && !s.barred; s.on != was || !needed || backlog < s.leastBacklog {
+		s.leastBacklog = backlog
+	}
+	return s.on != was
+}

@@ -1,0 +1,144 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+)
+
+const (
+	// avoidFor is how long a store that has refused a copy is left alone. It is also how long one that does not answer
+	// is waited for: only a connection may have broken, and its frames would cross the link again to any other.
+	avoidFor = 2 * time.Second
+	// busyFor is how long a store's word that it is busy holds.
+	busyFor = 5 * time.Second
+)
+
+// A store is what the buffer knows of one.
+type store struct {
+	boot    uint64    // 0 while it does not answer
+	stepped uint64    // its boot at the last Step
+	heard   time.Time // when it was last known to answer
+	avoid   time.Time // until when it is left alone
+	busy    bool
+	said    time.Time // when it last said whether it is
+	// ordered is the bytes of this buffer's that it has yet to take.
+	ordered [kinds]int64
+}
+
+// A route is the way to one site.
+type route struct {
+	tried, answering int // of its stores
+	returned         time.Time
+	strain           float64 // the share of its latest copies whose store was short of time
+	lanes            [kinds]lane
+}
+
+func (r *route) down() bool { return r.tried > 0 && r.answering == 0 }
+
+// StoreIs records the life that a store is in, or 0 if it does not answer.
+func (c *Custody) StoreIs(n *cluster.Node, boot uint64) {
+	if c.stores[n] == nil {
+		c.stores[n] = &store{stepped: ^boot}
+	}
+	c.stores[n].boot = boot
+}
+
+// StoreSays records whether a store calls itself busy.
+func (c *Custody) StoreSays(now time.Time, n *cluster.Node, busy bool) {
+	if known := c.stores[n]; known != nil {
+		known.busy, known.said = busy, now
+	}
+}
+
+func (c *Custody) busy(now time.Time, n *cluster.Node) bool {
+	return c.stores[n].busy && now.Sub(c.stores[n].said) < busyFor
+}
+
+// overdue reports whether keepers may be about to ask the frame's first home for it. At another it would cross twice.
+func (e *entry) overdue(now time.Time) bool { return now.Sub(e.since) > 2*timing.SecondSite }
+
+// HearsAStore reports whether any store of either site answers.
+func (c *Custody) HearsAStore() bool { return c.routes[0].answering+c.routes[1].answering > 0 }
+
+func (c *Custody) siteOf(n *cluster.Node) int { return slices.Index(c.sites[:], n.Location) }
+
+func (c *Custody) avoid(now time.Time, n *cluster.Node) { c.stores[n].avoid = now.Add(avoidFor) }
+
+// countStores counts those that answer, and reports whether any has come, gone or restarted.
+func (c *Custody) countStores(now time.Time) (changed bool) {
+	var tried, answering [2]int
+	for n, s := range c.stores {
+		if tried[c.siteOf(n)]++; s.boot != 0 {
+			answering[c.siteOf(n)]++
+			s.heard = now
+		}
+		changed, s.stepped = changed || s.stepped != s.boot, s.boot
+	}
+	for site := range c.routes {
+		r := &c.routes[site]
+		if r.down() && answering[site] > 0 {
+			r.returned, c.returned, r.strain = now, now, 0
+		}
+		r.tried, r.answering = tried[site], answering[site]
+	}
+	return changed
+}
+
+// mayReconnect reports whether a store has only just stopped answering, or its site has only just come back.
+func (c *Custody) mayReconnect(now time.Time, n *cluster.Node) bool {
+	known := c.stores[n]
+	return known != nil && known.boot == 0 &&
+		min(now.Sub(known.heard), now.Sub(c.routes[c.siteOf(n)].returned)) < avoidFor
+}
+
+// pick chooses an order's store. It is the one that may have begun the copy, or else one of the frame's homes.
+// It is nil if the order should wait.
+func (c *Custody) pick(now time.Time, o *Order) (to *cluster.Node, insist bool) {
+	s := o.slot
+	if known := c.stores[s.asked]; known != nil && known.boot != 0 {
+		return s.asked, false
+	}
+	if c.mayReconnect(now, s.asked) || o.kind != extraCopy && c.mayReconnect(now, s.store) {
+		s.broke = false // a broken connection is not held against the store
+		return nil, false
+	}
+	homes := c.placement.Homes(c.sites[s.site], o.Copy.Key)
+	if o.kind == spareCopy && len(homes) > 0 && c.mayReconnect(now, homes[0]) {
+		return nil, false
+	}
+	return c.choose(now, o, slices.DeleteFunc(homes, func(n *cluster.Node) bool {
+		return n == o.From || c.stores[n] == nil || c.stores[n].boot == 0
+	}))
+}
+
+// choose takes the first home that has not just refused a copy. If all have, it insists on each in turn.
+// Where stores set the pace it takes the one with the least on order, since a few streams have only a few first homes.
+func (c *Custody) choose(now time.Time, o *Order, homes []*cluster.Node) (to *cluster.Node, insist bool) {
+	willing := slices.DeleteFunc(slices.Clone(homes), func(n *cluster.Node) bool {
+		return now.Before(c.stores[n].avoid)
+	})
+	load := func(n *cluster.Node) int64 {
+		bytes := c.stores[n].ordered[liveCopy] + c.stores[n].ordered[extraCopy]
+		if c.busy(now, n) { // with other buffers' copies
+			bytes += o.Copy.Size
+		}
+		return bytes
+	}
+	spreads := len(willing) > 0 && c.busy(now, willing[0])
+	if o.slot.frame.overdue(now) {
+		spreads = o.kind != spareCopy
+	}
+	switch {
+	case len(homes) == 0:
+		return nil, false
+	case len(willing) == 0:
+		return homes[o.slot.insisted%len(homes)], true
+	case spreads:
+		return slices.MinFunc(willing, func(a, b *cluster.Node) int { return cmp.Compare(load(a), load(b)) }), false
+	}
+	return willing[0], false
+}

@@ -1,0 +1,122 @@
+package buffer
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// An orderConn is one connection that carries orders to a store. It is guarded by buffer.mu.
+type orderConn struct {
+	*protocol.Exchange[protocol.Order, protocol.Receipt]
+	open    map[uint64]*custody.Order // those without a receipt, by number
+	ordered chan struct{}             // there are some
+	hangUp  context.CancelFunc
+}
+
+// A buffer is filling once one part in backlogShare of it, beyond its pins, is in use.
+const backlogShare = 8
+
+// send has a store take a copy. The caller holds mu.
+func (b *buffer) send(ctx context.Context, o *custody.Order) {
+	req := protocol.TakeRequest{
+		Key: o.Copy.Key, Sum: o.Copy.Sum, Size: o.Copy.Size, Mark: o.Copy.Mark,
+		Incarnation: b.storage.IncarnationOf(o.Copy.Key), From: b.Self.Name, Rank: o.Rank, Insist: o.Insist,
+	}
+	used, pinned := b.custody.Usage()
+	req.Filling = used-pinned > int64(b.Self.Capacity)/backlogShare
+	if o.From != nil {
+		req.From = o.From.Name
+	}
+	if b.storage.Run(req.Key.Run).Deleted() {
+		req.Closed = o.Copy.Closed
+	}
+	conn := b.connect(ctx, o.To)
+	conn.open[o.Number] = o
+	conn.Send(protocol.Order{Number: o.Number, Take: &req})
+	clock.Wake(conn.ordered)
+}
+
+// cancel calls orders off. The caller holds mu.
+func (b *buffer) cancel(orders []*custody.Order) {
+	for _, o := range orders {
+		if conn := b.orders[o.To]; conn != nil {
+			conn.Send(protocol.Order{Number: o.Number})
+		}
+	}
+}
+
+// connect finds the connection to a store, or opens it. The caller holds mu.
+func (b *buffer) connect(ctx context.Context, store *cluster.Node) *orderConn {
+	if conn := b.orders[store]; conn != nil {
+		return conn
+	}
+	conn := &orderConn{
+		Exchange: protocol.NewOrders(), open: map[uint64]*custody.Order{}, ordered: make(chan struct{}, 1),
+	}
+	ctx, conn.hangUp = context.WithCancel(ctx)
+	b.orders[store] = conn
+	b.tasks.Go(func() {
+		defer conn.hangUp()
+		if conn.Open(ctx, b.Client, store) == nil {
+			b.readReceipts(ctx, store, conn)
+		}
+		b.tell(func(c *custody.Custody) {
+			delete(b.orders, store)
+			for _, number := range slices.Sorted(maps.Keys(conn.open)) {
+				c.Broke(time.Now(), conn.open[number])
+			}
+		})
+	})
+	return conn
+}
+
+// readReceipts returns when the connection has failed, or has long been idle.
+func (b *buffer) readReceipts(ctx context.Context, store *cluster.Node, conn *orderConn) {
+	for b.awaitOrders(ctx, conn) {
+		receipt, err := conn.Receive()
+		if err != nil {
+			return
+		}
+		b.tell(func(c *custody.Custody) {
+			c.StoreSays(time.Now(), store, receipt.Busy)
+			switch o := conn.open[receipt.Number]; {
+			case o == nil:
+			case receipt.Status == http.StatusOK:
+				c.Taken(time.Now(), o, receipt.Boot)
+			case receipt.Status == http.StatusBadGateway:
+				c.Broke(time.Now(), o)
+			default:
+				c.Refused(time.Now(), o)
+			}
+			delete(conn.open, receipt.Number)
+		})
+	}
+}
+
+// awaitOrders waits until a receipt is due, since a store that owes none is silent. It reports whether one is.
+func (b *buffer) awaitOrders(ctx context.Context, conn *orderConn) bool {
+	for {
+		b.mu.Lock()
+		due := len(conn.open) > 0
+		b.mu.Unlock()
+		if due {
+			return true
+		}
+		select {
+		case <-conn.ordered:
+		case <-time.After(wire.IdleTimeout):
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"sync"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// maxOpenOrders is several times what a buffer has on order at a whole site.
+const maxOpenOrders = 8192
+
+// openOrders are those of one connection that have no receipt yet.
+type openOrders struct {
+	begun chan struct{} // there are some
+
+	mu      sync.Mutex
+	callOff map[uint64]context.CancelFunc
+}
+
+func newOpenOrders() *openOrders {
+	return &openOrders{begun: make(chan struct{}, 1), callOff: map[uint64]context.CancelFunc{}}
+}
+
+// serveOrders carries out a buffer's orders, until its connection ends.
+func (s *store) serveOrders(ctx context.Context, buffer wire.Peer, receipts *protocol.Receipts) {
+	var tasks sync.WaitGroup
+	ctx, stop := context.WithCancel(ctx)
+	defer tasks.Wait()
+	defer stop()
+	open := newOpenOrders()
+	// The buffer would give up on a store that owes it a receipt and is silent.
+	tasks.Go(func() { open.beat(ctx, func() { receipts.Send(protocol.Receipt{Busy: s.receiver.busy()}) }) })
+	for {
+		order, err := receipts.Receive()
+		switch {
+		case err != nil:
+			return
+		case order.Take == nil:
+			open.cancel(order.Number)
+		case order.Take.Check() != nil || open.count() >= maxOpenOrders:
+			receipts.Send(protocol.Receipt{Number: order.Number, Status: http.StatusBadRequest})
+		default:
+			ctx := open.begin(ctx, order.Number)
+			tasks.Go(func() {
+				defer open.end(order.Number)
+				receipts.Send(s.carryOut(ctx, buffer, order))
+			})
+		}
+	}
+}
+
+func (s *store) carryOut(ctx context.Context, buffer wire.Peer, order protocol.Order) protocol.Receipt {
+	taken, err := s.take(ctx, buffer, *order.Take)
+	status := http.StatusOK
+	if err != nil {
+		status = cmp.Or(wire.Status(err), http.StatusInternalServerError)
+	}
+	return protocol.Receipt{Number: order.Number, Status: status, Boot: taken.Boot, Busy: s.receiver.busy()}
+}
+
+// busy reports whether the store's disks or its own network have little time to spare.
+func (r *receiver) busy() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.queue.Busy()
+}
+
+// beat calls send once a second, while there are open orders.
+func (o *openOrders) beat(ctx context.Context, send func()) {
+	for clock.Await(ctx, o.begun) {
+		for clock.Sleep(ctx, timing.Ping) && o.count() > 0 {
+			send()
+		}
+	}
+}
+
+func (o *openOrders) count() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.callOff)
+}
+
+func (o *openOrders) begin(ctx context.Context, number uint64) context.Context {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	ctx, o.callOff[number] = context.WithCancel(ctx)
+	clock.Wake(o.begun)
+	return ctx
+}
+
+func (o *openOrders) cancel(number uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if callOff := o.callOff[number]; callOff != nil {
+		callOff()
+	}
+}
+
+func (o *openOrders) end(number uint64) {
+	o.cancel(number)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.callOff, number)
+}
