@@ -37,6 +37,8 @@ type Connection struct {
 	Sites map[string][]string `json:"sites"`
 	// Streams has the address of each stream's buffer.
 	Streams map[string]string `json:"streams"`
+	// Standbys has the addresses of the other buffers that take a stream's frames, in the order to try them.
+	Standbys map[string][]string `json:"standbys,omitempty"`
 
 	tokenFile, tokenOfFile string
 }

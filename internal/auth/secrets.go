@@ -105,9 +105,11 @@ func Connection(c *cluster.Config) client.Connection {
 	for _, n := range c.Select("", cluster.Keeper) {
 		conn.Sites[n.Location] = append(conn.Sites[n.Location], "https://"+n.Addr)
 	}
-	for _, n := range c.Select("", cluster.Buffer) {
-		for _, stream := range n.Streams {
-			conn.Streams[stream] = "https://" + n.Addr
+	conn.Standbys = map[string][]string{}
+	for stream, takers := range c.Takers() {
+		conn.Streams[stream] = "https://" + takers[0].Addr
+		for _, n := range takers[1:] {
+			conn.Standbys[stream] = append(conn.Standbys[stream], "https://"+n.Addr)
 		}
 	}
 	return conn

@@ -43,6 +43,7 @@ const (
 
 type buffer struct {
 	*node.Node
+	streams []string // those that it takes, as its own or as a standby
 	storage *storage.Host
 	metrics *metrics
 	tasks   sync.WaitGroup
@@ -90,6 +91,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{}, takings: takings{},
 	}
 	b.relayedSums = assert.Must(lru.New[frame.Key, frame.Copy](relaysRemembered))
+	b.streams = n.Config.Takers().StreamsOf(n.Self.Name)
 	b.metrics = newMetrics(b)
 	_, diskChanged := h.Hello()
 	if err := b.recover(); err != nil {

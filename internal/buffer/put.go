@@ -67,7 +67,7 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	if r.URL.Query().Get("progress") == "true" {
 		u.progress = w
 	}
-	if !slices.Contains(b.Self.Streams, u.key.Stream) {
+	if !slices.Contains(b.streams, u.key.Stream) {
 		return wire.Errorf(http.StatusNotFound, "%s does not take stream %s", b.Self.Name, u.key.Stream)
 	}
 	leave, err := b.door.enter(r.Context(), u.key)

@@ -46,6 +46,7 @@ func check(f *strictyaml.File, config *Config) {
 	if f.Err() == nil {
 		c.shape()
 		c.passes()
+		c.standbys()
 	}
 }
 

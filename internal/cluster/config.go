@@ -52,6 +52,11 @@ type Config struct {
 	// DeleteGrace is how long the deletion of a run can be undone, before its copies are removed.
 	DeleteGrace time.Duration `yaml:"delete_grace,omitempty"`
 
+	// StandbyCount is how many other buffers take each stream's frames too, so that its sender can turn to them.
+	StandbyCount int `yaml:"standby_count"`
+	// Standbys names the standbys of some streams, in the order to try them, in place of those that Takers would pick.
+	Standbys map[string][]string `yaml:"standbys,omitempty"`
+
 	// BundleSize is how many bytes of frames a bundle has, give or take a frame.
 	BundleSize Size `yaml:"bundle_size,omitempty"`
 	// Archive, if set, must have a run's bundles before the run can be deleted.
@@ -189,6 +194,8 @@ func Defaults() *Config {
 		StoreGrace:  10 * time.Minute,
 		DeleteGrace: 24 * time.Hour,
 		BundleSize:  10e9,
+
+		StandbyCount: 1,
 	}
 }
 

@@ -192,6 +192,7 @@ func sendWrongly(s *stage, _, _ string) {
 	const check, times = "no-silent-refusal", 20
 	taken := s.send(check, 1000)
 	buffer, next := s.Client.Streams[taken[1].Stream], newSample(taken[1].Stream, s.quiet.next, 1000)
+	stray := newSample("nobodys", 0, 1000) // each of the two buffers stands by for the other's streams
 	for _, mistake := range []struct {
 		status  int
 		client  *api.Client
@@ -199,7 +200,7 @@ func sendWrongly(s *stage, _, _ string) {
 		headers []string
 	}{
 		{http.StatusUnauthorized, s.Client.WithToken("expired"), next, nil},
-		{http.StatusNotFound, s.Client, taken[0], nil}, // the other buffer's stream
+		{http.StatusNotFound, s.Client, stray, nil},
 		{http.StatusBadRequest, s.Client, next, []string{"Digest", "adler32=00000001"}},
 		{http.StatusConflict, s.Client, sample{taken[1].Key, next.data}, nil},
 	} {
@@ -215,7 +216,7 @@ func sendWrongly(s *stage, _, _ string) {
 	// Status quotes only the latest answer, so the mistake goes on meanwhile. The load never gets a 404.
 	for _, site := range []string{ridgeway, corbel} {
 		s.eventually(check, "the status at "+site+" says that frames are turned away, and why", func() bool {
-			s.Client.Do(s.ctx, http.MethodPut, s.quietURL(buffer, taken[0].path()), taken[0].data)
+			s.Client.Do(s.ctx, http.MethodPut, s.quietURL(buffer, stray.path()), stray.data)
 			status := s.status(site)
 			return strings.Contains(status, "turned away") && strings.Contains(status, "answered: 404")
 		})
