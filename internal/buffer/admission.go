@@ -14,6 +14,9 @@ import (
 
 var errNoRoom = errors.New("the buffer is full of frames that no site has been able to take")
 
+// elsewhereWait is the longest that a frame waits for room, if its sender has another buffer to try.
+const elsewhereWait = 500 * time.Millisecond
+
 // maxFrames is how many frames a buffer may have. Each takes about 2 kB of memory, however small it is.
 func maxFrames(capacity int64) int { return int(min(max(capacity/(4*frame.KiB), 1<<15), 1<<20)) }
 
@@ -82,6 +85,9 @@ func (b *buffer) reserve(ctx context.Context, u *upload, size int64) error {
 		patience = max(u.wait, b.custody.Patience(time.Now()))
 		b.offerRoom()
 	})
+	if u.elsewhere {
+		patience = min(patience, elsewhereWait)
+	}
 	if clock.SleepUntil(ctx, w.granted, patience); !clock.Signalled(w.granted) {
 		b.asNewcomer(func() { b.lastTry(queued) })
 	}

@@ -73,7 +73,8 @@ type buffer struct {
 	unkept   map[frame.Series]struct{} // have saved frames that the disk does not know of
 	taken    int64                     // bytes from the detector
 
-	admission admission
+	admission   admission
+	firstCopies firstCopies
 }
 
 // Run is a buffer node, until ctx ends.
@@ -92,6 +93,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	b.relayedSums = assert.Must(lru.New[frame.Key, frame.Copy](relaysRemembered))
 	b.streams = n.Config.Takers().StreamsOf(n.Self.Name)
+	b.firstCopies.waiting = map[frame.Key][]chan struct{}{}
 	b.metrics = newMetrics(b)
 	_, diskChanged := h.Hello()
 	if err := b.recover(); err != nil {
@@ -254,12 +256,17 @@ func (b *buffer) release(ctx context.Context, copies []frame.Copy) {
 	for {
 		err := b.storage.Disk.Mark(copies...)
 		if err == nil {
-			return
+			break
 		}
 		b.Log.Error("cannot release frames", "error", err)
 		if !clock.Sleep(ctx, time.Second) {
 			return
 		}
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, c := range copies { // a repeat may have come after custody forgot the frame
+		b.firstCopies.taken(c)
 	}
 }
 

@@ -117,6 +117,7 @@ type past struct {
 	// kept says that their bytes are here or at a store, and lost that they have a
 	// loss record. With a site or its keepers away, it may be neither.
 	kept, lost bool
+	stored     bool // it is a store that keeps them
 	// doubt is the flags for the origin of a frame that is now taken under the name.
 	doubt frame.Origin
 }
@@ -141,7 +142,8 @@ func (b *buffer) earlier(ctx context.Context, key frame.Key) (past, error) {
 		copies = append(copies, relayed)
 	}
 	atSites, lost := b.lookup(ctx, key)
-	return past{copies: append(copies, atSites...), kept: len(atSites) > 0, lost: lost, doubt: frame.Unvouched | frame.Again}, nil
+	copies, stored := append(copies, atSites...), len(atSites) > 0
+	return past{copies: copies, kept: stored, stored: stored, lost: lost, doubt: frame.Unvouched | frame.Again}, nil
 }
 
 // lookup asks every keeper for a frame's copies, and goes by the first that knows.

@@ -92,6 +92,7 @@ func (b *buffer) readReceipts(ctx context.Context, store *cluster.Node, conn *or
 			case o == nil:
 			case receipt.Status == http.StatusOK:
 				c.Taken(time.Now(), o, receipt.Boot)
+				b.firstCopies.taken(o.Copy)
 			case receipt.Status == http.StatusBadGateway:
 				c.Broke(time.Now(), o)
 			default:

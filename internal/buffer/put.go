@@ -37,10 +37,20 @@ type upload struct {
 	reserved int64        // room that must be given back, unless the frame takes it
 	placed   bool         // it counts among the buffer's frames
 
-	// progress=true has a relay say each second that it is working, so that its sender does not take it for a stall. It is off because
-	// some HTTP clients take the status 102 for the answer. Turn it on if yours does not. See journal/bug-897-a-silent-relay.md.
-	progress http.ResponseWriter // nil unless it is on
+	stored bool // a keeper has shown a store's copy of it
 
+	// untilCopied holds the answer back until a store has the frame too. With async, the answer does not wait for that.
+	untilCopied, async bool
+	// elsewhere says that the sender has another buffer to try. This one then declines what it cannot take well.
+	elsewhere bool
+
+	// progress=true has the buffer say that it is working, so that the sender does not take it for stalled. It is off
+	// because some HTTP clients take the status 102 for the answer. Turn it on if yours does not.
+	// See journal/bug-897-a-silent-relay.md.
+	reports bool
+	progress
+
+	read    int64 // bytes of the body
 	body    io.Reader
 	begun   bool  // some of the body has been read
 	bodyErr error // the sender's failure, as opposed to the disk's
@@ -53,7 +63,7 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	if r.ContentLength > int64(limit) {
 		return tooLarge(int64(limit))
 	}
-	body := http.MaxBytesReader(w, r.Body, int64(limit))
+	body := http.MaxBytesReader(w, io.NopCloser(wire.Body(w, r)), int64(limit))
 	// A sender that is still writing would see a broken connection instead of our answer.
 	defer io.Copy(io.Discard, body) //nolint:errcheck // the answer is already decided
 
@@ -64,28 +74,22 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	if u.body, err = digest.Check(r, body, frame.NewHasher); err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
-	if r.URL.Query().Get("progress") == "true" {
-		u.progress = w
-	}
 	if !slices.Contains(b.streams, u.key.Stream) {
 		return wire.Errorf(http.StatusNotFound, "%s does not take stream %s", b.Self.Name, u.key.Stream)
 	}
-	leave, err := b.door.enter(r.Context(), u.key)
-	if err != nil {
+	var status int
+	var sum frame.Sum
+	work := func() (err error) {
+		status, sum, err = b.take(r.Context(), u)
+		if err == nil && u.untilCopied && !u.stored && !b.awaitCopy(r.Context(), u, sum) {
+			status = http.StatusAccepted
+		}
 		return err
 	}
-	defer leave()
-
-	status, sum, err := b.receive(r.Context(), u)
-	if errors.Is(err, disk.ErrOutOfService) {
-		// A refusal would be for good. This frame may be on the disk after all, and a repeat will be relayed.
-		return fmt.Errorf("%w; send the frame again", err)
-	}
-	if errors.Is(err, errNoRoom) || errors.Is(err, disk.ErrFull) {
-		return b.refuse(u, err)
-	}
-	if run := b.storage.Run(u.key.Run); wire.Status(err) == http.StatusConflict && (run.Ended || run.Early) {
-		return b.reject(u.key, run, err)
+	if u.reports {
+		err = u.report(w, work)
+	} else {
+		err = work()
 	}
 	if err != nil {
 		return err
@@ -95,15 +99,49 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// turnAway counts every frame that is not answered 200 or 201, whatever the reason, so that the keepers' verdict shows it.
-// If the fault was the buffer's own, the frame also gets a record. That waits for no disk, since the disk is the likely fault.
+// take receives a frame once no other request has its name, and words the answer if it cannot.
+func (b *buffer) take(ctx context.Context, u *upload) (status int, sum frame.Sum, err error) {
+	if u.elsewhere && (b.Self.Draining || b.storage.Disk.Problem() != nil) {
+		return 0, sum, decline(u, errors.New("the buffer is draining, or its disk is out of service"))
+	}
+	leave, err := b.door.enter(ctx, u.key)
+	if err != nil {
+		return 0, sum, err
+	}
+	defer leave()
+
+	status, sum, err = b.receive(ctx, u)
+	switch run := b.storage.Run(u.key.Run); {
+	case errors.Is(err, disk.ErrOutOfService):
+		// A refusal would be for good. This frame may be on the disk after all, and a repeat will be relayed.
+		err = fmt.Errorf("%w; send the frame again", err)
+	case errors.Is(err, errNoRoom), errors.Is(err, disk.ErrFull):
+		err = b.refuse(u, err)
+	case wire.Status(err) == http.StatusConflict && (run.Ended || run.Early):
+		err = b.reject(u.key, run, err)
+	}
+	return status, sum, err
+}
+
+// decline sends a frame on to its sender's other buffer. That is no refusal, and leaves no record.
+func decline(u *upload, cause error) error {
+	return wire.Errorf(http.StatusInsufficientStorage, "send %s to another buffer: %w", u.key, cause)
+}
+
+// turnAway counts every frame that is answered with an error, so that the keepers' verdict shows it. It leaves out
+// only those that are on their way to another buffer. If the fault was the buffer's own, the frame also gets a record.
+// That waits for no disk, since the disk is the likely fault.
 func (b *buffer) turnAway(r *http.Request, cause error) {
 	if r.Pattern != putFrame {
 		return
 	}
 	status := cmp.Or(wire.Status(cause), http.StatusInternalServerError)
-	b.door.turnAway(fmt.Sprintf("%d %.200s", status, cause))
-	if u, err := parseUpload(r); err == nil && status == http.StatusInternalServerError {
+	u, err := parseUpload(r)
+	movesOn := err == nil && u.elsewhere && (status == http.StatusInsufficientStorage || r.Context().Err() != nil)
+	if !movesOn {
+		b.door.turnAway(fmt.Sprintf("%d %.200s", status, cause))
+	}
+	if err == nil && status == http.StatusInternalServerError {
 		loss := lossOf(u.key, inventory.BufferFailed)
 		b.storage.Remember(loss)
 		b.keepLater(loss.Series)
@@ -122,6 +160,7 @@ func (b *buffer) receive(ctx context.Context, u *upload) (status int, sum frame.
 	case err != nil:
 		return 0, sum, err
 	case past.kept && len(past.copies) > 0:
+		u.stored = past.stored
 		return u.compare(past.copies)
 	case len(past.copies) == 0 && !run.Deleted() && b.storage.Record(u.key.Series()).Lost(inventory.Throttled).Has(u.key.N):
 		return 0, sum, wire.Errorf(http.StatusGone, "%s was refused before, and has a loss record", u.key)
@@ -226,6 +265,9 @@ func (b *buffer) refuse(u *upload, cause error) error {
 	if _, err := io.Copy(io.Discard, u); err != nil {
 		return u.judge(err, frame.Sum{}, nil) // it was never a whole frame, and may be sent again
 	}
+	if u.elsewhere {
+		return decline(u, cause)
+	}
 	if u.spare {
 		return wire.Errorf(http.StatusInsufficientStorage, "there is no room to spare for %s, so send it again later: %w", u.key, cause)
 	}
@@ -264,6 +306,8 @@ func (u *upload) Read(p []byte) (int, error) {
 	u.begun = true
 	n, err := u.body.Read(p)
 	u.adler.Write(p[:n])
+	u.read += int64(n)
+	u.steps.Add(1)
 	if err != nil && !errors.Is(err, io.EOF) {
 		u.bodyErr = err
 	}
@@ -303,8 +347,13 @@ func parseUpload(r *http.Request) (*upload, error) {
 	}
 	u := &upload{key: key, size: r.ContentLength, closed: clock.Now(), adler: frame.NewAdler()}
 
-	u.spare = r.URL.Query().Get("spare") == "true"
-	if text := r.URL.Query().Get("wait"); text != "" {
+	query := r.URL.Query()
+	u.spare, u.elsewhere = query.Get("spare") == "true", query.Get("elsewhere") == "true"
+	u.reports, u.async = query.Get("progress") == "true", query.Get("async") == "true"
+	if u.untilCopied = query.Has("until"); u.untilCopied && query.Get("until") != "copied" {
+		return malformed(fmt.Errorf("until=%.40s is unknown: it can only be copied", query.Get("until")))
+	}
+	if text := query.Get("wait"); text != "" {
 		if u.wait, err = time.ParseDuration(text); err != nil || u.wait < 0 {
 			return malformed(fmt.Errorf("wait=%.40s is not a duration such as 30s", text))
 		}

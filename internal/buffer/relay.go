@@ -13,7 +13,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/timing"
-	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // While its disk is full or out of service, a buffer relays: it keeps each frame in memory, and
@@ -90,15 +89,6 @@ func (u *upload) readWhole(ctx context.Context, head *head) ([]byte, error) {
 	head.moveTo(data)
 	_, err := data.ReadFrom(u)
 	return data.Bytes(), err
-}
-
-// await runs a wait that has a limit of its own. A sender that asked for progress hears meanwhile that the buffer is working.
-func (u *upload) await(wait func()) {
-	if u.progress == nil {
-		wait()
-		return
-	}
-	_ = wire.StillWorking(u.progress, func() error { wait(); return nil })
 }
 
 // awaitRelease reports whether the sites took a relayed frame in time. The sender may have asked to wait longer.

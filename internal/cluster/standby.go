@@ -79,7 +79,8 @@ func (c checker) standbys() {
 		for i, name := range names {
 			n := c.config.Node(name)
 			c.must(n != nil && n.Role == Buffer, index(key, i), "there is no buffer named %.80q", name)
-			c.must(n == nil || !slices.Contains(n.Streams, stream), index(key, i), "%s is the stream's own buffer", name)
+			own := n != nil && slices.Contains(n.Streams, stream)
+			c.must(!own, index(key, i), "%s is the stream's own buffer", name)
 			c.must(!slices.Contains(names[:i], name), index(key, i), "%s is named twice", name)
 		}
 	}

@@ -56,12 +56,12 @@ func TestTheFileHasTheLastWordOnStandbys(t *testing.T) {
 		change func(*Config)
 		want   string
 	}{
-		"turned off":              {func(c *Config) { c.StandbyCount = 0 }, "[b0]"},
-		"turned off for a stream": {func(c *Config) { c.Standbys = map[string][]string{"s0": {}} }, "[b0]"},
-		"named":                   {func(c *Config) { c.Standbys = map[string][]string{"s0": {"b2", "b1"}} }, "[b0 b2 b1]"},
-		"one shares the machine":  {func(c *Config) { c.Nodes[1].Machine, c.Nodes[2].Streams = "m0", nil }, "[b0 b2]"},
-		"one has no stream":       {func(c *Config) { c.Nodes[2].Streams, c.StandbyCount = nil, 5 }, "[b0 b1 b2]"},
-		"one is draining":         {func(c *Config) { c.Nodes[1].Draining, c.StandbyCount = true, 5 }, "[b0 b2]"},
+		"turned off":        {func(c *Config) { c.StandbyCount = 0 }, "[b0]"},
+		"off for a stream":  {func(c *Config) { c.Standbys = map[string][]string{"s0": {}} }, "[b0]"},
+		"named":             {func(c *Config) { c.Standbys = map[string][]string{"s0": {"b2", "b1"}} }, "[b0 b2 b1]"},
+		"a shared machine":  {func(c *Config) { c.Nodes[1].Machine, c.Nodes[2].Streams = "m0", nil }, "[b0 b2]"},
+		"one has no stream": {func(c *Config) { c.Nodes[2].Streams, c.StandbyCount = nil, 5 }, "[b0 b1 b2]"},
+		"one is draining":   {func(c *Config) { c.Nodes[1].Draining, c.StandbyCount = true, 5 }, "[b0 b2]"},
 	} {
 		c := withBuffers(3, 1)
 		test.change(c)

@@ -83,17 +83,23 @@ func (p *peer) transfer(ctx context.Context, method, pathAndQuery string, body i
 // StillWorking runs work for the handler of a Bulk request. Whenever it is not the client that work waits for, the client
 // is told so each second, and does not take a slow disk for a stall. The work may read the request, and must leave w alone.
 func StillWorking(w http.ResponseWriter, work func() error) error {
+	return ReportProgress(w, clientPatience/looks, func() bool { return !w.(*response).dog.waits() }, work)
+}
+
+// ReportProgress runs work, and meanwhile sends the status 102 at each interval at which advancing is true.
+// The work may read the request through Body, and must leave w alone.
+func ReportProgress(w http.ResponseWriter, every time.Duration, advancing func() bool, work func() error) error {
 	done, stopped := make(chan struct{}), make(chan struct{})
-	timer := time.AfterFunc(clientPatience/looks, func() {
+	timer := time.AfterFunc(every, func() {
 		defer close(stopped)
 		for {
-			if !w.(*response).dog.waits() {
+			if advancing() {
 				w.(*response).inform(http.StatusProcessing)
 			}
 			select {
 			case <-done:
 				return
-			case <-time.After(clientPatience / looks):
+			case <-time.After(every):
 			}
 		}
 	})

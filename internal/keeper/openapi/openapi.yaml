@@ -574,7 +574,10 @@ paths:
       security: [{token: [write]}]
       parameters:
         - {name: wait, in: query, schema: {$ref: "#/components/schemas/Duration"}, description: How long a full buffer may wait for room}
-        - {name: progress, in: query, schema: {type: string}, description: "With `true`, a buffer that is relaying the frame sends the status 102 each second"}
+        - {name: progress, in: query, schema: {type: string}, description: "With `true`, the buffer sends the status 102 four times a second while it makes progress"}
+        - {name: until, in: query, schema: {type: string, enum: [copied]}, description: "Answer 200 or 201 only once a second machine has the frame, and otherwise 202"}
+        - {name: async, in: query, schema: {type: string}, description: "With `true`, `until` does not wait for that machine"}
+        - {name: elsewhere, in: query, schema: {type: string}, description: "With `true`, the sender has another buffer to try. One that is full, draining or without its disk answers 507"}
         - {name: spare, in: query, schema: {type: string}, description: "With `true`, the frame gives way to the detector's, and waits until the buffer is nearly idle"}
         - {name: Butterfly-Checksum, in: header, schema: {type: string, pattern: "^([0-9a-fA-F]{32})?$"}, description: The XXH3-128. Other bytes get 400}
         - {name: Digest, in: header, schema: {type: string}, description: "Checksums by adler32, crc32, crc32c, md5, sha, sha-256 or sha-512. Other bytes, or another algorithm, get 400. `Content-Digest`, `Repr-Digest`, `Content-MD5` and trailers are checked too"}
@@ -583,13 +586,14 @@ paths:
         <<: *refusals
         "200": {description: The same bytes were sent before, headers: {Butterfly-Checksum: {$ref: "#/components/headers/Checksum"}}}
         "201": {description: It is durable in the buffer. The catalog says when it is saved, headers: {Butterfly-Checksum: {$ref: "#/components/headers/Checksum"}}}
+        "202": {description: "With `until`: it is durable in this buffer only, so keep it if you can", headers: {Butterfly-Checksum: {$ref: "#/components/headers/Checksum"}}}
         "404": {description: This buffer does not take the stream, content: *problem}
         "409": {description: Other bytes were sent under this name, content: *problem}
         "410": {description: "It was refused before, and has a loss record", content: *problem}
         "413": {$ref: "#/components/responses/TooLarge"}
         "500": {description: The buffer's disk failed. Send it again, content: *problem}
-        "503": {description: "There was no room. It is refused for good, with a loss record. With Retry-After, the token cannot be checked now, nothing is recorded, and the frame should be sent again", content: *problem}
-        "507": {description: There was no room for a spare frame. Send it again later, content: *problem}
+        "503": {description: "There was no room. This buffer refuses it for good, and it is lost unless a standby takes it. With Retry-After, the token cannot be checked now, nothing is recorded, and the frame should be sent again", content: *problem}
+        "507": {description: "A frame with `spare` or `elsewhere` was not taken, and nothing is recorded. Send it later, or to another buffer", content: *problem}
 
   /v1/runs/{run}/streams/{stream}/frames/{frame}/story:
     parameters: *frame
