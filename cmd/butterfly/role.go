@@ -24,7 +24,7 @@ func init() {
 
 // runStore makes sure of a store's location before the store claims its disks for it.
 func runStore(ctx context.Context, n *node.Node) error {
-	if err := store.CheckLocation(ctx, n.Config, n.Self, wire.RoundTrip); err != nil {
+	if err := store.CheckLocation(ctx, n.Config.Now(), n.Self, wire.RoundTrip); err != nil {
 		return err
 	}
 	return store.Run(ctx, n)

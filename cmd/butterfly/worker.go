@@ -61,7 +61,7 @@ func isRenewed(n *node.Node) bool {
 	if file, err := os.Stat(n.Env.JobCredential); err != nil || !file.Mode().IsRegular() {
 		return false
 	}
-	renewed, err := node.New(n.Env, n.Config, n.Self.Name, n.Log)
+	renewed, err := node.New(n.Env, n.Config.Now(), n.Self.Name, n.Log)
 	if err != nil {
 		return false
 	}

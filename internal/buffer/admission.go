@@ -172,7 +172,7 @@ func (b *buffer) fewFrames(share float64) bool {
 func (b *buffer) pin(u *upload, size int64) frame.Mark {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if u.spare || !b.fewFrames(b.Config.PinShare) {
+	if u.spare || !b.fewFrames(b.Config.Now().PinShare) {
 		return frame.Unpinned
 	}
 	return b.custody.Pin(size)

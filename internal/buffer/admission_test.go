@@ -15,8 +15,8 @@ import (
 
 // lonelyBuffer has no disk, and hears no store.
 func lonelyBuffer(capacity cluster.Size) *buffer {
-	n := &node.Node{Config: &cluster.Config{PinShare: 0.25}, Self: &cluster.Node{Capacity: capacity}}
-	return &buffer{Node: n, custody: custody.New(n.Config, n.Self)}
+	n := &node.Node{Config: cluster.NewLive(&cluster.Config{PinShare: 0.25}), Self: &cluster.Node{Capacity: capacity}}
+	return &buffer{Node: n, custody: custody.New(n.Config.Now(), n.Self)}
 }
 
 // Bug 707.

@@ -85,14 +85,14 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	defer h.Disk.Close()
 	b := &buffer{
-		Node: n, storage: h, custody: custody.New(n.Config, n.Self),
+		Node: n, storage: h, custody: custody.New(n.Config.Now(), n.Self),
 		turns: make(turns, maxTurns), wake: make(chan struct{}, 1), recalled: make(chan struct{}),
 		unsized: newHeadBudget(int64(n.Self.Capacity)),
 		orders:  map[*cluster.Node]*orderConn{}, followed: map[*cluster.Node]context.CancelFunc{},
 		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{}, takings: takings{},
 	}
 	b.relayedSums = assert.Must(lru.New[frame.Key, frame.Copy](relaysRemembered))
-	b.streams = n.Config.Takers().StreamsOf(n.Self.Name)
+	b.streams = n.Config.Now().Takers().StreamsOf(n.Self.Name)
 	b.firstCopies.waiting = map[frame.Key][]chan struct{}{}
 	b.metrics = newMetrics(b)
 	_, diskChanged := h.Hello()

@@ -59,7 +59,7 @@ type upload struct {
 
 // put answers the detector.
 func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
-	limit := min(b.Config.MaxFrame, b.Self.Capacity)
+	limit := min(b.Config.Now().MaxFrame, b.Self.Capacity)
 	if r.ContentLength > int64(limit) {
 		return tooLarge(int64(limit))
 	}
@@ -101,7 +101,7 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 
 // take receives a frame once no other request has its name, and words the answer if it cannot.
 func (b *buffer) take(ctx context.Context, u *upload) (status int, sum frame.Sum, err error) {
-	if u.elsewhere && (b.Self.Draining || b.storage.Disk.Problem() != nil) {
+	if u.elsewhere && (b.Self.Now().Draining || b.storage.Disk.Problem() != nil) {
 		return 0, sum, decline(u, errors.New("the buffer is draining, or its disk is out of service"))
 	}
 	leave, err := b.door.enter(ctx, u.key)

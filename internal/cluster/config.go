@@ -8,6 +8,7 @@ package cluster
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -76,6 +77,8 @@ type Config struct {
 	Limits map[string]Limit `yaml:"limits,omitempty"`
 
 	Nodes []*Node `yaml:"nodes"`
+
+	entries map[*Node]*Entry // set by a Live; see Entry
 }
 
 // A Node is one process.
@@ -109,6 +112,8 @@ type Node struct {
 	// EtcdPeer and EtcdClient are the host and port of a ledger member's two etcd listeners.
 	EtcdPeer   string `yaml:"etcd_peer,omitempty"`
 	EtcdClient string `yaml:"etcd_client,omitempty"`
+
+	newest *atomic.Pointer[Entry] // set by a Live; see Now
 }
 
 // DataDirs lists the directories that the node writes to: its disks, or else its one Dir, if it has one.
@@ -248,7 +253,7 @@ func (c *Config) OtherSite(site string) string {
 func (c *Config) Streams() []string {
 	var streams []string
 	for _, n := range c.Select("", Buffer) {
-		streams = append(streams, n.Streams...)
+		streams = append(streams, c.Entry(n).Streams...)
 	}
 	return streams
 }

@@ -15,12 +15,14 @@ type Takers map[string][]*Node
 func (c *Config) Takers() Takers {
 	takers, buffers := Takers{}, c.Select("", Buffer)
 	for _, own := range buffers {
-		others := slices.DeleteFunc(slices.Clone(buffers), func(n *Node) bool { return n == own || n.Draining })
+		others := slices.DeleteFunc(slices.Clone(buffers), func(n *Node) bool {
+			return n == own || c.Entry(n).Draining
+		})
 		inherits := map[*Node]int{} // how many streams turn to each buffer first, should this one die
-		for _, stream := range own.Streams {
+		for _, stream := range c.Entry(own).Streams {
 			standbys, named := c.namedStandbys(stream)
 			if !named {
-				standbys = rankStandbys(stream, own, others, inherits)[:min(c.StandbyCount, len(others))]
+				standbys = c.rankStandbys(stream, own, others, inherits)[:min(c.StandbyCount, len(others))]
 			}
 			if len(standbys) > 0 {
 				inherits[standbys[0]]++
@@ -53,14 +55,15 @@ func (c *Config) namedStandbys(stream string) (standbys []*Node, named bool) {
 // rankStandbys orders the other buffers as standbys for a stream. Last come those on its buffer's machine, which die
 // with it, and before them those with no stream, which may be on their way out. Of the rest, those that inherit the
 // fewest of its buffer's streams come first. A rendezvous hash breaks ties, so that a new buffer changes few choices.
-func rankStandbys(stream string, own *Node, others []*Node, inherits map[*Node]int) []*Node {
+func (c *Config) rankStandbys(stream string, own *Node, others []*Node, inherits map[*Node]int) []*Node {
 	unfit, hash := map[*Node]int{}, make(map[*Node]uint64, len(others))
 	for _, n := range others {
 		sum := sha256.Sum256([]byte(stream + "/" + n.Name))
 		hash[n] = binary.BigEndian.Uint64(sum[:])
-		if n.Machine != "" && canonicalHost(n.Machine) == canonicalHost(own.Machine) {
+		machine := c.Entry(n).Machine
+		if machine != "" && canonicalHost(machine) == canonicalHost(c.Entry(own).Machine) {
 			unfit[n] = 2
-		} else if len(n.Streams) == 0 {
+		} else if len(c.Entry(n).Streams) == 0 {
 			unfit[n] = 1
 		}
 	}

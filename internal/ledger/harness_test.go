@@ -145,7 +145,7 @@ func (b *bench) dial(n *node.Node) *clientv3.Client {
 
 // tlsFiles names a node's PEM files, as etcd wants them.
 func tlsFiles(n *node.Node) transport.TLSInfo {
-	dir := filepath.Join(n.Config.Secrets, "nodes", n.Self.Name)
+	dir := filepath.Join(n.Config.Now().Secrets, "nodes", n.Self.Name)
 	pair := filepath.Join(dir, "node.pem")
 	return transport.TLSInfo{TrustedCAFile: filepath.Join(dir, "ca.pem"), CertFile: pair, KeyFile: pair}
 }

@@ -47,7 +47,7 @@ func (n *Node) claimDisk(root *os.Root) (io.Closer, error) {
 	if len(n.Self.Disks) > 0 && n.Self.Dir != "" && root.Name() != n.Self.Dir && claimed(n.Self.Dir) {
 		return nil, fmt.Errorf("%s holds data of its own, which a store with `disks` would ignore; leave `dir` out, and list it among the disks", n.Self.Dir)
 	}
-	if n.Config.MountCheck {
+	if n.Config.Now().MountCheck {
 		if err := checkMounted(root); err != nil {
 			return nil, err
 		}

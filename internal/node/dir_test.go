@@ -14,7 +14,10 @@ import (
 )
 
 func claim(dir, clusterName, name string) (io.Closer, error) {
-	n := &Node{Config: &cluster.Config{Name: clusterName}, Self: &cluster.Node{Name: name, Location: "ridgeway", Dir: dir}, Log: slog.New(slog.DiscardHandler)}
+	n := &Node{
+		Config: cluster.NewLive(&cluster.Config{Name: clusterName}),
+		Self:   &cluster.Node{Name: name, Location: "ridgeway", Dir: dir}, Log: slog.New(slog.DiscardHandler),
+	}
 	return n.claimDir(assert.Must(statefile.OpenDir(dir)))
 }
 
@@ -55,7 +58,7 @@ func TestADirectoryHasOneOwner(t *testing.T) {
 // A store's copies would count as the other site's, and frames that one site has twice would be called saved.
 func TestAStoreDoesNotChangeSiteByATypo(t *testing.T) {
 	self := &cluster.Node{Name: "a", Role: cluster.Store, Location: "ridgeway", Dir: t.TempDir()}
-	n := &Node{Config: &cluster.Config{Name: "c"}, Self: self, Log: slog.New(slog.DiscardHandler)}
+	n := &Node{Config: cluster.NewLive(&cluster.Config{Name: "c"}), Self: self, Log: slog.New(slog.DiscardHandler)}
 	lock, err := n.claimDir(assert.Must(os.OpenRoot(self.Dir)))
 	if err != nil {
 		t.Fatal(err)

@@ -18,7 +18,7 @@ func tryDisk(store cluster.Node) error { return tryDiskIn(&cluster.Config{Name: 
 
 func tryDiskIn(config *cluster.Config, store cluster.Node) error {
 	store.Name = "a"
-	n := &Node{Config: config, Self: &store, Log: slog.New(slog.DiscardHandler)}
+	n := &Node{Config: cluster.NewLive(config), Self: &store, Log: slog.New(slog.DiscardHandler)}
 	d, err := disk.Open(store.DataDirs()[0], disk.Options{Claim: n.claimDisk})
 	if err != nil {
 		return err

@@ -31,7 +31,7 @@ import (
 
 // A Node is what a role is handed.
 type Node struct {
-	Config   *cluster.Config
+	Config   *cluster.Live
 	Self     *cluster.Node
 	Identity *auth.Identity
 	Log      *slog.Logger
@@ -77,7 +77,7 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 		return err
 	}
 	defer n.Client.Close()
-	revocations := revocation.New(config, n.Self, n.Identity, n.Client, n.Server, n.Log)
+	revocations := revocation.New(n.Config.Now(), n.Self, n.Identity, n.Client, n.Server, n.Log)
 	if n.Self.Role == cluster.Buffer || n.Self.Role == cluster.Store {
 		n.ClaimDisk = revocations.OnDisk(n.issuerKeys.OnDisk(n.claimDisk, n.Log))
 	} else if n.Self.Dir != "" {
@@ -129,7 +129,8 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 
 // New loads a node's secrets. It touches neither its port nor its directory.
 func New(env Env, config *cluster.Config, name string, log *slog.Logger) (*Node, error) {
-	self := config.Node(name)
+	live := cluster.NewLive(config)
+	self := live.Node(name)
 	if self == nil {
 		return nil, fmt.Errorf("the cluster has no node named %q", name)
 	}
@@ -143,7 +144,7 @@ func New(env Env, config *cluster.Config, name string, log *slog.Logger) (*Node,
 	}
 	log = log.With("node", name)
 	return &Node{
-		Config:   config,
+		Config:   live,
 		Self:     self,
 		Identity: identity,
 		Log:      log,

@@ -52,7 +52,8 @@ const oldIncarnation, newIncarnation = inventory.Incarnation(7), inventory.Incar
 
 func openBuffer(t *testing.T, dir string, delay time.Duration) *Host {
 	return assert.Must(Open(t.Context(), &node.Node{
-		Self: &cluster.Node{Role: cluster.Buffer, Dir: dir}, Config: &cluster.Config{}, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Self: &cluster.Node{Role: cluster.Buffer, Dir: dir}, Config: cluster.NewLive(&cluster.Config{}),
+		Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		Env: node.Env{OpenDisk: func(dir string, opt disk.Options) (*disk.Disk, error) {
 			time.Sleep(delay)
 			opt.Claim = nil

@@ -239,7 +239,7 @@ func (h *Host) since(req protocol.WatchRequest, now inventory.Gauges) inventory.
 }
 
 func (h *Host) setup() *inventory.Setup {
-	setup := &inventory.Setup{Age: time.Since(h.started), Streams: h.node.Self.Streams}
+	setup := &inventory.Setup{Age: time.Since(h.started), Streams: h.node.Self.Now().Streams}
 	for _, machine := range slices.Concat(h.node.Config.Select("", cluster.Store), h.node.Config.Select("", cluster.Buffer)) {
 		setup.Machines = append(setup.Machines, machine.Name)
 	}

@@ -26,7 +26,7 @@ func (s *store) putWithinShare(from wire.Peer, c frame.Copy, body io.Reader) err
 		return s.putFromKeeper(from, c, body)
 	}
 	used, free := s.storage.Disk.Usage()
-	share := s.Config.FileShare * float64(used+free)
+	share := s.Config.Now().FileShare * float64(used+free)
 	cost := func(size int64) int64 { return max(size, int64(share/maxFiles)) }
 
 	// Those that are arriving are counted first, so that one which ends meanwhile is not missed.

@@ -16,7 +16,7 @@ import (
 // read opens a copy that another node wants at some rank.
 func (s *store) read(ctx context.Context, rank link.Rank, key frame.Key, sum frame.Sum) (protocol.Source, error) {
 	if key.Stream == frame.PackStream {
-		rank = link.RankOfOutputs(s.Config, key.Series())
+		rank = link.RankOfOutputs(s.Config.Now(), key.Series())
 	}
 	source, err := s.readFromDisk(ctx, rank.Class(), key, sum)
 	if err != nil {

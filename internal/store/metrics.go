@@ -40,7 +40,7 @@ func newMetrics(s *store) *metrics {
 		scrubProgress: with.NewGaugeVec(prometheus.GaugeOpts{Name: "scrub_progress_ratio", Help: "The share of this round's bytes that it has reread."}, []string{"disk"}),
 	}
 	for _, v := range s.storage.Disk.Volumes() {
-		period.WithLabelValues(v.Dir).Set(s.Config.ScrubPeriod.Seconds())
+		period.WithLabelValues(v.Dir).Set(s.Config.Now().ScrubPeriod.Seconds())
 		m.scrubBegan.WithLabelValues(v.Dir).Set(float64(clock.Now().Unix()))
 		m.scrubProgress.WithLabelValues(v.Dir)
 	}

@@ -32,7 +32,7 @@ type room struct {
 func (s *store) promise(key frame.Key, class link.Class, size int64) (release func(), _ error) {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
-	reserve, free := s.Config.Reserve(key.Series()), int64(0)
+	reserve, free := s.Config.Now().Reserve(key.Series()), int64(0)
 	for _, v := range s.storage.Disk.Volumes() {
 		if _, left := v.Usage(); left >= size {
 			free += left

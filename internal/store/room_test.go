@@ -36,7 +36,8 @@ func storeOn(t *testing.T, sizes map[string]int64) *store {
 		},
 	}))
 	t.Cleanup(array.Close)
-	return &store{Node: &node.Node{Config: &cluster.Config{}, Self: &cluster.Node{Name: "store"}}, storage: &storage.Host{Disk: array}}
+	n := &node.Node{Config: cluster.NewLive(&cluster.Config{}), Self: &cluster.Node{Name: "store"}}
+	return &store{Node: n, storage: &storage.Host{Disk: array}}
 }
 
 // keepOutputs has a pass store outputs of 64 KiB until it is refused.

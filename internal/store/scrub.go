@@ -30,7 +30,7 @@ const (
 // period, which leaves the other half for a busy disk and for repair.
 func (s *store) scrub(ctx context.Context, v *disk.Volume) {
 	resuming := true
-	for clock.Sleep(ctx, min(time.Second, s.Config.ScrubPeriod/10)) {
+	for clock.Sleep(ctx, min(time.Second, s.Config.Now().ScrubPeriod/10)) {
 		if v.Problem() != nil {
 			resuming = true
 			continue
@@ -71,7 +71,8 @@ func (s *store) scrubRound(ctx context.Context, v *disk.Volume, place frame.Key)
 				s.scrubCopy(v, c)
 				done += c.Size
 				s.metrics.scrubProgress.WithLabelValues(v.Dir).Set(float64(done) / float64(max(total, done, 1)))
-				due := began.Add(time.Duration(float64(s.Config.ScrubPeriod/2) * float64(done) / float64(max(total, done, 1))))
+				period := s.Config.Now().ScrubPeriod
+				due := began.Add(time.Duration(float64(period/2) * float64(done) / float64(max(total, done, 1))))
 				if !clock.Sleep(ctx, time.Until(due)) {
 					return ctx.Err()
 				}

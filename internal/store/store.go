@@ -140,7 +140,7 @@ func (s *store) putFromKeeper(from wire.Peer, c frame.Copy, body io.Reader) erro
 
 // keep makes a new copy of the bytes that a peer sends. It checks the peer's sum and size, and takes its word for nothing else.
 func (s *store) keep(c frame.Copy, body io.Reader) error {
-	rank := link.RankOfOutputs(s.Config, c.Key.Series())
+	rank := link.RankOfOutputs(s.Config.Now(), c.Key.Series())
 	flow, err := s.gate.beginIntake(s.life, rank, c.Size)
 	if err != nil {
 		return err
@@ -157,7 +157,7 @@ func (s *store) keep(c frame.Copy, body io.Reader) error {
 
 // write is keep, once it is the copy's turn.
 func (s *store) write(c frame.Copy, body io.Reader) error {
-	reserve := s.Config.Reserve(c.Key.Series())
+	reserve := s.Config.Now().Reserve(c.Key.Series())
 	if c.Key.Series().File() { // its first copy
 		reserve = cluster.FrameReserve
 	}
@@ -216,8 +216,8 @@ func (s *store) drop(ctx context.Context, _ wire.Peer, req protocol.DropRequest)
 	if err != nil {
 		return protocol.Done{}, err
 	}
-	needless := retention.Needless(own, here, there, s.Self.Draining)
-	assert.That(s.Self.Draining || all(needless, frame.Extra), "a store drops only extra copies", req.Series)
+	needless := retention.Needless(own, here, there, s.Self.Now().Draining)
+	assert.That(s.Self.Now().Draining || all(needless, frame.Extra), "a store drops only extra copies", req.Series)
 	return protocol.Done{}, s.storage.Disk.Delete(needless...)
 }
 
@@ -229,7 +229,8 @@ func all(copies []frame.Copy, mark frame.Mark) bool {
 // copiesAt is what another store, which must be of the given site, has now.
 func (s *store) copiesAt(ctx context.Context, name, site string, frames protocol.Selection) ([]frame.Copy, error) {
 	witness := s.Config.Node(name)
-	if witness == nil || witness == s.Self || witness.Role != cluster.Store || witness.Location != site || witness.Draining {
+	if witness == nil || witness == s.Self || witness.Role != cluster.Store || witness.Location != site ||
+		witness.Now().Draining {
 		return nil, wire.Errorf(http.StatusBadRequest, "%q cannot be the witness for %s", name, site)
 	}
 	return protocol.List.Call(ctx, s.Client, witness, frames)
@@ -240,7 +241,7 @@ func (s *store) copiesAt(ctx context.Context, name, site string, frames protocol
 func (s *store) list(_ context.Context, _ wire.Peer, req protocol.Selection) ([]frame.Copy, error) {
 	copies, err := s.storage.Disk.Select(req.Series, req.Frames)
 	for i := range copies {
-		if s.Self.Draining && copies[i].Mark == frame.Primary {
+		if s.Self.Now().Draining && copies[i].Mark == frame.Primary {
 			copies[i].Mark = frame.Extra
 		}
 	}

@@ -155,7 +155,7 @@ func (s *store) endTurn(key frame.Key, t *turn) {
 // fetch reads, verifies and syncs a copy.
 func (s *store) fetch(ctx context.Context, t *turn, from *cluster.Node, req protocol.TakeRequest) (frame.Copy, error) {
 	slow := s.storage.Disk.Lag() > disk.SlowAt
-	if s.Self.Draining || slow && !req.Insist {
+	if s.Self.Now().Draining || slow && !req.Insist {
 		return frame.Copy{}, wire.Errorf(http.StatusServiceUnavailable, "%s is draining, or its disks are slow", s.Self.Name)
 	}
 	if err := s.storage.Disk.Problem(); err != nil { // before any of the link is spent
@@ -274,7 +274,7 @@ func (s *store) fetchOverLink(ctx context.Context, t *turn, from *cluster.Node, 
 func (s *store) create(p *partial, source frame.Copy) error {
 	if p.writer == nil {
 		p.source = source
-		p.writer, p.diskErr = s.allocate(source.Key, s.Config.Reserve(source.Key.Series()), source.Size)
+		p.writer, p.diskErr = s.allocate(source.Key, s.Config.Now().Reserve(source.Key.Series()), source.Size)
 		if p.placed(); p.diskErr != nil { // the size that was asked for may have been a guess
 			s.tooLarge.Add(source.Key, source.Size)
 		}

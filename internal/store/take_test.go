@@ -35,7 +35,8 @@ func TestARankIsLentOnlyWhileItsAskerWaits(t *testing.T) {
 func TestACopyThatANeighbourHasDoesNotWaitForTheLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		far, near := &cluster.Node{Name: "far", Location: "corbel"}, &cluster.Node{Name: "near", Location: "ridgeway"}
-		config := &cluster.Config{Nodes: []*cluster.Node{far, near}}
+		config := cluster.NewLive(&cluster.Config{Nodes: []*cluster.Node{far, near}})
+		far, near = config.Node(far.Name), config.Node(near.Name)
 		s := &store{Node: &node.Node{Config: config, Self: near}, receiver: &receiver{life: t.Context()}, taking: map[frame.Key]*turn{}}
 		request := protocol.TakeRequest{From: far.Name, Rank: link.Late}
 		first, _ := s.awaitTurn(t.Context(), request)

@@ -61,7 +61,7 @@ func (s *store) readInput(ctx context.Context, from wire.Peer, token permit.Toke
 	if !p.Reads(key) {
 		return nil, s.forbid(from, "%s is not an input of the lease %s", key, p.Attempt)
 	}
-	rank := link.RankOfOutputs(s.Config, p.Output.Series())
+	rank := link.RankOfOutputs(s.Config.Now(), p.Output.Series())
 	source, err := s.readFromDisk(ctx, rank.Class(), key, sum)
 	if err != nil {
 		return nil, err

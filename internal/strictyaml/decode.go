@@ -125,12 +125,14 @@ func (f *File) decodeMapping(parent string, n *yaml.Node, v reflect.Value) {
 	}
 }
 
-// KeysOf lists a struct's keys, field by field.
+// KeysOf lists a struct's keys, field by field. Unexported fields have none, and must come last.
 func KeysOf(t reflect.Type) (keys []string) {
 	if t.Kind() == reflect.Struct {
 		for field := range t.Fields() {
 			key, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
-			keys = append(keys, key)
+			if field.IsExported() {
+				keys = append(keys, key)
+			}
 		}
 	}
 	return keys

@@ -180,7 +180,7 @@ func (w *worker) stores(names []string) []*cluster.Node {
 func (w *worker) store(ctx context.Context, use *permitUse, described frame.Copy, output []byte, homes []string) (string, error) {
 	stores := w.stores(homes)
 	for _, n := range w.node.Config.Select(w.node.Self.Location, cluster.Store) {
-		if !n.Draining && !slices.Contains(stores, n) {
+		if !n.Now().Draining && !slices.Contains(stores, n) {
 			stores = append(stores, n)
 		}
 	}

@@ -77,7 +77,7 @@ func onlyInput(job protocol.Job) protocol.Input {
 
 // inputsOnDisk is those that the program gets by their paths. With none, it gets its frame's bytes.
 func (w *worker) inputsOnDisk(job protocol.Job) []protocol.Input {
-	spec := w.node.Config.Programs[job.Program]
+	spec := w.node.Config.Now().Programs[job.Program]
 	if len(job.Inputs) == 0 && (spec.Mentions(cluster.InputVariable) || spec.Mentions(cluster.InputListVariable)) {
 		return []protocol.Input{onlyInput(job)}
 	}
@@ -156,7 +156,7 @@ func (w *worker) fetchInputs(ctx context.Context, l *lease, inputs []protocol.In
 
 func (w *worker) fetchToMemory(ctx context.Context, l *lease, in protocol.Input) (data []byte, err error) {
 	err = w.fetch(ctx, l, in, func(size int64, body io.Reader) (frame.Sum, error) {
-		data = make([]byte, min(size, int64(w.node.Config.MaxFrame)))
+		data = make([]byte, min(size, int64(w.node.Config.Now().MaxFrame)))
 		_, err := io.ReadFull(body, data)
 		if rest := size - int64(len(data)); err == nil && rest > 0 { // for which memory is taken only as it comes
 			all := bytes.NewBuffer(data)

@@ -53,8 +53,8 @@ func newPrograms(n *node.Node) *programs {
 	p := &programs{
 		allowed:   map[string]*installation{},
 		env:       append(sandbox.Environ(), "BUTTERFLY_SITE="+n.Self.Location, "BUTTERFLY_WORKER="+n.Self.Name),
-		maxOutput: n.Config.MaxOutput,
-		deadline:  n.Config.Deadline,
+		maxOutput: n.Config.Now().MaxOutput,
+		deadline:  n.Config.Now().Deadline,
 		log:       n.Log,
 		standIn:   n.Env.RunProgram,
 		idle:      map[string][]*resident{},
@@ -64,7 +64,7 @@ func newPrograms(n *node.Node) *programs {
 		p.sandbox = newSandbox(n)
 	}
 	assumed := map[string]string{} // so that the first look reports those that are missing
-	for name, spec := range n.Config.Programs {
+	for name, spec := range n.Config.Now().Programs {
 		in := &installation{name: name, spec: spec, simulated: p.standIn != nil}
 		if !in.simulated {
 			in.doubts = Doubts(spec)
@@ -82,11 +82,11 @@ func newPrograms(n *node.Node) *programs {
 
 // newSandbox finds what this machine can do to keep programs from the node's secrets, and tells the operator.
 func newSandbox(n *node.Node) *sandbox.Sandbox {
-	s, err := sandbox.New(n.Config.Secrets, n.Env.JobCredential, slurmSpool(n.Env.JobCredential))
+	s, err := sandbox.New(n.Config.Now().Secrets, n.Env.JobCredential, slurmSpool(n.Env.JobCredential))
 	if err != nil {
 		n.Log.Warn("programs do not get the best kind of sandbox; docs/security.md says what that means", "sandbox", s.Kind, "error", err)
 	}
-	s.KeepUnmountable(localDataDirs(n.Config))
+	s.KeepUnmountable(localDataDirs(n.Config.Now()))
 	return s
 }
 

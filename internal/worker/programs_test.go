@@ -99,9 +99,12 @@ func (r runner) runBuild(ctx context.Context, name, wanted string, t *task) ([]b
 
 func allowing(t testing.TB, spec cluster.Program) runner {
 	p := newPrograms(&node.Node{
-		Config: &cluster.Config{MaxFrame: maxTestFrame, Deadline: time.Hour, Programs: map[string]cluster.Program{"p": spec, "absent": {Command: []string{"/no/such"}}}},
-		Self:   &cluster.Node{Name: "w", Location: "corbel"},
-		Log:    slog.New(slog.DiscardHandler),
+		Config: cluster.NewLive(&cluster.Config{
+			MaxFrame: maxTestFrame, Deadline: time.Hour,
+			Programs: map[string]cluster.Program{"p": spec, "absent": {Command: []string{"/no/such"}}},
+		}),
+		Self: &cluster.Node{Name: "w", Location: "corbel"},
+		Log:  slog.New(slog.DiscardHandler),
 	})
 	p.scratch = assert.Must(openScratch(t.TempDir()))
 	t.Cleanup(p.scratch.close)

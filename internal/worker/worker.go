@@ -146,7 +146,7 @@ func (w *worker) obey(ctx context.Context, answer protocol.PollAnswer) {
 // occupySlot makes an attempt. It waits for its slots only while a dropped attempt's program is dying.
 func (w *worker) occupySlot(ctx context.Context, l *lease, job protocol.Job) {
 	var report work.Report
-	taken := w.takeSlots(ctx, min(max(w.node.Config.Programs[job.Program].Slots, 1), cap(w.slots)))
+	taken := w.takeSlots(ctx, min(max(w.node.Config.Now().Programs[job.Program].Slots, 1), cap(w.slots)))
 	if ctx.Err() == nil {
 		report = w.attempt(ctx, l, job)
 	}

@@ -96,7 +96,7 @@ func (rs *Restorer) fetchBackups(ctx context.Context, e *results.Evidence) {
 				e.Backups[keeper.Name], up = append(e.Backups[keeper.Name], backups...), err == nil
 				atHome[keeper.Name] = atHome[keeper.Name] ||
 					len(backups) > 0 && slices.Contains(rs.firstStores(keeper), store)
-				if up && len(backups) == 0 && !store.Draining && slices.Contains(rs.firstStores(keeper), store) {
+				if up && len(backups) == 0 && !store.Now().Draining && slices.Contains(rs.firstStores(keeper), store) {
 					lacking[keeper.Name] = store.Name
 				}
 			}

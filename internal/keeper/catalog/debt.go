@@ -53,7 +53,7 @@ func (d *Debt) leave(name string, copies int) {
 
 // Leaving reports whether the cluster file gives the machine nothing new: it is a draining store, or a buffer without a stream.
 func (s *Source) Leaving() bool {
-	return s.Draining || s.Role == cluster.Buffer && len(s.Streams) == 0
+	return s.Now().Draining || s.Role == cluster.Buffer && len(s.Now().Streams) == 0
 }
 
 // Debtors lists every run that can have a Debt, in no order. That includes the deleted ones, and frame.FileRun.
@@ -124,7 +124,7 @@ func (v *View) addDebt(r *run, s *series, kept frame.Set) {
 // doubledAt is the frames of which a store that stays at a site has more than one content.
 func (s *series) doubledAt(site string) (doubled frame.Set) {
 	for _, h := range s.holders {
-		if h.Location == site && !h.Gone && !h.Draining {
+		if h.Location == site && !h.Gone && !h.Now().Draining {
 			doubled = doubled.Union(h.Doubled)
 		}
 	}

@@ -68,7 +68,7 @@ func (p *Purger) LongestGrace(guardians results.Guardians) (longest time.Duratio
 
 // OwnArchive is what this keeper's cluster file demands of a run before it is deleted, or is empty.
 func (p *Purger) OwnArchive() string {
-	switch a := p.Config.Archive; {
+	switch a := p.Config.Now().Archive; {
 	case a == nil:
 		return ""
 	case a.DiskOnly:
@@ -81,7 +81,7 @@ func (p *Purger) OwnArchive() string {
 // ownGuardian is what the ledger's list should say of this keeper.
 func (p *Purger) ownGuardian() results.Guardian {
 	serial := p.Identity.Leaf().SerialNumber.Int64()
-	return results.Guardian{Archive: p.OwnArchive(), Serial: serial, Grace: p.Config.DeleteGrace}
+	return results.Guardian{Archive: p.OwnArchive(), Serial: serial, Grace: p.Config.Now().DeleteGrace}
 }
 
 // Declare keeps the ledger told of what this keeper's cluster file demands of a deletion.

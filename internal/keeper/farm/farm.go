@@ -97,7 +97,7 @@ func (c *Counter) Run(ctx context.Context) {
 			all.add(answer.Value)
 		}
 		cancel()
-		for program := range c.Config.Programs {
+		for program := range c.Config.Now().Programs {
 			all.votes[program] = all.Census.Vote(time.Now(), program, last.votes[program], listed)
 		}
 		all.quick, all.sitting = all.Conduct.Named()

@@ -32,7 +32,7 @@ func (a *API) routeBundles() {
 		watch.OnFrames,
 		func(ctx context.Context, t request.Target) (entries []entry, err error) {
 			err = a.Runs.Gather(ctx, t.Series(), runs.EveryFrame, func(g runs.Gathered) error {
-				for _, c := range g.Cut(int64(a.Config.BundleSize)) {
+				for _, c := range g.Cut(int64(a.Config.Now().BundleSize)) {
 					entries = append(entries, bundleEntry(c))
 				}
 				return nil
@@ -121,7 +121,7 @@ func (a *API) offerBundle(r *http.Request, g runs.Gathered) (to url.URL, _ error
 		return to, wire.Errorf(http.StatusServiceUnavailable, "%v", err)
 	}
 	return url.URL{
-		Scheme: "https", Host: store.Addr, Path: r.URL.Path,
+		Scheme: "https", Host: store.Now().Addr, Path: r.URL.Path,
 		RawQuery: url.Values{"reader": {offer.Reader}, "ticket": {ticket}}.Encode(),
 	}, nil
 }

@@ -38,7 +38,7 @@ func (a *API) redirect(w http.ResponseWriter, r *http.Request, key request.Targe
 			}
 		}
 	}
-	to := url.URL{Scheme: "https", Host: c.Store.Addr, Path: "/v1/" + c.Key.String(), RawQuery: query.Encode()}
+	to := url.URL{Scheme: "https", Host: c.Store.Now().Addr, Path: "/v1/" + c.Key.String(), RawQuery: query.Encode()}
 	w.Header().Set("Cache-Control", "no-store")
 	http.Redirect(w, r, to.String(), http.StatusTemporaryRedirect)
 	return nil

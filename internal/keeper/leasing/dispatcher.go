@@ -117,7 +117,7 @@ type summary struct {
 
 // New registers a dispatcher's calls on the node's server.
 func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
-	key, err := auth.LoadLeaseKey(n.Config, n.Self)
+	key, err := auth.LoadLeaseKey(n.Config.Now(), n.Self)
 	if err != nil {
 		return nil, err
 	}
@@ -136,12 +136,14 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 	}
 	widths, timeouts := map[string]int{}, map[string]time.Duration{}
 	builds := map[string]string{}
-	for name, program := range n.Config.Programs {
+	for name, program := range n.Config.Now().Programs {
 		widths[name], timeouts[name], builds[name] = program.Slots, program.Timeout, program.ID
 	}
 	d.table = dispatch.New(dispatch.Config{
-		Workers: cluster.Names(n.Config.Select("", cluster.Worker)), Programs: slices.Collect(maps.Keys(n.Config.Programs)),
-		Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Streams: n.Config.Streams(), Deadline: n.Config.Deadline, Facts: d.facts,
+		Workers:  cluster.Names(n.Config.Select("", cluster.Worker)),
+		Programs: slices.Collect(maps.Keys(n.Config.Now().Programs)),
+		Name:     strings.ToLower(rand.Text()[:6]), LeaseKey: key, Streams: n.Config.Streams(),
+		Deadline: n.Config.Now().Deadline, Facts: d.facts,
 		MaxSlots: func(node string) int { return d.workers[node].SlotsInAll() }, Widths: widths, Timeouts: timeouts,
 		JobSlots: func(node string) int { return d.workers[node].Slots }, Builds: builds,
 	})

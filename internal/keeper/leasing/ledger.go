@@ -39,7 +39,8 @@ func (d *Dispatcher) beginPrompt(ctx context.Context, run uint64) {
 		if len(chain) == 0 {
 			return
 		}
-		if (opened || time.Since(first) >= timing.OpenWait(d.node.Config.Deadline)) && d.resultDB.Problem() == nil {
+		wait := timing.OpenWait(d.node.Config.Now().Deadline)
+		if (opened || time.Since(first) >= wait) && d.resultDB.Problem() == nil {
 			_, fresh, err := d.resultDB.Begin(ctx, chain[0], chain[1:]...)
 			if err == nil && fresh && !opened {
 				d.node.Log.Warn("nobody has opened a run, so its prompt pass has begun without parameters", "run", run)

@@ -25,7 +25,7 @@ func (d *Dispatcher) permit(to wire.Peer, job protocol.Job) permit.Token {
 		Attempt:   lease.Attempt,
 		Inputs:    readBy(job),
 		Output:    key,
-		MaxOutput: d.node.Config.MaxOutput(job.Program),
+		MaxOutput: d.node.Config.Now().MaxOutput(job.Program),
 		ReadOnly:  lease.Canary,
 	})
 }

@@ -40,7 +40,7 @@ func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.Poll
 	woken := make(chan struct{})
 	// The table keeps these for every process, so the cluster file bounds them.
 	maps.DeleteFunc(req.Heartbeat.Programs, func(name, _ string) bool {
-		_, listed := d.node.Config.Programs[name]
+		_, listed := d.node.Config.Now().Programs[name]
 		return !listed
 	})
 
@@ -125,7 +125,7 @@ func (d *Dispatcher) admit(from wire.Peer, reports []work.Report) error {
 		if at := d.node.Config.Node(r.Store); at == nil || at.Role != cluster.Store || at.Location != site {
 			return wire.Errorf(http.StatusBadRequest, "%.80q is not a store of %s", r.Store, site)
 		}
-		if r.Size < 0 || r.Size > int64(d.node.Config.MaxFrame) {
+		if r.Size < 0 || r.Size > int64(d.node.Config.Now().MaxFrame) {
 			return wire.Errorf(http.StatusBadRequest, "%d bytes is not the size of an output", r.Size)
 		}
 	}

@@ -91,11 +91,11 @@ func persist(t *testing.T, step func() error) {
 
 // keeperWithResults makes as much of a keeper as judges results. Its only store has both frames of run 1.
 func keeperWithResults(t *testing.T) *Judge {
-	config := &cluster.Config{Sites: [2]string{"ridgeway", "corbel"}, Nodes: []*cluster.Node{
+	config := cluster.NewLive(&cluster.Config{Sites: [2]string{"ridgeway", "corbel"}, Nodes: []*cluster.Node{
 		{Name: "buffer", Location: cluster.Readout, Role: cluster.Buffer, Streams: []string{"s"}},
 		{Name: "store", Location: "corbel", Role: cluster.Store},
 		{Name: "keeper", Location: "corbel", Role: cluster.Keeper, Dir: t.TempDir()},
-	}}
+	}})
 	n := &node.Node{
 		Config: config, Self: config.Node("keeper"), Log: slog.New(slog.DiscardHandler),
 		Metrics: prometheus.NewRegistry(),

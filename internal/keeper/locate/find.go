@@ -112,7 +112,7 @@ func (l *Locator) search(
 // will stay: a spare one may be dropped before the reader has followed the redirect.
 func (f Copy) compare(o Copy) int {
 	stays := func(f Copy) frame.Mark {
-		if f.Store.Draining {
+		if f.Store.Now().Draining {
 			return frame.Marks
 		}
 		return f.Mark

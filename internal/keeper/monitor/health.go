@@ -105,7 +105,7 @@ func (mo *Monitor) sampleRun(run uint64) (streams []health.Stream) {
 			Throttled: record.Lost(inventory.Throttled).Len(),
 		}
 		s.Unheard = slices.ContainsFunc(silentBuffers, func(b *catalog.Source) bool {
-			return slices.Contains(b.Streams, name.Stream)
+			return slices.Contains(b.Now().Streams, name.Stream)
 		})
 		s.Exposed = s.Unsaved.Minus(summary.Held).Minus(summary.Here.Intersect(summary.There))
 		if opening.Opened != 0 {

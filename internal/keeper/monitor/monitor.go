@@ -45,7 +45,7 @@ func New(
 		Node: watcher.Node, watch: watcher, db: db,
 		locator: locator, tasks: board, farm: workers, upkeep: upkeeper, progress: tracker,
 	}
-	mo.healthState.monitor, mo.healthState.lossLog.Interval = health.New(mo.Config), watch.ComplainEvery
+	mo.healthState.monitor, mo.healthState.lossLog.Interval = health.New(mo.Config.Now()), watch.ComplainEvery
 	prometheus.WrapRegistererWithPrefix("butterfly_keeper_", mo.Metrics).MustRegister(judgement{mo})
 	return mo
 }

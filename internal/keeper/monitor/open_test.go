@@ -21,12 +21,12 @@ func TestARestartedKeeperRaisesTheAlarmForALongThrottling(t *testing.T) {
 	alarms := func(refused uint32) (alarmed bool) {
 		synctest.Test(t, func(*testing.T) {
 			self := &cluster.Node{Name: "a", Location: "corbel", Role: cluster.Keeper}
-			n := &node.Node{Self: self, Config: &cluster.Config{
+			n := &node.Node{Self: self, Config: cluster.NewLive(&cluster.Config{
 				Sites: [2]string{"ridgeway", "corbel"},
 				Nodes: []*cluster.Node{
 					{Name: "buffer", Location: "readout", Role: cluster.Buffer, Streams: []string{"s"}}, self,
 				},
-			}}
+			})}
 			buffer, mo := inventory.New(), &Monitor{Node: n, watch: watch.New(t.Context(), n)}
 			for n := range refused {
 				time.Sleep(time.Second)

@@ -100,13 +100,13 @@ func (m *Manager) readPass(w http.ResponseWriter, r *http.Request, t request.Tar
 		}
 	}
 	if t.Pass == frame.Prompt {
-		spec = m.Config.Passes[frame.Prompt].Fill(spec)
+		spec = m.Config.Now().Passes[frame.Prompt].Fill(spec)
 	}
 	if err := m.ResolveFiles(w, r, t.Run, spec.Files); err != nil {
 		return none, err
 	}
 	pass, err := m.ParsePass(t, spec)
-	if _, listed := m.Config.Passes[t.Pass]; pass.Redoes == "" && t.Pass != frame.Prompt && !listed {
+	if _, listed := m.Config.Now().Passes[t.Pass]; pass.Redoes == "" && t.Pass != frame.Prompt && !listed {
 		pass.Owner = wire.Bearer(r)
 	}
 	return pass, err
@@ -145,7 +145,7 @@ func (m *Manager) checkPassLimit(identity string, p results.Pass) error {
 	if _, known := m.db.Pass(p.Run, p.Name); known || p.Name == frame.Prompt {
 		return nil
 	}
-	if count := len(m.db.PassesWithPrompt(p.Run)); count >= m.Config.Limit(identity).Passes {
+	if count := len(m.db.PassesWithPrompt(p.Run)); count >= m.Config.Now().Limit(identity).Passes {
 		return wire.Errorf(http.StatusConflict, "run %d has %d passes, so %s may begin no more: "+
 			"ask an admin to begin this one, or to raise `passes` under `limits` in the cluster file", p.Run, count,
 			identity)
@@ -191,7 +191,7 @@ func (m *Manager) begin(ctx context.Context, p results.Pass) (_ results.Pass, fr
 	}
 	if p.Name == frame.Prompt {
 		// ParsePass has checked it, unless the run is a restored one.
-		chain, _ := m.Config.Chain(p.Run, p.PassSpec, m.watch.StreamsOf(p.Run))
+		chain, _ := m.Config.Now().Chain(p.Run, p.PassSpec, m.watch.StreamsOf(p.Run))
 		return m.db.Begin(ctx, p, chain[1:]...)
 	}
 	return m.db.Begin(ctx, p)

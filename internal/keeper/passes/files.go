@@ -44,9 +44,9 @@ func (m *Manager) PutFile(w http.ResponseWriter, r *http.Request, key request.Ta
 	switch {
 	case r.ContentLength < 0:
 		return wire.Errorf(http.StatusLengthRequired, "a file needs a Content-Length")
-	case r.ContentLength > int64(m.Config.MaxFrame):
+	case r.ContentLength > int64(m.Config.Now().MaxFrame):
 		return wire.Errorf(http.StatusRequestEntityTooLarge, "a file may have at most max_frame, %d bytes",
-			m.Config.MaxFrame)
+			m.Config.Now().MaxFrame)
 	}
 	body, err := digest.Check(r, r.Body, key.Hasher)
 	if err != nil {

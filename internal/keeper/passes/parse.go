@@ -103,9 +103,9 @@ func (m *Manager) checkNames(t request.Target, p results.Pass, spec client.PassS
 	// A cluster with no prompt program can still take runs.
 	bare := t.Pass == frame.Prompt && spec.Program == ""
 	marks := spec.Distrusts != "" // which it must do even if its program has been retired
-	if _, known := m.Config.Programs[p.Program]; !known && !bare && !marks {
+	if _, known := m.Config.Now().Programs[p.Program]; !known && !bare && !marks {
 		return wire.Errorf(http.StatusBadRequest, "%.80q is not one of the cluster's programs: %v", p.Program,
-			slices.Sorted(maps.Keys(m.Config.Programs)))
+			slices.Sorted(maps.Keys(m.Config.Now().Programs)))
 	}
 	whole := p
 	whole.Streams, whole.Frames, whole.Only = nil, nil, nil
@@ -166,7 +166,7 @@ func (m *Manager) resolve(p *results.Pass) error {
 		// A restored run's prompt pass may be older than the cluster file. The run gets only those of the file's passes
 		// that fit it.
 	case err == nil && p.Name == frame.Prompt:
-		_, err = m.Config.Chain(p.Run, p.PassSpec, streams)
+		_, err = m.Config.Now().Chain(p.Run, p.PassSpec, streams)
 	case err == nil && record.Ended:
 		err = plan.TooLarge(record.Frames)
 	}

@@ -19,7 +19,7 @@ import (
 func (m *Manager) RedoOutputs(ctx context.Context) {
 	watched, since := lineage.FrameSets{}, time.Now() // the outputs that have been unreadable at every look since then
 	for clock.Sleep(ctx, watch.ChoreEvery) {
-		unreadable, waitedOut := lineage.FrameSets{}, time.Since(since) > m.Config.StoreGrace/2
+		unreadable, waitedOut := lineage.FrameSets{}, time.Since(since) > m.Config.Now().StoreGrace/2
 		for pass := range m.passesWithUnreadableOutputs {
 			passes, due := m.db.Passes(pass.Run), lineage.FrameSets{}
 			for _, stream := range m.tasks.GroupsOf(pass.Run, pass.Name) {

@@ -21,12 +21,12 @@ import (
 // Any other pass needs the process scope, even under a name that is kept for those redos.
 func (m *Manager) mayChange(r *http.Request, t request.Target, redoes string) error {
 	first := lineage.FirstOf(cmp.Or(redoes, t.Pass), m.db.Passes(t.Run))
-	if _, listed := m.Config.Passes[first]; !listed && first != frame.Prompt && m.Config.TakesData(t.Pass) {
+	if _, listed := m.Config.Now().Passes[first]; !listed && first != frame.Prompt && m.Config.Now().TakesData(t.Pass) {
 		if err := m.Server.Allows(r, auth.Process, r.URL.Path); err != nil {
 			return err
 		}
 	}
-	if first != t.Pass && m.Config.TakesData(first) {
+	if first != t.Pass && m.Config.Now().TakesData(first) {
 		return m.Server.Allows(r, auth.Control, r.URL.Path)
 	}
 	return m.checkOwner(r, t.Run, first)
@@ -68,7 +68,8 @@ func (m *Manager) mayReadPath(r *http.Request, path string) error {
 // A pass that took one earlier would silently stand in for the cluster file's.
 func (m *Manager) checkNameIsFree(r *http.Request, t request.Target) error {
 	begun := func(pass string) bool { _, is := m.db.Pass(t.Run, pass); return is }
-	if _, listed := m.Config.Passes[t.Pass]; !listed || t.Pass == frame.Prompt || begun(t.Pass) || begun(frame.Prompt) {
+	_, listed := m.Config.Now().Passes[t.Pass]
+	if !listed || t.Pass == frame.Prompt || begun(t.Pass) || begun(frame.Prompt) {
 		return nil
 	}
 	if err := m.db.CatchUp(r.Context()); err != nil {

@@ -190,7 +190,7 @@ func (tr *Tracker) whyNotBegun(record inventory.RunRecord) string {
 	}
 	return fmt.Sprintf("nobody has opened the run, so it will begin without parameters %s after the first frame, "+
 		"unless `butterfly run start` or `butterfly reprocess RUN prompt` begins it sooner",
-		timing.OpenWait(tr.Config.Deadline))
+		timing.OpenWait(tr.Config.Now().Deadline))
 }
 
 // WithWorkers adds to a pass's progress what keepers have said of their workers, and whether its files can be read.

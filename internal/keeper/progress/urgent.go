@@ -16,7 +16,7 @@ import (
 // FindUrgent keeps the list of urgent runs up to date.
 func (tr *Tracker) FindUrgent(ctx context.Context) {
 	for clock.Sleep(ctx, watch.ChoreEvery) {
-		tr.tasks.SetUrgent(dispatch.Urgent(tr.promptProgress, tr.Config.Deadline))
+		tr.tasks.SetUrgent(dispatch.Urgent(tr.promptProgress, tr.Config.Now().Deadline))
 	}
 }
 
@@ -38,7 +38,8 @@ func (tr *Tracker) promptProgress(yield func(dispatch.Progress) bool) {
 		span := tr.db.Plan(id, frame.Prompt).Spans(frame.SetOf(0)).Len()
 		perTask := period.Seconds() * float64(span) / float64(max(len(tr.tasks.GroupsOf(id, frame.Prompt)), 1))
 		timeOf := func(tasks int) time.Duration { // clipped, so that no sum of them overflows
-			return time.Duration(min(float64(tasks)*perTask, 2*tr.Config.Deadline.Seconds()) * float64(time.Second))
+			longest := 2 * tr.Config.Now().Deadline
+			return time.Duration(min(float64(tasks)*perTask, longest.Seconds()) * float64(time.Second))
 		}
 		if !yield(dispatch.Progress{
 			Run: id, Ended: run.Ended, Done: timeOf(pass.Done), Backlog: timeOf(pass.Due - pass.Done),

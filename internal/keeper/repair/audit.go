@@ -131,7 +131,7 @@ func (a *Auditor) boots(pair Pair) [2]uint64 {
 func (a *Auditor) shared(name frame.Series) map[Pair]frame.Set {
 	shared, holders := map[Pair]frame.Set{}, a.view.Holders(name)
 	for _, ours := range holders {
-		if ours.Location != a.view.Site() || ours.Draining || ours.Marked[frame.Primary].Empty() {
+		if ours.Location != a.view.Site() || ours.Now().Draining || ours.Marked[frame.Primary].Empty() {
 			continue
 		}
 		for _, other := range holders {

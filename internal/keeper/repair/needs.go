@@ -53,7 +53,7 @@ type siteCopies struct {
 
 func (t *siteCopies) add(h catalog.Holder) {
 	var primary frame.Set
-	if !h.Draining {
+	if !h.Now().Draining {
 		primary = h.Marked[frame.Primary]
 	}
 	good := h.Good()
@@ -74,7 +74,7 @@ func (t *siteCopies) add(h catalog.Holder) {
 
 // spare is a store's copies that are not the site's for good.
 func spare(h catalog.Holder) frame.Set {
-	if h.Draining {
+	if h.Now().Draining {
 		return h.Good()
 	}
 	return h.Marked[frame.Extra]

@@ -61,7 +61,7 @@ func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Request, bool) 
 	if r.From == nil {
 		return r, false
 	}
-	if kind == Restore && !r.From.Draining {
+	if kind == Restore && !r.From.Now().Draining {
 		r.To = r.From // an extra copy becomes the primary where it lies
 		return r, true
 	}
@@ -148,11 +148,11 @@ func (p *Planner) batches(kind Kind, name frame.Series, frames frame.Set) []Requ
 		left := spare(h).Intersect(frames)
 		for _, near := range here {
 			witnessed := left.Intersect(near.Marked[frame.Primary])
-			if witnessed.Empty() || near.Node == h.Node || near.Draining {
+			if witnessed.Empty() || near.Node == h.Node || near.Now().Draining {
 				continue
 			}
 			for _, far := range there {
-				if both := witnessed.Intersect(left).Intersect(far.Marked[frame.Primary]); !far.Draining {
+				if both := witnessed.Intersect(left).Intersect(far.Marked[frame.Primary]); !far.Now().Draining {
 					add(Request{To: h.Node, From: near.Node, Witness: far.Node, Frames: both})
 					left = left.Minus(both)
 				}

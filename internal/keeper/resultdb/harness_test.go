@@ -104,7 +104,10 @@ func (b *bed) open(name string) *resultDB {
 
 func openResultDB(b testing.TB, dir string, client *clientv3.Client, archive results.Archive, limits results.Limits) *resultDB {
 	check(b, os.MkdirAll(dir, 0o700))
-	n := &node.Node{Config: &cluster.Config{}, Self: &cluster.Node{Name: filepath.Base(dir), Dir: dir}, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
+	n := &node.Node{
+		Config: cluster.NewLive(&cluster.Config{}), Self: &cluster.Node{Name: filepath.Base(dir), Dir: dir},
+		Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	}
 	k := &resultDB{link: &link{Ledger: resultdb.NewEtcd(client, "test")}}
 	var err error
 	k.DB, err = resultdb.New(n, k.link, archive, func(s frame.Series) { k.changed.Store(s, true) }, limits)

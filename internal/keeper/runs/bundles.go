@@ -166,7 +166,7 @@ func (m *Manager) Bundles(
 	}
 	for _, stream := range run.Streams {
 		if err := m.Gather(ctx, frame.Series{Run: id, Stream: stream}, EveryFrame, func(g Gathered) error {
-			for _, c := range g.Cut(int64(m.Config.BundleSize)) {
+			for _, c := range g.Cut(int64(m.Config.Now().BundleSize)) {
 				b := c.Lay()
 				bundles = append(bundles, client.Bundle{
 					Path:        fmt.Sprintf("runs/%d/bundles/%s/%s", id, stream, b.Name),
@@ -195,14 +195,14 @@ func (m *Manager) archivedFrames(ctx context.Context, id uint64) ([]inventory.Ex
 	for _, b := range bundles {
 		files = append(files, bundle.File{Path: b.ArchivePath, Size: b.Size, Adler32: b.Adler32})
 	}
-	archive, err := bundle.OpenArchive(*m.Config.Archive)
+	archive, err := bundle.OpenArchive(*m.Config.Now().Archive)
 	if err == nil {
 		defer archive.Close()
 		err = archive.Check(ctx, files, m.readBack)
 	}
 	if err != nil {
 		return nil, wire.Errorf(http.StatusConflict, "run %d is not safe in the archive at %s: %v", id,
-			m.Config.Archive.URL, err)
+			m.Config.Now().Archive.URL, err)
 	}
 	return frames, nil
 }

@@ -108,7 +108,7 @@ func (m *Manager) deletable(
 	if err != nil {
 		return d, err
 	}
-	d.Archive, d.Met = fmt.Sprintf("checked at %s by %s", m.Config.Archive.URL, by), m.purger.OwnArchive()
+	d.Archive, d.Met = fmt.Sprintf("checked at %s by %s", m.Config.Now().Archive.URL, by), m.purger.OwnArchive()
 	// That may have taken hours, in which a pass may have begun, or a keeper have started with another file.
 	if run, err = m.progress.Summary(run.Run); err != nil {
 		return d, err

@@ -106,7 +106,7 @@ func (m *Manager) readOpening(
 		Input: spec.Input,
 	}
 	if !spec.Exact {
-		keys = m.Config.Passes[frame.Prompt].Fill(keys)
+		keys = m.Config.Now().Passes[frame.Prompt].Fill(keys)
 	}
 	prompt, err = m.passes.ParsePass(request.Target{Run: t.Run, Pass: frame.Prompt}, keys)
 	if err != nil {

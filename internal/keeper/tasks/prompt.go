@@ -23,7 +23,7 @@ import (
 func (b *Board) PromptOf(run uint64, record inventory.RunRecord) results.Pass {
 	spec := client.PassSpec{Program: record.Program, Parameters: record.Parameters}
 	if record.Opened == 0 {
-		spec = b.Config.Passes[frame.Prompt].Fill(spec)
+		spec = b.Config.Now().Passes[frame.Prompt].Fill(spec)
 	} else if record.Keys != "" && len(record.Keys) <= MaxKeys { // or else the pass is set aside
 		_ = json.Unmarshal([]byte(record.Keys), &spec) // withPrompt wrote it
 	}

@@ -53,7 +53,7 @@ func (s site) Chain(run uint64) ([]results.Pass, bool) {
 		return nil, true
 	}
 	// Opening the run found no mistake. If the cluster file has changed since, the prompt pass must begin all the same.
-	chain, _ := s.Config.Chain(run, s.PromptOf(run, record).PassSpec, s.watch.StreamsOf(run))
+	chain, _ := s.Config.Now().Chain(run, s.PromptOf(run, record).PassSpec, s.watch.StreamsOf(run))
 	return chain, record.Opened != 0
 }
 
@@ -82,7 +82,7 @@ func (s site) CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Nod
 
 	request := protocol.TakeRequest{
 		Key: output.Key, Sum: output.Sum, Size: output.Size, From: at.Name, Mark: frame.Pending,
-		Rank: link.RankOfOutputs(s.Config, output.Key.Series()),
+		Rank: link.RankOfOutputs(s.Config.Now(), output.Key.Series()),
 	}
 	if len(far) > 0 && len(near) > 0 {
 		s.watch.Background.Go(func() {

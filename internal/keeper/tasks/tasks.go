@@ -92,7 +92,7 @@ func (b *Board) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 	var due, rest frame.Set // the frames that may be given up on, and those that may if the detector has stopped
 	if plan.Name == frame.Prompt && !b.db.Control(plan.Run, plan.Name).Cancelled {
 		due = b.reached(plan)
-		rest = restOfSpan(plan, record, due.End(), b.Config.Deadline)
+		rest = restOfSpan(plan, record, due.End(), b.Config.Now().Deadline)
 	}
 	wait := b.unknownWait()
 	// A keeper that was cut off may find the ledger again before it hears of the frames that came meanwhile.
@@ -177,9 +177,9 @@ func restOfSpan(plan task.Plan, run inventory.RunRecord, sent uint32, deadline t
 // may well have the frame, so it gets most of the deadline to take the task up. The caller holds the view's lock.
 func (b *Board) unknownWait() time.Duration {
 	if b.watch.Apart() {
-		return timing.ApartWait(b.Config.Deadline)
+		return timing.ApartWait(b.Config.Now().Deadline)
 	}
-	return timing.UnknownWait(b.Config.Deadline)
+	return timing.UnknownWait(b.Config.Now().Deadline)
 }
 
 // overdue is the frames that no answering machine has had, for as long as a prompt task may wait. Those that are

@@ -40,7 +40,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB, board *tasks.Board, workers *f
 		tasks: board, farm: workers,
 		replan: make(chan struct{}, 1), recorder: newRecorder(), auditor: repair.NewAuditor(watcher.View),
 	}
-	u.planner = repair.NewPlanner(watcher.View, u.Config, processing{u})
+	u.planner = repair.NewPlanner(watcher.View, u.Config.Now(), processing{u})
 	watcher.View.Agreed = u.auditor.Agreed
 	u.expose()
 	return u

@@ -39,5 +39,5 @@ func (m *news) takeResults() map[frame.Series]struct{} {
 func (w *Watcher) UpStores(stores []*cluster.Node) []*cluster.Node {
 	w.news.mu.RLock()
 	defer w.news.mu.RUnlock()
-	return slices.DeleteFunc(stores, func(n *cluster.Node) bool { return n.Draining || !w.news.up[n] })
+	return slices.DeleteFunc(stores, func(n *cluster.Node) bool { return n.Now().Draining || !w.news.up[n] })
 }

@@ -170,6 +170,6 @@ func (w *Watcher) recall(ctx context.Context, from wire.Peer, req protocol.Recal
 	w.Lock()
 	defer w.Unlock()
 	var page protocol.Recalled
-	page.Records, page.Before = w.View.History(w.Config.Node(from.Name).Streams, req.Before)
+	page.Records, page.Before = w.View.History(w.Config.Node(from.Name).Now().Streams, req.Before)
 	return page, nil
 }

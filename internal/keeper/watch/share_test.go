@@ -90,11 +90,12 @@ func keeperWithFile(self string, keepers, streams []string) *Watcher {
 	for _, name := range keepers {
 		config.Nodes = append(config.Nodes, &cluster.Node{Name: name, Location: "corbel", Role: cluster.Keeper})
 	}
+	live := cluster.NewLive(config)
 	w := New(context.Background(), &node.Node{
-		Config: config, Self: config.Node(self), Log: slog.New(slog.DiscardHandler),
+		Config: live, Self: live.Node(self), Log: slog.New(slog.DiscardHandler),
 	})
 	w.Connect(nil, Listeners{Changed: func([]frame.Series) func() { return func() {} }, SharedOut: func(int) {}})
-	w.keepers.Store(&[]*cluster.Node{config.Node("a"), config.Node("b")})
+	w.keepers.Store(&[]*cluster.Node{live.Node("a"), live.Node("b")})
 	w.shareOut()
 	return w
 }

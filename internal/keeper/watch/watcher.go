@@ -75,11 +75,11 @@ type Listeners struct {
 func New(life context.Context, n *node.Node) *Watcher {
 	now := time.Now()
 	w := &Watcher{
-		Node: n, Life: life, Placement: n.Config.Placement(), paging: make(chan struct{}, maxPaging),
-		View: catalog.NewView(n.Config, n.Self.Location), census: catalog.NewCensus(n.Config),
+		Node: n, Life: life, Placement: n.Config.Now().Placement(), paging: make(chan struct{}, maxPaging),
+		View: catalog.NewView(n.Config.Now(), n.Self.Location), census: catalog.NewCensus(n.Config.Now()),
 		news:  news{up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{}},
 		peers: map[*cluster.Node]bool{n.Self: true}, resultChanges: map[uint64]uint64{},
-		division: division(n.Config, n.Self.Location), dividesApart: map[string]bool{},
+		division: division(n.Config.Now(), n.Self.Location), dividesApart: map[string]bool{},
 		reachedAlike: now, awake: now, ticked: now,
 	}
 	w.keepers.Store(&[]*cluster.Node{n.Self})
