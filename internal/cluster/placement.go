@@ -1,10 +1,15 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"hash/crc32"
+	"maps"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -27,36 +32,63 @@ const (
 // never a record of where frames are. Because buffers and keepers share it, two
 // that ask for the same copy ask the same store, and the bytes cross the link once.
 //
-// A site's stores form a ring. Streams are dealt round it, and all move on by one store with each span.
+// It follows from the names of the streams, buffers and stores, in whatever order they are listed.
+// A store that joins or leaves moves few homes. journal/placement.md has the figures.
 type Placement struct {
-	streams map[string]int
-	dealt   map[string]int     // the order in which streams are dealt
-	stores  map[string][]*Node // by site, less the draining
+	streams map[string]int // numbered buffer by buffer
+	rows    map[string]int // numbered by name
+	sites   map[string]seating
 
-	width, spansPerDoubling int
+	turns, spansPerDoubling int
+}
+
+// A seating is a site's stores, less the draining, by their seats in its rota.
+type seating struct {
+	stores []*Node
+	rota   func() [][]int // worked out when it is first needed
 }
 
 // Placement works out the placement for this cluster file.
 func (c *Config) Placement() *Placement {
-	p := &Placement{streams: map[string]int{}, dealt: map[string]int{}, stores: map[string][]*Node{}}
-	for i, stream := range c.Streams() {
-		p.streams[stream] = i
-	}
-	// A buffer's streams stay together, so that they share stores. Neighbouring buffers are parted, since they tend to be hot together.
+	p := &Placement{streams: map[string]int{}, rows: map[string]int{}, sites: map[string]seating{}}
 	buffers := c.Select("", Buffer)
-	position := func(n *Node) uint { return bits.Reverse(uint(slices.Index(buffers, n))) }
-	for _, buffer := range slices.SortedFunc(slices.Values(buffers), func(a, b *Node) int { return cmp.Compare(position(a), position(b)) }) {
-		for _, stream := range buffer.Streams {
-			p.dealt[stream] = len(p.dealt)
+	slices.SortFunc(buffers, func(a, b *Node) int { return compareNames(a.Name, b.Name) })
+	for _, buffer := range buffers {
+		for _, stream := range slices.SortedFunc(slices.Values(buffer.Streams), compareNames) {
+			if _, numbered := p.streams[stream]; !numbered {
+				p.streams[stream] = len(p.streams)
+			}
 		}
 	}
-	for _, site := range c.Sites {
-		p.stores[site] = slices.DeleteFunc(c.Select(site, Store), func(n *Node) bool { return n.Draining })
+	for row, stream := range slices.SortedFunc(maps.Keys(p.streams), compareNames) {
+		p.rows[stream] = row
 	}
 	streams := max(len(p.streams), 1)
-	p.width = min(max(totalWidth/streams, minWidth), maxWidth)
+	p.turns = min(max(totalWidth/streams, minWidth), maxWidth)
 	p.spansPerDoubling = min(max(totalSpans/streams, minSpans), maxSpans)
+	for _, site := range c.Sites {
+		stores := seat(slices.DeleteFunc(c.Select(site, Store), func(n *Node) bool { return n.Draining }))
+		rota := sync.OnceValue(func() [][]int { return newRota(streams, p.turns, len(stores)) })
+		p.sites[site] = seating{stores, rota}
+	}
 	return p
+}
+
+// compareNames puts s9 before s10.
+func compareNames(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
+
+// seat orders stores by rendezvous hashing: each seat in turn goes to the highest bidder that has none.
+// One store more or fewer among n changes about ln(n) seats.
+func seat(stores []*Node) []*Node {
+	for seat := range stores {
+		var highest [sha256.Size]byte
+		for i := seat; i < len(stores); i++ {
+			if bid := sha256.Sum256(fmt.Append(nil, seat, "/", stores[i].Name)); bytes.Compare(bid[:], highest[:]) > 0 {
+				highest, stores[seat], stores[i] = bid, stores[i], stores[seat]
+			}
+		}
+	}
+	return stores
 }
 
 // Index numbers the streams from 0, for sharing them out evenly. A name that the cluster
@@ -75,52 +107,46 @@ func (p *Placement) FirstSite(stream string) int { return p.Index(stream) % 2 }
 
 // Homes lists a site's stores, the best place for the key first.
 func (p *Placement) Homes(site string, key frame.Key) []*Node {
-	stores := p.ring(site, key.Stream)
-	if len(stores) == 0 {
-		return nil
-	}
 	span := min(minSpan<<bits.Len32(key.N/uint32(2*minSpan*p.spansPerDoubling)), maxSpan)
-	spans, width := int(key.N)/span, min(p.width, len(stores))
-	turn := int((key.Run + uint64(spans)) % uint64(width))
-	homes := slices.Concat(stores[turn:width], stores[:turn], stores[width:])
-
-	// The second and third homes take extra copies, and the frames of a store that is down. They are equally far
-	// on for all the streams of one round of the deal, which keeps them even, and differently far for each round and span.
-	rounds := (len(p.dealt) + len(stores) - 1) / len(stores)
-	step := spans*rounds + place(p.dealt, key.Stream)/len(stores)
-	for i := 1; i < min(3, width); i++ {
-		j := i + i*step%(width-i)
-		homes[i], homes[j] = homes[j], homes[i]
-	}
-	return homes
+	turn := (key.Run + uint64(key.N)/uint64(span)) % uint64(p.turns)
+	return p.visits(site, key.Stream, int(turn))
 }
 
 // Near lists the stores of a site that a stream's buffer keeps in touch with. They are
 // those that its spans rotate over, some spares, and one more for each of them that is failing.
 func (p *Placement) Near(site, stream string, failing func(*Node) bool) []*Node {
-	stores, working := p.ring(site, stream), 0
+	stores, working := p.visits(site, stream, 0), 0
 	for i, store := range stores {
 		if !failing(store) {
 			working++
 		}
-		if working == p.width+spareStores {
+		if working == p.turns+spareStores {
 			return stores[:i+1]
 		}
 	}
 	return stores
 }
 
-// ring lists a site's stores from the one that a stream is dealt to. If the last
-// round of the deal has too few streams for every store, they are spaced out evenly.
-func (p *Placement) ring(site, stream string) []*Node {
-	stores := p.stores[site]
-	if len(stores) == 0 {
+// visits lists a site's stores: first the one that a stream visits at a turn, then those of its other turns, and then
+// the rest. So the second and third homes, which take extra copies and a failed store's frames, are even too.
+func (p *Placement) visits(site, stream string, turn int) []*Node {
+	s := p.sites[site]
+	if len(s.stores) == 0 {
 		return nil
 	}
-	dealt := place(p.dealt, stream)
-	start, inLastRound := dealt%len(stores), len(p.dealt)%len(stores)
-	if inLastRound > 0 && dealt >= len(p.dealt)-inLastRound {
-		start = start * len(stores) / inLastRound
+	stores, listed := make([]*Node, 0, len(s.stores)), make([]bool, len(s.stores))
+	add := func(seat int) {
+		if !listed[seat] {
+			stores, listed[seat] = append(stores, s.stores[seat]), true
+		}
 	}
-	return slices.Concat(stores[start:], stores[:start])
+	row := place(p.rows, stream)
+	seats := s.rota()[row]
+	for i := range seats {
+		add(seats[(turn+i)%len(seats)])
+	}
+	for i := range s.stores {
+		add((row + i) % len(s.stores))
+	}
+	return stores
 }

@@ -17,10 +17,12 @@ type farm struct {
 	skew            float64
 }
 
-func (f farm) placement() *Placement {
+func (f farm) placement() *Placement { return f.config().Placement() }
+
+func (f farm) config() *Config {
 	c := &Config{Sites: [2]string{site, "corbel"}}
 	for b, buffers := 0, max(f.streams/3, 1); b < buffers; b++ {
-		n := &Node{Role: Buffer}
+		n := &Node{Name: fmt.Sprint("b", b), Role: Buffer}
 		for i := b; i < f.streams; i += buffers {
 			n.Streams = append(n.Streams, fmt.Sprint(i))
 		}
@@ -29,7 +31,7 @@ func (f farm) placement() *Placement {
 	for i := range f.stores {
 		c.Nodes = append(c.Nodes, &Node{Name: fmt.Sprint(i), Role: Store, Location: site})
 	}
-	return c.Placement()
+	return c
 }
 
 // busiest is the busiest store's bytes over the mean, for some frames of every stream in so many copies. The named store is down.
@@ -58,6 +60,7 @@ func (f farm) busiest(frames frame.Range, copies int, down string) float64 {
 
 // With -v, this prints the table in journal/placement.md.
 func TestStoresShareTheBytesEvenly(t *testing.T) {
+	t.Parallel()
 	minutes, hours := frame.Range{To: 180}, frame.Range{To: 36_000}
 	lateMinutes := frame.Range{From: 18_000, To: 18_180}
 	for _, c := range []struct {
@@ -94,6 +97,7 @@ func TestFewStreamsStayEvenLateInARun(t *testing.T) {
 }
 
 func TestEvenStreamsAreEvenOnAnyCountOfStores(t *testing.T) {
+	t.Parallel()
 	for _, streams := range []int{12, 24, 50, 120, 240} {
 		for stores := 2; stores <= streams; stores += 1 + stores/16 {
 			if f := (farm{streams, stores, 0}); f.busiest(frame.Range{To: 180}, 1, "") > 1.2 {
@@ -123,5 +127,73 @@ func TestAStreamMovesSeldomAndAmongFewStores(t *testing.T) {
 	}
 	if moves > 140 || len(near) > 14 {
 		t.Errorf("in ten hours the stream moved %d times, and %d stores are near it", moves, len(near))
+	}
+}
+
+// moved is the share of a run's spans that have different homes in two placements.
+func (f farm) moved(a, b *Placement) (share float64) {
+	const spans = 32
+	for i := range f.streams * spans {
+		key := frame.Key{Run: 1, Stream: fmt.Sprint(i / spans), N: uint32(i % spans * minSpan)}
+		if a.Homes(site, key)[0].Name != b.Homes(site, key)[0].Name {
+			share += 1 / float64(f.streams*spans)
+		}
+	}
+	return share
+}
+
+func TestAStoreThatJoinsOrLeavesMovesFewHomes(t *testing.T) {
+	t.Parallel()
+	f := farm{240, 33, 0}
+	var mean, worst float64
+	with := f.placement()
+	for i := range f.stores {
+		c := f.config()
+		c.Select(site, Store)[i].Draining = true
+		moved := f.moved(with, c.Placement())
+		mean, worst = mean+moved/float64(f.stores), max(worst, moved)
+	}
+	t.Logf("one of 33 stores moves %.2f of the homes, and at worst %.2f", mean, worst)
+	if mean > 0.15 || worst > 0.3 {
+		t.Fail()
+	}
+}
+
+func TestTheOrderOfTheClusterFileChangesNothing(t *testing.T) {
+	f := farm{24, 7, 0}
+	c := f.config()
+	slices.Reverse(c.Nodes)
+	for _, n := range c.Nodes {
+		slices.Reverse(n.Streams)
+	}
+	a, b := f.placement(), c.Placement()
+	if moved := f.moved(a, b); moved > 0 {
+		t.Errorf("%.2f of the homes moved", moved)
+	}
+	for _, stream := range c.Streams() {
+		if a.Index(stream) != b.Index(stream) {
+			t.Errorf("stream %s has another number", stream)
+		}
+	}
+}
+
+func TestASmallClusterIsEvenAtEveryMoment(t *testing.T) {
+	for _, f := range []farm{{2, 2, 0}, {4, 2, 0}, {6, 3, 0}, {8, 4, 0}, {12, 3, 0}, {12, 4, 0}, {24, 8, 0}} {
+		p := f.placement()
+		for run := range uint64(maxWidth) {
+			streams := map[*Node]int{}
+			for i := range f.streams {
+				home := p.Homes(site, frame.Key{Run: run, Stream: fmt.Sprint(i)})[0]
+				if streams[home]++; streams[home] > f.streams/f.stores {
+					t.Errorf("%v: store %s begins run %d with too many streams", f, home.Name, run)
+				}
+			}
+		}
+	}
+}
+
+func BenchmarkHalcyonsRota(b *testing.B) {
+	for b.Loop() {
+		newRota(240, minWidth, 80)
 	}
 }

@@ -14,11 +14,11 @@ import (
 )
 
 var (
-	raw     = frame.Series{Stream: "s"}
+	raw     = frame.Series{Run: 9, Stream: "s"}
 	outputs = raw.InPass(frame.Prompt)
 )
 
-// A story is Ridgeway's planner, with a buffer and two stores at each site. Every frame's home is r0.
+// A story is Ridgeway's planner, with a buffer and two stores at each site. In this run the first frames' home is r0.
 type story struct {
 	*testing.T
 	planner           *Planner
