@@ -111,6 +111,9 @@ type Result struct {
 	ProgramID string `json:"program_id"`
 	// Error is why a failed frame failed: a summary, and then perhaps the end of the program's standard error.
 	Error string `json:"error,omitempty"`
+	// Suspect says that the failure may be the program's fault. It is set until the task is redone, which a keeper
+	// begins once the program works, or until the pass's failures are accepted. Meanwhile the result is Incomplete.
+	Suspect bool `json:"suspect,omitempty"`
 	// Stderr is the end of the standard error of a program that succeeded.
 	Stderr string `json:"stderr,omitempty"`
 	// Missing counts the inputs that the task had to do without.
@@ -219,6 +222,10 @@ type Pass struct {
 	Failed      int `json:"failed"`
 	Lost        int `json:"lost"`
 	OutputsLost int `json:"outputs_lost"`
+	// Suspect counts the results that are Result.Suspect, and Recovered those that were until a redo succeeded.
+	// Both are among the Done, and neither is among the Failed.
+	Suspect   int `json:"suspect,omitempty"`
+	Recovered int `json:"recovered,omitempty"`
 	// OutputsUnreadable counts the outputs that no store can serve now, and that have no replacement.
 	// It leaves out those whose frames are lost too.
 	OutputsUnreadable int `json:"outputs_unreadable"`

@@ -17,7 +17,8 @@ func (c *Client) Whole(ctx context.Context, pass Pass) error {
 
 // whole has the caller check each result that it looks at, too.
 func (c *Client) whole(ctx context.Context, pass Pass, check func(Result) error) error {
-	if err := pass.Check(); err != nil || !pass.Gathers() && !pass.Distrusted && !pass.FileIncomplete {
+	mayBeMarked := pass.Gathers() || pass.Distrusted || pass.FileIncomplete || pass.Recovered > 0
+	if err := cmp.Or(pass.Check(), pass.CheckSuspect()); err != nil || !mayBeMarked {
 		return err
 	}
 	// One command redoes many tasks of a group, so the first is given the frames of all that differ from it only in those.
@@ -43,6 +44,17 @@ func (c *Client) whole(ctx context.Context, pass Pass, check func(Result) error)
 		first.Redo = command + flag + frames.String()
 	}
 	return cmp.Or(first.Check(pass.Name), objection)
+}
+
+// CheckSuspect returns an ErrIncomplete that says what to do, if the pass has suspect failures.
+func (p Pass) CheckSuspect() error {
+	if p.Suspect == 0 {
+		return nil
+	}
+	return fmt.Errorf("pass %s of run %d is %w, since %d failures are suspect: they may be the program's fault, "+
+		"and are redone once it works; if mending it makes a new build, run `butterfly pass switch-build`, "+
+		"and if the frames are bad, `butterfly pass accept-failures %[2]d %[1]s`",
+		p.Name, p.Run, ErrIncomplete, p.Suspect)
 }
 
 // replacements has the results that a follower was given with a ReplacedIn.

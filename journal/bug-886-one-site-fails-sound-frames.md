@@ -1,4 +1,4 @@
-# Bug 886: one site failed sound frames (mended in part)
+# Bug 886: one site failed sound frames
 
 An independent tester found it.
 
@@ -20,3 +20,5 @@ By reading, so does a site whose workers die of the new frames, or take over an 
 **What was tried.** To offer every frame that nobody has got past, even while other keepers are at work, wasted 268 attempts where `TestBadSecondsInMidRunNeedNobodyAtAnyNumberOfStreams` allows 240.
 A keeper that takes over a frame counts its strikes from nothing. For the same reason, to demand that both sites fail on every frame would take five attempts, and `TestAPoisonFrameAtTheEndOfARunFailsOnThreeWorkers` demands three. That was not built.
 A whole mend needs strikes that travel with the frame, in the ledger, so that the other site can make the third attempt.
+
+**Mended later.** Strikes now travel with the frame, and the other site makes the third attempt: see [suspect failures](suspect-failures.md). The test above is an ordinary one.

@@ -1,4 +1,4 @@
-# Bug 887: a program that breaks has more than ten failures committed (open)
+# Bug 887: a program that breaks has more than ten failures committed
 
 An independent tester found it. It is the price of the mend of [bug 504](bug-504-bad-last-frames.md).
 
@@ -11,4 +11,4 @@ Nothing that a keeper sees differs until somebody mends the program. The brief g
 **Why the mend of 504 stays.** The brief's promise comes before the documents'. The pass says `stalled` meanwhile, each failure is listed with the program's own words, and `reprocess` can take just the failed frames.
 To hold later passes for ever was weighed, since nobody is paged for them. A later pass over a run with one bad last second would then never end by itself, which is bug 504 again.
 
-**Test.** `scripts/known-bugs 887` is expected to fail.
+**Mended later.** The argument assumed that a failure must be plain. Such failures are now [suspect](suspect-failures.md), and `TestSuspectFailuresAreRedoneOrAccepted` succeeds the script that showed this.

@@ -35,7 +35,8 @@ func init() {
 				"Its results stay, and so do the run's frames and its other passes.",
 			(*client.Client).DiscardPass),
 		passCommand("accept-failures", "Commit a pass's failures even though most of its frames fail",
-			"This holds for the rest of the pass, or until it is switched to another build.",
+			"Its suspect failures become plain ones, and are not redone.\n"+
+				"This holds for the rest of the pass, or until it is switched to another build.",
 			(*client.Client).AcceptFailures),
 		passCommand("accept-parameters", "Let a pass go on although its run was opened with other parameters, or its number was used twice",
 			"The pass keeps the program and parameters that it began with. To use the others, reprocess the run.",
@@ -83,6 +84,9 @@ func (s *session) printPass(p client.Pass, err error) error {
 		if !p.Complete {
 			cli.Row(w, "not complete", p.Incomplete)
 		}
+		if p.Suspect+p.Recovered > 0 {
+			cli.Row(w, "suspect failures", fmt.Sprintf("%d, and %d that a redo has recovered", p.Suspect, p.Recovered))
+		}
 		if p.Redoes != "" {
 			cli.Row(w, "redoes", p.Redoes)
 		}
@@ -128,6 +132,8 @@ func passNote(p client.Pass) string {
 		return fmt.Sprintf("The pass is stalled: %s\nTo go on with another build: butterfly pass switch-build %d %s PROGRAM_ID", p.Stalled, p.Run, p.Name)
 	case p.State == client.Stalled:
 		return "The pass is stalled: " + p.Stalled
+	case p.Suspect > 0:
+		return "The " + p.CheckSuspect().Error()
 	case p.Waiting != "":
 		return "The pass has not begun: " + p.Waiting
 	}

@@ -73,6 +73,8 @@ func mayResume(err error) bool {
 
 func outcome(r client.Result) string {
 	switch {
+	case r.Suspect && r.Redo != "":
+		return "suspect: " + firstLine(r.Error)
 	case r.Redo != "":
 		return "incomplete, since its inputs have changed: " + r.Redo
 	case r.Status == client.Failed && r.ReplacedIn == "":

@@ -215,6 +215,9 @@ func passProgress(p client.Pass) string {
 	if p.Failed > 0 {
 		text += fmt.Sprintf(" (%d failed)", p.Failed)
 	}
+	if p.Suspect > 0 {
+		text += fmt.Sprintf(" (%d SUSPECT)", p.Suspect)
+	}
 	switch {
 	case p.State == client.Stalled, p.State == client.Paused:
 		text += " " + strings.ToUpper(p.State)

@@ -172,6 +172,13 @@ groups:
         annotations:
           summary: 'A prompt pass cannot go on until someone acts'
           runbook: docs/runbook.md#promptpassstalled
+      - alert: SuspectFailures
+        expr: max(butterfly_keeper_suspect_passes) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: 'A pass has committed failures that may be the fault of its program'
+          runbook: docs/runbook.md#suspectfailures
       - alert: OutputsLost
         expr: max(butterfly_keeper_lost_outputs - butterfly_keeper_lost_outputs offset 1h) > 0
         for: 5m

@@ -149,6 +149,18 @@ tests:
       - expr: *firing
         eval_time: 7m
 
+  - name: A later pass commits suspect failures, which are then redone
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_keeper_suspect_passes{node="r"}', values: '0 1x4 0x5'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="SuspectFailures"}', value: 1}
+      - expr: *firing
+        eval_time: 8m
+
   - name: The ledger loses its majority, and returns without some writes
     interval: 1m
     input_series:

@@ -195,7 +195,9 @@ func (v *verifier) output(ctx context.Context, name client.Name, result client.R
 	if complete && result.OutputLost && result.ReplacedIn == "" && !v.lost[name.Stream].Has(name.Frame) {
 		v.differ(name, "the output was destroyed, and has no replacement", fmt.Sprintf("verify again after `butterfly wait %d --pass %s`", name.Run, name.Pass))
 	}
-	if result.Redo != "" {
+	if result.Suspect && result.Redo != "" {
+		v.differ(name, "the failure is suspect", "mend the program, or run `butterfly pass accept-failures`")
+	} else if result.Redo != "" {
 		v.differ(name, "the result is incomplete: its inputs, or those further up its chain, have changed since it was made", "redo it in a new pass: `"+result.Redo+"`")
 	}
 	if result.Status == client.OK && !result.OutputLost {

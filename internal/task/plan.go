@@ -51,6 +51,8 @@ type Pass struct {
 	Instead map[string]map[string]frame.Set `cbor:",omitempty"`
 	// Owner is the identity that began the pass, or the pass that it redoes. Those that every run gets have none.
 	Owner string `cbor:",omitempty"`
+	// Retry marks a redo that a keeper began for suspect failures, or for tasks that did without them.
+	Retry bool `cbor:",omitempty"`
 }
 
 // A Plan is a pass together with those that it reads from.

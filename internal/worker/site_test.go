@@ -195,6 +195,8 @@ func (s *site) Inputs(context.Context, tasks.Plan, work.Lease) []protocol.Input 
 func (s *site) Urgent() []uint64            { return nil }
 func (s *site) Halts(uint64, string) string { return "" }
 
+func (*site) Reports() []dispatch.Report { return nil }
+
 func (s *site) Votes() map[string]dispatch.Vote {
 	var all dispatch.Census
 	var dispatchers []*leasing.Dispatcher
@@ -244,6 +246,8 @@ func (b resultDB) Begin(_ context.Context, p results.Pass, _ ...results.Pass) (r
 	b.changed()
 	return p, true, nil
 }
+
+func (resultDB) Suspects(frame.Series) results.Suspects { return results.Suspects{} }
 
 func (b resultDB) Done(frame.Series) (done, failed frame.Set) {
 	b.mu.Lock()

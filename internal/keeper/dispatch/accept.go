@@ -56,8 +56,8 @@ func (t *Table) accepted(p *pass) bool { return t.config.Facts(p.series(p.stream
 // hasGoodFrame reports whether this site can read a frame on which the pass has succeeded, to try a worker on.
 func (t *Table) hasGoodFrame(p *pass) bool {
 	return slices.ContainsFunc(p.streams, func(stream string) bool {
-		facts := t.config.Facts(p.series(stream))
-		return !facts.Due.Intersect(facts.succeeded()).Empty()
+		_, found := t.goodFrame(p, stream)
+		return found
 	})
 }
 

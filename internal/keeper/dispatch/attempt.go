@@ -39,8 +39,11 @@ type attempt struct {
 	ended   bool
 	vacated time.Time // when it freed its slots
 
-	third bool // it began after two strikes
-	trial bool // it began while its frame was a suspect
+	third     bool // it began after two strikes
+	outOfTurn bool // it began while the other site was owed an attempt
+	trial     bool // it began while its frame was deadly
+	check     bool // it is a canary on a suspect failure, so to fail says nothing of its worker
+	suspect   bool // see Commit
 
 	committing   bool
 	retryAt      time.Time
@@ -64,7 +67,8 @@ func (t *Table) grant(w *worker, it *item) {
 	a := t.offer(w, it.pass, it.series.facts.lease(it.key))
 	a.item, it.attempts = it, append(it.attempts, a)
 	it.starved = time.Time{}
-	a.third, a.trial = it.strikes == strikesToFail-1, it.suspect()
+	a.third, a.trial = it.strikes == strikesToFail-1, it.deadly()
+	a.outOfTurn = it.owedToOtherSite()
 	t.counts.Attempts++
 	if len(it.attempts) > 1 {
 		t.counts.Speculative++
@@ -182,7 +186,6 @@ func (t *Table) finish(a *attempt, r work.Report) {
 		a.worker.succeededIn, a.worker.succeededAt = a.pass, a.started
 	}
 	t.notePace(a)
-	a.pass.reached = max(a.pass.reached, a.Key.N+1)
 	a.worker.returns, a.worker.overdue = 0, 0
 	if a.pass.priority == background {
 		a.worker.laterReturns = 0

@@ -85,6 +85,7 @@ func (t *Table) refresh(id frame.Series) *series {
 	if p := t.findPass(PassID{id.Run, id.Pass}); p != nil {
 		t.updatePass(p, s, before)
 	}
+	t.updateSuspects(s, before)
 	for n := range s.taken.All() {
 		t.review(s.items[n])
 	}
@@ -130,7 +131,8 @@ func (t *Table) relist(s *series) {
 
 // release forgets a series that has nothing left to do or to watch.
 func (t *Table) release(s *series) {
-	if !s.listed && len(s.items) == 0 && s.deferred.Empty() && s.strays.Empty() && s.facts.Others.Minus(s.facts.Done).Empty() {
+	idle := !s.listed && len(s.items) == 0 && s.deferred.Empty() && s.strays.Empty()
+	if idle && s.facts.Suspect.Empty() && s.facts.Others.Minus(s.facts.Done).Empty() {
 		delete(t.series, s.id)
 	}
 }

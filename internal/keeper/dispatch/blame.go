@@ -31,9 +31,9 @@ const (
 	// rest are failures. Preemption makes no strike of those either, since it takes the worker, which then succeeds on nothing.
 	signalsExcused = 3
 
-	// A death looks just like preemption, so a frame's first few only make it a suspect.
-	deathsToSuspect = 4
-	// One worker in bystanders may die of other causes during a suspect's trials.
+	// A death looks just like preemption, so a frame's first few only mark it as deadly.
+	deathsToDeadly = 4
+	// One worker in bystanders may die of other causes during a deadly frame's trials.
 	// If none might, a keeper with many workers would never finish them.
 	bystanders = 50
 )
@@ -45,7 +45,7 @@ type evidence struct {
 	failedAt      time.Time // when the last of either was noted
 	lastErr       string
 	programSound  bool     // the program has got past the frame
-	mustReach     uint32   // how far it must have got at this keeper; see lagsBehind
+	outwaited     bool     // it has not, but the frame may wait no longer
 	provenFailure *attempt // the third strike
 	reprieved     int
 	succeeded     bool // after all
@@ -58,12 +58,12 @@ type evidence struct {
 	witnesses  int           // the workers here that outlived the last
 	diedAt     time.Time     // when the last was noticed
 	lasted     time.Duration // the longest that any of those workers lived after starting on the frame
-	othersLost int           // Table.lost when it became a suspect
+	othersLost int           // Table.lost when it became deadly
 }
 
 func (e *evidence) failures() int { return e.strikes + e.unconfirmed }
 
-func (e *evidence) suspect() bool { return e.deaths >= deathsToSuspect }
+func (e *evidence) deadly() bool { return e.deaths >= deathsToDeadly }
 
 func signalled(r work.Report) bool {
 	return r.State == work.Returned && r.Cause == work.Signalled
@@ -88,10 +88,12 @@ func (e *evidence) counts(a *attempt) bool {
 // strike counts an attempt against its frame.
 func (t *Table) strike(a *attempt) {
 	it := a.item
+	it.secondHand = it.secondHand && it.strikes >= strikesToFail-1
 	it.strikes, it.failedAt, it.lastErr = it.strikes+1, t.now, a.Error
+	it.leftFor = 0
 	t.noteFluke(it)
 	if it.strikes == strikesToFail {
-		it.provenFailure = a
+		it.provenFailure, a.suspect = a, it.outwaited || a.outOfTurn && it.owedToOtherSite()
 	}
 	it.wake()
 }
@@ -130,8 +132,8 @@ func (t *Table) recordDeath(attempts []*attempt) {
 	for _, a := range attempts {
 		t.weighDeath(a)
 	}
-	// A death that a suspect explains is no sign of preemption. Otherwise two deadly frames would acquit each other for ever.
-	if !slices.ContainsFunc(attempts, func(a *attempt) bool { return a.item.suspect() }) {
+	// A death that a deadly frame explains is no sign of preemption. Otherwise two would acquit each other for ever.
+	if !slices.ContainsFunc(attempts, func(a *attempt) bool { return a.item.deadly() }) {
 		t.lost++
 	}
 }
@@ -141,7 +143,7 @@ func (t *Table) weighDeath(a *attempt) {
 	it := a.item
 	lasted := max(a.worker.heard.Sub(a.started), 0) + timing.WorkerBeat // at most: it died before its next heartbeat
 	asBefore := lasted <= it.lasted+timing.WorkerBeat
-	if !it.suspect() {
+	if !it.deadly() {
 		it.othersLost = t.lost
 	}
 	if it.deaths == 0 {
@@ -157,24 +159,24 @@ func (t *Table) weighDeath(a *attempt) {
 	}
 }
 
-// acquit has a suspect treated like any other frame, until one more worker dies on it.
+// acquit has a deadly frame treated like any other frame, until one more worker dies on it.
 func (e *evidence) acquit() {
-	if e.suspect() {
-		e.deaths, e.strikes = deathsToSuspect-1, 0
+	if e.deadly() {
+		e.deaths, e.strikes = deathsToDeadly-1, 0
 	}
 }
 
-// longLife is how long a worker must have lived to be given a suspect. It doubles
+// longLife is how long a worker must have lived to be given a deadly frame. It doubles
 // with each strike, so that no regular rhythm of preemption can fit all three.
 func (e *evidence) longLife() time.Duration { return e.lasted << (1 + e.strikes) }
 
-// cooldown is how long a suspect is kept from workers, to see that they do not die without it.
+// cooldown is how long a deadly frame is kept from workers, to see that they do not die without it.
 // Ten that live through a tenth of the time show as much as one that lives through all of it.
 func (e *evidence) cooldown() time.Duration {
 	return max(e.longLife()/time.Duration(max(e.witnesses, 1)), min(e.longLife(), timing.LeaseExpiry+timing.WorkerBeat))
 }
 
-// countWitnesses counts the workers that have outlived a suspect's last death. They show nothing where the program
+// countWitnesses counts the workers that have outlived a deadly frame's last death. They show nothing where the program
 // has never been seen to work: all of this keeper's may be unfit for it, and other keepers must have their turn.
 func (t *Table) countWitnesses(it *item) (count int) {
 	for _, w := range t.roster {
@@ -185,13 +187,14 @@ func (t *Table) countWitnesses(it *item) (count int) {
 	return count
 }
 
-// triesHere reports whether a suspect is to stay with this keeper, because its trial is near. Any other would begin to count from nothing.
+// triesHere reports whether a deadly frame is to stay with this keeper, because its trial is near. Any other would
+// begin to count from nothing.
 func (t *Table) triesHere(it *item) bool {
 	near := t.config.Deadline / 4
-	return it.suspect() && it.witnesses > 1 && it.cooldown() < near && t.since(it.diedAt) < near
+	return it.deadly() && it.witnesses > 1 && it.cooldown() < near && t.since(it.diedAt) < near
 }
 
-// fitForTrial reports whether a worker's death on a suspect would point at that frame. Preemption
+// fitForTrial reports whether a worker's death on a deadly frame would point at that frame. Preemption
 // does not wait for a frame, so the worker must have lived and worked without this one, or any like it.
 func (t *Table) fitForTrial(w *worker, it *item) bool {
 	alone := !slices.ContainsFunc(w.attempts, (*attempt).onTrial) && !slices.ContainsFunc(it.attempts, (*attempt).onTrial)
@@ -202,7 +205,8 @@ func (t *Table) outlivedCooldown(w *worker, it *item) bool {
 	return t.since(it.diedAt) >= it.cooldown() && t.since(w.joined) >= it.ageForTrial()
 }
 
-// ageForTrial is how old a worker must be to get a suspect. With witnesses, it need only outlast the dead ones by far.
+// ageForTrial is how old a worker must be to get a deadly frame. With witnesses, it need only outlast the dead
+// ones by far.
 func (e *evidence) ageForTrial() time.Duration {
 	return max(e.cooldown(), min(e.longLife(), 4*e.lasted))
 }
@@ -211,11 +215,11 @@ func (w *worker) succeededSinceDeath(it *item) bool {
 	return w.succeededIn == it.pass && w.succeededAt.After(it.diedAt)
 }
 
-// reviewSuspects acquits the suspects that workers die without. For the others, if no
+// reviewDeadly acquits the deadly frames that workers die without. For the others, if no
 // worker has had the chance to succeed, one is put on probation so that it gets a canary.
-func (t *Table) reviewSuspects(p *pass) {
+func (t *Table) reviewDeadly(p *pass) {
 	for _, it := range p.waiting {
-		if !it.suspect() || !it.needsAttempt() {
+		if !it.deadly() || !it.needsAttempt() {
 			continue
 		}
 		it.witnesses = t.countWitnesses(it)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
@@ -36,7 +37,12 @@ func TestAPoisonFrameAtTheEndOfARunFailsOnThreeWorkers(t *testing.T) {
 		t.Errorf("it was tried by %v", tried)
 	}
 	w.expectWaste(2 + 3)
-	if tries, _ := w.triedBy(last)[0].keeper.Story(last); len(tries) != 3 || tries[2].Error != "it broke" {
+	var tries []client.Attempt
+	for _, k := range w.keepers {
+		own, _ := k.Story(last)
+		tries = append(tries, own...)
+	}
+	if len(tries) != 3 || tries[2].Error != "it broke" {
 		t.Errorf("its story is %+v", tries)
 	}
 }

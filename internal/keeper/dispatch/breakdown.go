@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -18,12 +19,7 @@ import (
 // That takes two good frame periods, whatever the number of streams or the length of the burst.
 // Those may never come, and each frame is promised its result. So none waits for more than half of the deadline,
 // which is the time that a person has to mend or pause the pass. Its strikes still need successes on other frames.
-//
-// A breakdown may also be one site's, whose copy of the database is stale. The other site's successes say nothing of that. So:
-//
-//	A keeper leaves the third attempt to others until its own workers have succeeded as far on as the frame, or as any have.
-//
-// The keeper that has got furthest never waits. It may have lost its workers, so the others wait for only a quarter of the deadline.
+// Its failure is then suspect (suspect.go).
 const (
 	// Nothing comes after a run's last frames. So a frame that has waited in vain is let go on,
 	// if no more than fewFrames lack a success after their streams' last two in a row.
@@ -39,10 +35,9 @@ type breakdown struct {
 	deferred    []*series // those with deferred frames
 	waitedFrom  time.Time // when the first of those frames was taken up
 	outwaitedTo uint32    // the frames below it have waited for as long as they may
-	reached     uint32    // where the successes of this keeper's own workers end
 	foreseen    bool      // a slow program's frames have used half of their wait, and are not deferred yet
 	lastFailure string
-	retries     uint64
+	turns       uint64
 	retry       *item // the deferred frame that was last tried
 	retryAt     time.Time
 }
@@ -57,25 +52,19 @@ func (it *item) inBreakdown() bool {
 	return !it.programSound && it.failures() > 0 && len(it.pass.deferred) > 0
 }
 
-// lagsBehind reports whether a frame's third attempt is for a keeper whose workers have got further.
-func (t *Table) lagsBehind(it *item) bool {
-	third := it.strikes == strikesToFail-1 && it.counted() == 0 && !it.suspect()
-	return third && it.pass.reached < it.mustReach && t.since(it.created) < t.config.Deadline/4
-}
-
 // A survey is how far a pass's program has got.
 type survey struct {
 	ends, soundTo []uint32 // for each stream, where its frames end, and where its last two successes in a row do
 	beyond        int      // the frames after those that have not succeeded
-	reached       uint32   // where the successes end
 	accepted      bool     // see Facts.AcceptFailures
-	outwaitedTo   uint32
 }
 
-func (t *Table) survey(p *pass) (v survey) {
-	v.outwaitedTo = p.outwaitedTo
+func (t *Table) survey(p *pass) survey { return t.surveyIn(p, p.id.Name) }
+
+// surveyIn surveys a pass's streams in the pass of the given name.
+func (t *Table) surveyIn(p *pass, name string) (v survey) {
 	for _, stream := range p.streams {
-		facts := t.config.Facts(p.series(stream))
+		facts := t.config.Facts(p.series(stream).InPass(name))
 		all, succeeded := facts.Due.Union(facts.Done), facts.succeeded()
 		rest, soundTo := all.Minus(succeeded), uint32(0)
 		// A pass may leave numbers out, so "in a row" means with none of the rest between them.
@@ -87,7 +76,7 @@ func (t *Table) survey(p *pass) (v survey) {
 		}
 		v.ends, v.soundTo = append(v.ends, all.End()), append(v.soundTo, soundTo)
 		v.beyond += rest.Minus(frame.Span(0, soundTo)).Len()
-		v.reached, v.accepted = max(v.reached, succeeded.End()), facts.AcceptFailures
+		v.accepted = facts.AcceptFailures
 	}
 	return v
 }
@@ -103,7 +92,18 @@ func (v survey) gotPast(n uint32) bool {
 			sound++
 		}
 	}
-	return v.accepted || n < v.outwaitedTo || 2*sound >= reach
+	return v.accepted || 2*sound >= reach
+}
+
+// vouchesFor reports whether a failure at a frame's number would be the frame's own.
+func (v survey) vouchesFor(n uint32) bool { return v.beyond <= fewFrames || v.gotPast(n) }
+
+// voucher is vouchesFor in the pass that a retry redoes. Any other pass has only itself to go by.
+func (t *Table) voucher(p *pass) func(n uint32) bool {
+	if p.retries == "" {
+		return func(uint32) bool { return false }
+	}
+	return t.surveyIn(p, p.retries).vouchesFor
 }
 
 // reviewBreakdown lets the frames go on that the program has got past, and defers those that it is slow to.
@@ -118,9 +118,9 @@ func (t *Table) reviewBreakdown(p *pass) {
 		}
 	}
 	v := t.survey(p)
-	few := v.beyond <= fewFrames
+	few, vouched := v.beyond <= fewFrames, t.voucher(p)
 	for _, s := range slices.Clone(p.deferred) {
-		if few || v.gotPast(s.deferred[0].From) {
+		if n := s.deferred[0].From; v.vouchesFor(n) || vouched(n) || n < p.outwaitedTo {
 			t.setDeferred(p, s, nil)
 		}
 	}
@@ -130,23 +130,19 @@ func (t *Table) reviewBreakdown(p *pass) {
 			continue
 		}
 		tooLong := len(p.deferred) > 0 || t.since(it.failedAt) > patience
-		it.programSound = v.gotPast(it.key.N) || tooLong && (few || t.outwaited(it))
-		if it.programSound && it.key.N >= v.outwaitedTo {
-			it.mustReach = min(it.key.N+1, v.reached)
-			if v.reached <= it.key.N && it.counted() == 0 && !t.claimedElsewhere(p) {
-				t.giveBack(it) // this keeper may have been the first to claim every new frame, so that no other could get further
-			}
-		}
+		sound := v.gotPast(it.key.N) || vouched(it.key.N) || few && (tooLong || it.secondHand)
+		it.outwaited = !sound && (it.key.N < p.outwaitedTo || tooLong && t.outwaited(it))
+		it.programSound = sound || it.outwaited
 		deferrable := !it.programSound && it.counted() == 0
 		// Patience with a slow program can outlast the whole wait, and a person must be told before that is over.
 		if deferrable && !few && patience > stallAfter && t.since(it.created) > t.longestDeferral()/2 {
-			p.foreseen, p.lastFailure = true, it.lastErr
+			p.foreseen, p.lastFailure = true, cmp.Or(it.lastErr, p.lastFailure)
 		}
 		if deferrable && tooLong {
 			if len(p.deferred) == 0 {
 				p.waitedFrom = it.created
 			}
-			p.lastFailure = it.lastErr
+			p.lastFailure = cmp.Or(it.lastErr, p.lastFailure)
 			t.giveBack(it)
 			t.close(it)
 			t.setDeferred(p, it.series, it.series.deferred.With(it.key.N))
@@ -173,9 +169,9 @@ func (t *Table) retryDeferred(p *pass) {
 	if len(p.deferred) == 0 || len(p.backlog) > 0 || t.now.Before(p.retryAt) || p.retry != nil && !p.retry.closed {
 		return
 	}
-	p.retries, p.retryAt = p.retries+1, t.now.Add(retryDeferredEvery)
-	s := p.deferred[p.retries%uint64(len(p.deferred))]
-	if n := scatter(s.deferred, p.retries); t.self.Ledger && s.open.Has(n) && s.items[n] == nil {
+	p.turns, p.retryAt = p.turns+1, t.now.Add(retryDeferredEvery)
+	s := p.deferred[p.turns%uint64(len(p.deferred))]
+	if n := scatter(s.deferred, p.turns); t.self.Ledger && s.open.Has(n) && s.items[n] == nil {
 		p.retry = t.item(s, n)
 		t.askClaim(p.retry)
 	}

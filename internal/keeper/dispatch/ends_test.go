@@ -58,6 +58,7 @@ func TestBadFramesAtARunsEndGetTheirResultsInTime(t *testing.T) {
 			if w.failed() > 0 {
 				t.Errorf("%d failures were committed while there was time to mend the program", w.failed())
 			}
+			w.doubtful = true
 			w.finish(time.Minute, w.framesWhere(bad)...)
 		})
 	}
@@ -183,7 +184,7 @@ func TestAFrameThatKillsItsWorkerAfterAMinuteHasItsResultInTime(t *testing.T) {
 		w.detect(10)
 		w.finish(trueDeadline-5*time.Second, deadly)
 		t.Logf("%d workers were killed", *killed)
-		if len(slices.Compact(w.triedBy(deadly))) < deathsToSuspect+strikesToFail {
+		if len(slices.Compact(w.triedBy(deadly))) < deathsToDeadly+strikesToFail {
 			t.Error("it failed on too few")
 		}
 	}
@@ -237,6 +238,7 @@ func TestABadFrameWithAnOutputThatCannotBeCommittedGetsItsResult(t *testing.T) {
 	w.failWhen(work.Failed, func(_ *process, key frame.Key) bool { return bad(key) && (key != last || len(w.triedBy(key)) > 1) })
 	w.copies = func(c Commit) bool { return c.Key != last }
 	w.detect(20)
+	w.doubtful = true
 	w.finish(3*time.Minute, w.framesWhere(bad)...)
 }
 
@@ -256,6 +258,7 @@ func TestABadFrameWithFalseOutputsHasItsResultInTime(t *testing.T) {
 	}
 	w.copies = func(c Commit) bool { return c.Key != last }
 	w.detect(20)
+	w.doubtful = true
 	w.finish(2*trueDeadline, w.framesWhere(bad)...)
 	if took := w.results[last].at.Sub(w.closed[last.InPass("")]); took > trueDeadline || took < trueDeadline/2 {
 		t.Errorf("its result took %s", took)

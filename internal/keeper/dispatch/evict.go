@@ -15,7 +15,7 @@ func (t *Table) evictFor(p *pass) {
 		return
 	}
 	limit := t.config.Deadline / 10
-	works := !p.contained && slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) })
+	works := !p.contained && t.hasWorkerFor(p)
 	if works || !p.busy() {
 		p.canaryWanted = t.now
 	} else if t.since(p.canaryWanted) >= limit {
@@ -35,7 +35,9 @@ func (t *Table) evictFor(p *pass) {
 	// A frame that has been tried is in no backlog, and not every worker will do for it.
 	for _, it := range p.waiting {
 		switch {
-		case !t.self.Ledger || !it.series.open.Has(it.key.N) || !it.needsAttempt() || it.suspect() || t.lagsBehind(it) || it.counted() >= maxAttempts:
+		case !t.self.Ledger || !it.series.open.Has(it.key.N) || !it.needsAttempt() || it.deadly() ||
+			t.leftToOtherSite(it) ||
+			it.counted() >= maxAttempts:
 			it.starved = time.Time{}
 		case it.starved.IsZero():
 			it.starved = t.now

@@ -39,6 +39,7 @@ type item struct {
 	tried    []*worker  // those that failed on it or returned it
 	offered  bool       // other keepers have had a turn since the last of those
 	evidence
+	referral
 
 	waiting, closed bool
 }
@@ -138,10 +139,13 @@ func (t *Table) serve(it *item, slots *budget) (settled bool) {
 			slots.own++
 		}
 		return false
+	case t.leftToOtherSite(it):
+		t.leave(it)
+		return false
 	case it.claim == unclaimed:
 		t.reclaim(it, needy, slots)
 		return false
-	case t.othersShouldTry(it) || t.lagsBehind(it):
+	case t.othersShouldTry(it):
 		t.giveBack(it)
 		return false
 	case needy && !it.hasInputs():
@@ -178,7 +182,8 @@ func (it *item) counted() (count int) {
 // othersShouldTry reports whether a frame has just failed on the last of this keeper's workers.
 func (t *Table) othersShouldTry(it *item) bool {
 	justFailed := it.failures() > 0 && !it.offered && it.counted() == 0
-	return justFailed && it.failures() < strikesToFail && !t.hasNewWorker(it)
+	referred := it.failures() == strikesToFail-1 && it.owedToOtherSite() && !it.programSound // it goes with its strikes
+	return justFailed && it.failures() < strikesToFail && !referred && !t.hasNewWorker(it)
 }
 
 // awaitFrame keeps a slot free for a frame that was claimed in transit, or lets other keepers have one that
@@ -224,7 +229,7 @@ func (t *Table) reclaim(it *item, needy bool, slots *budget) {
 		t.abandon(it)
 		return
 	}
-	claimable := t.self.Ledger && it.series.open.Has(n) && !t.lagsBehind(it)
+	claimable := t.self.Ledger && it.series.open.Has(n)
 	if !claimable {
 		return
 	}
@@ -291,7 +296,7 @@ func (t *Table) askCommit(a *attempt) {
 		return
 	}
 	a.committing = true
-	t.actions.Commit = append(t.actions.Commit, Commit{a.Report, a.worker.id, a.ran, a.worker.connection})
+	t.actions.Commit = append(t.actions.Commit, Commit{a.Report, a.worker.id, a.ran, a.worker.connection, a.suspect})
 }
 
 // Committed answers an Actions.Commit.

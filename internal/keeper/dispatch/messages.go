@@ -62,6 +62,10 @@ type Facts struct {
 	Coming frame.Set
 	// Done is the frames with a result, of which the Failed are a part.
 	Done, Failed frame.Set
+	// Suspect is the suspect failures that no redo has taken up. It is empty while the pass is Halted.
+	Suspect frame.Set
+	// Retries names the pass that this one redoes, if it was begun because of suspect failures.
+	Retries string
 	// Mine and Others are the frames claimed by this keeper and by any other.
 	Mine, Others frame.Set
 }
@@ -76,6 +80,16 @@ func (f Facts) lease(key frame.Key) work.Lease {
 	return work.Lease{Key: key, Scope: f.Scope(key.N)}
 }
 
+// canary is the lease of a canary on one of some tasks, if any is Due. Each turn picks another.
+func (f Facts) canary(id frame.Series, among frame.Set, turn uint64) (lease work.Lease, found bool) {
+	if among = among.Intersect(f.Due); among.Empty() {
+		return lease, false
+	}
+	lease = f.lease(id.At(scatter(among, turn)))
+	lease.Canary = true
+	return lease, true
+}
+
 func (f Facts) succeeded() frame.Set { return f.Done.Minus(f.Failed) }
 
 // A Commit is a result to be put to the ledger. A Finished attempt's output must
@@ -87,6 +101,8 @@ type Commit struct {
 	Work time.Duration
 	// Connection is the one on which the worker was last heard, if known.
 	Connection Connection
+	// Suspect says that a failure may be the fault of the program or of this site; see suspect.go.
+	Suspect bool
 }
 
 // An Outcome is what became of a Commit.

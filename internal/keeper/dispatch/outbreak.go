@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// An outbreak is a time in which one frame has lost enough workers to be a suspect, and nothing in its pass has succeeded.
+// An outbreak is a time in which one frame has come to count as deadly, and nothing in its pass has succeeded.
 // The program may kill whatever worker runs it, and no frame can be blamed for that. So the outbreak is contained:
 //
 //	The pass stalls. It gets no attempts but one canary at a time, at ever longer intervals, until any succeeds.
@@ -21,7 +21,7 @@ type outbreak struct {
 
 // noteOutbreak is told of each death.
 func (t *Table) noteOutbreak(it *item) {
-	if p := it.pass; p.brokeOut.IsZero() && it.suspect() && p.clearedAt.Before(it.firstDeath) {
+	if p := it.pass; p.brokeOut.IsZero() && it.deadly() && p.clearedAt.Before(it.firstDeath) {
 		p.brokeOut = t.now
 	}
 }
@@ -31,7 +31,7 @@ func (t *Table) reviewOutbreak(p *pass) {
 	if !p.busy() {
 		p.outbreak = outbreak{clearedAt: p.clearedAt}
 	}
-	if p.brokeOut.IsZero() && !slices.ContainsFunc(p.waiting, (*item).suspect) {
+	if p.brokeOut.IsZero() && !slices.ContainsFunc(p.waiting, (*item).deadly) {
 		return
 	}
 	// Nothing will ever succeed in a pass whose only task is deadly, and that is promised its result too.
@@ -68,8 +68,9 @@ func (t *Table) hasOneTask(p *pass) bool {
 	return tasks == 1
 }
 
-// triesWithoutProof reports whether a suspect may have a trial on a worker that has shown nothing. All of this keeper's may be unfit
-// for the program. So unless a person has accepted the failure, other keepers have half of the deadline to succeed before the last trial.
+// triesWithoutProof reports whether a deadly frame may have a trial on a worker that has shown nothing. All of this
+// keeper's may be unfit for the program. So unless a person has accepted the failure, other keepers have half of the
+// deadline to succeed before the last trial.
 func (t *Table) triesWithoutProof(it *item) bool {
 	return it.pass.unprovable && (it.strikes < strikesToFail-1 || t.since(it.firstDeath) >= t.longestDeferral() || t.accepted(it.pass))
 }

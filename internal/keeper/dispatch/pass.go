@@ -63,6 +63,11 @@ type pass struct {
 	// canaryWanted is since when no worker has suited it, and it has had no canary; see evictForCanary.
 	canaryWanted time.Time
 	stalled      string
+	// retries is Facts.Retries.
+	retries string
+	// staffedThere says that the other site has workers for it.
+	staffedThere bool
+	suspicion
 	breakdown
 	outbreak
 }
@@ -94,6 +99,7 @@ func (t *Table) pass(s *series) *pass {
 	if !found {
 		p := &pass{id: id, program: s.facts.Program, streams: slices.Clip(t.config.Streams), began: t.now, touched: t.now, moved: t.now, canaryWanted: t.now}
 		p.build, p.fixedBuild = s.facts.ProgramID, s.facts.ProgramID
+		p.retries = s.facts.Retries
 		p.width, p.longestOf = max(t.config.Widths[p.program], 1), map[shape]time.Duration{}
 		t.passes = slices.Insert(t.passes, i, p)
 	}
@@ -130,8 +136,11 @@ func (t *Table) updatePass(p *pass, s *series, before Facts) {
 // startAfresh forgets what is known against a pass's program, which has been stopped or replaced.
 func (t *Table) startAfresh(p *pass) {
 	t.endProbations(p)
+	if p.check != nil && p.check.running() {
+		t.revoke(p.check)
+	}
 	p.onTrust, p.hung, p.moved = false, false, t.now
-	p.outwaitedTo, p.reached, p.outbreak = 0, 0, outbreak{clearedAt: t.now}
+	p.outwaitedTo, p.suspectFrom, p.outbreak = 0, t.now, outbreak{clearedAt: t.now}
 	t.endBreakdown(p)
 }
 

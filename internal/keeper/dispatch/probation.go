@@ -42,7 +42,7 @@ func (d *probation) onlyCanaries() bool {
 
 func (d *probation) hasCanary() bool { return d.canary != nil && d.canary.running() }
 
-// awaited reports whether a frame may be waiting for the worker to succeed. With no failures, that is a suspect.
+// awaited reports whether a frame may be waiting for the worker to succeed. With no failures, that is a deadly frame.
 func (d *probation) awaited() bool {
 	return len(d.failures) == 0 || slices.ContainsFunc(d.failures, func(f failure) bool { return !f.item.closed && !f.item.inBreakdown() })
 }
@@ -69,6 +69,9 @@ func (t *Table) endProbations(p *pass) {
 // recordFailure puts the worker of a failed attempt on probation. A failed canary quarantines it.
 func (t *Table) recordFailure(a *attempt) {
 	w, it := a.worker, a.item
+	if a.check {
+		return
+	}
 	if a.pass.onTrust && !a.Canary {
 		t.takeOnTrust(a)
 		return
@@ -165,12 +168,8 @@ func (t *Table) sample(p *pass) (lease work.Lease, found bool) {
 	for i := range streams {
 		id := p.series(streams[(p.canaries+uint64(i))%uint64(len(streams))])
 		facts := t.config.Facts(id)
-		if good := facts.Due.Intersect(facts.succeeded()); !good.Empty() {
-			n := scatter(good, p.canaries)
-			if p.canaries%2 == 0 && p.reached < good.End() {
-				n = good.End() - 1 // which also shows that this keeper's workers get as far as others; see lagsBehind
-			}
-			return facts.lease(id.At(n)), true
+		if good, found := t.goodFrame(p, id.Stream); found {
+			return good, true
 		}
 		untried := facts.Due.Minus(facts.Failed)
 		if found || untried.Empty() {
@@ -182,6 +181,17 @@ func (t *Table) sample(p *pass) (lease work.Lease, found bool) {
 	}
 	// With nothing else, the failed frame itself shows when the program has been mended.
 	return lease, lease.Key.Stream != ""
+}
+
+// goodFrame is a canary on a frame of a stream that has succeeded in a pass, or in the pass that it retries.
+func (t *Table) goodFrame(p *pass, stream string) (lease work.Lease, found bool) {
+	for _, name := range []string{p.id.Name, p.retries} {
+		if id := p.series(stream).InPass(name); name != "" && !found {
+			facts := t.config.Facts(id)
+			lease, found = facts.canary(id, facts.succeeded(), p.canaries)
+		}
+	}
+	return lease, found
 }
 
 // scatter picks a member of a set. Successive turns fall far apart, and so outside any run of bad frames.

@@ -119,7 +119,7 @@ func TestASiteThatFailsOnNewFramesLeavesThemToTheOther(t *testing.T) {
 	}
 }
 
-// The site that got further has no workers left, so nothing shows that the frame is sound.
+// The other site has workers, but never gets the frame.
 func TestAFrameThatIsLeftToAnotherSiteInVainStillGetsItsResult(t *testing.T) {
 	w, bad := newWorld(t, 1, 1, 4), prompt("s000", 10)
 	w.program = logNormal(50*time.Millisecond, 0)
@@ -127,17 +127,17 @@ func TestAFrameThatIsLeftToAnotherSiteInVainStillGetsItsResult(t *testing.T) {
 	w.detect(10)
 	w.keepers[0].lacking, w.keepers[1].lacking = frame.Span(11, 20), frame.SetOf(10)
 	w.detect(10)
-	w.settle(20*time.Second, bad)
+	w.doubtful = true
+	if w.settle(20*time.Second, bad); !w.results[bad].Suspect {
+		t.Error("its failure is plain, though one site never tried it")
+	}
 }
 
-// What is left of bug 886. It is expected to fail, and then skips itself.
+// Bug 886. The site succeeds on later frames, so nothing but an attempt at the other shows that this one is sound.
 func TestASiteThatFailsOnOneFrameLeavesItToTheOther(t *testing.T) {
 	w := newWorld(t, 4, 1, 4)
 	w.program = logNormal(50*time.Millisecond, 0)
 	w.failWhen(work.Failed, func(p *process, key frame.Key) bool { return p.keeper.self.Site == 0 && key.N == 10 })
 	w.detect(30)
-	if w.wait(time.Minute); w.failed() > 0 {
-		t.Skipf("bug 886 is open: %d sound frames were committed as failed", w.failed())
-	}
-	t.Error("bug 886 did not show; if it is mended, demand that here, and take it out of the README")
+	w.settle(time.Minute)
 }

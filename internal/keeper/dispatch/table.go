@@ -97,6 +97,8 @@ type KeeperState struct {
 	Urgent []uint64
 	// Votes has the commonest build of each program, among the workers of all keepers.
 	Votes map[string]Vote
+	// Reports are the latest of the other keepers that answer.
+	Reports []Report
 }
 
 // A Table is one keeper's claims, leases and workers. It is not safe for concurrent use.
@@ -131,7 +133,7 @@ type Table struct {
 	// adoptions says until when a further adoption of a frame is extra. It outlasts the frame's item, which a worker can have closed.
 	adoptions map[frame.Key]time.Time
 
-	lost int // workers that died on no suspect; see blame.go
+	lost int // workers that died on no deadly frame; see blame.go
 
 	counts  Counts
 	conduct Conduct       // but for Sitting
@@ -183,6 +185,7 @@ func (t *Table) Step(now time.Time, self KeeperState) Actions {
 	for _, p := range t.order {
 		slots.next(t, p)
 		t.serveWaiting(p, &slots)
+		t.checkSuspects(p, &slots)
 		if p.priority < background {
 			t.claim(p, &slots, maxClaim)
 		} else {
@@ -225,6 +228,7 @@ func (t *Table) since(then time.Time) time.Duration {
 func (t *Table) sweep() {
 	t.expireWorkers()
 	t.conduct.forget(t.now)
+	t.hearReports()
 	maps.DeleteFunc(t.adoptions, func(_ frame.Key, until time.Time) bool { return t.now.After(until) })
 	for _, p := range t.passes {
 		t.findHung(p)
@@ -232,13 +236,16 @@ func (t *Table) sweep() {
 		t.reviewProof(p)
 		t.reviewTrusted(p)
 		t.reviewOutbreak(p)
-		t.reviewSuspects(p)
+		t.reviewDeadly(p)
 		t.evictFor(p)
 		t.reviewBreakdown(p)
+		t.countWaits(p)
+		t.timeProgram(p)
+		t.reviewSuspects(p)
 		p.stalled = t.whyStalled(p)
 	}
 	t.passes = slices.DeleteFunc(t.passes, func(p *pass) bool {
-		return !p.busy() && t.now.Sub(p.touched) > forgetAfter && len(p.running)+len(p.overdue) == 0
+		return !p.busy() && t.now.Sub(p.touched) > forgetAfter && len(p.running)+len(p.overdue)+len(p.suspects) == 0
 	})
 }
 

@@ -77,7 +77,10 @@ func FuzzMishaps(f *testing.F) {
 		for _, p := range w.workers {
 			p.silent = false
 		}
+		w.doubtful = true // a site may be in no state to try the poison frame in time
 		w.settle(90*time.Second, poison)
+		w.acceptFailures()
+		w.wait(time.Second)
 		for _, k := range w.keepers {
 			w.audit(k.Table)
 			if c := k.Counts(); len(k.series)+c.Busy+c.Uncommitted > 0 {

@@ -103,9 +103,9 @@ func (t *Table) whyWaiting(key frame.Key, it *item) string {
 		return "the pass is stalled: " + p.stalled
 	case it != nil && it.awaitsProgram():
 		return "it has failed, and waits until the program has succeeded on later frames"
-	case it != nil && t.lagsBehind(it):
-		return "it has failed here, and is left to keepers whose workers have succeeded on later frames"
-	case it != nil && it.suspect():
+	case it != nil && t.leftToOtherSite(it):
+		return "it has failed twice at this site, and is left to the other"
+	case it != nil && it.deadly():
 		return "workers have died while on it, and it waits to see whether they also die without it"
 	case it != nil && it.failures() > 0:
 		return fmt.Sprintf("it has failed %d times, and its workers are being tried on other frames", it.failures())

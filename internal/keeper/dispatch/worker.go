@@ -267,7 +267,7 @@ func (t *Table) workerFor(it *item) *worker {
 	var again *worker
 	for e := t.ready.Front(); e != nil; e = e.Next() {
 		w := e.Value.(*worker)
-		if !t.readyFor(w, it.pass) || it.suspect() && !t.fitForTrial(w, it) {
+		if !t.readyFor(w, it.pass) || it.deadly() && !t.fitForTrial(w, it) {
 			continue
 		}
 		if !it.knows(w) {

@@ -49,10 +49,12 @@ type world struct {
 	copies    func(Commit) bool
 	deaf      bool // claims are made, but their answers are lost
 	starts    []start
+	doubtful  bool // failures may be suspect
 }
 
 type entries struct {
 	done, failed frame.Set
+	suspect      frame.Set
 	claims       map[*keeper]frame.Set
 }
 
@@ -101,7 +103,7 @@ func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 	for i := range 2 * keepersASite {
 		k := &keeper{self: KeeperState{Site: i / keepersASite, Keeper: i % keepersASite, Keepers: keepersASite, Ledger: true}}
 		k.Table = New(Config{
-			Name: fmt.Sprint("k", i), Streams: w.streams, Deadline: time.Minute,
+			Name: fmt.Sprint("k", i), Streams: w.streams, Deadline: time.Minute, Programs: []string{"prompt"},
 			MaxSlots: func(string) int { return work.MaxSlots },
 			JobSlots: func(string) int { return work.MaxSlots },
 			Facts: func(s frame.Series) Facts {
@@ -138,6 +140,9 @@ func (w *world) facts(k *keeper, s frame.Series) Facts {
 	e := w.entries(s)
 	f := w.controls[PassID{s.Run, s.Pass}]
 	f.Program, f.Done, f.Failed, f.Mine = w.programs[s.Pass], e.done, e.failed, e.claims[k]
+	if f.active() && !f.AcceptFailures {
+		f.Suspect = e.suspect
+	}
 	if f.Program != "" && s.Run == 1 {
 		f.Due = w.readable[s.Stream]
 	} else if f.Program != "" {
@@ -183,11 +188,27 @@ func (w *world) wait(d time.Duration) {
 		if w.now.Sub(w.counted) >= time.Second {
 			w.countBuilds()
 		}
+		if w.now.UnixMilli()%500 == 0 {
+			w.spreadReports()
+		}
 		for _, k := range w.keepers {
 			if !k.frozen {
 				w.carryOut(k, k.Step(w.now, k.self))
 			}
 		}
+	}
+}
+
+// spreadReports gives every keeper the others' reports.
+func (w *world) spreadReports() {
+	reports := make([]Report, len(w.keepers))
+	for i, k := range w.keepers {
+		if !k.frozen {
+			reports[i] = k.Report()
+		}
+	}
+	for i, k := range w.keepers {
+		k.self.Reports = slices.Delete(slices.Clone(reports), i, i+1)
 	}
 }
 
@@ -276,6 +297,9 @@ func (w *world) commit(k *keeper, c Commit) Outcome {
 		w.results[c.Key], e.done = result{c, w.now}, e.done.With(c.Key.N)
 		if c.State == work.Failed {
 			e.failed = e.failed.With(c.Key.N)
+		}
+		if c.Suspect {
+			e.suspect = e.suspect.With(c.Key.N)
 		}
 		for holder, claims := range e.claims {
 			e.claims[holder] = claims.Without(c.Key.N)
@@ -373,6 +397,8 @@ func (w *world) settle(d time.Duration, failed ...frame.Key) {
 				w.Fatalf("%s has no result: %s", key, waiting)
 			} else if (r.State == work.Failed) != slices.Contains(failed, key) {
 				w.Fatalf("%s was committed as %s", key, r.State)
+			} else if r.Suspect && !w.doubtful {
+				w.Fatalf("the failure of %s is suspect", key)
 			}
 		}
 	}

@@ -32,6 +32,7 @@ type Farm struct {
 	Stalled map[string]string         // why a pass cannot go on, by stallKey
 	Census  dispatch.Census
 	Conduct dispatch.Conduct
+	Report  dispatch.Report // of one keeper only
 	watch.Reach
 
 	votes          map[string]dispatch.Vote // by program
@@ -48,7 +49,7 @@ func (c *Counter) ownFarm() Farm {
 		Workers: map[string]client.Workers{c.Self.Location: c.tasks.Dispatcher.Workers()}, Stalled: map[string]string{},
 		Census: c.tasks.Dispatcher.Census(),
 	}
-	own.Conduct = c.tasks.Dispatcher.Conduct()
+	own.Conduct, own.Report = c.tasks.Dispatcher.Conduct(), c.tasks.Dispatcher.Report()
 	own.Reach = c.watch.OwnReach()
 	for _, run := range slices.Backward(c.db.Runs()) {
 		for _, pass := range c.db.Passes(run) {
@@ -97,6 +98,11 @@ func (c *Counter) Run(ctx context.Context) {
 			all.add(answer.Value)
 		}
 		cancel()
+		var reports []dispatch.Report
+		for _, answer := range answers {
+			reports = append(reports, answer.Value.Report)
+		}
+		c.tasks.SetReports(reports)
 		for program := range c.Config.Now().Programs {
 			all.votes[program] = all.Census.Vote(time.Now(), program, last.votes[program], listed)
 		}

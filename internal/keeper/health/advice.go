@@ -20,6 +20,7 @@ var (
 	noWorkers     = advice{"ResultsFallingBehind", "Start workers at either site, or look at the batch system."}
 	noCommits     = advice{"NoCommits", "Look at the other site's dashboard. If it says the same, start the ledger members that are down."}
 	passStalled   = advice{"PassStalled", "Call the program's author, or whoever began the pass."}
+	inDoubt       = advice{"SuspectFailures", "Call the program's author, or whoever began the pass."}
 	notOpened     = advice{"RunNotOpened", "If the number is right, open it with `butterfly run start`. If not, stop the sender."}
 	noBackup      = advice{"LedgerBackupFailing", "See that the stores answer and have room. Replace no ledger member's disk meanwhile."}
 

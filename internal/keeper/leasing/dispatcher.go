@@ -65,6 +65,8 @@ type Site interface {
 	Urgent() []uint64
 	// Votes has the commonest build of each program, among the workers of all keepers.
 	Votes() map[string]dispatch.Vote
+	// Reports are the latest of the other keepers that answer.
+	Reports() []dispatch.Report
 	// Halts says why a run's state keeps one of its passes from being processed, or is empty.
 	Halts(run uint64, pass string) string
 }
@@ -78,6 +80,7 @@ type DB interface {
 	Control(run uint64, pass string) results.Control
 	Begin(ctx context.Context, p results.Pass, followers ...results.Pass) (results.Pass, bool, error)
 	Done(s frame.Series) (done, failed frame.Set)
+	Suspects(s frame.Series) results.Suspects
 	Claims(s frame.Series) (mine, others frame.Set)
 	Claim(ctx context.Context, keys []frame.Key) (won []frame.Key, err error)
 	Unclaim(keys []frame.Key)
@@ -222,6 +225,7 @@ func (d *Dispatcher) keeperState() dispatch.KeeperState {
 		Keepers: len(keepers),
 		Urgent:  d.site.Urgent(),
 		Votes:   d.site.Votes(),
+		Reports: d.site.Reports(),
 		Ledger:  d.resultDB.Problem() == nil,
 	}
 }
@@ -242,7 +246,7 @@ func (d *Dispatcher) refresh(ctx context.Context, now time.Time, s frame.Series)
 		for _, p := range d.resultDB.Passes(s.Run) {
 			if p.Gathers() && (s.Raw() || s.Pass == p.Name) {
 				for _, s.Stream = range d.plan(p.Run, p.Name).GroupNames(streams) {
-					d.table.Changed(now, s.InPass(p.Name))
+					d.outputsChanged(now, s.InPass(p.Name))
 				}
 			}
 		}
@@ -258,6 +262,13 @@ func (d *Dispatcher) refresh(ctx context.Context, now time.Time, s frame.Series)
 			d.calls.Go(func() { d.beginPrompt(ctx, s.Run) })
 		}
 	case s.Stream != frame.PackStream:
+		d.outputsChanged(now, s)
+	}
+}
+
+// outputsChanged tells the table of a series of outputs, and of those whose suspect failures it may take up.
+func (d *Dispatcher) outputsChanged(now time.Time, s frame.Series) {
+	for ; s.Pass != ""; s.Pass = d.pass(s.Run, s.Pass).Redoes {
 		d.table.Changed(now, s)
 	}
 }
@@ -299,6 +310,12 @@ func (d *Dispatcher) facts(s frame.Series) (f dispatch.Facts) {
 	if err := control.Halted(); err != nil {
 		f.Halted = err.Error()
 	}
+	if p.Retry {
+		f.Retries, f.AcceptFailures = p.Redoes, f.AcceptFailures || d.resultDB.Control(s.Run, p.Redoes).AcceptFailures
+	}
+	if f.Halted == "" {
+		f.Suspect = d.resultDB.Suspects(s).Idle.Intersect(f.Due)
+	}
 	// Claims first: a commit ends a claim, and a frame must not be seen with neither.
 	f.Mine, f.Others = d.resultDB.Claims(s)
 	f.Done, f.Failed = d.resultDB.Done(s)
@@ -337,6 +354,20 @@ func (d *Dispatcher) Census() dispatch.Census {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.table.Census()
+}
+
+// Report is what this keeper tells the others of failures.
+func (d *Dispatcher) Report() dispatch.Report {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.table.Report()
+}
+
+// Mended lists the passes whose suspect failures are worth a retry.
+func (d *Dispatcher) Mended() []dispatch.PassID {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.table.Mended()
 }
 
 // Conduct says how this keeper's workers have lately treated their leases.

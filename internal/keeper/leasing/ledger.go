@@ -107,7 +107,7 @@ func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (disp
 	closed := make(chan int64, 1)
 	d.calls.Go(func() { closed <- d.site.Closed(ctx, d.lastInput(c.Lease)) })
 	if c.State == work.Failed {
-		r.Failed = true
+		r.Failed, r.Suspect = true, c.Suspect
 	} else {
 		// The worker's word is not enough: a second store must read the output, and describe it.
 		output, err := d.site.CopyOutput(ctx, frame.Copy{Key: c.Key, Sum: c.Sum, Size: c.Size}, d.node.Config.Node(c.Store))
@@ -134,7 +134,7 @@ func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (disp
 	}
 	d.metrics.committed(r, won)
 	if won && r.Failed {
-		d.node.Log.Warn("committed a frame's failure", "frame", c.Key.String(), "error", r.Error)
+		d.node.Log.Warn("committed a frame's failure", "frame", c.Key.String(), "suspect", r.Suspect, "error", r.Error)
 	}
 	return dispatch.Decided, nil
 }

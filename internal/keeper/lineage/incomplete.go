@@ -20,8 +20,8 @@ import (
 //
 // A task has a result in its pass, and may have more in that pass's redos. Such passes are a family.
 // A result is sound if it was made of all the inputs that its task has by now, if each result that it
-// read, as an input or as a file, is sound, and if nobody has distrusted its worker. A task is whole if one of its
-// results is sound and can be read, and all its other results then point to that one.
+// read, as an input or as a file, is sound, and if it is neither distrusted nor a suspect failure. A task is whole if
+// one of its results is sound and can be read, and all its other results then point to that one.
 //
 // It is worked out whenever a result is shown, from records that outlast a purge. The cure is a redo of each
 // pass, from the top of the chain down, since a redo reads the replacements of its inputs.
@@ -166,7 +166,7 @@ func (q *Inquiry) soundnessOf(ctx context.Context, r results.Result) (s soundnes
 		return s, err
 	}
 	trusted, err := q.trusted(ctx, r)
-	if s.Sound = s.Sound && trusted; err != nil || !plan.Gathers() {
+	if s.Sound = s.Sound && trusted && !q.suspect(r); err != nil || !plan.Gathers() {
 		return s, err
 	}
 	record := q.record()
@@ -205,9 +205,9 @@ func (q *Inquiry) withInputs(ctx context.Context, s soundness, plan task.Plan, r
 	return s, nil
 }
 
-// doubtfulInputs lists the inputs whose results have to be looked up. The result of one frame is sound unless a redo
-// or a distrust covers it, or its files are not. They are in the order of frames, which opens each pack of results
-// once. Those beyond the run's end are left out.
+// doubtfulInputs lists the inputs whose results have to be looked up. The result of one frame is sound unless it is
+// a failure, a redo or a distrust covers it, or its files are not. They are in the order of frames, which opens each
+// pack of results once. Those beyond the run's end are left out.
 func (q *Inquiry) doubtfulInputs(
 	ctx context.Context, plan task.Plan, r results.Result, length task.Length,
 ) (inputs []task.Input, _ error) {
@@ -218,12 +218,12 @@ func (q *Inquiry) doubtfulInputs(
 	family := q.family(plan.Input)
 	distrusted := len(q.distrustOf(FirstOf(plan.Input, q.passes)).records) > 0
 	all := q.planNow(plan.Input).Gathers() || !files.Sound || distrusted
-	if err != nil || !all && len(family) <= 1 {
+	if err != nil || !all && len(family) <= 1 && r.Scope.Without == "" {
 		return nil, err
 	}
 	for in := range plan.Inputs(r.Key, r.Scope) {
 		redone := func(p results.Pass) bool { return p.Redoes != "" && q.covers(p, in.Key) }
-		if in.Frame < length(in.Key.Stream) && (all || slices.ContainsFunc(family, redone)) {
+		if in.Frame < length(in.Key.Stream) && (all || in.Missing || slices.ContainsFunc(family, redone)) {
 			inputs = append(inputs, in)
 		}
 	}

@@ -37,7 +37,7 @@ func (q *Inquiry) Public(ctx context.Context, r results.Result) (client.Result, 
 		return result, wire.Errorf(http.StatusServiceUnavailable,
 			"cannot tell whether the result of %s is incomplete: %v", r.Key, err)
 	}
-	result.Incomplete = w.incomplete
+	result.Incomplete, result.Suspect = w.incomplete, q.suspect(r)
 	result.ReplacedIn, result.Provisional = w.replacedIn, w.provisional
 	return result, nil
 }

@@ -69,7 +69,7 @@ func (j *Judge) replacedIn(key frame.Key) string {
 
 // RedoOf is a pass that does all that another does again.
 func RedoOf(first results.Pass, name string) results.Pass {
-	first.Name, first.Redoes, first.Distrusts = name, first.Name, ""
+	first.Name, first.Redoes, first.Distrusts, first.Retry = name, first.Name, "", false
 	return first
 }
 

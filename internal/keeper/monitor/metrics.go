@@ -22,6 +22,17 @@ func (mo *Monitor) stalledPromptPasses(runs []client.Run) (count int) {
 	return count
 }
 
+func suspectPasses(runs []client.Run) (count int) {
+	for _, run := range runs {
+		for _, p := range run.Passes {
+			if health.HasSuspects(p) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // judgement is the keeper's health as metrics. A keeper that is catching up
 // reports none of it, since a stale figure would pass for a true one.
 type judgement struct{ *Monitor }
@@ -62,6 +73,8 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 	gauge("deadline_seconds", "How long after its close a frame's prompt result is due.", h.DeadlineSeconds, nil)
 	gauge("stalled_prompt_passes", "Prompt passes that cannot go on until someone acts.",
 		float64(j.stalledPromptPasses(status.Runs)), nil)
+	gauge("suspect_passes", "Passes with failures that may be the program's fault, and are not redone or accepted.",
+		float64(suspectPasses(status.Runs)), nil)
 	gauge("silent_streams", "Streams of the open, live run that have sent nothing for three periods.",
 		float64(len(h.Silence.Streams)), nil)
 	gauge("frames_after_end", "Frames that were sent to runs that had ended, and are no part of them.",

@@ -284,7 +284,9 @@ components:
         owner: {type: string, description: "Who began the pass, or the pass that it redoes. Only they and admins may control or redo it"}
         due: {$ref: "#/components/schemas/Count", description: "The results that it should have, for the frames known so far"}
         done: {$ref: "#/components/schemas/Count", description: "The results that it has, with the failures"}
-        failed: {$ref: "#/components/schemas/Count"}
+        failed: {$ref: "#/components/schemas/Count", description: The failures that are neither suspect nor recovered}
+        suspect: {$ref: "#/components/schemas/Count", description: "The results that are suspect. With any, the pass is not whole"}
+        recovered: {$ref: "#/components/schemas/Count", description: The failures that were suspect until a redo succeeded}
         lost: {$ref: "#/components/schemas/Count", description: "Lost frames, which get no result, or which its tasks do without"}
         outputs_lost: {$ref: "#/components/schemas/Count"}
         outputs_unreadable: {$ref: "#/components/schemas/Count", description: "Outputs that no store can serve now, and that have no replacement"}
@@ -316,6 +318,7 @@ components:
         worker: {type: string}
         program_id: {type: string, description: The build of the program that made it}
         error: {type: string, description: Why it failed}
+        suspect: {type: boolean, description: "The failure may be the program's fault, and has been neither redone nor accepted. The result is incomplete meanwhile"}
         stderr: {type: string, description: The end of the standard error of a program that succeeded}
         missing: {$ref: "#/components/schemas/Count", description: The inputs that the task had to do without}
         incomplete: {type: boolean, description: "One of those has turned up since, the run's end has moved, an input, a file or the output's replacement is incomplete, or the worker is distrusted"}
@@ -638,7 +641,7 @@ paths:
 
   /v1/runs/{run}/passes/{pass}/accept-failures:
     parameters: *pass
-    post: {operationId: acceptFailures, summary: Commit failures even if most frames fail, security: *process, parameters: *versioned, responses: *ofPassChange}
+    post: {operationId: acceptFailures, summary: Take a pass's failures for the fault of its frames, security: *process, parameters: *versioned, responses: *ofPassChange}
 
   /v1/runs/{run}/passes/{pass}/accept-parameters:
     parameters: *pass

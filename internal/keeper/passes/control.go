@@ -51,7 +51,7 @@ func cancelPass(r *http.Request, pass client.Pass) (func(*results.Control), erro
 }
 
 func acceptFailures(_ *http.Request, pass client.Pass) (func(*results.Control), error) {
-	if pass.Over() {
+	if pass.Over() && pass.Suspect == 0 {
 		return nil, nil
 	}
 	return func(c *results.Control) { c.AcceptFailures = true }, nil
@@ -79,7 +79,7 @@ func switchBuild(r *http.Request, pass client.Pass) (func(*results.Control), err
 		return nil, wire.Errorf(http.StatusBadRequest, `say which build: {"program_id": "ID"}`)
 	case pass.Over() && wanted.ProgramID == pass.ProgramID:
 		return nil, nil
-	case pass.Over():
+	case pass.State == client.Cancelled, pass.Complete && pass.Suspect == 0:
 		return nil, wire.Errorf(http.StatusConflict, "pass %s over run %d is %s: begin a new one", pass.Name, pass.Run,
 			pass.State)
 	case pass.Builds[wanted.ProgramID] == 0 && wanted.ProgramID != pass.ProgramID:

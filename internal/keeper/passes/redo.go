@@ -91,9 +91,19 @@ func (m *Manager) passesWithUnreadableOutputs(yield func(client.Pass) bool) {
 	}
 }
 
-// beginRedo begins a redo of some outputs, unless their pass is paused or cancelled. Every keeper tries. All that know
-// the same passes choose the same name, and the ledger gives a name once, so no two of these redos share a frame.
+// beginRedo begins a redo of some outputs, unless their pass is paused or cancelled.
 func (m *Manager) beginRedo(ctx context.Context, of client.Pass, due lineage.FrameSets, known []results.Pass) {
+	redo := m.redoOf(of, due, known)
+	if len(redo.Only) == 0 || m.db.Control(of.Run, of.Name).Halted() != nil || m.db.Problem() != nil {
+		return
+	}
+	_, _, err := m.begin(ctx, redo)
+	m.Log.Warn("beginning a redo of outputs that cannot be read", "run", of.Run, "pass", redo.Name, "error", err)
+}
+
+// redoOf defines a redo that keepers begin unasked. Every keeper tries. All that know the same passes choose the same
+// name, and the ledger gives a name once, so no two of these redos share a frame.
+func (m *Manager) redoOf(of client.Pass, due lineage.FrameSets, known []results.Pass) results.Pass {
 	plan := m.db.Plan(of.Run, of.Name)
 	redo := lineage.RedoOf(plan.Pass, "")
 	redo.Streams, redo.Frames, redo.Only = nil, nil, map[string]frame.Set{}
@@ -103,13 +113,9 @@ func (m *Manager) beginRedo(ctx context.Context, of client.Pass, due lineage.Fra
 			redo.Only[outputs.Stream] = plan.Spans(frames[:min(len(frames), client.MaxRanges/len(due))])
 		}
 	}
-	if len(redo.Only) == 0 || m.db.Control(of.Run, of.Name).Halted() != nil || m.db.Problem() != nil {
-		return
-	}
 	for n := 1; redo.Name == "" ||
 		slices.ContainsFunc(known, func(p results.Pass) bool { return p.Name == redo.Name }); n++ {
 		redo.Name = fmt.Sprintf("%.48s-redo-%d", of.Name, n)
 	}
-	_, _, err := m.begin(ctx, redo)
-	m.Log.Warn("beginning a redo of outputs that cannot be read", "run", of.Run, "pass", redo.Name, "error", err)
+	return redo
 }

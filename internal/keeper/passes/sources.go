@@ -97,6 +97,8 @@ func (m *Manager) onlyOutput(ctx context.Context, pass request.Target) (frame.Ke
 	output := frame.Series{Run: pass.Run, Pass: cmp.Or(result.ReplacedIn, pass.Pass), Stream: result.Stream}
 	switch {
 	case err != nil:
+	case result.Suspect:
+		err = wire.Errorf(http.StatusFailedDependency, "its failure is suspect, and awaits a redo: %s", result.Error)
 	case result.Redo != "":
 		err = wire.Errorf(http.StatusFailedDependency, "it is not complete, since its inputs, or those further up its "+
 			"chain, have changed: run `%s`, or name %s to use it as it is", result.Redo, output.At(result.Frame))

@@ -102,7 +102,10 @@ func (tr *Tracker) countResults(pass *client.Pass, plan task.Plan, record invent
 		unreadable := tr.lineage.Unreplaced(outputs)
 		pass.Due += selected.Minus(lost).Union(done).Len()
 		pass.Done += done.Len()
-		pass.Failed += failed.Len()
+		suspects := tr.db.Suspects(outputs)
+		pass.Failed += failed.Minus(suspects.Open).Minus(suspects.Recovered).Len()
+		pass.Suspect += failed.Intersect(suspects.Open).Len()
+		pass.Recovered += failed.Intersect(suspects.Recovered).Len()
 		pass.Lost += lost.Len()
 		pass.OutputsLost += tr.watch.View.Summary(outputs).Lost.Len()
 		pass.OutputsUnreadable += unreadable.Len()
@@ -195,7 +198,7 @@ func (tr *Tracker) whyNotBegun(record inventory.RunRecord) string {
 
 // WithWorkers adds to a pass's progress what keepers have said of their workers, and whether its files can be read.
 func (tr *Tracker) WithWorkers(pass client.Pass) client.Pass {
-	if !pass.Over() {
+	if !pass.Over() || pass.Suspect > 0 {
 		pass.Builds = tr.farm.ProgramBuilds(pass.Program)
 	}
 	if pass.State != client.Running {

@@ -67,6 +67,7 @@ type table struct {
 	Scopes    []byte `cbor:"3,keyasint,omitempty"` // deflated; only in a pass whose tasks gather inputs
 	Serials   []byte `cbor:"4,keyasint,omitempty"` // deflated
 	Places    []byte `cbor:"5,keyasint,omitempty"` // deflated, each less the one before; not in new entries
+	Suspects  []byte `cbor:"6,keyasint,omitempty"` // deflated
 }
 
 // columns puts like with like, and small differences in place of large numbers.
@@ -92,6 +93,7 @@ func encodeResults(results []*Result) []byte {
 	var scopes []work.Scope
 	var serials []int64
 	var places []Place
+	var suspects []bool
 	previous := &Result{}
 	for _, r := range results {
 		t.Checksums = binary.BigEndian.AppendUint32(append(t.Checksums, r.Sum[:]...), r.Adler)
@@ -107,7 +109,7 @@ func encodeResults(results []*Result) []byte {
 		c.Committed = append(c.Committed, r.Committed-previous.Committed)
 		c.Work = append(c.Work, r.Work.Milliseconds())
 		c.Wait = append(c.Wait, r.Committed-r.Closed-r.Work.Milliseconds())
-		scopes = append(scopes, r.Scope)
+		scopes, suspects = append(scopes, r.Scope), append(suspects, r.Suspect)
 		serials, places = append(serials, r.Serial), append(places, r.Place-previous.Place)
 		previous = r
 	}
@@ -115,12 +117,14 @@ func encodeResults(results []*Result) []byte {
 		t.Scopes = deflate(scopes)
 	}
 	t.Columns, t.Serials, t.Places = deflate(c), deflateColumn(serials), deflateColumn(places)
+	t.Suspects = deflateColumn(suspects)
 	return encode(t)
 }
 
 // deflateColumn leaves out a column of zeros.
-func deflateColumn[T ~int64](column []T) []byte {
-	if !slices.ContainsFunc(column, func(v T) bool { return v != 0 }) {
+func deflateColumn[T comparable](column []T) []byte {
+	var zero T
+	if !slices.ContainsFunc(column, func(v T) bool { return v != zero }) {
 		return nil
 	}
 	return deflate(column)
@@ -150,7 +154,8 @@ func decodeResults(pass passID, data []byte) ([]*Result, error) {
 	scopes, badScopes := inflateColumn[work.Scope](t.Scopes, len(c.Stream))
 	serials, badSerials := inflateColumn[int64](t.Serials, len(c.Stream))
 	places, badPlaces := inflateColumn[Place](t.Places, len(c.Stream))
-	if err := cmp.Or(badScopes, badSerials, badPlaces); err != nil {
+	suspects, badSuspects := inflateColumn[bool](t.Suspects, len(c.Stream))
+	if err := cmp.Or(badScopes, badSerials, badPlaces, badSuspects); err != nil {
 		return nil, err
 	}
 	if !c.allOfLength(len(c.Stream)) || len(t.Checksums) != len(c.Stream)*checksumBytes {
@@ -168,7 +173,7 @@ func decodeResults(pass passID, data []byte) ([]*Result, error) {
 		results[i] = &Result{
 			Key: pass.series(stream).At(uint32(n)), Failed: c.Failed[i], Error: c.Error[i], Scope: scopes[i],
 			Attempt: c.Attempt[i], Site: c.Site[i], Worker: c.Worker[i], ProgramID: c.ProgramID[i],
-			Serial: serials[i], Place: place,
+			Serial: serials[i], Place: place, Suspect: suspects[i],
 			Sum: frame.Sum(checksums), Adler: binary.BigEndian.Uint32(checksums[len(frame.Sum{}):]), Size: c.Size[i],
 			Closed: committed - c.Work[i] - c.Wait[i], Committed: committed, Work: time.Duration(c.Work[i]) * time.Millisecond,
 		}

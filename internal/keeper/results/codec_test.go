@@ -32,6 +32,18 @@ func TestScopesSurviveEncoding(t *testing.T) {
 	}
 }
 
+func TestSuspectsSurviveEncodingInAPackAndInItsSummary(t *testing.T) {
+	results, summary := sample(), doneSet{}
+	results[1].Suspect = true
+	if got, err := decodeResults(testPass, encodeResults(results)); err != nil || !equalResults(got, results) {
+		t.Fatalf("got %v, %v", got, err)
+	}
+	err := summary.addDeflated(deflate(doneSetOf(results)))
+	if err != nil || !summary["s0"].Suspect.Has(0) || !summary["s1"].Suspect.Empty() || !summary.has(results[0].Key) {
+		t.Fatalf("got %v, %v", summary, err)
+	}
+}
+
 func TestResultsSurviveEncoding(t *testing.T) {
 	if got, err := decodeResults(testPass, encodeResults(sample())); err != nil || !equalResults(got, sample()) {
 		t.Fatalf("got %v, %v", got, err)

@@ -9,29 +9,46 @@ import (
 // A doneSet is which frames some results are for, stream by stream.
 type doneSet map[string]outcomes
 
-type outcomes struct {
-	_            struct{} `cbor:",toarray"`
-	Done, Failed frame.Set
+// outcomes is the frames that have a result, those of them that failed, and those failures that are suspect.
+type outcomes struct{ Done, Failed, Suspect frame.Set }
+
+// MarshalCBOR writes an array of the sets, without the last if it is empty.
+func (o outcomes) MarshalCBOR() ([]byte, error) {
+	if o.Suspect.Empty() {
+		return encoding.Marshal([]frame.Set{o.Done, o.Failed})
+	}
+	return encoding.Marshal([]frame.Set{o.Done, o.Failed, o.Suspect})
+}
+
+func (o *outcomes) UnmarshalCBOR(data []byte) error {
+	var sets [3]frame.Set
+	err := decoding.Unmarshal(data, &sets)
+	o.Done, o.Failed, o.Suspect = sets[0], sets[1], sets[2]
+	return err
 }
 
 func doneSetOf(results []*Result) doneSet {
-	done, failed := map[string][]uint32{}, map[string][]uint32{}
+	done, failed, suspect := map[string][]uint32{}, map[string][]uint32{}, map[string][]uint32{}
 	for _, r := range results {
 		done[r.Key.Stream] = append(done[r.Key.Stream], r.Key.N)
 		if r.Failed {
 			failed[r.Key.Stream] = append(failed[r.Key.Stream], r.Key.N)
 		}
+		if r.Suspect {
+			suspect[r.Key.Stream] = append(suspect[r.Key.Stream], r.Key.N)
+		}
 	}
 	c := make(doneSet, len(done))
 	for stream, numbers := range done {
-		c[stream] = outcomes{Done: frame.SetOf(numbers...), Failed: frame.SetOf(failed[stream]...)}
+		c[stream] = outcomes{frame.SetOf(numbers...), frame.SetOf(failed[stream]...), frame.SetOf(suspect[stream]...)}
 	}
 	return c
 }
 
 func (c doneSet) add(more doneSet) {
 	for stream, o := range more {
-		c[stream] = outcomes{Done: c[stream].Done.Union(o.Done), Failed: c[stream].Failed.Union(o.Failed)}
+		had := c[stream]
+		c[stream] = outcomes{had.Done.Union(o.Done), had.Failed.Union(o.Failed), had.Suspect.Union(o.Suspect)}
 	}
 }
 

@@ -39,6 +39,8 @@ type Result struct {
 	Key    frame.Key
 	Failed bool
 	Error  string // why it failed, or else the end of the program's standard error; a commit keeps the first 512 bytes
+	// Suspect says that a failure may be the fault of the program or of one site, and so is to be tried again.
+	Suspect bool
 
 	// Attempt tells this try at the frame from every other. Short names keep the ledger small.
 	Attempt, Site, Worker string
@@ -86,7 +88,7 @@ func checkResultKey(k frame.Key) error {
 
 // weight is more than the bytes that the result adds to a table.
 func (r Result) weight() int {
-	return 98 + len(r.Key.Stream) + len(r.Error) + len(r.Attempt) + len(r.Site) + len(r.Worker) + len(r.ProgramID) +
+	return 99 + len(r.Key.Stream) + len(r.Error) + len(r.Attempt) + len(r.Site) + len(r.Worker) + len(r.ProgramID) +
 		len(r.Scope.Without) + len(r.Scope.Joined) + len(r.Scope.Instead)
 }
 

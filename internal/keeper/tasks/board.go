@@ -31,6 +31,7 @@ type Board struct {
 	mailbox *mailbox
 	urgent  atomic.Pointer[[]uint64]                 // runs; see dispatch.Urgent
 	votes   atomic.Pointer[map[string]dispatch.Vote] // by program
+	reports atomic.Pointer[[]dispatch.Report]
 
 	// These change in the same step as the view, so the view's lock guards them.
 	unposted     map[frame.Series]struct{} // see post
@@ -49,6 +50,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB, judge *lineage.Judge) (*Board,
 		changedRuns: map[uint64]struct{}{}, unknown: map[frame.Series]task.Wait{},
 	}
 	b.SetUrgent(nil)
+	b.SetReports(nil)
 	b.SetVotes(map[string]dispatch.Vote{})
 	var err error
 	b.Dispatcher, err = leasing.New(b.Node, site{b}, unpurged{db})
@@ -60,6 +62,12 @@ func (b *Board) SetUrgent(runs []uint64) { b.urgent.Store(&runs) }
 
 // SetVotes gives the workers' vote on the build of each program.
 func (b *Board) SetVotes(votes map[string]dispatch.Vote) { b.votes.Store(&votes) }
+
+// SetReports gives what the other keepers have said of failures.
+func (b *Board) SetReports(reports []dispatch.Report) { b.reports.Store(&reports) }
+
+// Reports is what SetReports was last given.
+func (b *Board) Reports() []dispatch.Report { return *b.reports.Load() }
 
 // RunChanged has a run's tasks worked out again. The caller holds the view's lock.
 func (b *Board) RunChanged(run uint64) { b.changedRuns[run] = struct{}{} }

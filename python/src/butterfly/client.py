@@ -458,8 +458,10 @@ class Client:
         """Raises IncompleteError unless a pass is whole. Returns the results that no longer stand, and have been replaced."""
         if not state.complete:
             raise IncompleteError(_unfinished(state))
+        if state.suspect:
+            raise IncompleteError(_has_suspects(state))
         replaced = []
-        if state.groups or state.span is not None or state.input or state.distrusted or state.file_incomplete:
+        if state.groups or state.span is not None or state.input or state.distrusted or state.file_incomplete or state.recovered:
             for result in self.results(state.run, state.name):
                 if result.redo:
                     raise IncompleteError(_awaits_redo(state.name, result))
@@ -523,6 +525,13 @@ class Client:
             except Transient as error:
                 self._connection.shun(keeper)
                 backoff.wait(UnreachableError(f"no answer: {error}"))
+
+
+def _has_suspects(state: Pass) -> str:
+    return (
+        f"pass {state.name} of run {state.run} has {state.suspect} suspect failures, which are redone once its program works; "
+        f"if the frames are bad, run `butterfly pass accept-failures {state.run} {state.name}`"
+    )
 
 
 def _ranges(frames: Iterable[int]) -> list[dict[str, int]]:

@@ -138,8 +138,9 @@ class ButterflyFileSystem(AbstractFileSystem):
         state = self.client.get_pass(run, name)
         if not state.complete:
             warnings.warn(_unfinished(state), GapWarning, stacklevel=2)
-        if state.failed or state.lost:
-            message = f"pass {name} of run {run} lacks {state.failed} failed and {state.lost} lost frames"
+        failed = state.failed + state.suspect + state.recovered  # a recovered output is in the redo's directory
+        if failed or state.lost:
+            message = f"pass {name} of run {run} lacks {failed} failed and {state.lost} lost frames"
             warnings.warn(message, GapWarning, stacklevel=2)
         whole = self.client.run(run)
         if whole.beyond_end:
