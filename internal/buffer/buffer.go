@@ -53,8 +53,9 @@ type buffer struct {
 
 	// recalled is closed once a keeper has said what became of earlier frames, or has had its chance.
 	recalled chan struct{}
-	// informed is set once a keeper at each site has said so. A name that the buffer has not heard of is then new.
-	informed atomic.Bool
+	// witness says for which runs the buffer knows of all that has passed through it, and witnessSinceStart
+	// for which it knows that with no records, because they began after it did. See recall.
+	witness, witnessSinceStart atomic.Pointer[inventory.Witness]
 
 	door door
 	// relayedSums has the latest frames that were relayed, of which the disk knows nothing.
@@ -94,6 +95,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	b.relayedSums = assert.Must(lru.New[frame.Key, frame.Copy](relaysRemembered))
 	b.streams = n.Config.Now().Takers().StreamsOf(n.Self.Name)
 	b.firstCopies.waiting = map[frame.Key][]chan struct{}{}
+	b.witness.Store(&inventory.Witness{})
+	b.witnessSinceStart.Store(&inventory.Witness{})
 	b.metrics = newMetrics(b)
 	_, diskChanged := h.Hello()
 	if err := b.recover(); err != nil {
@@ -117,12 +120,14 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.Stat.Serve(n.Server, func(_ context.Context, _ wire.Peer, req protocol.StatRequest) (protocol.Stated, error) {
 		copies, err := h.Disk.Stat(req.Key)
 		seen := h.Record(req.Key.Series()).Seen.Has(req.Key.N)
+		neverCame := b.neverCame(req.Key)
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		if r := b.relaying[req.Key]; r != nil {
 			copies = append(copies, r.copy)
 		}
-		return protocol.Stated{Copies: copies, Seen: seen}, errors.Join(err, h.Disk.Problem()) // it cannot say what is on a disk that is out of service
+		// It cannot say what is on a disk that is out of service.
+		return protocol.Stated{Copies: copies, Seen: seen, NeverCame: neverCame}, errors.Join(err, h.Disk.Problem())
 	})
 	n.Server.Public(putFrame, auth.Write, b.put)
 	n.Server.Refused = b.turnAway
@@ -287,18 +292,27 @@ func (b *buffer) read(by wire.Peer, p protocol.Piece) (protocol.PieceSource, err
 	}
 	source, err := b.storage.ReadPiece(p)
 	if wire.Status(err) == http.StatusNotFound {
+		var taken bool
 		b.tell(func(c *custody.Custody) {
 			// A frame is on the disk before it is in custody, so if it is absent now, it is gone.
 			if _, err := b.storage.Find(key, sum); errors.Is(err, disk.ErrNotFound) && b.relaying[key] == nil {
-				b.cancel(c.Discard(func(kept frame.Copy) bool { return kept.Key == key && kept.Sum == sum }))
+				b.cancel(c.Discard(func(kept frame.Copy) bool {
+					gone := kept.Key == key && kept.Sum == sum
+					taken = taken || gone
+					return gone
+				}))
 			}
 		})
+		if taken { // a witness must not forget it, since a store may have had it before it rotted
+			b.rememberSeen(key.Series(), frame.SetOf(key.N))
+		}
 	}
 	return source, err
 }
 
 func (b *buffer) gauges() inventory.Gauges {
 	gauges := b.door.gauges()
+	gauges.Witness = *b.witness.Load()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	gauges.Used, gauges.Pinned = b.custody.Usage()

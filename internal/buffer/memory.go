@@ -3,7 +3,6 @@ package buffer
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -80,37 +79,6 @@ func (b *buffer) keepSaved(ctx context.Context) {
 	}
 }
 
-// recall asks a keeper at each site what became of this buffer's earlier frames.
-// The disk cannot say: it may be empty or old, and look no different.
-func (b *buffer) recall(ctx context.Context) {
-	done := sync.OnceFunc(func() { close(b.recalled) })
-	defer time.AfterFunc(askFor, done).Stop()
-	var sites sync.WaitGroup
-	for _, site := range b.Config.Sites {
-		sites.Go(func() {
-			keepers := b.Config.Select(site, cluster.Keeper)
-			var req protocol.RecallRequest
-			for i := rand.IntN(len(keepers)); ctx.Err() == nil; i++ {
-				req.Incarnation = b.storage.Incarnation()
-				page, err := protocol.Recall.Call(ctx, b.Client, keepers[i%len(keepers)], req)
-				if err != nil {
-					clock.Sleep(ctx, protocol.Redial)
-					continue
-				}
-				b.storage.Remember(page.Records)
-				b.noteRetaken()
-				if page.Before == 0 {
-					return
-				}
-				req.Before = page.Before
-			}
-		})
-	}
-	sites.Wait()
-	b.informed.Store(ctx.Err() == nil)
-	done()
-}
-
 // A past is what was sent before under a frame's name.
 type past struct {
 	copies []frame.Copy
@@ -131,7 +99,7 @@ func (b *buffer) earlier(ctx context.Context, key frame.Key) (past, error) {
 		return past{}, ctx.Err()
 	}
 	var doubt frame.Origin
-	if !b.informed.Load() { // read first, since the records come before it
+	if !b.witness.Load().Informed { // read first, since the records come before it
 		doubt = frame.Unvouched
 	}
 	if len(copies) == 0 && !b.storage.Record(key.Series()).Seen.Has(key.N) {
@@ -229,7 +197,7 @@ func oldestRemembered(holdings map[frame.Series]frame.Holding) uint64 {
 
 // forget keeps only that the frames existed, which sends a repeat to the keepers.
 func (b *buffer) forget(series frame.Series, released frame.Set) error {
-	b.storage.Remember(inventory.Records{Series: []inventory.SeriesRecord{{Series: series, Record: inventory.Record{Seen: released}}}})
+	b.rememberSeen(series, released)
 	copies, err := b.storage.Disk.Select(series, released)
 	if err != nil {
 		return err
@@ -238,4 +206,10 @@ func (b *buffer) forget(series frame.Series, released frame.Set) error {
 		copies[i].Mark = frame.Released // Delete then passes over any that has bytes again
 	}
 	return b.storage.Disk.Delete(copies...)
+}
+
+// rememberSeen keeps that some frames have existed, of which the disk says nothing.
+func (b *buffer) rememberSeen(series frame.Series, frames frame.Set) {
+	seen := inventory.SeriesRecord{Series: series, Record: inventory.Record{Seen: frames}}
+	b.storage.Remember(inventory.Records{Series: []inventory.SeriesRecord{seen}})
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
@@ -54,7 +53,7 @@ func (b *buffer) relay(ctx context.Context, u *upload, head *head, earlier []fra
 	var released bool
 	u.await(func() { released = b.awaitRelease(ctx, r, u.wait) })
 	if released {
-		b.storage.Remember(inventory.Records{Series: []inventory.SeriesRecord{{Series: u.key.Series(), Record: inventory.Record{Seen: frame.SetOf(u.key.N)}}}})
+		b.rememberSeen(u.key.Series(), frame.SetOf(u.key.N))
 		b.relayedSums.Add(u.key, r.copy)
 		b.metrics.relayed.Inc()
 		return r.copy.Sum, nil

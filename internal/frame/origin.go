@@ -36,6 +36,9 @@ func OriginIn(boot uint64) Origin { return Origin(boot << originFlags) }
 // Intake leaves out Unvouched. Copies that agree in name and intake have the same bytes.
 func (o Origin) Intake() Origin { return o &^ Unvouched }
 
+// Taking leaves out all flags. It tells one taking of a name from every other.
+func (o Origin) Taking() Origin { return o &^ originMask }
+
 // Compare puts a frame that was vouched for before one that was not.
 func (o Origin) Compare(p Origin) int { return cmp.Compare(min(o&originMask, 1), min(p&originMask, 1)) }
 

@@ -87,6 +87,8 @@ type Gauges struct {
 	// TurnedAway counts the frames that a buffer has not answered with 200 or 201. LastRefusal is the latest such answer.
 	TurnedAway  int64
 	LastRefusal string
+	// Witness is a buffer's.
+	Witness Witness
 }
 
 // A DiskProblem is why a disk is out of service.

@@ -111,6 +111,9 @@ func (r Record) Lost(reason Reason) frame.Set {
 	return lost
 }
 
+// Refused is the frames that a buffer has refused, and that no buffer is known to have taken.
+func (r Record) Refused() frame.Set { return r.Lost(Throttled).Minus(r.Seen) }
+
 // LastRefusal is when a frame was last Throttled, or the start of 1970.
 func (r Record) LastRefusal() time.Time {
 	var latest int64

@@ -32,6 +32,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -160,6 +161,8 @@ type RecallRequest struct {
 	// Before is 0 for the first page, and otherwise what the last page said.
 	Before      uint64                `cbor:"1,keyasint,omitempty"`
 	Incarnation inventory.Incarnation `cbor:"2,keyasint,omitempty"`
+	// HeardWithin, if set, asks for an answer only from a keeper that has heard every store within that time.
+	HeardWithin time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
 // Recalled answers a RecallRequest.
@@ -185,6 +188,8 @@ type Stated struct {
 	Ticket string
 	// Seen says that a buffer has taken the frame. It keeps no Copy of one that it has relayed.
 	Seen bool
+	// NeverCame says that a buffer can prove that it has passed on no copy, but for those that a deletion saw.
+	NeverCame bool
 }
 
 // A BundleOffer tells a store what it needs to send a bundle to the client that a keeper is about to redirect to it.

@@ -68,3 +68,33 @@ func TestAFrameThatIsCalledCopiedOutlivesItsBuffer(t *testing.T) {
 	s.start(stores...)
 	awaitCopied(standby, 1, small)
 }
+
+func TestAFrameThatItsBufferRefusedIsNotLostWhileAStandbyMayHaveIt(t *testing.T) {
+	s := newOperator(t, standbyShape(3*frameSize/2, 10*frameSize))
+	o, stream, data := s.outsider(), frame.Series{Run: 1, Stream: "s000"}, noise(frameSize)
+	own, standby := s.takers()
+	stores := s.Config.Select("", cluster.Store)
+	s.expect(0, "run start 1")
+	s.kill(stores...)
+	o.offerAt(own, stream.At(0), "", data, http.StatusCreated)
+	o.offerAt(own, stream.At(1), "", data, http.StatusServiceUnavailable)
+	o.offerAt(standby, stream.At(1), "", data, http.StatusCreated)
+	o.offerAt(own, stream.At(2), "", data, http.StatusServiceUnavailable)
+	o.offerAt(own, stream.At(3), "?elsewhere=true&wait=1h", data, http.StatusInsufficientStorage)
+	s.kill(standby)
+	s.start(stores...)
+	s.atBothSites(0, "where 1 s000 0", "is saved")
+	if story := s.pipe(nil, "where 1 s000 1"); story.says("is lost") {
+		t.Errorf("the standby has the frame: %s", story)
+	}
+	o.awaitAtCorbel(http.StatusServiceUnavailable, stream.At(1).String())
+	o.offerAt(own, stream.At(3), "?wait=30s", data, http.StatusCreated)
+
+	s.start(standby)
+	s.atBothSites(0, "where 1 s000 1", "is saved")
+	s.atBothSites(0, "where 1 s000 2", "is lost", "throttled")
+	s.restart(cluster.Buffer) // each hears the stream's history, but only its own refusal binds it
+	o.offerAt(own, stream.At(2), "", data, http.StatusGone)
+	o.offerAt(standby, stream.At(2), "", data, http.StatusCreated)
+	s.atBothSites(0, "where 1 s000 2", "is saved")
+}

@@ -117,7 +117,14 @@ func (w *world) lostOutputsListed(k *process) *Violation {
 
 // tidy: the buffer is empty, and no extra copy is left, nor a pending output of a frame that has its result.
 func (w *world) tidy(s *stream) *Violation {
-	v := w.amiss(6, s.buffer.disks.marked(s.raw(), frame.Pinned, frame.Unpinned), s.raw(), "are still in the buffer")
+	var v *Violation
+	if w.Standby {
+		v = w.amiss(6, frame.Span(0, w.Frames).Minus(s.copied), s.raw(), "are still with the detector")
+	}
+	for _, m := range s.takers {
+		kept := m.disks.marked(s.raw(), frame.Pinned, frame.Unpinned)
+		v = cmp.Or(v, w.amiss(6, kept, s.raw(), "are still in the buffer %s", m.Name))
+	}
 	for _, m := range slices.Concat(w.stores[:]...) {
 		v = cmp.Or(v,
 			w.amiss(1, m.disks.marked(s.raw(), frame.Extra), s.raw(), "are still extra at %s", m.Name),

@@ -37,6 +37,7 @@ type stream struct {
 	index    int
 	meanSize float64
 	buffer   *machine
+	takers   []*machine // that buffer, and then its standbys
 	history
 }
 
@@ -115,6 +116,10 @@ func (w *world) emit(s *stream, key frame.Key) {
 		time.Sleep(time.Second + rand.N(24*time.Second))
 	}
 	time.Sleep(about(20 * time.Millisecond))
+	if w.Standby {
+		w.deliver(s, key, data)
+		return
+	}
 	w.offer(s, key, data)
 	if !stray && chance(w.Repeats) {
 		time.Sleep(3*time.Second + rand.N(22*time.Second))

@@ -32,8 +32,10 @@ func (w *world) noteLacks() {
 		for _, store := range stores {
 			waiting = store.unreadable(s.raw(), waiting)
 			// Workers read only from stores, so a buffer's copy is within reach if a store can take it.
-			if !store.unwell() && s.buffer.running() && w.connected(s.buffer, store) {
-				waiting = s.buffer.unreadable(s.raw(), waiting)
+			for _, buffer := range s.takers {
+				if !store.unwell() && buffer.running() && w.connected(buffer, store) {
+					waiting = buffer.unreadable(s.raw(), waiting)
+				}
 			}
 		}
 		if !waiting.Empty() {

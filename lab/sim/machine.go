@@ -50,8 +50,6 @@ type machine struct {
 	hampered time.Duration
 	// resumed is when a pause last ended.
 	resumed time.Duration
-	// heard is when every keeper could last hear a store, and gone when one last had not for the grace period.
-	heard, gone time.Duration
 	// ableSince is since when each site alone, and then the two together, could have taken all of a buffer's frames.
 	ableSince [3]time.Duration
 }

@@ -94,8 +94,8 @@ func (w *world) checkRelease(buffer *machine, key frame.Key) {
 	}
 	at := w.copies(key, since)
 	s := w.byName[key.Stream]
-	pinned := s.pinnedNow.Has(key.N)
-	s.pinnedNow = s.pinnedNow.Without(key.N)
+	pinned := s.pinnedNow[buffer].Has(key.N)
+	s.pinnedNow[buffer] = s.pinnedNow[buffer].Without(key.N)
 	if min(at[0], at[1]) == 0 && (pinned || max(at[0], at[1]) < 2) {
 		w.broken(2, "%s lets go of %s (pinned: %t), with %d and %d copies at the sites", buffer.Name, key, pinned, at[0], at[1])
 	}
@@ -166,17 +166,14 @@ func (w *world) wasHeld(key frame.Key) bool {
 // saved, and that of a buffer what no site has yet. The loss of one store takes nothing that
 // was promised: a frame that is still being relayed may be on that store alone, and the detector has had no answer.
 func (w *world) checkDamage(hit []*machine) {
-	oneStore := len(hit) == 1 && hit[0].Role == cluster.Store
 	for _, s := range w.streams {
 		if site := hit[0].location; site != readout && len(hit) > 1 && !w.Relearns {
 			s.savedAt[site] = nil
 		}
-		if slices.Contains(hit, s.buffer) {
-			s.forgotten = frame.Span(0, w.closedBy(w.now()))
-		}
+		w.noteDamagedBuffers(s, hit)
 		for n := range s.taken.Minus(s.doomed).All() {
 			if key := s.raw().At(n); !w.exists(key) {
-				if s.doomed = s.doomed.With(n); s.saved.Has(n) || oneStore && s.promised.Has(n) {
+				if s.doomed = s.doomed.With(n); s.saved.Has(n) || s.outlasts(hit).Has(n) {
 					w.broken(2, "%s is lost with %s (saved: %t)", key, hit[0].Name, s.saved.Has(n))
 				}
 			}
@@ -187,6 +184,30 @@ func (w *world) checkDamage(hit []*machine) {
 					w.broken(4, "the output %s is lost with one machine, %s", key, hit[0].Name)
 				}
 			}
+		}
+	}
+}
+
+// outlasts is the frames that must survive the loss of some machines even if they are not saved.
+func (s *stream) outlasts(hit []*machine) frame.Set {
+	switch {
+	case len(hit) > 1:
+		return nil
+	case hit[0].Role == cluster.Store:
+		return s.promised
+	}
+	return s.copied
+}
+
+// noteDamagedBuffers notes what a stream's buffers may have forgotten, and which pins have gone with their frames.
+func (w *world) noteDamagedBuffers(s *stream, hit []*machine) {
+	for _, m := range s.takers {
+		if !slices.Contains(hit, m) || m != s.buffer && !w.Standby {
+			continue
+		}
+		s.forgotten = frame.Span(0, w.closedBy(w.now()))
+		if w.Standby { // the detector sends them again
+			s.pinnedNow[m] = s.pinnedNow[m].Minus(m.unreadable(s.raw(), s.pinnedNow[m]))
 		}
 	}
 }
@@ -203,16 +224,11 @@ func (w *world) checkGaps(k *process, s *stream, said shown, asOf time.Time) {
 		if at, ok := s.late[n]; ok && w.now() < at+newsWithin {
 			continue
 		}
-		if key := s.raw().At(n); w.exists(key) && !s.doomed.Has(n) && !(w.storeWasGone() && s.forgotten.Has(n)) {
+		if key := s.raw().At(n); w.exists(key) && !s.doomed.Has(n) {
 			w.broken(3, "%s lists %s as lost, and there are copies %v", k.Name, key, w.copies(key, w.now()))
 		}
 	}
 	s.lost = s.lost.Union(said.lost)
-}
-
-// storeWasGone reports whether some keeper may have given a store up, having not heard from it for the grace period.
-func (w *world) storeWasGone() bool {
-	return slices.ContainsFunc(slices.Concat(w.stores[:]...), func(m *machine) bool { return m.gone > 0 && w.now()-m.gone < noticeWithin })
 }
 
 // checkWinner is promise 4 as a keeper lists an output, or a store keeps one: there is only one, and it was on two machines.
@@ -329,11 +345,6 @@ func (w *world) noteAbility() {
 	var stores [2]int
 	for site := range Sites {
 		for _, m := range w.stores[site] {
-			if m.running() && m.failed[0]+m.hung[0] == 0 && !slices.ContainsFunc(slices.Concat(w.keepers[:]...), func(k *machine) bool { return k.running() && !w.connected(k, m) }) {
-				m.heard = w.now()
-			} else if w.now()-m.heard > w.StoreGrace-time.Second {
-				m.gone = w.now()
-			}
 			if m.running() && m.isolated == 0 && !m.unwell() {
 				stores[site]++
 			}

@@ -60,6 +60,19 @@ func TestRestarts(t *testing.T) {
 	playSeeds(t, Restarts, 300)
 }
 
+func TestFailover(t *testing.T) {
+	t.Parallel()
+	played, _ := playSeeds(t, Failover, 100)
+	onStandby := 0
+	for _, o := range played {
+		onStandby += o.OnStandby
+	}
+	t.Logf("standbys took %d frames", onStandby)
+	if len(played) >= 40 && onStandby < 3*len(played) {
+		t.Error("too little happened to prove anything")
+	}
+}
+
 func TestBadDisks(t *testing.T) {
 	t.Parallel()
 	playSeeds(t, BadDisks, 100)

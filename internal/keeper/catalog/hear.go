@@ -91,6 +91,9 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 	if !u.Gauges.Unread {
 		from.askedInFull = asked
 	}
+	if u.Gauges.Witness.Informed {
+		from.askedInformed = asked
+	}
 	from.CaughtUp, from.joined = u.CaughtUp == u.Boot, u.Incarnation != inventory.NoIncarnation
 	v.informed = v.informed || v.heardEnough()
 }

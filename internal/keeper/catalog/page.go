@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
@@ -45,7 +46,7 @@ func (v *View) History(streams []string, before uint64) (page inventory.Records,
 		room -= page.Runs[id].Size()
 		for _, stream := range streams {
 			s := inventory.SeriesRecord{Series: frame.Series{Run: id, Stream: stream}}
-			s.Record = v.Record(s.Series)
+			s.Record = v.RecordFor(cluster.Buffer, s.Series)
 			if !s.Record.Equal(inventory.Record{}) {
 				page.Series = append(page.Series, s)
 				room -= s.Size()

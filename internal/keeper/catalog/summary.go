@@ -91,7 +91,7 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 
 	// Then, which frames should exist.
 	seen := s.record.Seen
-	should := seen
+	should := seen.Union(s.record.Refused())
 	offered := s.record.Offered()
 	sum.Known = max(offered.End(), s.record.Saved.End())
 	run, _ := v.Run(name.Run)
@@ -110,7 +110,7 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 
 	// Last, their states. A verified copy supersedes a loss record, so no frame is both lost and saved. So does
 	// a corrected end: a frame that should never have existed is not lost.
-	throttled := s.record.Lost(inventory.Throttled).Minus(seen)
+	throttled := v.refusedForGood(s, run)
 	if len(s.record.Losses) > 0 {
 		byEnd := run.NeverReceivedByEnd()
 		unreceived := s.record.Lost(inventory.NeverReceived).Union(s.record.Lost(byEnd)).Minus(seen).Minus(throttled).Intersect(should)

@@ -33,6 +33,8 @@ type View struct {
 	buffers map[string]*Source // by stream
 	layout  uint64             // a digest of buffers
 	runs    map[uint64]*run
+	// takers has each stream's buffer, and then its standbys.
+	takers map[string][]*Source
 	// started is when the first question was sent, by when the keeper had read its cluster file.
 	started time.Time
 	// firstMiss is when a source first failed to answer.
@@ -64,6 +66,8 @@ type Source struct {
 	Asked time.Time
 	// askedInFull is as Asked, for its last answer with no disk unread.
 	askedInFull time.Time
+	// askedInformed is as Asked, for a buffer's last answer, in any life, as one that both sites had informed.
+	askedInformed time.Time
 
 	// Strangers are the machines that its cluster file has and the keeper's lacks, if it read its file later, or if they are running.
 	Strangers []string
@@ -146,6 +150,7 @@ func NewView(config *cluster.Config, site string) *View {
 			v.buffers[stream] = source
 		}
 	}
+	v.setTakers(config.Takers())
 	v.layout = layoutOf(v.buffers)
 	return v
 }

@@ -37,7 +37,8 @@ func (v *View) Outdated() *Source {
 }
 
 // MayHaveTaken lists the buffers that must deny a frame before it is called lost, or said never to have been sent. Outputs have none.
-// They are its stream's buffer, and those of which this keeper has never heard what they take. If streams have moved during the run, they are all.
+// They are its stream's buffer and standbys, and those of which this keeper has never heard what they take.
+// If streams have moved during the run, they are all.
 func (v *View) MayHaveTaken(name frame.Series) (buffers []*Source) {
 	if !name.Raw() {
 		return nil
@@ -45,7 +46,7 @@ func (v *View) MayHaveTaken(name frame.Series) (buffers []*Source) {
 	run, _ := v.Run(name.Run)
 	moved := slices.ContainsFunc(slices.Concat(run.Layouts, v.layouts()), func(layout uint64) bool { return layout != v.layout })
 	for _, s := range v.sources {
-		if s.Role == cluster.Buffer && (moved || s.Asked.IsZero() || s == v.buffers[name.Stream]) {
+		if s.Role == cluster.Buffer && (moved || s.Asked.IsZero() || slices.Contains(v.Takers(name.Stream), s)) {
 			buffers = append(buffers, s)
 		}
 	}

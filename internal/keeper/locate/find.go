@@ -12,7 +12,6 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -173,30 +172,6 @@ func (l *Locator) isLate(key frame.Key) bool {
 	return l.watch.View.Late(key.Run)[key.Stream].Has(key.N)
 }
 
-// mayBeLate asks for a wanted copy of a deleted run's frame that this keeper has not heard of. A buffer's silence is no
-// denial. The stores come second, since a buffer keeps no copy of a frame that it has relayed to them.
-func (l *Locator) mayBeLate(ctx context.Context, key frame.Key, wanted func(frame.Copy) bool) bool {
-	var buffers []*cluster.Node
-	l.watch.Lock()
-	for _, s := range l.watch.View.MayHaveTaken(key.Series()) {
-		buffers = append(buffers, s.Node)
-	}
-	l.watch.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, watch.CatchUpWait)
-	defer cancel()
-	has := func(machines []*cluster.Node) bool {
-		answers, silent := watch.AskAll(ctx, l.Client, protocol.Stat, machines, protocol.StatRequest{Key: key})
-		for _, answer := range answers {
-			if slices.ContainsFunc(answer.Value.Copies, wanted) {
-				return true
-			}
-		}
-		return len(silent) > 0
-	}
-	return has(buffers) ||
-		has(slices.Concat(l.watch.Homes(key, l.Config.Sites[0]), l.watch.Homes(key, l.Config.Sites[1])))
-}
-
 // SitesToRead is the sites whose copies a reader will take, the nearest first.
 func (l *Locator) SitesToRead(r *http.Request) []string {
 	if r.URL.Query().Get("local") == "true" {
@@ -240,36 +215,6 @@ func (l *Locator) explainAbsence(r *http.Request, key frame.Key) error {
 		return wire.Errorf(http.StatusServiceUnavailable, "%s may exist, but %w", key, ErrUnderWay)
 	}
 	return whyAbsent(l.db.PublicKey(key), l.Self.Location, local, seen, lost)
-}
-
-// mayHaveMissed asks those who would know of a frame that this keeper has not heard of, or has as lost, since that may
-// be sent after all: the site's other keepers, and each buffer that may have taken it. Silence is no denial.
-// If the keeper has seen the frame, then all its copies were destroyed, and only bytes are news.
-func (l *Locator) mayHaveMissed(ctx context.Context, key frame.Key, seen bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, watch.CatchUpWait)
-	defer cancel()
-	if l.watch.CatchUpWithPeers(ctx, key.Run) != nil {
-		return true
-	}
-	l.watch.Lock()
-	record, buffers := l.watch.View.Record(key.Series()), l.watch.View.MayHaveTaken(key.Series())
-	l.watch.Unlock()
-	switch {
-	case !seen && record.Saved.Has(key.N):
-		return true
-	case !seen && record.Lost(inventory.Throttled).Has(key.N): // a refusal is for good
-		return false
-	}
-	hasBytes := func(c frame.Copy) bool { return c.Mark != frame.Released }
-	answers, silent := watch.AskAll(ctx, l.Client, protocol.Stat, watch.NodesOf(buffers),
-		protocol.StatRequest{Key: key})
-	for _, answer := range answers {
-		stated := answer.Value
-		if slices.ContainsFunc(stated.Copies, hasBytes) || !seen && (stated.Seen || len(stated.Copies) > 0) {
-			return true
-		}
-	}
-	return len(silent) > 0
 }
 
 // whyAbsent is the answer when no copy was found. It is judged after the search, during which a loss may be recorded.

@@ -88,7 +88,7 @@ func (l *Locator) EachCopy(
 	// A keeper may hear that a frame is saved, or an output committed, a moment before it hears of the copy.
 	err := watch.Await(ctx, func() error {
 		holdings, left = l.holdingsAt(sites, name)
-		return l.unlisted(name, due.Minus(left))
+		return cmp.Or(l.unlisted(name, due.Minus(left)), l.unheardOf(name, sites))
 	})
 	if err != nil {
 		return err
@@ -150,4 +150,15 @@ func (l *Locator) unlisted(name frame.Series, absent frame.Set) error {
 	return wire.Errorf(http.StatusServiceUnavailable,
 		"the listing would be short: no store that answers has %s, or %d others",
 		l.db.PublicKey(name.At(absent[0].From)), absent.Len()-1)
+}
+
+// unheardOf is the error of a listing of both sites that may leave out frames which this keeper cannot know of.
+func (l *Locator) unheardOf(name frame.Series, sites []string) error {
+	l.watch.Lock()
+	defer l.watch.Unlock()
+	if len(sites) == 1 || !l.watch.View.MayLackFrames(name) {
+		return nil
+	}
+	return wire.Errorf(http.StatusServiceUnavailable, "the listing may be short: a site is silent, and a buffer of "+
+		"%s cannot say what it passed on before it restarted. ?local=true lists what this site has", name.Stream)
 }

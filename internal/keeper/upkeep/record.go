@@ -67,7 +67,7 @@ func (u *Service) Record(ctx context.Context) {
 		for _, store := range lacking {
 			if !u.recorder.writing[noteKind{store, true}] && len(batches[store]) < recordBatch &&
 				sizes[store] < inventory.PageBytes {
-				record := inventory.SeriesRecord{Series: name, Record: u.watch.View.Record(name)}
+				record := inventory.SeriesRecord{Series: name, Record: u.watch.View.RecordFor(store.Role, name)}
 				batches[store] = append(batches[store], record)
 				sizes[store] += record.Size()
 			}

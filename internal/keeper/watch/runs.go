@@ -170,6 +170,9 @@ func (w *Watcher) recall(ctx context.Context, from wire.Peer, req protocol.Recal
 	w.Lock()
 	defer w.Unlock()
 	var page protocol.Recalled
-	page.Records, page.Before = w.View.History(w.Config.Node(from.Name).Now().Streams, req.Before)
+	if req.HeardWithin > 0 && !w.View.HeardStoresSince(time.Now().Add(-req.HeardWithin)) {
+		return page, wire.Errorf(http.StatusServiceUnavailable, "some store has not answered in that time")
+	}
+	page.Records, page.Before = w.View.History(w.View.StreamsOf(from.Name), req.Before)
 	return page, nil
 }

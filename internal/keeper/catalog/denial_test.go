@@ -1,0 +1,63 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+var witnessToAll = inventory.Gauges{Witness: inventory.Witness{Informed: true}}
+
+// withStandby is a scene in which the stream has a standby, and both buffers are witnesses.
+func withStandby(t *testing.T) *scene {
+	s := newScene(t)
+	standby := &cluster.Node{Name: "standby", Location: cluster.Readout, Role: cluster.Buffer}
+	s.config.Nodes, s.config.StandbyCount = append(s.config.Nodes, standby), 1
+	s.View, s.nodes["standby"], s.boots["standby"] = NewView(s.config, s.site), inventory.New(), 1
+	s.gauges = map[string]inventory.Gauges{"buffer": witnessToAll, "standby": witnessToAll}
+	return s
+}
+
+func (s *scene) records(node string, reason inventory.Reason, frames ...uint32) {
+	record := inventory.Record{Losses: inventory.Losses(frame.SetOf(frames...), reason, s.now)}
+	s.nodes[node].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: record}}})
+}
+
+// Bugs 822 and 866. The store is silent for longer than its grace.
+func TestBesideASilentStoreOnlyWitnessesCanDenyAFrame(t *testing.T) {
+	const lost, unknown = "known 2, 0 lost never_received, 1 buffered", "known 2, 0 unknown, 1 buffered"
+	restarted := inventory.Gauges{Witness: inventory.Witness{Informed: true, FromRun: stream.Run + 1}}
+	for name, test := range map[string]struct {
+		change func(*scene)
+		want   string
+	}{
+		"both ran throughout":    {func(*scene) {}, lost},
+		"the buffer restarted":   {func(s *scene) { s.gauges["buffer"] = restarted }, unknown},
+		"the standby restarted":  {func(s *scene) { s.gauges["standby"] = restarted }, unknown},
+		"the standby is silent":  {func(s *scene) { s.boots["standby"] = 0 }, unknown},
+		"its relay was given up": {func(s *scene) { s.records("buffer", inventory.BufferFailed, 0) }, unknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := withStandby(t)
+			s.hear()
+			s.boots["c0"] = 0
+			s.has("buffer", frame.Pinned, 1)
+			test.change(s)
+			s.after(300, test.want)
+		})
+	}
+}
+
+func TestARefusedFrameIsLostOnlyOnceTheStandbyHasDeniedIt(t *testing.T) {
+	s := withStandby(t)
+	s.records("buffer", inventory.Throttled, 0, 1)
+	s.after(4, "known 2, 0-1 unknown")
+	s.has("standby", frame.Pinned, 0)
+	s.after(4, "known 2, 0 buffered, 1 lost throttled")
+
+	s.boots["standby"] = 0
+	s.records("buffer", inventory.Throttled, 2)
+	s.after(300, "known 3, 0 buffered, 1 lost throttled, 2 unknown")
+}

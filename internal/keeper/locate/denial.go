@@ -1,0 +1,66 @@
+package locate
+
+import (
+	"context"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+// denied asks a frame's catalog.View.Deniers, and reports whether all have answered, and none has news of it.
+// The stores come second, since a frame moves from its buffer to them.
+func (l *Locator) denied(ctx context.Context, key frame.Key, news func(protocol.Stated) bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, watch.CatchUpWait)
+	defer cancel()
+	neverCame := true
+	deniers := func() (stores, buffers []*catalog.Source, known bool) {
+		l.watch.Lock()
+		defer l.watch.Unlock()
+		return l.watch.View.Deniers(key.Series(), neverCame)
+	}
+	deny := func(machines []*catalog.Source) bool {
+		req := protocol.StatRequest{Key: key}
+		answers, silent := watch.AskAll(ctx, l.Client, protocol.Stat, watch.NodesOf(machines), req)
+		for _, answer := range answers {
+			if news(answer.Value) {
+				return false
+			}
+			neverCame = neverCame && answer.Value.NeverCame
+		}
+		l.watch.Lock()
+		defer l.watch.Unlock()
+		return len(silent) == 0 && !slices.ContainsFunc(machines, hasUnreadDisk)
+	}
+	if _, buffers, known := deniers(); !known || !deny(buffers) {
+		return false
+	}
+	stores, _, _ := deniers()
+	return deny(stores)
+}
+
+func hasUnreadDisk(s *catalog.Source) bool { return s.Gauges.Unread }
+
+// mayBeLate asks for a wanted copy of a deleted run's frame that this keeper has not heard of.
+func (l *Locator) mayBeLate(ctx context.Context, key frame.Key, wanted func(frame.Copy) bool) bool {
+	return !l.denied(ctx, key, func(s protocol.Stated) bool { return slices.ContainsFunc(s.Copies, wanted) })
+}
+
+// mayHaveMissed asks about a frame that this keeper has not heard of, or has as lost, since that may be sent after all.
+// If the keeper has seen the frame, then all its copies were destroyed, and only bytes are news.
+func (l *Locator) mayHaveMissed(ctx context.Context, key frame.Key, seen bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, watch.CatchUpWait)
+	defer cancel()
+	if l.watch.CatchUpWithPeers(ctx, key.Run) != nil {
+		return true
+	}
+	l.watch.Lock()
+	saved := l.watch.View.Record(key.Series()).Saved.Has(key.N)
+	l.watch.Unlock()
+	hasBytes := func(c frame.Copy) bool { return c.Mark != frame.Released }
+	return saved && !seen || !l.denied(ctx, key, func(s protocol.Stated) bool {
+		return slices.ContainsFunc(s.Copies, hasBytes) || !seen && (s.Seen || len(s.Copies) > 0)
+	})
+}
