@@ -31,6 +31,10 @@ type Health struct {
 	Buffers    []BufferHealth `json:"buffers"`
 	Sites      []SiteHealth   `json:"sites"`
 	Silence    Silence        `json:"silence,omitzero"`
+	// OnStandby names the standby of each stream that has sent frames to one in the last 10 s.
+	OnStandby map[string]string `json:"on_standby,omitempty"`
+	// NoBuffer is the streams of which neither the buffer nor a standby answers.
+	NoBuffer []string `json:"no_buffer,omitempty"`
 
 	// OldestUnsavedSeconds is the age of the oldest frame that is neither saved nor
 	// lost. OldestExposedSeconds is that of the oldest which for 10 s has not been held either.

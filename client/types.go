@@ -77,6 +77,8 @@ type Frame struct {
 	Checksum string    `json:"checksum"`
 	Adler32  string    `json:"adler32"`
 	Closed   time.Time `json:"closed,omitzero"`
+	// Conflict says that other bytes were sent under this name too, and may have come first. The Story has them all.
+	Conflict bool `json:"conflict,omitempty"`
 }
 
 // RestoredFrom is the parameter of a restored run's prompt pass that has the number of the run in the archive.
@@ -118,6 +120,8 @@ type Result struct {
 	Stderr string `json:"stderr,omitempty"`
 	// Missing counts the inputs that the task had to do without.
 	Missing int `json:"missing"`
+	// Conflict says that different bytes were sent under the name of one of its frames. It may be made of either.
+	Conflict bool `json:"conflict,omitempty"`
 	// Incomplete says that one of those has turned up since, that the run's end has moved, that an input, a file or the output's
 	// replacement is Incomplete, or that the worker is distrusted.
 	// Redo is the next command to run, which redoes such an input or else the task. Once the task is redone, it is empty and ReplacedIn is set.

@@ -16,11 +16,11 @@ archive:
   credential: archive-token
 
 nodes:
-  # 90 s of three streams at 50 MB/s.
+  # 90 s of six streams at 50 MB/s, since each of these two stands by for the other. docs/scale.md has the rule.
   - {name: flp-1, location: readout, role: buffer, addr: "flp-1.example:7000", dir: /data,
-     streams: [tpc-0, tpc-1, tpc-2], capacity: 13.5GB}
+     streams: [tpc-0, tpc-1, tpc-2], capacity: 27GB}
   - {name: flp-2, location: readout, role: buffer, addr: "flp-2.example:7000", dir: /data,
-     streams: [tpc-3, tpc-4, tpc-5], capacity: 13.5GB}
+     streams: [tpc-3, tpc-4, tpc-5], capacity: 27GB}
 
   - {name: rw-store-1, location: ridgeway, role: store, addr: "rw-store-1.example:7000", dir: /data}
   - {name: rw-store-2, location: ridgeway, role: store, addr: "rw-store-2.example:7000", dir: /data}

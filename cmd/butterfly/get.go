@@ -97,7 +97,7 @@ func (g *getter) getOwnCopies(ctx context.Context, name client.Name, frames fram
 		}
 		if name.Pass != "" && doubt == nil {
 			result, _ := site.Outcome(ctx, name) // a site that is cut off gives what it knows with the error
-			doubt = checkOwnBytes(name, result)
+			doubt = cmp.Or(checkOwnBytes(name, result), checkNoConflict(name, result.Conflict))
 		}
 	}
 	return doubt
@@ -119,7 +119,8 @@ func (g *getter) getSome(ctx context.Context, name client.Name, frames frame.Set
 		if _, err := result.Output(name.Run, name.Pass); err != nil {
 			return err
 		}
-		if doubt = cmp.Or(doubt, result.Check(name.Pass)); result.ReplacedIn != "" {
+		doubt = cmp.Or(doubt, result.Check(name.Pass), checkNoConflict(name, result.Conflict))
+		if result.ReplacedIn != "" {
 			fmt.Fprintf(g.notes, "Note: %s is replaced in pass %s, and is fetched from there.\n", name, result.ReplacedIn)
 		}
 		if err := g.getFrom(ctx, name, result.ReplacedIn); err != nil {
@@ -169,7 +170,7 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 		name := client.Name{Run: number, Pass: pass, Stream: row.Stream, Frame: uint32(row.Frame)}
 		result := client.Result{Stream: name.Stream, Frame: name.Frame, Redo: row.Redo, ReplacedIn: row.ReplacedIn, Provisional: row.State == audit.OutOfReach}
 		_, outOfReach := result.Output(number, pass)
-		doubt = cmp.Or(doubt, result.Check(pass), outOfReach)
+		doubt = cmp.Or(doubt, result.Check(pass), outOfReach, checkNoConflict(name, row.Reason == audit.Conflict))
 		state, err := g.stateOf(getting, name, row)
 		if err != nil {
 			return err

@@ -83,6 +83,19 @@ groups:
         annotations:
           summary: '{{ $value | printf "%.0f" }} streams of the open run are sending nothing'
           runbook: docs/runbook.md#streamssilent
+      - alert: StreamsOnStandby
+        expr: max by (stream) (butterfly_keeper_stream_on_standby) > 0
+        for: 30s
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.stream }} is sending to a standby'
+          runbook: docs/runbook.md#streamsonstandby
+      - alert: StreamsWithoutBuffer
+        expr: min(butterfly_keeper_streams_without_buffer and on (node) node:butterfly_keeper_informed) > 0 or min(butterfly_keeper_streams_without_buffer) > 0
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} streams have no buffer that answers'
+          runbook: docs/runbook.md#streamswithoutbuffer
       - alert: FramesAfterEnd
         expr: max(butterfly_keeper_frames_after_end - butterfly_keeper_frames_after_end offset 5m) > 0
         labels: {severity: page}
@@ -237,7 +250,7 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: '{{ $labels.node }} is down, and its streams have nowhere to go'
+          summary: '{{ $labels.node }} is down, and its streams depend on their standbys'
           runbook: docs/runbook.md#bufferdown
       - alert: NodeDown
         expr: up{job="butterfly", role!="buffer"} == 0

@@ -288,3 +288,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="FramesAfterEnd"}', value: 1}
           - {labels: '{alertname="LateFrames"}', value: 1}
+
+  - name: A stream turns to its standby, which then falls silent too, while Corbel is cut off
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_keeper_silent_nodes{node="r", at="readout"}', values: '1x4 2x4'}
+      - {series: 'butterfly_keeper_watched_nodes{node="r", at="readout"}', values: '80x9'}
+      - {series: 'butterfly_keeper_stream_on_standby{node="r", stream="tpc-0"}', values: '1x4 0x4'}
+      - {series: 'butterfly_keeper_streams_without_buffer{node="r"}', values: '0x4 1x4'}
+      - {series: 'butterfly_keeper_streams_without_buffer{node="c"}', values: '0x9'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="StreamsOnStandby"}', value: 1}
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="StreamsWithoutBuffer"}', value: 1}

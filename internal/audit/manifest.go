@@ -23,6 +23,15 @@ const (
 	OutOfReach = "out_of_reach" // its replacement is provisional
 )
 
+// Conflict is the Reason of a frame under whose name different bytes were sent, and of a result that is made of one.
+const Conflict = "conflict"
+
+func (r *Row) noteConflict(conflict bool) {
+	if conflict && r.Reason == "" {
+		r.Reason = Conflict
+	}
+}
+
 // A Row of a manifest is one frame or, if Pass is set, one result.
 type Row struct {
 	// Name is the path below /v1/ at which either site serves the bytes.
@@ -33,7 +42,7 @@ type Row struct {
 	Frame  int64  `parquet:"frame"`
 	// State is a frame's saved, held, buffered, lost or unknown, or a result's ok, failed, output_lost, incomplete or out_of_reach.
 	State string `parquet:"state,dict"`
-	// Reason is why a frame was lost, or why its processing failed.
+	// Reason is why a frame was lost, why its processing failed, or Conflict.
 	Reason string `parquet:"reason,dict,optional"`
 
 	// Size, Checksum and Adler32 are null if no store has bytes to describe.
@@ -147,6 +156,7 @@ func frameRows(run uint64, stream client.StreamCatalog, frames []client.Frame, e
 		if len(frames) > 0 && frames[0].Frame == n {
 			f := frames[0]
 			row.Size, row.Checksum, row.Adler32, row.Closed = &f.Size, f.Checksum, f.Adler32, f.Closed
+			row.noteConflict(f.Conflict)
 		}
 		if err := each(row); err != nil {
 			return err
@@ -159,6 +169,7 @@ func resultRow(run uint64, pass string, r client.Result) Row {
 	row := newRow(client.Name{Run: run, Pass: pass, Stream: r.Stream, Frame: r.Frame}, r.Status)
 	row.ProgramID, row.ReplacedIn, row.Redo = r.ProgramID, r.ReplacedIn, r.Redo
 	row.Reason, row.Attempt, row.Closed, row.Committed = r.Error, r.Attempt, r.Closed, r.Committed
+	row.noteConflict(r.Conflict)
 	for _, in := range r.Inputs {
 		row.PossibleInputs = append(row.PossibleInputs, in.Replacements...)
 		if in.Missing {

@@ -71,6 +71,7 @@ type buffer struct {
 	followed map[*cluster.Node]context.CancelFunc
 	relaying map[frame.Key]*relayed
 	takings  takings
+	stoodIn  map[string]time.Time      // when it last took a frame of each stream as a standby
 	unkept   map[frame.Series]struct{} // have saved frames that the disk does not know of
 	taken    int64                     // bytes from the detector
 
@@ -97,6 +98,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	b.firstCopies.waiting = map[frame.Key][]chan struct{}{}
 	b.witness.Store(&inventory.Witness{})
 	b.witnessSinceStart.Store(&inventory.Witness{})
+	b.stoodIn = map[string]time.Time{}
 	b.metrics = newMetrics(b)
 	_, diskChanged := h.Hello()
 	if err := b.recover(); err != nil {
@@ -317,5 +319,6 @@ func (b *buffer) gauges() inventory.Gauges {
 	defer b.mu.Unlock()
 	gauges.Used, gauges.Pinned = b.custody.Usage()
 	gauges.Capacity, gauges.Live = int64(b.Self.Capacity), b.taken
+	gauges.StandingIn = b.standingIn()
 	return gauges
 }

@@ -33,7 +33,7 @@ func (b *buffer) originOf(u *upload) frame.Origin {
 		life := b.storage.Boot()
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		u.origin = frame.OriginIn(life+uint64(b.takings.take(u.key))) | u.doubt
+		u.origin = frame.OriginIn(life+uint64(b.takings.take(u.key))) | u.doubt | b.standIn(u.key.Stream)
 	}
 	return u.origin
 }

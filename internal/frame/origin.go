@@ -1,7 +1,6 @@
 package frame
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -12,9 +11,9 @@ import (
 // An Origin says how a frame's bytes entered their buffer. It tells apart, and puts in order, different
 // bytes that were sent under one name, which the clocks of two lives of a buffer cannot.
 //
-// The upper bits are the buffer's life, plus the number of times that it had taken the name before.
+// The middle bits are the buffer's life, plus the number of times that it had taken the name before.
 // Outputs have no origin, and nor have frames from before there was one.
-type Origin uint32
+type Origin uint64
 
 const (
 	// Unvouched is set unless the buffer knew that the name had never been used. Of several contents, only the first can lack it.
@@ -28,16 +27,19 @@ const (
 	// followed is the flags of bytes that reached a store from their buffer after others under the same name.
 	// No buffer gives it, since none vouches for a name that it knows to be used.
 	followed = Again
+
+	// ByStandby is set if a standby took the frame. Neither of a stream's buffers knows what the other has just taken.
+	ByStandby Origin = 1 << 32
 )
 
 // OriginIn is the origin of a frame that a buffer can vouch for, in the life that has the given random number.
-func OriginIn(boot uint64) Origin { return Origin(boot << originFlags) }
+func OriginIn(boot uint64) Origin { return Origin(uint32(boot) << originFlags) }
 
 // Intake leaves out Unvouched. Copies that agree in name and intake have the same bytes.
 func (o Origin) Intake() Origin { return o &^ Unvouched }
 
 // Taking leaves out all flags. It tells one taking of a name from every other.
-func (o Origin) Taking() Origin { return o &^ originMask }
+func (o Origin) Taking() Origin { return o &^ (originMask | ByStandby) }
 
 // Compare puts a frame that was vouched for before one that was not.
 func (o Origin) Compare(p Origin) int { return cmp.Compare(min(o&originMask, 1), min(p&originMask, 1)) }
@@ -45,7 +47,11 @@ func (o Origin) Compare(p Origin) int { return cmp.Compare(min(o&originMask, 1),
 // FirstContent finds which of the different bytes that were sent under one name came first, with no clock.
 // It is the one that a buffer vouched for. Failing that, it is the one that no store saw arrive after another,
 // but that needs the copies of both sites, since each may have seen another order.
+// Nothing orders what two buffers have taken.
 func FirstContent(copies []Copy, ofBothSites bool) (first Sum, known bool) {
+	if slices.ContainsFunc(copies, func(c Copy) bool { return c.Origin&ByStandby != 0 }) {
+		return first, false
+	}
 	all, vouched, later := map[Sum]bool{}, map[Sum]bool{}, map[Sum]bool{}
 	for _, c := range copies {
 		all[c.Sum] = true
@@ -65,8 +71,11 @@ func FirstContent(copies []Copy, ofBothSites bool) (first Sum, known bool) {
 	return copies[slices.IndexFunc(copies, func(c Copy) bool { return !later[c.Sum] })].Sum, true
 }
 
-// originTag is the head of a CBOR tag whose number has eight bytes, and the first four of those. The other four are an origin.
-var originTag = []byte("\xdbBFLY")
+// An origin is written as a CBOR tag, whose number of eight bytes is the origin XOR originTag.
+const (
+	longTag   = 0xdb
+	originTag = 0x42464c59 << 32 // "BFLY"
+)
 
 type plainCopy Copy
 
@@ -77,14 +86,14 @@ func (c Copy) MarshalCBOR() ([]byte, error) {
 	if err != nil || c.Origin == 0 {
 		return data, err
 	}
-	return slices.Concat(originTag, binary.BigEndian.AppendUint32(nil, uint32(c.Origin)), data), nil
+	return append(binary.BigEndian.AppendUint64([]byte{longTag}, uint64(c.Origin)^originTag), data...), nil
 }
 
 // UnmarshalCBOR reads a copy with an origin or without.
 func (c *Copy) UnmarshalCBOR(data []byte) error {
 	*c = Copy{}
-	if rest, tagged := bytes.CutPrefix(data, originTag); tagged && len(rest) >= 4 {
-		c.Origin, data = Origin(binary.BigEndian.Uint32(rest)), rest[4:]
+	if len(data) > 8 && data[0] == longTag {
+		c.Origin, data = Origin(binary.BigEndian.Uint64(data[1:])^originTag), data[9:]
 	}
 	return cbor.Unmarshal(data, (*plainCopy)(c))
 }

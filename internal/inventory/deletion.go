@@ -153,11 +153,22 @@ func (d *Deletion) Purge() {
 
 // Removes reports whether a copy is to be removed from its disk. Packs of results outlive their run.
 func (d Deletion) Removes(c frame.Copy) bool {
-	return d.Purged && c.Key.Stream != frame.PackStream && (c.Key.Pass != "" || named(d.Removed, c))
+	return d.Purged && c.Key.Stream != frame.PackStream && (c.Key.Pass != "" || named(d.Removed, c)) ||
+		d.outdates(d.Removed, c)
 }
 
 // Names reports whether a frame's copy is deleted, for good or not.
-func (d Deletion) Names(c frame.Copy) bool { return named(d.Hidden, c) || named(d.Removed, c) }
+func (d Deletion) Names(c frame.Copy) bool {
+	return named(d.Hidden, c) || named(d.Removed, c) || d.outdates(d.Hidden, c) || d.outdates(d.Removed, c)
+}
+
+// outdates reports whether a copy is a buffer's mere memory of a deleted frame. If another buffer took the same bytes,
+// the stores have that one's origin, and the deletion may have seen no other. No bytes go with such a copy.
+func (d Deletion) outdates(extents []Extent, c frame.Copy) bool {
+	return c.Mark == frame.Released && c.Closed <= d.At && slices.ContainsFunc(extents, func(e Extent) bool {
+		return e.Stream == c.Key.Stream && e.Frames.Has(c.Key.N)
+	})
+}
 
 // ClosedApart is the time at which a new frame closes, or the first after it at which the deletion does not name the frame.
 // Its origin is not enough: a disk that has the same bytes from before keeps them with the origin that they had.

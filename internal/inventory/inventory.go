@@ -87,8 +87,9 @@ type Gauges struct {
 	// TurnedAway counts the frames that a buffer has not answered with 200 or 201. LastRefusal is the latest such answer.
 	TurnedAway  int64
 	LastRefusal string
-	// Witness is a buffer's.
-	Witness Witness
+	// Witness is a buffer's, and StandingIn is the streams of which it has lately taken frames as a standby.
+	Witness    Witness
+	StandingIn []string
 }
 
 // A DiskProblem is why a disk is out of service.

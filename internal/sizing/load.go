@@ -51,6 +51,9 @@ func (s *Sizing) readCluster(m strictyaml.Mapping) {
 	readout := m.Required("readout").Mapping()
 	s.Readout.Nodes = readout.Required("nodes").Integer(0, 1)
 	s.Readout.Buffer = readout.Required("buffer").Duration(0, time.Millisecond)
+	if standby := readout.Optional("standby"); !standby.Absent() {
+		s.Readout.Standby = standby.Boolean()
+	}
 	readout.Close()
 
 	sites := m.Required("sites").Mapping()

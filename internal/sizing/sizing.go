@@ -23,6 +23,8 @@ type Sizing struct {
 type Readout struct {
 	Nodes  int
 	Buffer time.Duration // of each node's own mean rate
+	// Standby has a drill's detector keep each frame until two machines have it, and turn to standbys.
+	Standby bool
 }
 
 // A Site is one of the two host sites.

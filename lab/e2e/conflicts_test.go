@@ -153,10 +153,7 @@ func TestNoClockChoosesBetweenTwoContents(t *testing.T) {
 	s.eventually(exitRefused, "get 2 --dir all", "2.s000.000001", "nothing shows which came first")
 	s.eventually(exitUnfinished, "verify 2", "different bytes were sent under this name")
 
-	t.Run("a pass", func(t *testing.T) {
-		s.eventually(0, "get 2 s000 1 --pass prompt")
-		if s.pipe(nil, "get 2 s000 0 --pass prompt").code == 0 {
-			t.Skip("expected to fail: bug 1030: the result is of one content, and does not say so")
-		}
-	})
+	// Bug 1030.
+	s.eventually(0, "get 2 s000 1 --pass prompt")
+	s.eventually(exitUnfinished, "get 2 s000 0 --pass prompt", "may be made of either")
 }

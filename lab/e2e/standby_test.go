@@ -3,9 +3,11 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -97,4 +99,89 @@ func TestAFrameThatItsBufferRefusedIsNotLostWhileAStandbyMayHaveIt(t *testing.T)
 	o.offerAt(own, stream.At(2), "", data, http.StatusGone)
 	o.offerAt(standby, stream.At(2), "", data, http.StatusCreated)
 	s.atBothSites(0, "where 1 s000 2", "is saved")
+}
+
+// Bug 1030 is the last part.
+func TestTheSameBytesAtTwoBuffersAreOneFrameAndOthersAreAConflict(t *testing.T) {
+	s := newOperator(t, standbyShape())
+	o, stream := s.outsider(), frame.Series{Run: 1, Stream: "s000"}
+	own, standby := s.takers()
+	same, first, second := noise(frameSize), noise(frameSize), noise(frameSize)
+	s.takeShortRuns(9) // the buffers have heard from the keepers, and vouch for new names
+	s.expect(0, "run start 1")
+	s.send(1, "s001", 0, 2)
+	keepers := s.Config.Select("", cluster.Keeper)
+	s.kill(keepers...) // so that neither buffer hears of what the other takes
+	o.offerAt(standby, stream.At(0), "", same, http.StatusCreated)
+	o.offerAt(own, stream.At(0), "", same, http.StatusCreated)
+	o.offerAt(standby, stream.At(1), "", first, http.StatusCreated)
+	o.offerAt(own, stream.At(1), "", second, http.StatusCreated)
+	s.start(keepers...)
+	s.eventually(0, "run end 1 --frames 2")
+	s.eventually(0, "wait 1", "4 results")
+
+	for _, site := range s.Config.Sites {
+		s.eventually(exitRefused, "get 1 s000 1 --site "+site, "nothing shows which came first")
+		s.eventually(exitUnfinished, "get 1 s000 1 --pass prompt --site "+site, "may be made of either")
+		s.eventually(0, "get 1 s000 0 --pass prompt --site "+site)
+	}
+	s.eventually(exitUnfinished, "get 1 --pass prompt --dir all", "may be made of either")
+	o.serves(stream.At(0).String(), same)
+	for _, content := range [][]byte{first, second} {
+		o.serves(fmt.Sprint(stream.At(1), "?local=true&checksum=", frame.SumOf(content)), content)
+	}
+	o.awaitAtCorbel(http.StatusOK, "runs/1/streams/s000/frames")
+	_, listing := o.atCorbel("runs/1/streams/s000/frames")
+	if got := decode[client.Frame](t, string(listing)); len(got) != 2 || got[0].Conflict || !got[1].Conflict {
+		t.Errorf("the listing is %s", listing)
+	}
+}
+
+// Each site has the frame from another buffer, and so with another origin and time.
+func TestAFrameThatTwoBuffersTookHasOneBundleAndIsDeletedWhole(t *testing.T) {
+	s := newOperator(t, standbyShape())
+	o, key, data := s.outsider(), frame.Key{Run: 1, Stream: "s000"}, noise(frameSize)
+	own, standby := s.takers()
+	s.expect(0, "run start 1")
+	s.send(1, "s001", 0, 1)
+	s.kill(s.dataNodes(local.Corbel)...)
+	o.offerAt(own, key, "", data, http.StatusCreated)
+	s.eventually(0, "where 1 s000 0 --site ridgeway", "is saved")
+	s.kill(append(s.dataNodes(local.Ridgeway), own)...)
+	s.start(s.dataNodes(local.Corbel)...)
+	o.offerAt(standby, key, "", data, http.StatusCreated)
+	s.eventually(0, "get 1 s000 0 --local --site corbel")
+	s.start(s.dataNodes(local.Ridgeway)...)
+	s.eventually(0, "run end 1 --frames 1")
+	s.atBothSites(0, "wait 1", "2 results")
+	const list = "bundles 1 --json --site "
+	if a, b := s.eventually(0, list+local.Ridgeway), s.eventually(0, list+local.Corbel); a != b {
+		t.Errorf("the sites' bundles differ:\n%s\n%s", a, b)
+	}
+
+	s.start(own)
+	s.eventually(0, "run delete 1")
+	s.eventually(0, "run delete 1 --now")
+	o.awaitAtCorbel(http.StatusGone, key.String())
+	until(t, func() error { return s.onDisk(data[:64]) })
+}
+
+func TestTheStatusNamesStreamsOnAStandbyAndThoseWithNoBuffer(t *testing.T) {
+	shape := standbyShape()
+	shape.Buffers, shape.Streams = 3, []string{"s000", "s001", "s002"}
+	s := newOperator(t, shape)
+	o, next := s.outsider(), frame.Key{Run: 1, Stream: "s000"}
+	own, standby := s.takers()
+	s.kill(own)
+	until(t, func() error {
+		o.offerAt(standby, next, "", nil, http.StatusCreated)
+		next.N++
+		status := s.pipe(nil, "status")
+		return check(status.says("Streams are on a standby", "s000 on "+standby.Name), status.String())
+	})
+	s.kill(standby)
+	status := s.eventually(0, "status", "Streams have no buffer", "No buffer that takes s000")
+	if strings.Contains(status, "Data is safe") {
+		t.Error(status)
+	}
 }

@@ -38,3 +38,31 @@ func (v *View) StreamsOf(buffer string) (streams []string) {
 	slices.Sort(streams)
 	return streams
 }
+
+// OnStandby names the standby of each stream that has lately sent frames to one.
+func (v *View) OnStandby() map[string]string {
+	standbys := map[string]string{}
+	for _, s := range v.sources {
+		for _, stream := range s.Gauges.StandingIn {
+			if s.Up {
+				standbys[stream] = s.Name
+			}
+		}
+	}
+	return standbys
+}
+
+// NoBuffer lists, in order, the streams of which no buffer answers. It is empty if this keeper hears no other
+// location at all, since it is then more likely to be cut off itself.
+func (v *View) NoBuffer() (streams []string) {
+	if !slices.ContainsFunc(v.sources, func(s *Source) bool { return s.Up && s.Location != v.site }) {
+		return nil
+	}
+	for stream := range v.takers {
+		if v.firstTaker(stream) == nil {
+			streams = append(streams, stream)
+		}
+	}
+	slices.Sort(streams)
+	return streams
+}

@@ -32,6 +32,9 @@ var (
 	lateFrames    = advice{"LateFrames", "Stop the sender if it has the wrong run number. Undelete the run if that was the mistake."}
 	afterEnd      = advice{"FramesAfterEnd", "Reopen the run if it was ended by mistake. Otherwise restart the detector under a new number."}
 
+	onStandby = advice{"StreamsOnStandby", "Bring their own buffers back, and restart no other buffer meanwhile."}
+	noBuffer  = advice{"StreamsWithoutBuffer", "Start one of their buffers at once, and tell the shift leader."}
+
 	siteSilent  = advice{"SiteSilent", "Find out whether it is the site or its link. Nothing needs switching over."}
 	nodeDown    = advice{"NodeDown", "Start it again, and restart no other node meanwhile."}
 	catchingUp  = advice{"DebtNotShrinking", "Nothing, while the debt shrinks. Put off work on the other site."}

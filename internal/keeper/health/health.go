@@ -46,6 +46,9 @@ type Sample struct {
 	Waits []time.Duration
 	// LossAges are those of the runs' latest loss records. Only the first sample needs them.
 	LossAges []time.Duration
+	// OnStandby and NoBuffer are as in client.Health.
+	OnStandby map[string]string
+	NoBuffer  []string
 }
 
 // A Stream is one stream of a run that is unfinished or recent.
@@ -61,7 +64,7 @@ type Stream struct {
 	Throttled                     int
 	// Waited is the age of the first Unprocessed frame, if that is known better than by when the keeper heard of it.
 	Waited time.Duration
-	// Unheard says that the stream's buffer does not answer.
+	// Unheard says that the stream's buffer does not answer, and that no standby is taking its frames.
 	Unheard bool
 }
 
@@ -206,6 +209,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 	if !m.waitBesideIdleSlots(h.Unprocessed, s.Status.Workers) {
 		h.Stuck = nil
 	}
+	h.OnStandby, h.NoBuffer = s.OnStandby, s.NoBuffer
 	h.Silence = m.findSilentStreams(now, s)
 	for i := range m.config.Sites {
 		h.Sites = append(h.Sites, m.site(i))

@@ -52,6 +52,8 @@ func (f facts) data() client.Verdict {
 	}
 	if f.cutOff() {
 		d.raise(client.Warning, "This keeper cannot tell", cannotTell, "It hears no buffer, so it knows nothing of new frames. Ask the other site.")
+	} else {
+		f.noBuffer(d)
 	}
 	if age := span(f.OldestExposedSeconds); f.OldestExposedSeconds > 0 {
 		if f.total.Buffered > 0 && !f.cutOff() && f.total.Buffered >= f.total.Unknown {
@@ -220,6 +222,7 @@ func (f facts) readout() client.Verdict {
 		d.raise(client.Alarm, "Buffers are filling up", f.orRoom(bufferFilling),
 			"At this rate %s will refuse frames in %s.", soonest.Name, span(soonest.ThrottleSeconds))
 	}
+	f.standbys(d)
 	if silent := f.silent(cluster.Readout); len(silent) > 0 {
 		d.raise(client.Warning, "A buffer is silent", bufferDown, "%s", silence(silent))
 	}

@@ -51,12 +51,15 @@ func (a *API) listFrames(w http.ResponseWriter, r *http.Request, t request.Targe
 	if r.URL.Query().Get("local") != "true" {
 		due = a.Locator.Stored(t.Series())
 	}
+	a.watch.Lock()
+	conflicts := a.watch.View.Summary(t.Series()).Conflicts
+	a.watch.Unlock()
 	w.Header().Set("Content-Type", "application/jsonl")
 	lines := json.NewEncoder(w)
 	return a.Locator.EachCopy(r.Context(), t.Series(), a.Locator.SitesToRead(r), due, 0, func(c frame.Copy) error {
 		return lines.Encode(client.Frame{
 			Frame: c.Key.N, Size: c.Size, Checksum: c.Sum.String(), Adler32: frame.FormatAdler(c.Adler),
-			Closed: watch.MilliTime(c.Closed),
+			Closed: watch.MilliTime(c.Closed), Conflict: conflicts.Has(c.Key.N),
 		})
 	})
 }

@@ -48,6 +48,8 @@ type Inquiry struct {
 	plans  map[string]task.Plan
 	Judged map[frame.Key]soundness
 
+	conflicts func() map[string]frame.Set
+
 	families  map[string][]results.Pass // by the name of each member
 	distrusts map[string]distrust       // by pass
 	// lastTask has the results of the task that resultsOf was last asked about.
@@ -74,7 +76,8 @@ type soundness struct {
 func (j *Judge) Inquire(run uint64) *Inquiry {
 	return &Inquiry{
 		Judge: j, run: run, record: sync.OnceValue(func() inventory.RunRecord { return j.watch.RunRecord(run) }),
-		passes: j.db.Passes(run), plans: map[string]task.Plan{}, Judged: map[frame.Key]soundness{},
+		conflicts: sync.OnceValue(func() map[string]frame.Set { return j.conflictsIn(run) }),
+		passes:    j.db.Passes(run), plans: map[string]task.Plan{}, Judged: map[frame.Key]soundness{},
 		Files: map[FileSource]fileVerdict{}, allFiles: map[FileSource]fileVerdict{},
 		restsOn:  map[uint64]watch.RunVersion{},
 		families: map[string][]results.Pass{}, distrusts: map[string]distrust{},

@@ -14,7 +14,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/health"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
@@ -72,11 +71,14 @@ func (mo *Monitor) judged() client.Status {
 func (mo *Monitor) sample() health.Sample {
 	runs, debt := mo.progress.Summaries(), mo.debt()
 	s := health.Sample{Status: mo.statusOf(runs, debt), Debt: debt, Runs: append(runs, mo.progress.DeletedRuns()...)}
+	mo.watch.Lock()
+	s.OnStandby, s.NoBuffer = mo.watch.View.OnStandby(), mo.watch.View.NoBuffer()
+	mo.watch.Unlock()
 	for i, run := range s.Status.Runs {
 		// With a store away, every run that it has a part of is in the status, for its debt alone.
 		if i < recentRuns || !run.Settled ||
 			slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return p.Name == frame.Prompt && !p.Over() }) {
-			s.Streams = append(s.Streams, mo.sampleRun(run.Run)...)
+			s.Streams = append(s.Streams, mo.sampleRun(run.Run, s.OnStandby)...)
 		}
 		if len(s.Waits) == 0 {
 			for _, r := range mo.db.Latest(run.Run, frame.Prompt, latestResults) {
@@ -89,7 +91,7 @@ func (mo *Monitor) sample() health.Sample {
 	return s
 }
 
-func (mo *Monitor) sampleRun(run uint64) (streams []health.Stream) {
+func (mo *Monitor) sampleRun(run uint64, onStandby map[string]string) (streams []health.Stream) {
 	awaited := mo.db.Loaded() && !mo.db.Control(run, frame.Prompt).Cancelled
 	mo.watch.Lock()
 	defer mo.watch.Unlock()
@@ -102,9 +104,9 @@ func (mo *Monitor) sampleRun(run uint64) (streams []health.Stream) {
 		s := health.Stream{
 			Series: name, Known: summary.Known, Ahead: summary.Known - summary.InStep, Period: opening.Period,
 			Unsaved:   frame.Span(0, summary.Known).Minus(summary.Saved).Minus(summary.Lost),
-			Throttled: record.Lost(inventory.Throttled).Len(),
+			Throttled: record.Refused().Len(),
 		}
-		s.Unheard = slices.ContainsFunc(silentBuffers, func(b *catalog.Source) bool {
+		s.Unheard = onStandby[name.Stream] == "" && slices.ContainsFunc(silentBuffers, func(b *catalog.Source) bool {
 			return slices.Contains(b.Now().Streams, name.Stream)
 		})
 		s.Exposed = s.Unsaved.Minus(summary.Held).Minus(summary.Here.Intersect(summary.There))

@@ -87,6 +87,12 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 		float64(late), nil)
 	gauge("lost_outputs", "Committed outputs of which every copy is gone.", float64(total.OutputsLost), nil)
 
+	for _, stream := range j.Config.Streams() {
+		gauge("stream_on_standby", "1 if the stream has lately sent frames to a standby.",
+			map[bool]float64{true: 1}[h.OnStandby[stream] != ""], prometheus.Labels{"stream": stream})
+	}
+	gauge("streams_without_buffer", "Streams of which neither the buffer nor a standby answers.",
+		float64(len(h.NoBuffer)), nil)
 	for _, s := range h.Sites {
 		site := prometheus.Labels{"site": s.Name}
 		gauge("debt_frames", "Frames that exist and that the site does not have.", float64(s.DebtFrames), site)

@@ -250,6 +250,7 @@ components:
         checksum: {$ref: "#/components/schemas/Checksum"}
         adler32: {$ref: "#/components/schemas/Adler32"}
         closed: {$ref: "#/components/schemas/Time", description: When it reached its buffer}
+        conflict: {type: boolean, description: "Other bytes were sent under this name too, and may have come first"}
 
     PassSpec:
       type: object
@@ -327,6 +328,7 @@ components:
         size: {$ref: "#/components/schemas/Count", description: The output's}
         checksum: {$ref: "#/components/schemas/Checksum"}
         adler32: {$ref: "#/components/schemas/Adler32"}
+        conflict: {type: boolean, description: "Different bytes were sent under the name of one of its frames, and it may be made of either"}
         output_lost: {type: boolean, description: Every copy of the output was destroyed}
         replaced_in: {$ref: "#/components/schemas/Name", description: "The pass to read the same stream and frame from, if this output cannot be read, or the result is incomplete or failed"}
         provisional: {type: boolean, description: "That replacement only stands in for an output that is out of reach, and is withdrawn if that comes back"}
@@ -420,6 +422,8 @@ components:
         health:
           type: object
           properties:
+            on_standby: {type: object, additionalProperties: {type: string}, description: The standby of each stream that has lately sent frames to one}
+            no_buffer: {type: array, items: {type: string}, description: The streams of which no buffer answers}
             verdicts:
               type: [array, "null"]
               items:

@@ -66,8 +66,11 @@ func (d *detector) emit(ctx context.Context, stream int) {
 func (d *detector) offer(ctx context.Context, put history.Put, content []byte) {
 	ctx, cancel := context.WithTimeout(ctx, d.Plan.Scenario.Readout.Buffer)
 	defer cancel()
-	url := d.Cluster.Streams[put.Key.Stream] + "/v1/" + frame.Key(put.Key).String()
-	put.Exchange = d.do(ctx, http.MethodPut, url, content, nil)
+	if key := frame.Key(put.Key); d.Plan.Scenario.Readout.Standby {
+		put.Exchange = d.deliver(ctx, key, content)
+	} else {
+		put.Exchange = d.do(ctx, http.MethodPut, d.Cluster.Streams[key.Stream]+"/v1/"+key.String(), content, nil)
+	}
 	put.TimedOut = put.Status == 0 && ctx.Err() != nil
 	d.Record(history.Event{Put: &put})
 }

@@ -276,6 +276,9 @@ class Client:
                 raise IncompleteError(f"the output of {stream}/{frame} in pass {pass_name} is out of reach: {cure}")
             if result.redo:
                 warnings.warn(_awaits_redo(pass_name, result), GapWarning, stacklevel=2)
+            if result.conflict:
+                doubt = f"different bytes were sent as a frame of {stream}/{frame}, and its output may be made of either"
+                warnings.warn(doubt, GapWarning, stacklevel=2)
             pass_name = result.replaced_in or pass_name
         return self._read(path_of(run, stream, frame, pass_name))
 

@@ -58,6 +58,11 @@ def _row(run: int, pass_name: str | None, stream: str, frame: int, state: str | 
     return {**row, "inputs": [], "missing_inputs": [], "possible_inputs": []}
 
 
+def _note_conflict(row: dict[str, object], of: Frame | Result) -> None:
+    if of.conflict and not row["reason"]:
+        row.update(reason="conflict")
+
+
 def _object(values: Mapping[str, object]) -> str | None:
     return json.dumps(values, separators=(",", ":"), ensure_ascii=False) if values else None
 
@@ -68,6 +73,7 @@ def frame_rows(run: int, part: StreamCatalog, frames: Mapping[int, Frame]) -> It
         row = _row(run, None, part.stream, n, *unsaved.get(n, ("saved", None)))
         if frame := frames.get(n):
             row.update(size=frame.size, checksum=frame.checksum, adler32=frame.adler32, closed=frame.closed)
+            _note_conflict(row, frame)
         yield row
 
 
@@ -83,6 +89,7 @@ def result_rows(of: Pass, results: Iterable[Result]) -> Iterator[Row]:
         if row["state"] == "ok":
             row.update(size=result.size, checksum=result.checksum, adler32=result.adler32)
         row.update(state="incomplete" if result.incomplete else row["state"], replaced_in=result.replaced_in, redo=result.redo)
+        _note_conflict(row, result)
         if result.provisional:
             row.update(state="out_of_reach")
         yield row

@@ -64,6 +64,7 @@ class Frame(Struct, frozen=True):
     checksum: str
     adler32: str
     closed: datetime | None = None
+    conflict: bool = False
 
 
 class Bundle(Struct, frozen=True):
@@ -114,6 +115,7 @@ class Result(Struct, frozen=True):
     provisional: bool = False
     closed: datetime | None = None
     committed: datetime | None = None
+    conflict: bool = False
 
 
 class Pass(Struct, frozen=True):
