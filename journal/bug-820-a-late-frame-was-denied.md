@@ -17,3 +17,5 @@
 While its buffer is away, every frame of a deleted run gets 503 in place of 410. The run's catalog still gets 410.
 
 **Still open,** as `scripts/known-bugs 820` shows. A relayed frame gets 410 if the stores that took it fall silent before the keeper hears of it. Answering 503 for every deleted frame while any store is silent would mend that, and was not tried.
+
+**Since then,** [one rule for denials](one-rule-for-denials.md) has mended what was left open here, and its script has become a test.

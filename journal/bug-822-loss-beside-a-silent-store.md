@@ -1,6 +1,6 @@
 # Bug 822: a loss is recorded while a store is silent
 
-This bug is open.
+This bug was mended by [one rule for denials](one-rule-for-denials.md). What follows is from before that.
 
 **How it showed.** An independent tester found it. A store had been dead for `store_grace`, and a frame that the detector had skipped was recorded as never received. The promise is that every store must have denied it.
 

@@ -14,3 +14,5 @@
 
 **Still open.** `scripts/known-bugs 840` is expected to fail: if the buffer loses its disk while the site with the frames is silent, the site that was dark lists 1 of 12 frames with 200. Nothing that it reaches knows of the others. A keeper could refuse every listing while a site is silent and a buffer has a new disk, which was not tried.
 The buffer would have to remember, over restarts, that it has not heard both sites since its disk was empty. A new cluster that starts with a site dark would then list nothing.
+
+**Since then,** [one rule for denials](one-rule-for-denials.md) has mended what was left open here, and its script has become a test.

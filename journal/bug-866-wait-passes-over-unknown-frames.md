@@ -15,3 +15,5 @@ An independent tester found that the cost is wider than a dead buffer. With a si
 `run start --file g=last:cal` exits 3 meanwhile, where it used to open the run. The README's known issues have this, and `scripts/known-bugs 866` shows it.
 
 **What it leaves.** One output, fetched or named by its path, is given as before. Its result counts what it lacks in `missing`, and it and all that rests on it are marked if a frame turns up.
+
+**Since then,** [one rule for denials](one-rule-for-denials.md) has mended what was left open here, and its script has become a test.
