@@ -125,7 +125,8 @@ func (q *search) narrow(known inventory.Record, ended bool) {
 // again. All have answered up to heard, which is zero while one is silent, and the buffers up to lastWord.
 func (q *search) finished(now, heard, lastWord time.Time, wait time.Duration) bool {
 	if heard.After(q.heard) {
-		// A longer step is a break in the answers. A buffer that was paused may not yet have read the frames that waited for it.
+		// A longer step is a break in the answers.
+		// A buffer that was paused may not yet have read the frames that waited for it.
 		q.lacked += min(heard.Sub(q.heard), timing.Heartbeat)
 		q.heard = heard
 	}
