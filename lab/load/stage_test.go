@@ -42,8 +42,12 @@ type stage struct {
 }
 
 func newStage(b *testing.B, buffers, streams int, site local.SiteShape) *stage {
+	return newStageWith(b, 270e3, buffers, streams, site) // for BenchmarkShare: ten buffers' 90 s of its frames
+}
+
+func newStageWith(b *testing.B, capacity cluster.Size, buffers, streams int, site local.SiteShape) *stage {
 	shape := local.Shape{Buffers: buffers, Sites: [2]local.SiteShape{site, site}, Ledgers: 1}
-	shape.Capacity = []cluster.Size{270e3} // for BenchmarkShare: ten buffers' 90 s of its frames
+	shape.Capacity = []cluster.Size{capacity}
 	shape.Programs = map[string]cluster.Program{frame.Prompt: {Command: []string{"cat"}}}
 	for i := range streams {
 		shape.Streams = append(shape.Streams, fmt.Sprintf("s%04d", i))
