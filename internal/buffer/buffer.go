@@ -43,7 +43,8 @@ const (
 
 type buffer struct {
 	*node.Node
-	streams []string // those that it takes, as its own or as a standby
+	config  atomic.Pointer[cluster.Config] // the last that it has taken up
+	streams atomic.Pointer[[]string]       // those that it takes, as its own or as a standby
 	storage *storage.Host
 	metrics *metrics
 	tasks   sync.WaitGroup
@@ -94,7 +95,6 @@ func Run(ctx context.Context, n *node.Node) error {
 		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{}, takings: takings{},
 	}
 	b.relayedSums = assert.Must(lru.New[frame.Key, frame.Copy](relaysRemembered))
-	b.streams = n.Config.Now().Takers().StreamsOf(n.Self.Name)
 	b.firstCopies.waiting = map[frame.Key][]chan struct{}{}
 	b.witness.Store(&inventory.Witness{})
 	b.witnessSinceStart.Store(&inventory.Witness{})
@@ -108,7 +108,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer b.tasks.Wait()
 	defer stop()
-	b.tell(func(*custody.Custody) { b.followContacts(ctx) })
+	b.takeUp(ctx, n.Config.Now())
+	b.tasks.Go(func() { n.Config.Follow(ctx, func(config *cluster.Config) { b.takeUp(ctx, config) }) })
 	b.tasks.Go(func() { b.drive(ctx) })
 	b.tasks.Go(func() { b.followDisk(ctx, diskChanged) })
 	b.tasks.Go(func() { b.recall(ctx) })
@@ -218,8 +219,11 @@ func (b *buffer) drive(ctx context.Context) {
 func (b *buffer) followContacts(ctx context.Context) {
 	contacts := b.custody.Contacts(time.Now())
 	for store, stop := range b.followed {
-		if !contacts[store] {
+		if !contacts[store] || b.Config.Node(store.Name) != store {
 			stop()
+			if conn := b.orders[store]; conn != nil {
+				conn.hangUp()
+			}
 			delete(b.followed, store)
 		}
 	}

@@ -74,7 +74,7 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	if u.body, err = digest.Check(r, body, frame.NewHasher); err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
-	if !slices.Contains(b.streams, u.key.Stream) {
+	if !slices.Contains(*b.streams.Load(), u.key.Stream) {
 		return wire.Errorf(http.StatusNotFound, "%s does not take stream %s", b.Self.Name, u.key.Stream)
 	}
 	var status int

@@ -67,7 +67,7 @@ func (b *buffer) neverCame(key frame.Key) bool {
 	if run.Deleted() { // it has no records, so only what this process remembers counts
 		witness, record = b.witnessSinceStart.Load(), inventory.Record{}
 	}
-	if !witness.Covers(key.Run) || !slices.Contains(b.streams, key.Stream) ||
+	if !witness.Covers(key.Run) || !slices.Contains(*b.streams.Load(), key.Stream) ||
 		record.Seen.Has(key.N) || record.Lost(inventory.BufferFailed).Has(key.N) {
 		return false
 	}

@@ -54,7 +54,7 @@ func (c *Config) Placement() *Placement {
 	buffers := c.Select("", Buffer)
 	slices.SortFunc(buffers, func(a, b *Node) int { return compareNames(a.Name, b.Name) })
 	for _, buffer := range buffers {
-		for _, stream := range slices.SortedFunc(slices.Values(buffer.Streams), compareNames) {
+		for _, stream := range slices.SortedFunc(slices.Values(c.Entry(buffer).Streams), compareNames) {
 			if _, numbered := p.streams[stream]; !numbered {
 				p.streams[stream] = len(p.streams)
 			}
@@ -67,7 +67,7 @@ func (c *Config) Placement() *Placement {
 	p.turns = min(max(totalWidth/streams, minWidth), maxWidth)
 	p.spansPerDoubling = min(max(totalSpans/streams, minSpans), maxSpans)
 	for _, site := range c.Sites {
-		stores := seat(slices.DeleteFunc(c.Select(site, Store), func(n *Node) bool { return n.Draining }))
+		stores := seat(slices.DeleteFunc(c.Select(site, Store), func(n *Node) bool { return c.Entry(n).Draining }))
 		rota := sync.OnceValue(func() [][]int { return newRota(streams, p.turns, len(stores)) })
 		p.sites[site] = seating{stores, rota}
 	}

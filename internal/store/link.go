@@ -40,7 +40,6 @@ type receiver struct {
 
 	gate    *gate // nil only in tests
 	own     link.Allocator
-	keepers []*cluster.Node
 	asking  sync.Map  // the keepers that have yet to answer
 	late    sync.Map  // those whose last call brought no credit within creditWait
 	granted time.Time // when one last gave any
@@ -76,7 +75,7 @@ func newReceiver(life context.Context, n *node.Node, disks *disk.Array, gate *ga
 	return &receiver{
 		gate: gate,
 		Node: n, life: life, backlogs: disks.Backlogs, wake: make(chan struct{}, 1), connections: map[*link.Connection[*incoming]]*connection{},
-		keepers: n.Config.Select(n.Self.Location, cluster.Keeper), queue: link.Queue[*incoming]{FurtherDisks: max(len(n.Self.Disks)-1, 0)},
+		queue: link.Queue[*incoming]{FurtherDisks: max(len(n.Self.Disks)-1, 0)},
 		credit: func(keeper *cluster.Node, report link.Report) (link.Grant, error) {
 			return protocol.Credit.Call(life, n.Client, keeper, report)
 		},
@@ -285,7 +284,7 @@ func (r *receiver) run() {
 
 // ask gets credit from the first keeper that answers promptly, or else from the store itself.
 func (r *receiver) ask(report link.Report) link.Grant {
-	for _, keeper := range r.keepers {
+	for _, keeper := range r.Config.Select(r.Self.Location, cluster.Keeper) {
 		if _, busy := r.asking.LoadOrStore(keeper, true); busy {
 			continue
 		}

@@ -88,10 +88,12 @@ func TestKeepersThatGiveNoTimelyCreditAreWaitedForOnlyOnce(t *testing.T) {
 	for _, outcome := range []error{errors.New("silence"), nil} {
 		synctest.Test(t, func(t *testing.T) {
 			var mended atomic.Bool
-			r := &receiver{Node: &node.Node{Self: &cluster.Node{Name: "store"}}, life: t.Context()}
+			var config cluster.Config
 			for i := range 6 {
-				r.keepers = append(r.keepers, &cluster.Node{Name: fmt.Sprint("keeper-", i)})
+				config.Nodes = append(config.Nodes, &cluster.Node{Name: fmt.Sprint("keeper-", i), Role: cluster.Keeper})
 			}
+			self := &node.Node{Self: &cluster.Node{Name: "store"}, Config: cluster.NewLive(&config)}
+			r := &receiver{Node: self, life: t.Context()}
 			r.credit = func(*cluster.Node, link.Report) (link.Grant, error) {
 				if mended.Load() {
 					return link.Grant{Credit: 12345}, nil

@@ -97,10 +97,21 @@ func Crossing(size int64) time.Duration { return time.Duration(size) * time.Seco
 
 // New makes the custody of an empty buffer.
 func New(config *cluster.Config, self *cluster.Node) *Custody {
-	return &Custody{
-		sites: config.Sites, streams: self.Streams, placement: config.Placement(),
-		capacity: int64(self.Capacity), pinShare: config.PinShare,
+	c := &Custody{
+		sites: config.Sites, capacity: int64(self.Capacity),
 		stores: map[*cluster.Node]*store{}, byKey: map[frame.Key]*entry{}, gaps: map[string]gap{},
+	}
+	c.SetConfig(config, self)
+	return c
+}
+
+// SetConfig takes up a new map of the cluster. The word of a store that has left it no longer holds.
+func (c *Custody) SetConfig(config *cluster.Config, self *cluster.Node) {
+	c.streams, c.placement, c.pinShare = config.Entry(self).Streams, config.Placement(), config.PinShare
+	for n, known := range c.stores {
+		if config.Node(n.Name) != n {
+			known.boot = 0
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/timing"
@@ -234,4 +235,23 @@ func TestAStepDoesNotLookAtFramesThatOnlyWait(t *testing.T) {
 	if len(s.underWay) > 3*maxOrders {
 		t.Errorf("%d of %d frames are looked at again and again", len(s.underWay), frames)
 	}
+}
+
+func TestAStoreThatLeavesTheClusterIsReplacedByOneThatJoins(t *testing.T) {
+	s := withoutPins(t)
+	s.frame(0, 1)
+	s.lands(0, "ridgeway", frame.Primary)
+	joined := &cluster.Node{Name: "joined", Location: "ridgeway", Role: cluster.Store}
+	s.config.Nodes = append(s.config.Select("corbel", cluster.Store), s.config.Node("buffer"), joined)
+	s.SetConfig(s.config, s.config.Node("buffer"))
+	s.lands(0, "corbel", frame.Primary)
+	s.expect("", "")
+	if !s.Contacts(s.now)[joined] {
+		t.Fatal("the new store is not followed")
+	}
+	s.StoreIs(joined, 1)
+	s.wait(0)
+	s.wait(avoidFor)
+	s.lands(0, "ridgeway", frame.Primary)
+	s.expect("0", "0")
 }
