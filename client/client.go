@@ -21,6 +21,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/wire/batch"
@@ -71,6 +72,7 @@ type Client struct {
 	http    *http.Client
 	fresh   *http.Client // makes a new connection for each request
 	lookout *lookout
+	routes  *sync.Map // of *route, by stream
 	keepers []*keeper // in order of preference
 	stall   time.Duration
 	oneSite bool // see At
@@ -126,7 +128,7 @@ func New(conn Connection, site string) (*Client, error) {
 			c.keepers = append(c.keepers, &keeper{site: site, url: conn.Sites[site][i]})
 		}
 	}
-	c.bearer = newBearer(conn)
+	c.bearer, c.routes = newBearer(conn), new(sync.Map)
 	c.lookout = &lookout{keepers: c.keepers, bearer: c.bearer, verdicts: map[string]*verdict{}}
 	return c, nil
 }

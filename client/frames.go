@@ -31,74 +31,20 @@ func (n Name) String() string { return n.key().String() }
 
 func (n Name) path() (string, error) { return "/v1/" + n.String(), malformed(n.key().Check()) }
 
-// Send hands a frame to its stream's buffer, and returns once it is durable
-// there. That is not yet saved: the catalog says when it is. Sending the same
-// bytes again is a success. If the buffer has no room within `wait`, the frame
+// Send hands a frame to its stream's buffer, or to a standby if that is away, hung or full, and returns once it is
+// durable there. That is not yet saved: the catalog says when it is, and a Sender keeps the frame meanwhile.
+// Sending the same bytes again is a success. If no buffer has room within `wait`, the frame
 // is recorded as lost and the error is ErrRefused. After ErrRevoked it may or may not be durable.
 func (c *Client) Send(ctx context.Context, name Name, data []byte, wait time.Duration) error {
-	return c.send(ctx, name, data, wait, url.Values{})
+	_, err := c.newDelivery(name, data, wait, url.Values{}).run(ctx)
+	return err
 }
 
 // SendSpare is Send for a frame that can be sent again at any time, such as a restored one. It waits
 // until the buffer is nearly idle, so that it costs the detector no room, and is never recorded as lost for want of any.
 func (c *Client) SendSpare(ctx context.Context, name Name, data []byte, wait time.Duration) error {
-	return c.send(ctx, name, data, wait, url.Values{"spare": {"true"}})
-}
-
-func (c *Client) send(ctx context.Context, name Name, data []byte, wait time.Duration, query url.Values) error {
-	path, err := name.path()
-	if err != nil {
-		return err
-	}
-	buffer, ok := c.conn.Streams[name.Stream]
-	if !ok {
-		return &Error{Status: http.StatusNotFound, Detail: fmt.Sprintf("the cluster has no stream %q", name.Stream)}
-	}
-	req := request{method: http.MethodPut, url: buffer + path, body: data, wait: wait,
-		header: http.Header{checksumHeader: {frame.SumOf(data).String()}}}
-	if wait > 0 {
-		query.Set("wait", wait.String())
-	}
-	query.Set("progress", "true") // a disk's hang and then a relay may outlast stallTimeout
-	req.url += "?" + query.Encode()
-	if err := c.deliver(ctx, req); !errors.Is(err, ErrRevoked) {
-		return err
-	}
-	// The connection may be older than the buffer's new certificate.
-	c.http.CloseIdleConnections()
-	anew := *c
-	anew.http = c.fresh
-	return anew.deliver(ctx, req)
-}
-
-// deliver repeats a frame's request until it has a final answer.
-func (c *Client) deliver(ctx context.Context, req request) error {
-	for b := new(backoff); ; {
-		resp, err := c.do(ctx, req)
-		if err == nil {
-			_, _ = io.Copy(io.Discard, resp.Body) // only so that the connection is used again
-			resp.Body.Close()
-			switch {
-			case resp.Request.Response != nil:
-				return errors.New("the frame was answered with a redirect, which no buffer gives")
-			case resp.TLS != nil && c.lookout.revoked(c.http, resp.TLS.PeerCertificates[0].Raw):
-				return ErrRevoked
-			}
-			return nil
-		}
-		if isRefusal(err) {
-			return fmt.Errorf("%w: %w", ErrRefused, err)
-		}
-		if err := b.wait(ctx, c.Patience, err); err != nil {
-			return err
-		}
-	}
-}
-
-// isRefusal reports whether a buffer has recorded a frame as lost. A 503 with Retry-After leaves no such record.
-func isRefusal(err error) bool {
-	e, ok := errors.AsType[*Error](err)
-	return ok && (e.Status == http.StatusGone || e.Status == http.StatusServiceUnavailable && e.RetryAfter == 0)
+	_, err := c.newDelivery(name, data, wait, url.Values{"spare": {"true"}}).run(ctx)
+	return err
 }
 
 // Frames lists the frames of a stream that the stores have, in order, and fails rather than leave one out.

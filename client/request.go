@@ -206,6 +206,10 @@ type request struct {
 	body        []byte
 	// wait is how long the node was asked to hold its answer back.
 	wait time.Duration
+	// silence, if it is set, is how long the node may show no progress.
+	silence time.Duration
+	// heard, if it is set, is given the headers of any answer.
+	heard func(http.Header)
 	// lastResort is the keeper's.
 	lastResort bool
 	// command is set if the request may undo another, and version is then this attempt's.
@@ -237,7 +241,7 @@ func (c *Client) do(ctx context.Context, r request) (*http.Response, error) {
 
 func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	limit := c.stall + r.wait
+	limit := cmp.Or(r.silence, c.stall+r.wait)
 	dog := time.AfterFunc(limit, func() { cancel(errStalled) })
 	defer dog.Stop()
 
@@ -279,7 +283,15 @@ func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) 
 		cancel(nil)
 		return nil, noAnswer(req, err)
 	}
-	resp.Body = &download{resp.Body, dog, c.stall, cancel}
+	resp.Body = &download{resp.Body, dog, cmp.Or(r.silence, c.stall), cancel}
+	return c.judge(resp, r)
+}
+
+// judge turns any answer but a success into an error.
+func (c *Client) judge(resp *http.Response, r request) (*http.Response, error) {
+	if r.heard != nil {
+		r.heard(resp.Header)
+	}
 	if resp.StatusCode/100 == 2 {
 		c.bearer.accepted.Store(true)
 	}

@@ -21,9 +21,11 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// sendWindow is how many frames are on their way at once. With the one being
-// read, that is all that send keeps in memory.
+// sendWindow is how many frames are on their way at once.
 const sendWindow = 3
+
+// sendMemory bounds the frames that send keeps until a second machine has them. It is 3 s at 150 MB/s.
+const sendMemory = 512 << 20
 
 // adviceWait bounds the question about the run that follows a send, which itself needs no keeper.
 const adviceWait = time.Second
@@ -45,9 +47,10 @@ that number, such as tpc-000012.raw as frame 12, until the command is interrupte
 a file under a name that begins with a dot or ends in .tmp or .part, and then rename it.
 One that is written under its own name is not sent.
 
-It ends once every frame is durable in the stream's buffer; "butterfly gaps" says
-when they are saved. Sending the same bytes again is harmless, so after an
-interruption run the same command again.`,
+If the stream's buffer is away, hung or full, frames go to a standby. The command ends
+once two machines have every frame, or one buffer alone if no site takes it within two
+seconds; "butterfly gaps" says when they are saved.
+Sending the same bytes again is harmless, so after an interruption run the same command again.`,
 		Args: cobra.MinimumNArgs(2),
 	}
 	first := cmd.Flags().Uint32("first", 0, "the first frame's number")
@@ -109,8 +112,10 @@ func (s *session) send(ctx context.Context, to client.Name, total int64, wait ti
 	var mu sync.Mutex
 	var sent, refused, revoked frame.Set
 	var bytes int64
+	sender := s.client.NewSender(to.Stream, sendMemory)
+	defer sender.Close()
 	sendOne := func(ctx context.Context, name client.Name, data []byte) error {
-		err := s.client.Send(ctx, name, data, wait)
+		err := sender.Send(ctx, name.Run, name.Frame, data, wait)
 		progress.IncrBy(len(data))
 		mu.Lock()
 		defer mu.Unlock()
@@ -151,6 +156,7 @@ func (s *session) send(ctx context.Context, to client.Name, total int64, wait ti
 		}
 	}
 	err := cmp.Or(group.Wait(), stopped)
+	err = errors.Join(err, sender.Flush(context.WithoutCancel(ctx))) // an interruption is how --follow ends
 	progress.Close()
 	if !sent.Empty() {
 		s.adviseOnRun(ctx, to.Run, sent)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -178,11 +179,20 @@ func endingOf(in io.Reader, vouched bool) ending {
 	return neverShort
 }
 
+// readUpTo reads `size` bytes, or fewer if the input ends. The size may be nonsense,
+// so beyond that of an ordinary frame, memory is taken only as bytes come.
+func readUpTo(r io.Reader, size int64) ([]byte, error) {
+	const ordinary = 64 << 20
+	data := bytes.NewBuffer(make([]byte, 0, min(size, ordinary)+bytes.MinRead))
+	_, err := data.ReadFrom(io.LimitReader(r, size))
+	return data.Bytes(), err
+}
+
 // cut yields frames of the given size, and a shorter last one if the ending allows.
 func cut(ctx context.Context, r io.Reader, size int64, end ending) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for {
-			data, err := io.ReadAll(io.LimitReader(r, size))
+			data, err := readUpTo(r, size)
 			switch {
 			case err != nil || int64(len(data)) == size:
 			case len(data) == 0:
@@ -209,8 +219,8 @@ func readRecords(r io.Reader) iter.Seq2[[]byte, error] {
 			if errors.Is(err, io.EOF) {
 				return
 			}
-			if err == nil { // the length may be nonsense, so memory is taken only as bytes come
-				data, err = io.ReadAll(io.LimitReader(r, int64(length)))
+			if err == nil {
+				data, err = readUpTo(r, int64(length))
 			}
 			if errors.Is(err, io.ErrUnexpectedEOF) || err == nil && int64(len(data)) < int64(length) {
 				err = errors.New("standard input ends in the middle of a record, which was not sent")

@@ -3,29 +3,84 @@
 import itertools
 import json
 import os
+import re
+import shutil
 import signal
 import subprocess
 import threading
 
+import pytest
 import xxhash
 from cluster import REPOSITORY, until
 
 import butterfly
 
 
-def test_every_frame_becomes_durable_through_a_buffers_restart(build, own_cluster):
-    client = own_cluster.client()
+def test_the_guide(build, own_cluster, tmp_path):
+    [example] = re.findall(r"```cpp\n(.*?)```", (REPOSITORY / "docs/readout.md").read_text(), re.DOTALL)
+    include, _, body = example.replace("/etc/butterfly", str(tmp_path)).partition("\n")
+    (tmp_path / "connect.json").write_text(json.dumps({**own_cluster.info, "token": ""}))
+    (tmp_path / "detector-token").write_text(own_cluster.info["token"])
+    (tmp_path / "guide.cpp").write_text(f"""{include}
+        bool running = true;
+        const std::uint64_t run = 9;
+        std::vector<std::uint8_t> read_detector() {{ running = false; return {{'a'}}; }}
+        void write_to_local_disk(const butterfly::Frame&, const std::string&) {{ std::abort(); }}
+        int main() {{ {body} }}""")
+    libraries = [build / "libbutterfly_sender.a", "-lcurl", "-lxxhash", "-pthread"]
+    subprocess.run(["c++", "-std=c++17", "-I", REPOSITORY / "cpp/include", "guide.cpp", *libraries], cwd=tmp_path, check=True)
+    subprocess.run([tmp_path / "a.out"], check=True)
+    assert own_cluster.client().get(9, "s000", 0) == b"a"
+
+
+@pytest.mark.parametrize(("run", "fault"), [(11, "kill"), (12, "pause"), (13, "wipe")])
+def test_a_buffers_fault_costs_no_frame(build, own_cluster, run, fault):
+    """The small form of cpp/tests/full_rate.py. The stores are paused, so the first frames are only in that buffer."""
     [buffer] = [node for node in own_cluster.nodes(role="buffer") if node["addr"] in own_cluster.info["streams"]["s000"]]
+    client, stores = own_cluster.client(), own_cluster.nodes(role="store")
+    client.start_run(run)
+    own_cluster.pause(stores)
+    command = [build / "readout", own_cluster.connect, str(run), "s000", "1000000", "100"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as readout:
+        try:
+            lines = [readout.stdout.readline() for _ in range(3)]
+            own_cluster.pause([buffer]) if fault == "pause" else own_cluster.kill([buffer])
+            if fault == "wipe":
+                shutil.rmtree(buffer["dir"])
+                os.mkdir(buffer["dir"])
+                own_cluster.restart([buffer])
+            lines += [readout.stdout.readline() for _ in range(5)]
+            readout.send_signal(signal.SIGINT)
+            lines += readout.stdout.readlines()
+            assert readout.wait() == 0
+            for store in stores:
+                os.kill(store["pid"], signal.SIGCONT)
+
+            def are_saved():
+                return any(part.stream == "s000" and part.saved_prefix == len(lines) for part in client.catalog(run).streams)
+
+            until(are_saved)
+            outcomes = sorted((int(number), outcome, checksum) for number, outcome, checksum, _ in map(str.split, lines))
+            assert outcomes == [(n, "durable", xxhash.xxh3_128_hexdigest(client.get(run, "s000", n))) for n in range(len(outcomes))]
+        finally:
+            readout.kill()
+            own_cluster.resume()
+            if fault == "kill":
+                own_cluster.restart([buffer])
+
+
+def test_every_frame_becomes_durable_through_a_restart_of_all_buffers(build, own_cluster):
+    client, buffers = own_cluster.client(), own_cluster.nodes(role="buffer")
     command = [build / "readout", own_cluster.connect, "1", "s000", "200000", "100"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as readout:
         try:
             lines = [readout.stdout.readline() for _ in range(3)]
-            own_cluster.kill([buffer])
+            own_cluster.kill(buffers)
             retried = set()
             while len(retried) < 4:  # one for each connection, so that further frames wait in memory
                 retried.add(readout.stderr.readline().removeprefix("sending frame ").partition(" again")[0])
                 assert "" not in retried, "the readout has ended"
-            own_cluster.restart([buffer])
+            own_cluster.restart(buffers)
             lines += [readout.stdout.readline() for _ in range(10)]
             readout.send_signal(signal.SIGINT)
             lines += readout.stdout.readlines()
@@ -85,6 +140,7 @@ def test_a_keeper_whose_name_is_looked_up_for_ever_stops_no_frame(build, own_clu
 
 def test_each_outcome(build, own_cluster):
     def shrink(config):
+        config["standbys"] = {"s000": []}
         for node in config["nodes"]:
             if "s000" in node.get("streams", []):
                 node["capacity"], node["dir"] = "2.5MB", node["dir"] + "-empty"

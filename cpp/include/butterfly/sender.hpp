@@ -26,8 +26,8 @@ struct Frame {
 
 // What became of a frame. Unless it is durable, the sender's copy may be the only one.
 enum class Outcome {
-  durable,    // It is on the buffer's disk, with the checksum from the source.
-  refused,    // The buffer had no room, and has recorded the frame as lost.
+  durable,    // It is on a buffer's disk, with the checksum from the source. The Sender keeps a copy until two machines have it.
+  refused,    // No buffer had room, and the stream's own has recorded the frame as lost.
   rejected,   // Sending it again cannot help: the token is wrong, it is too large, or other bytes have its name.
   damaged,    // Its bytes have changed in this machine's memory since the checksum was taken.
   abandoned,  // The Sender was destroyed first. The frame may or may not be durable.
@@ -41,7 +41,7 @@ struct Options {
   static Options load(const std::string& connection_file, const std::string& stream);
 
   std::string stream;
-  std::string buffer_url;
+  std::string buffer_url;  // The Sender learns of standbys from the connection file, and from the buffers while it runs.
   std::vector<std::string> keeper_urls;  // They are asked whether the buffer's key is revoked. Frames are sent whether or not they answer.
   std::string ca_file;
 
@@ -54,21 +54,23 @@ struct Options {
   // How long frames wait for that file to be renewed, once a token that has worked is denied.
   std::chrono::seconds wait_for_renewal{30};
 
-  // While the frames that are kept take this many bytes, Sender::send waits.
+  // While the frames that have no outcome take this many bytes, Sender::send waits. Copies of durable frames have what is left.
   std::size_t memory = std::size_t{2} << 30;
   // How many frames may be on their way at once.
   unsigned connections = 4;
   // How long a full buffer may wait for room before it refuses a frame for good.
   std::chrono::seconds wait_for_room{30};
 
-  // Both are called on the sender's threads, one call at a time. They must not throw, or call the Sender.
+  // All are called on the sender's threads, one call at a time. They must not throw, or call the Sender.
   // on_outcome is required. It gets every frame back exactly once, though not in order, so that its memory can be used again.
   std::function<void(Frame, Outcome, const std::string& detail)> on_outcome;
-  // on_retry is told why a frame is about to be sent again.
+  // on_retry is told why no buffer has taken a frame, which is about to be sent again.
   std::function<void(const Frame&, const std::string& why)> on_retry;
+  // on_loss gets a frame that was durable, if its buffer has since lost it and none takes it again. By default that goes to std::cerr.
+  std::function<void(const Frame&, const std::string& why)> on_loss;
 };
 
-// A Sender keeps each frame of one stream in memory, and sends it again for as long as its buffer gives no final answer.
+// A Sender keeps each frame of one stream in memory, and offers it to the stream's buffer and its standbys until it has a final answer.
 // Any thread may call it.
 class Sender {
  public:
@@ -78,7 +80,7 @@ class Sender {
 
   // Takes a frame, and returns at once unless Options::memory is used up.
   void send(Frame frame);
-  // Returns when every frame has had its outcome.
+  // Returns when every frame has had its outcome, and is on two machines unless no site has taken it within two seconds.
   void flush();
 
  private:

@@ -8,12 +8,16 @@ from .errors import (
     GapWarning,
     IncompleteError,
     NotFoundError,
+    QueueFullError,
     RefusedError,
     RevokedError,
     StatusError,
     UnreachableError,
+    Unsent,
+    UnsentError,
 )
 from .program import Input, Task, serve
+from .sender import Sender
 from .types import Bundle, Catalog, Frame, Gap, Pass, PassKeys, Result, ResultInput, Run, StreamCatalog
 
 __all__ = [
@@ -31,14 +35,18 @@ __all__ = [
     "NotFoundError",
     "Pass",
     "PassKeys",
+    "QueueFullError",
     "RefusedError",
     "Result",
     "ResultInput",
     "RevokedError",
     "Run",
+    "Sender",
     "StatusError",
     "StreamCatalog",
     "Task",
     "UnreachableError",
+    "Unsent",
+    "UnsentError",
     "serve",
 ]

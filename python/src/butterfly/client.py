@@ -14,18 +14,18 @@ import xxhash
 from urllib3 import BaseHTTPResponse
 
 from .connection import Backoff, Behind, Command, Connection, Denied, Transient, chunks, lines
+from .delivery import CHECKSUM_HEADER, Delivery
 from .errors import (
     BehindError,
     ChecksumError,
     GapWarning,
     IncompleteError,
     NotFoundError,
-    RefusedError,
-    RevokedError,
     StatusError,
     UnreachableError,
+    Unsent,
 )
-from .sockets import certificate_of
+from .sender import Sender
 from .types import Bundle, Catalog, Frame, Pass, PassKeys, Result, Run, StreamCatalog
 
 if TYPE_CHECKING:
@@ -34,7 +34,6 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 PROMPT = "prompt"
-CHECKSUM_HEADER = "Butterfly-Checksum"
 NAME = "[A-Za-z0-9][A-Za-z0-9_-]{0,63}"
 
 
@@ -189,37 +188,28 @@ class Client:
         return path
 
     def send(self, run: int, stream: str, frame: int, data: bytes, *, wait: float = 4) -> None:
-        """Returns once a frame is durable in its buffer. Raises RefusedError if that has no room for `wait` seconds.
+        """Returns once a frame is durable in its buffer, or in a standby. Raises RefusedError if none has room for `wait` seconds.
 
-        After a RevokedError the frame may or may not be durable.
+        After a RevokedError the frame may or may not be durable. A readout should use `sender`, which neither waits nor gives up.
         """
-        if stream not in self._connection.buffers:
-            raise NotFoundError(404, f"the cluster has no stream {stream!r}")
-        path = path_of(run, stream, frame)
-        url, headers = f"{self._connection.buffers[stream]}/v1/{path}?wait={wait:f}s", {CHECKSUM_HEADER: _checksum(path, data)}
-        if self._connection.is_revoked(self._deliver(url, data, headers, wait)):
-            self._connection.close()  # the socket may be older than the buffer's new certificate
-            if self._connection.is_revoked(self._deliver(url, data, headers, wait)):
-                raise RevokedError(f"{path} was acknowledged with a revoked key, perhaps by a thief: keep it until it is saved")
+        path_of(run, stream, frame)  # refuses a bad name
+        Delivery(self._connection, run, stream, frame, data, wait).deliver(Backoff(self._connection.patience))
 
-    def _deliver(self, url: str, data: bytes, headers: Mapping[str, str], wait: float) -> str | None:
-        """Repeats a frame's request until it has a final answer, and returns the certificate that acknowledged it."""
-        backoff = Backoff(self._connection.patience)
-        while True:
-            try:
-                success = self._connection.request("PUT", url, data, headers, wait)
-                certificate = certificate_of(success)
-                success.drain_conn()
-                return certificate
-            except Denied as denial:
-                self._connection.await_renewal(denial, backoff)
-            except (Transient, StatusError) as error:
-                answer = error.__cause__ or error
-                if isinstance(answer, StatusError) and answer.status in (410, 503):
-                    raise RefusedError(answer.status, answer.detail) from None
-                if not isinstance(error, Transient):
-                    raise
-                backoff.wait(UnreachableError(f"no answer: {error}"))
+    def sender(
+        self,
+        stream: str,
+        *,
+        memory: int = 2 << 30,
+        connections: int = 4,
+        wait: float = 30,
+        on_unsent: Callable[[Unsent], None] | None = None,
+    ) -> Sender:
+        """A Sender for one stream, which keeps at most `memory` bytes of frames, and has `connections` of them on their way at once.
+
+        A frame is refused if no buffer has room for `wait` seconds. `on_unsent` is called for each frame that
+        fails, on the sender's threads, one call at a time. It must not call the sender.
+        """
+        return Sender(self._connection, _checked(stream), memory, connections, wait, on_unsent)
 
     def frames(self, run: int, stream: str) -> list[Frame]:
         """The frames of a stream, in order, from both sites if one lacks any.

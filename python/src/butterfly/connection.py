@@ -16,6 +16,7 @@ from urllib3 import BaseHTTPResponse
 from .bearer import Bearer
 from .errors import BehindError, Error, NotFoundError, StatusError, UnreachableError
 from .lookout import Lookout
+from .route import Route
 from .sockets import sockets_of
 
 T = TypeVar("T")
@@ -34,6 +35,10 @@ MAX_VERSIONS = 16
 
 class Transient(Error):
     """A failure that may not happen again, at another node or a moment later. Callers of the package never see it."""
+
+
+class Stalled(Transient):
+    """A node has shown no progress for as long as it was allowed."""
 
 
 class Behind(Transient):
@@ -115,6 +120,7 @@ class Connection:
             self._sockets = sockets_of((Path(path).parent / file["ca"]).read_text("ascii", errors="ignore"))
             self._bearer = Bearer(token, Path(path), file.get("token"))
             self.buffers: dict[str, str] = file["streams"]
+            self._standbys: dict[str, list[str]] = file.get("standbys") or {}
             keepers: dict[str, list[str]] = file["sites"]
         except (OSError, ValueError, KeyError) as error:
             raise Error(f"cannot use the connection file {path}, its CA or the token: {error!r}") from error
@@ -129,6 +135,14 @@ class Connection:
         self._site_of = {url: name for name in self.sites for url in self._random.sample(keepers[name], len(keepers[name]))}
         self._shunned_until: dict[str, float] = {}
         self._lookouts: dict[int, Lookout] = {}
+        self._routes: dict[str, Route] = {}
+
+    def route(self, stream: str) -> Route:
+        """It is empty if the connection file does not have the stream."""
+        if stream not in self._routes:
+            given = [self.buffers[stream], *self._standbys.get(stream, ())] if stream in self.buffers else []
+            self._routes.setdefault(stream, Route(given, self.buffers.values()))
+        return self._routes[stream]
 
     def close(self) -> None:
         self._sockets.close_idle()
@@ -207,14 +221,21 @@ class Connection:
         headers: Mapping[str, str] | None = None,
         wait: float = 0,
         even_behind: bool = False,
+        silence: float | None = None,
+        heard: Callable[[Mapping[str, str]], None] | None = None,
     ) -> BaseHTTPResponse:
-        """Makes one attempt, and returns a success whose body is unread. `wait` is how long the node may hold its answer back."""
+        """Makes one attempt, and returns a success whose body is unread. `wait` is how long the node may hold its answer back.
+
+        `silence` is how long it may show no progress, if another could be asked. `heard` is given the headers of any answer.
+        """
         headers = dict(headers or {})
         headers["Cache-Control"] = "no-cache"  # a keeper then confirms even a catalog
         headers["Butterfly-Accept-Doubt"] = "true"  # BEHIND_HEADER and `unheard` are heeded
         # urllib3 sends the body under its timeout for connecting, and a node may be slow to take one that no socket buffer holds.
         is_large = len(body or b"") > 1 << 16
         timeout = urllib3.Timeout(connect=STALL_TIMEOUT + wait if is_large else CONNECT_TIMEOUT, read=STALL_TIMEOUT + wait)
+        if silence:
+            timeout = urllib3.Timeout(connect=silence, read=silence)
         redirected = False
         while True:
             sent = headers if redirected else headers | self._bearer.header()  # a store's address carries its own authority
@@ -222,6 +243,8 @@ class Connection:
                 answer = self._sockets.pool().urlopen(
                     method, url, body=body, headers=sent, timeout=timeout, retries=False, redirect=False, preload_content=False
                 )
+                if heard:
+                    heard(answer.headers)
                 if BEHIND_HEADER in answer.headers and answer.status < 500 and not even_behind:
                     answer.close()
                     raise (AbsentBehind if answer.status == 404 else Behind)(answer.headers[BEHIND_HEADER])
@@ -231,7 +254,7 @@ class Connection:
                 text = answer.read()
             if answer.status == 307 and not redirected and method != "PUT":  # a frame must be acknowledged by its buffer
                 url, redirected = answer.headers["Location"], True
-            elif answer.status == 429:
+            elif answer.status == 429 and not silence:
                 # The node is answering, so this costs no patience. Those who share a token must not all come back at once.
                 time.sleep(float(answer.headers.get("Retry-After", 1)) * self._random.uniform(1, 1.5))
             elif answer.status == 409 and VERSION_HEADER in answer.headers:
@@ -267,6 +290,8 @@ def _network(url: str) -> Iterator[None]:
         message = f"{urllib3.util.parse_url(url).netloc or 'the answer broke off'}: {error}"
         if any(isinstance(cause, ssl.SSLCertVerificationError) for cause in error.args):
             raise Untrusted(message) from None
+        if any(isinstance(cause, TimeoutError) for cause in (error.__cause__, *error.args)):
+            raise Stalled(message) from None
         raise Transient(message) from None
 
 

@@ -1,5 +1,7 @@
 """What can go wrong. Only NotFoundError is an OSError, because fsspec takes any OSError for an empty directory."""
 
+from dataclasses import dataclass, field
+
 
 class Error(Exception):
     """The base of this package's errors."""
@@ -31,6 +33,31 @@ class RevokedError(Error):
 
 class UnreachableError(Error):
     """No node answered in time. A request that changes something may still have taken effect."""
+
+
+class QueueFullError(Error):
+    """A Sender has no memory left for a frame. The caller still has the only copy."""
+
+
+@dataclass(frozen=True)
+class Unsent:
+    """A frame that a Sender hands back. This may be its only copy."""
+
+    run: int
+    frame: int
+    data: bytes = field(repr=False)
+    error: Exception
+
+
+class UnsentError(Error):
+    """A Sender could not deliver some `frames`."""
+
+    def __init__(self, frames: list[Unsent]) -> None:
+        super().__init__(frames)
+        self.frames = frames
+
+    def __str__(self) -> str:
+        return f"{len(self.frames)} frames were not sent. The first is frame {self.frames[0].frame}: {self.frames[0].error}"
 
 
 class IncompleteError(Error):

@@ -1,5 +1,6 @@
 """The open sockets to a cluster's nodes, which all the clients of a process share."""
 
+import http.client
 import os
 import ssl
 from functools import cache
@@ -8,9 +9,20 @@ import urllib3
 from urllib3.connection import HTTPSConnection
 
 
+class _Answer(http.client.HTTPResponse):
+    """Reads past the status 102, by which a buffer shows progress. http.client would take it for the answer."""
+
+    def begin(self) -> None:
+        super().begin()
+        while self.status == http.HTTPStatus.PROCESSING:
+            self.headers = None  # type: ignore[assignment]  # or begin would do nothing
+            super().begin()
+
+
 class _Socket(HTTPSConnection):
     """Remembers its peer's certificate, which cannot be asked for once the peer has hung up."""
 
+    response_class = _Answer
     certificate: str | None = None
 
     def connect(self) -> None:

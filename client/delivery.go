@@ -1,0 +1,234 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// turnAfter is how long a buffer may show no progress before its frame is offered to the next.
+const turnAfter = time.Second
+
+// A delivery brings one frame to any of its stream's buffers. A standby can only help: if none takes
+// the frame, the answer of the stream's own buffer counts, as if that were the only one.
+type delivery struct {
+	client *Client
+	route  *route
+	name   Name
+	data   []byte
+	sum    string
+	wait   time.Duration
+	query  url.Values
+}
+
+// A receipt says which buffer has a frame, and whether a second machine has it too.
+type receipt struct {
+	buffer string
+	copied bool
+}
+
+func (c *Client) newDelivery(name Name, data []byte, wait time.Duration, query url.Values) *delivery {
+	if wait > 0 {
+		query.Set("wait", wait.String())
+	}
+	query.Set("progress", "true")
+	return &delivery{c, c.route(name.Stream), name, data, frame.SumOf(data).String(), wait, query}
+}
+
+// run goes round the buffers until the frame has a final answer.
+func (d *delivery) run(ctx context.Context) (receipt, error) {
+	if _, err := d.name.path(); err != nil {
+		return receipt{}, err
+	}
+	began, longest, ownIsFull := time.Now(), d.client.stall+d.wait, false
+	for b := new(backoff); ; {
+		// The limit grows, so that buffers which are all slow still get the frame.
+		silence := min(max(time.Since(began), turnAfter), longest)
+		taken, hasty, err := d.round(ctx, silence, ownIsFull)
+		ownIsFull = isBusy(err)
+		switch {
+		case err == nil:
+			return taken, nil
+		case isRefusal(err):
+			return taken, fmt.Errorf("%w: %w", ErrRefused, err)
+		case isTransient(err) && !ownIsFull:
+			d.askTheWay(ctx)
+		}
+		if hasty && (ownIsFull || errors.Is(err, errStalled) && silence < longest) {
+			continue // the stream's own buffer has not had its full chance, so this costs no patience
+		}
+		if err := b.wait(ctx, d.client.Patience, err); err != nil {
+			return taken, err
+		}
+	}
+}
+
+// round offers the frame to each buffer once. It waits for room only at the stream's own, and only
+// once all have been found full or away. hasty says that it has not waited there.
+func (d *delivery) round(ctx context.Context, silence time.Duration, ownIsFull bool) (_ receipt, hasty bool, _ error) {
+	p := d.plan(ctx, ownIsFull)
+	hasty = p.hasChoice && !ownIsFull
+	var verdict error = &Error{
+		Status: http.StatusNotFound, Detail: fmt.Sprintf("the cluster has no stream %q", d.name.Stream),
+	}
+	for _, buffer := range p.order {
+		limit := silence
+		if buffer == p.own && !hasty {
+			limit = 0
+		}
+		taken, err := d.offer(ctx, buffer, limit)
+		if err == nil || isFinal(err) || ctx.Err() != nil {
+			return taken, false, err
+		}
+		if buffer == p.own {
+			verdict = err
+		}
+	}
+	return receipt{}, hasty, verdict
+}
+
+func (d *delivery) plan(ctx context.Context, ownIsFull bool) plan {
+	p := d.route.plan()
+	if p.own == "" { // the stream may be newer than the connection file
+		d.askTheWay(ctx)
+		p = d.route.plan()
+	}
+	switch {
+	case p.own != "" && d.query.Has("spare"): // it is in no hurry, and leaves the standbys' room alone
+		return plan{own: p.own, order: []string{p.own}}
+	case ownIsFull:
+		p.order = append([]string{p.own}, without(p.order, p.own)...)
+	}
+	return p
+}
+
+// askTheWay lets some other buffer say which ones take the stream now.
+func (d *delivery) askTheWay(ctx context.Context) {
+	if other, ok := d.route.anyOther(); ok {
+		_, _ = d.client.askCopies(ctx, other, d.name, []CopyQuestion{}, turnAfter) // its headers are all that is wanted
+	}
+}
+
+// offer gives one buffer its chance. With a limit on silence, a full buffer neither waits nor records a loss.
+func (d *delivery) offer(ctx context.Context, buffer string, silence time.Duration) (receipt, error) {
+	taken, err := d.put(ctx, d.client, buffer, silence)
+	if errors.Is(err, ErrRevoked) { // the connection may be older than the buffer's new certificate
+		d.client.http.CloseIdleConnections()
+		anew := *d.client
+		anew.http = anew.fresh
+		taken, err = d.put(ctx, &anew, buffer, silence)
+	}
+	if err == nil || isFinal(err) {
+		d.route.trust(buffer)
+	} else if ctx.Err() == nil {
+		d.route.shun(buffer)
+	}
+	return taken, err
+}
+
+func (d *delivery) put(ctx context.Context, c *Client, buffer string, silence time.Duration) (receipt, error) {
+	query, do := maps.Clone(d.query), c.do
+	if silence > 0 {
+		query.Set("elsewhere", "true")
+		do = c.doOnce
+	}
+	streamExists := false
+	resp, err := do(ctx, request{
+		method: http.MethodPut, url: buffer + "/v1/" + d.name.String() + "?" + query.Encode(),
+		header: http.Header{checksumHeader: {d.sum}}, body: d.data, wait: d.wait, silence: silence,
+		heard: func(answer http.Header) {
+			d.route.learn(buffer, answer)
+			streamExists = answer.Get(BuffersHeader) != ""
+		},
+	})
+	if streamExists && StatusOf(err) == http.StatusNotFound { // it has moved
+		err = transient{err}
+	}
+	if err != nil {
+		return receipt{}, err
+	}
+	_, _ = io.Copy(io.Discard, resp.Body) // only so that the connection is used again
+	resp.Body.Close()
+	return receipt{buffer, resp.StatusCode != http.StatusAccepted}, c.checkSource(resp)
+}
+
+// checkSource fails unless an answer is a buffer's own, and its key is not revoked.
+func (c *Client) checkSource(resp *http.Response) error {
+	switch {
+	case resp.Request.Response != nil:
+		return errors.New("the frame was answered with a redirect, which no buffer gives")
+	case resp.TLS != nil && c.lookout.revoked(c.http, resp.TLS.PeerCertificates[0].Raw):
+		return ErrRevoked
+	}
+	return nil
+}
+
+// isFinal reports whether an answer ends a delivery, whichever buffer gave it.
+func isFinal(err error) bool {
+	switch StatusOf(err) {
+	case http.StatusBadRequest, http.StatusForbidden, http.StatusConflict, http.StatusRequestEntityTooLarge:
+		return true
+	}
+	return errors.Is(err, ErrRevoked)
+}
+
+// isBusy reports whether a buffer might take the frame if it were asked to wait.
+func isBusy(err error) bool {
+	return StatusOf(err) == http.StatusInsufficientStorage || StatusOf(err) == http.StatusTooManyRequests
+}
+
+// isRefusal reports whether a buffer has recorded a frame as lost. A 503 with Retry-After leaves no such record.
+func isRefusal(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && (e.Status == http.StatusGone || e.Status == http.StatusServiceUnavailable && e.RetryAfter == 0)
+}
+
+// A CopyQuestion asks a buffer what has become of a frame that it has acknowledged.
+type CopyQuestion struct {
+	Frame    uint32 `json:"frame"`
+	Checksum string `json:"checksum"`
+}
+
+// A CopyState answers a CopyQuestion.
+type CopyState string
+
+// The answers to a CopyQuestion.
+const (
+	Copied   CopyState = "copied" // a second machine has the frame
+	OnlyHere CopyState = "here"   // it is durable in this buffer alone
+	Absent   CopyState = "absent" // this buffer does not have it
+)
+
+// askCopies asks a buffer about frames of one run and stream.
+func (c *Client) askCopies(
+	ctx context.Context, buffer string, of Name, frames []CopyQuestion, silence time.Duration,
+) (states []CopyState, _ error) {
+	body, err := json.Marshal(frames)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := c.doOnce(ctx, request{
+		method: http.MethodPost, url: fmt.Sprintf("%s/v1/%s/copies", buffer, of.key().Series()),
+		header: http.Header{"Content-Type": {"application/json"}}, body: body, silence: silence,
+		heard: func(answer http.Header) { c.route(of.Stream).learn(buffer, answer) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if body, err = io.ReadAll(resp.Body); err != nil {
+		return nil, err
+	}
+	if json.Unmarshal(body, &states) != nil || len(states) != len(frames) {
+		return nil, fmt.Errorf("%s did not say what has become of each frame", buffer)
+	}
+	return states, c.checkSource(resp)
+}

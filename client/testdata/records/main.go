@@ -1,0 +1,46 @@
+// Records sends the records on standard input as the frames of run 1 of s000.
+// python/tests/test_senders.py puts it through the same cases as the other senders.
+package main
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"log"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+)
+
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func main() {
+	const wait = 30 * time.Second
+	ctx := context.Background()
+	conn, err := client.Load(os.Args[1])
+	check(err)
+	c, err := client.New(conn, "")
+	check(err)
+	send := func(n uint32, data []byte) error {
+		return c.Send(ctx, client.Name{Run: 1, Stream: "s000", Frame: n}, data, wait)
+	}
+	if os.Args[2] != "plain" {
+		memory, err := strconv.ParseInt(os.Args[2], 10, 64)
+		check(err)
+		sender := c.NewSender("s000", memory)
+		defer func() { check(sender.Flush(ctx)) }()
+		send = func(n uint32, data []byte) error { return sender.Send(ctx, 1, n, data, wait) }
+	}
+	for n, length := uint32(0), uint32(0); binary.Read(os.Stdin, binary.BigEndian, &length) == nil; n++ {
+		data := make([]byte, length)
+		_, err := io.ReadFull(os.Stdin, data)
+		check(err)
+		check(send(n, data))
+	}
+}

@@ -1,0 +1,142 @@
+// Offers frames to the stream's buffers. The rules are those of client/delivery.go.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "lookout.hpp"
+#include "route.hpp"
+
+namespace butterfly::detail {
+
+// How long a buffer may show no progress: while another could take the frame, and at most, beside the wait for room.
+constexpr std::chrono::seconds turn_after = 1s, stall_timeout = 12s;
+
+// Gives a frame's outcome after one attempt, or nothing if it must be sent again.
+inline std::optional<Outcome> judge(const Frame& frame, const Answer& answer) {
+  switch (const long status = answer.status) {
+    case 200:
+    case 201:
+    case 202:
+      // The buffer names the checksum of what it has kept. If the request was mangled, that may be other bytes.
+      return answer.headers.find(": " + frame.checksum + "\r\n") != std::string::npos ? Outcome::durable : Outcome::rejected;
+    case 410:
+      return Outcome::refused;
+    case 400:
+      // The name is well-formed, so the upload broke off or the bytes did not match. If ours still do, they were harmed on the way.
+      return checksum(frame.data) == frame.checksum ? std::nullopt : std::optional(Outcome::damaged);
+    case 404:
+      // If the answer names the stream's buffers, it has only moved.
+      return answer.header("Butterfly-Buffers").empty() ? std::optional(Outcome::rejected) : std::nullopt;
+    case 408:
+    case 429:
+      return std::nullopt;
+    default:
+      // A 503 is repeated too. If it was the buffer's refusal and not some proxy's, the next answer is 410.
+      return status == 0 || status >= 500 ? std::nullopt : std::optional(Outcome::rejected);
+  }
+}
+
+// What one buffer made of a frame.
+struct Verdict {
+  std::string buffer;
+  long status = 0;
+  std::optional<Outcome> outcome;  // nothing if the frame must be sent again
+  std::string detail;
+
+  // Whether it ends the frame's delivery, whichever buffer gave it.
+  bool is_final() const { return outcome && status != 401 && status != 404 && status != 410; }
+  // Whether the buffer might take the frame if it were asked to wait.
+  bool is_busy() const { return status == 507 || status == 429; }
+  bool is_only_copy() const { return outcome == Outcome::durable && status == 202; }
+};
+
+// What all of a Sender's threads share.
+struct Cluster {
+  explicit Cluster(Options given) : options(std::move(given)) {}
+
+  const Options options;
+  std::atomic<bool> stopping = false;
+  Bearer bearer{options};
+  Route route{options};
+  Lookout lookout{options, bearer, stopping};
+};
+
+// A Courier is one thread's sockets to the buffers.
+class Courier {
+ public:
+  explicit Courier(Cluster& cluster) : cluster_(cluster) { to(cluster.options.buffer_url); }
+
+  // Offers a frame to each buffer once. A standby can only help: if none takes it, the verdict of the stream's own buffer counts,
+  // as if that were the only one. The frame waits for room only there, and only once all have been found full or away.
+  Verdict round(const Frame& frame, Clock::duration tried_for, bool own_is_full) {
+    Plan plan = cluster_.route.plan();
+    if (own_is_full) std::stable_partition(plan.order.begin(), plan.order.end(), [&](const auto& buffer) { return buffer == plan.own; });
+    const Clock::duration longest = stall_timeout + cluster_.options.wait_for_room;
+    // The limit grows, so that buffers which are all slow still get the frame.
+    const Clock::duration silence = std::clamp<Clock::duration>(tried_for, turn_after, longest);
+    Verdict own;
+    for (const std::string& buffer : plan.order) {
+      const bool hasty = buffer != plan.own || (plan.has_choice && !own_is_full);
+      const Verdict verdict = offer(buffer, frame, hasty, hasty ? silence : longest);
+      if (verdict.is_final()) return verdict;
+      if (buffer == plan.own) own = verdict;
+    }
+    if (const auto other = cluster_.route.any_other(); other && !own.outcome && !own.is_busy()) {
+      ask_copies(*other, frame.run, "[]", turn_after);  // its answer says which buffers take the stream now
+    }
+    return own;
+  }
+
+  // Offers a frame to each buffer but one. It never waits for room, and so never causes a loss record.
+  Verdict send_again(const Frame& frame, const std::string& except) {
+    Verdict verdict;
+    for (const std::string& buffer : cluster_.route.plan().order) {
+      if (buffer != except && !verdict.is_final()) verdict = offer(buffer, frame, true, connect_timeout);
+    }
+    return verdict;
+  }
+
+  // Asks a buffer what has become of frames that it has acknowledged. A revoked key's answer has no body.
+  Answer ask_copies(const std::string& buffer, std::uint64_t run, const std::string& frames, Clock::duration silence) {
+    Answer answer = to(buffer).post(url(buffer, run) + "/copies", frames, silence);
+    cluster_.route.learn(buffer, answer);
+    if (answer.status == 200 && cluster_.lookout.is_revoked(to(buffer).certificate())) {
+      answer.body.clear();
+      connections_.erase(buffer);  // the socket may be older than the buffer's new certificate
+    }
+    return answer;
+  }
+
+ private:
+  // A full buffer neither waits nor records a loss for a hasty offer.
+  Verdict offer(const std::string& buffer, const Frame& frame, bool hasty, Clock::duration silence) {
+    const std::string address = url(buffer, frame.run) + "/frames/" + std::to_string(frame.number) +
+                                "?wait=" + std::to_string(cluster_.options.wait_for_room.count()) +
+                                "s&progress=true&until=copied&async=true" + (hasty ? "&elsewhere=true" : "");
+    Verdict verdict;
+    for (const bool on_new_socket : {false, true}) {  // the first may be older than the buffer's new certificate
+      const Answer answer = to(buffer).put(address, frame, silence, on_new_socket);
+      cluster_.route.learn(buffer, answer);
+      const bool awaits_renewal = cluster_.bearer.awaits_renewal(answer.status);
+      verdict = {buffer, answer.status, awaits_renewal ? std::nullopt : judge(frame, answer), answer.detail};
+      if (verdict.outcome != Outcome::durable || !cluster_.lookout.is_revoked(to(buffer).certificate())) break;
+      verdict = {buffer, answer.status, Outcome::revoked, "it was acknowledged with a revoked key, perhaps by a thief"};
+    }
+    verdict.is_final() ? cluster_.route.trust(buffer) : cluster_.route.shun(buffer);
+    return verdict;
+  }
+
+  std::string url(const std::string& buffer, std::uint64_t run) const {
+    return buffer + "/v1/runs/" + std::to_string(run) + "/streams/" + cluster_.options.stream;
+  }
+
+  Connection& to(const std::string& buffer) {
+    return connections_.try_emplace(buffer, cluster_.options, cluster_.bearer, cluster_.stopping).first->second;
+  }
+
+  Cluster& cluster_;
+  std::map<std::string, Connection> connections_;
+};
+
+}  // namespace butterfly::detail

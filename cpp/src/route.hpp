@@ -1,0 +1,108 @@
+// Knows which buffers take the stream, and in what order to try them. The rules are those of client/route.go.
+#pragma once
+
+#include <algorithm>
+#include <fstream>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "connection.hpp"
+
+namespace butterfly::detail {
+
+// How long a buffer that has failed is tried last. Then one frame tries it in its turn.
+constexpr std::chrono::seconds come_back_after = 5s;
+
+// Where one frame is to be offered.
+struct Plan {
+  std::string own;
+  std::vector<std::string> order;  // those that have failed lately come last
+  bool has_choice;                 // the stream has a standby, or may have one of which no buffer has told yet
+};
+
+// Any thread may call a Route.
+class Route {
+ public:
+  explicit Route(const Options& options) : given_{options.buffer_url} {
+    using Json = nlohmann::json;
+    const Json file = Json::parse(text_of(options.connection_file), nullptr, false);
+    const Json streams = file.is_object() ? file.value("streams", Json::object()) : Json::object();
+    if (!streams.empty() && streams.value(options.stream, "") == options.buffer_url) {  // or else the program has chosen another
+      for (const auto& standby : file.value("standbys", Json::object()).value(options.stream, Json::array())) {
+        given_.push_back(standby.get<std::string>());
+      }
+      std::set<std::string> others;
+      for (const auto& buffer : streams) others.insert(buffer.get<std::string>());
+      for (const std::string& buffer : given_) others.erase(buffer);
+      others_.assign(others.begin(), others.end());
+    }
+    buffers_ = given_;
+  }
+
+  Plan plan() {
+    const std::lock_guard lock(mutex_);
+    std::map<std::string, Clock::time_point> shunned = failed_;
+    for (auto& [buffer, at] : failed_) {
+      if (Clock::now() - at < come_back_after) continue;
+      shunned.erase(buffer);
+      at = Clock::now();  // for other frames, until this one has got through
+    }
+    Plan plan{buffers_.front(), buffers_, buffers_.size() > 1 || (heard_.empty() && !others_.empty())};
+    std::stable_sort(plan.order.begin(), plan.order.end(), [&](const auto& a, const auto& b) { return shunned[a] < shunned[b]; });
+    return plan;
+  }
+
+  void shun(const std::string& buffer) {
+    const std::lock_guard lock(mutex_);
+    failed_[buffer] = Clock::now();
+  }
+
+  void trust(const std::string& buffer) {
+    const std::lock_guard lock(mutex_);
+    failed_.erase(buffer);
+  }
+
+  // Takes the stream's buffers from an answer. The connection file's stay as a last resort, and
+  // the one that answered keeps its address: the map's may be out of this machine's reach.
+  void learn(const std::string& from, const Answer& answer) {
+    const std::string named = answer.header("Butterfly-Buffers");
+    const std::lock_guard lock(mutex_);
+    if (named.empty() || std::exchange(heard_, named) == named) return;
+    buffers_.clear();
+    std::istringstream words(named);
+    for (std::string buffer; words >> buffer;) {
+      if (buffer == answer.header("Butterfly-Buffer")) buffer = from;
+      if (buffer.rfind("https://", 0) == 0) buffers_.push_back(buffer);
+    }
+    for (const std::string& buffer : given_) {
+      if (std::find(buffers_.begin(), buffers_.end(), buffer) == buffers_.end()) buffers_.push_back(buffer);
+    }
+  }
+
+  // Picks a buffer to ask when none of the stream's answers.
+  std::optional<std::string> any_other() {
+    const std::lock_guard lock(mutex_);
+    return others_.empty() ? std::nullopt : std::optional(others_[asked_++ % others_.size()]);
+  }
+
+ private:
+  static std::string text_of(const std::string& file) {
+    std::ostringstream text;
+    if (std::error_code error; std::filesystem::is_regular_file(file, error)) text << std::ifstream(file).rdbuf();
+    return text.str();
+  }
+
+  std::vector<std::string> given_;   // by the options and the connection file
+  std::vector<std::string> others_;  // that file's other buffers, which can say where the stream has gone
+
+  std::mutex mutex_;
+  std::vector<std::string> buffers_;  // the stream's own first
+  std::string heard_;
+  std::map<std::string, Clock::time_point> failed_;
+  std::size_t asked_ = 0;
+};
+
+}  // namespace butterfly::detail

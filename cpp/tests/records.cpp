@@ -1,0 +1,31 @@
+// Sends the records on standard input as the frames of run 1 of s000, and prints each one's number and outcome.
+// python/tests/test_senders.py puts it through the same cases as the other senders.
+#include <arpa/inet.h>
+
+#include <butterfly/sender.hpp>
+#include <csignal>
+#include <cstdio>
+#include <iostream>
+
+int main(int, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  auto options = butterfly::Options::load(argv[1], "s000");
+  options.memory = std::stoull(argv[2]);
+  bool failed = false;
+  options.on_outcome = [&](butterfly::Frame frame, butterfly::Outcome outcome, const std::string& detail) {
+    std::cout << frame.number << ' ' << to_string(outcome) << ' ' << detail << std::endl;
+    failed |= outcome != butterfly::Outcome::durable;
+  };
+  options.on_loss = [&](const butterfly::Frame& frame, const std::string& why) {
+    std::cout << frame.number << ' ' << why << std::endl;
+    failed = true;
+  };
+  butterfly::Sender sender(options);
+  for (std::uint32_t number = 0, length; std::fread(&length, sizeof length, 1, stdin) == 1; ++number) {
+    std::vector<std::uint8_t> data(ntohl(length));
+    if (std::fread(data.data(), 1, data.size(), stdin) != data.size()) return 2;
+    sender.send({1, number, std::move(data)});
+  }
+  sender.flush();
+  return failed;
+}

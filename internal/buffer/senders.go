@@ -1,0 +1,62 @@
+package buffer
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+const postCopies = "POST /v1/runs/{run}/streams/{stream}/copies"
+
+type handler = func(http.ResponseWriter, *http.Request) error
+
+// namingBuffers has every answer say which buffers take the request's stream. That is how senders learn of a new map.
+func (b *buffer) namingBuffers(answer handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		var addresses []string
+		for _, n := range b.takers[r.PathValue("stream")] {
+			addresses = append(addresses, "https://"+n.Addr)
+		}
+		if len(addresses) > 0 {
+			w.Header().Set(client.BuffersHeader, strings.Join(addresses, " "))
+			w.Header().Set(client.BufferHeader, "https://"+b.Self.Addr)
+		}
+		return answer(w, r)
+	}
+}
+
+// tellCopies tells a sender which frames it may forget, and which it must send again.
+// It answers for any stream, since one that has moved may have left frames here.
+func (b *buffer) tellCopies(w http.ResponseWriter, r *http.Request) error {
+	key, err := frame.ParseKey(r.PathValue("run"), "", r.PathValue("stream"), "0")
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "%w", err)
+	}
+	var questions []client.CopyQuestion
+	if err := wire.ReadJSON(r, &questions); err != nil {
+		return err
+	}
+	if len(questions) > client.MaxKept {
+		return wire.Errorf(http.StatusBadRequest, "ask about at most %d frames at once", client.MaxKept)
+	}
+	states := make([]client.CopyState, len(questions))
+	for i, question := range questions {
+		sum, err := frame.ParseSum(question.Checksum)
+		if err != nil {
+			return wire.Errorf(http.StatusBadRequest, "%w", err)
+		}
+		key.N = question.Frame
+		switch copied, here := b.copied(key, sum); {
+		case copied:
+			states[i] = client.Copied
+		case here:
+			states[i] = client.OnlyHere
+		default:
+			states[i] = client.Absent
+		}
+	}
+	return wire.WriteJSON(w, http.StatusOK, states)
+}

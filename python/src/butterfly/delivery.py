@@ -1,0 +1,153 @@
+"""Brings one frame to any of its stream's buffers. The rules are those of client/delivery.go."""
+
+import json
+import time
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+import xxhash
+
+from .connection import CONNECT_TIMEOUT, STALL_TIMEOUT, Backoff, Connection, Denied, Stalled, Transient, chunks
+from .errors import Error, NotFoundError, RefusedError, RevokedError, StatusError, UnreachableError
+from .route import BUFFERS_HEADER
+from .sockets import certificate_of
+
+CHECKSUM_HEADER = "Butterfly-Checksum"
+# For this many seconds a buffer may show no progress, before its frame is offered to the next.
+TURN_AFTER = 1
+
+
+class Receipt(NamedTuple):
+    buffer: str
+    copied: bool  # a second machine has the frame too
+
+
+def _answer_in(error: Error) -> StatusError:
+    """The answer that caused an error. Its status is 0 if there was none."""
+    answer = error.__cause__ or error
+    return answer if isinstance(answer, StatusError) else StatusError(0, str(error))
+
+
+def is_final(error: Error) -> bool:
+    """Whether an answer ends a delivery, whichever buffer gave it."""
+    return isinstance(error, RevokedError) or _answer_in(error).status in (400, 403, 409, 413)
+
+
+class Delivery:
+    """A standby can only help: if none takes the frame, the answer of the stream's own buffer counts, as if that were the only one."""
+
+    def __init__(self, connection: Connection, run: int, stream: str, frame: int, data: bytes, wait: float, query: str = "") -> None:
+        self.run, self.frame, self.data, self.checksum = run, frame, data, xxhash.xxh3_128_hexdigest(data)
+        self._connection, self._stream, self._route, self._wait = connection, stream, connection.route(stream), wait
+        self._series, self._query = f"v1/runs/{run:d}/streams/{stream}", f"wait={wait:f}s&progress=true{query}"
+
+    def deliver(self, backoff: Backoff) -> Receipt:
+        """Goes round the buffers until the frame has a final answer."""
+        if not self._route.buffers:  # the stream may be newer than the connection file
+            self._ask_the_way()
+        if not self._route.buffers:
+            raise NotFoundError(404, f"the cluster has no stream {self._stream!r}")
+        began, longest, own_is_full = time.monotonic(), STALL_TIMEOUT + self._wait, False
+        renewal = Backoff(self._connection.patience)
+        while True:
+            # The limit grows, so that buffers which are all slow still get the frame.
+            silence = min(max(time.monotonic() - began, TURN_AFTER), longest)
+            own, order, has_choice = self._route.plan()
+            hasty = has_choice and not own_is_full
+            try:
+                return self._round(own, order, silence, hasty)
+            except Denied as denial:
+                self._connection.await_renewal(denial, renewal)
+            except Error as error:
+                answer = _answer_in(error)
+                own_is_full = answer.status in (429, 507)
+                if answer.status in (410, 503):
+                    raise RefusedError(answer.status, answer.detail) from None
+                if isinstance(error, Transient) and not own_is_full:
+                    self._ask_the_way()
+                if hasty and (own_is_full or (isinstance(error, Stalled) and silence < longest)):
+                    continue  # the stream's own buffer has not had its full chance, so this costs no patience
+                if not isinstance(error, Transient):
+                    raise
+                backoff.wait(UnreachableError(f"no answer: {error}"))
+
+    def _round(self, own: str, order: list[str], silence: float, hasty: bool) -> Receipt:
+        """Offers the frame to each buffer once. Unless it is `hasty`, it first waits for room at the stream's own."""
+        verdict: Error = Transient("no other buffer takes the stream")
+        for buffer in order if hasty else sorted(order, key=lambda buffer: buffer != own):
+            try:
+                return self._offer(buffer, silence if hasty or buffer != own else None)
+            except Error as error:
+                if is_final(error):
+                    self._route.trust(buffer)
+                    raise
+                self._route.shun(buffer)
+                if buffer == own or own not in order:
+                    verdict = error
+        try:
+            raise verdict
+        finally:
+            del verdict  # or its traceback would keep the frame's bytes until the next garbage collection
+
+    def send_again(self, silent: str | None) -> Receipt:
+        """Offers the frame to each buffer but a silent one. It never waits for room, and so never causes a loss record."""
+        if silent:
+            self._route.shun(silent)
+        own, order, _ = self._route.plan()
+        return self._round(own, [buffer for buffer in order if buffer != silent], CONNECT_TIMEOUT, hasty=True)
+
+    def _offer(self, buffer: str, silence: float | None) -> Receipt:
+        """Gives one buffer its chance. With a limit on silence, a full buffer neither waits nor records a loss."""
+        status, certificate = self._put(buffer, silence)
+        if self._connection.is_revoked(certificate):
+            self._connection.close()  # the socket may be older than the buffer's new certificate
+            status, certificate = self._put(buffer, silence)
+            if self._connection.is_revoked(certificate):
+                name = f"frame {self.frame} of {self._stream} in run {self.run}"
+                raise RevokedError(f"{name} was acknowledged with a revoked key, perhaps by a thief: keep it until it is saved")
+        self._route.trust(buffer)
+        return Receipt(buffer, status != 202)
+
+    def _put(self, buffer: str, silence: float | None) -> tuple[int, str | None]:
+        url = f"{buffer}/{self._series}/frames/{self.frame:d}?{self._query}{'&elsewhere=true' if silence else ''}"
+        stream_exists = False
+
+        def heard(headers: Mapping[str, str]) -> None:
+            nonlocal stream_exists
+            stream_exists = BUFFERS_HEADER in headers
+            self._route.learn(buffer, headers)
+
+        try:
+            headers = {CHECKSUM_HEADER: self.checksum}
+            success = self._connection.request("PUT", url, self.data, headers, self._wait, silence=silence, heard=heard)
+        except NotFoundError as error:
+            if stream_exists:  # it has moved
+                raise Transient(str(error)) from None
+            raise
+        certificate = certificate_of(success)
+        success.drain_conn()
+        return success.status, certificate
+
+    def _ask_the_way(self) -> None:
+        """Lets some other buffer say which ones take the stream now."""
+        if other := self._route.any_other():
+            with suppress(Error):
+                self.ask_copies(other, [], TURN_AFTER)
+
+    def ask_copies(self, buffer: str, frames: Sequence["Delivery"], silence: float) -> list[str]:
+        """Asks a buffer about frames of this run and stream. Each is `copied`, only `here`, or `absent`."""
+        answer = self._connection.request(
+            "POST",
+            f"{buffer}/{self._series}/copies",
+            json.dumps([{"frame": each.frame, "checksum": each.checksum} for each in frames]).encode(),
+            {"Content-Type": "application/json"},
+            silence=silence,
+            heard=lambda headers: self._route.learn(buffer, headers),
+        )
+        certificate = certificate_of(answer)
+        with suppress(ValueError):
+            states = json.loads(b"".join(chunks(answer)))
+            if isinstance(states, list) and len(states) == len(frames) and not self._connection.is_revoked(certificate):
+                return states
+        raise Error(f"{buffer} did not say what has become of each frame, or its key is revoked")

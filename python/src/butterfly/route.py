@@ -1,0 +1,60 @@
+"""Knows which buffers take a stream, and in what order to try them. The rules are those of client/route.go."""
+
+import itertools
+import time
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+BUFFERS_HEADER = "Butterfly-Buffers"
+BUFFER_HEADER = "Butterfly-Buffer"
+# For this many seconds a buffer that has failed is tried last. Then one frame tries it in its turn.
+COME_BACK_AFTER = 5
+
+
+class Plan(NamedTuple):
+    """Where one frame is to be offered."""
+
+    own: str
+    order: list[str]  # those that have failed lately come last
+    has_choice: bool  # the stream has a standby, or may have one of which no buffer has told yet
+
+
+class Route:
+    """It has no lock, which a fork could inherit while it is held. A race only makes one more frame try a buffer that has failed."""
+
+    def __init__(self, given: list[str], all_buffers: Iterable[str]) -> None:
+        self.buffers = self._given = given  # the stream's own first
+        self._others = sorted(set(all_buffers) - set(given))  # they can say where the stream has gone
+        self._next_other = itertools.cycle(self._others)
+        self._heard = ""
+        self._failed: dict[str, float] = {}
+
+    def plan(self) -> Plan:
+        buffers, shunned, now = self.buffers, {}, time.monotonic()
+        for buffer, at in self._failed.copy().items():
+            if now - at < COME_BACK_AFTER:
+                shunned[buffer] = at
+            else:
+                self._failed[buffer] = now  # for other frames, until this one has got through
+        order = sorted(buffers, key=lambda buffer: shunned.get(buffer, 0))
+        return Plan(buffers[0], order, len(buffers) > 1 or (not self._heard and bool(self._others)))
+
+    def shun(self, buffer: str) -> None:
+        self._failed[buffer] = time.monotonic()
+
+    def trust(self, buffer: str) -> None:
+        self._failed.pop(buffer, None)
+
+    def learn(self, source: str, headers: Mapping[str, str]) -> None:
+        """Takes the stream's buffers from an answer.
+
+        The connection file's stay as a last resort, and the one that answered keeps its address: the map's may be out of reach.
+        """
+        named = headers.get(BUFFERS_HEADER, "")
+        if named and named != self._heard:
+            buffers = [source if each == headers.get(BUFFER_HEADER) else each for each in named.split() if each.startswith("https://")]
+            self._heard, self.buffers = named, list(dict.fromkeys(buffers + self._given))
+
+    def any_other(self) -> str | None:
+        """Picks a buffer to ask when none of the stream's answers."""
+        return next(self._next_other, None)

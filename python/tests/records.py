@@ -1,0 +1,20 @@
+"""Sends the records on standard input as the frames of run 1 of s000, for test_senders.py."""
+
+import sys
+
+import butterfly
+
+
+def records():
+    while length := sys.stdin.buffer.read(4):
+        yield sys.stdin.buffer.read(int.from_bytes(length))
+
+
+client = butterfly.Client(sys.argv[1])
+if sys.argv[2] == "plain":
+    for frame, data in enumerate(records()):
+        client.send(1, "s000", frame, data, wait=30)
+else:
+    with client.sender("s000", memory=int(sys.argv[2])) as sender:
+        for frame, data in enumerate(records()):
+            sender.send(1, frame, data, block=True)

@@ -1,0 +1,116 @@
+"""A stand-in for a buffer, whose behaviour a test scripts."""
+
+import json
+import socket
+import threading
+import time
+from contextlib import suppress
+from http.server import BaseHTTPRequestHandler
+from socketserver import ThreadingTCPServer
+from urllib.parse import parse_qsl, urlsplit
+
+import xxhash
+
+
+class Buffer(ThreadingTCPServer):
+    """Its `mood` is one of:
+
+    well      it takes frames, and a site copies them at once
+    alone     it takes frames, and no site copies them
+    slow      it is well, but reads 4 MB a second, and then shows progress for two seconds more
+    sluggish  it is well, but silent for a second and a half before each answer
+    dead      it hangs up
+    hung      it reads and answers nothing, until its mood changes
+    full      it has no room
+    crowded   it has room only for a frame that may wait
+    moved     it does not take the stream
+    draining  it asks for a retry
+    a number  it answers with that status
+    """
+
+    daemon_threads = True
+    request_queue_size = 64
+
+    def __init__(self, tls):
+        super().__init__(("127.0.0.1", 0), _Handler)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 18)
+        self.tls, self.url = tls, f"https://127.0.0.1:{self.server_address[1]}"
+        self.mood, self.map = "well", []
+        self.frames, self.refused = {}, set()
+        self.offers, self.questions = [], []  # each PUT's frame and query; each question's frames
+        threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
+
+    def finish_request(self, request, address):
+        request.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        with suppress(OSError), self.tls.wrap_socket(request, server_side=True) as secured:
+            super().finish_request(secured, address)
+
+    def stop(self):
+        self.mood = "dead"
+        self.shutdown()
+        self.server_close()
+
+
+class _Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def log_message(self, *_):
+        pass
+
+    def read(self):
+        if self.server.mood in ("hung", "dead"):
+            while self.server.mood == "hung":
+                time.sleep(0.02)
+            raise ConnectionAbortedError
+        body, length = bytearray(), int(self.headers.get("Content-Length", 0))
+        while len(body) < length:
+            if not (piece := self.rfile.read(min(length - len(body), 200_000))):
+                raise ConnectionAbortedError
+            body += piece
+            if self.server.mood == "slow":
+                self.show_progress(0.05)
+        return bytes(body)
+
+    def show_progress(self, after):
+        time.sleep(after)
+        if "progress=true" in self.path:
+            self.wfile.write(b"HTTP/1.1 102 Processing\r\n\r\n")
+
+    def answer(self, status, body=None, **headers):
+        text = b"" if body is None else json.dumps(body).encode()
+        if self.server.map:
+            headers |= {"Butterfly_Buffers": " ".join(buffer.url for buffer in self.server.map), "Butterfly_Buffer": self.server.url}
+        self.send_response(status)
+        for name, value in {**headers, "Content_Length": len(text)}.items():
+            self.send_header(name.replace("_", "-"), value)
+        self.end_headers()
+        self.wfile.write(text)
+
+    def do_PUT(self):
+        buffer, address = self.server, urlsplit(self.path)
+        frame, query = int(address.path.rpartition("/")[2]), dict(parse_qsl(address.query))
+        buffer.offers.append((frame, query))
+        data, mood = self.read(), buffer.mood
+        if frame in buffer.refused:
+            return self.answer(410, {"detail": "it was refused before"})
+        if mood in ("full", "crowded") and "elsewhere" in query:
+            return self.answer(507, {"detail": "send it to another buffer"})
+        if mood == "full":
+            buffer.refused.add(frame)
+            return self.answer(503, {"detail": "it is refused, with a loss record"})
+        if mood == "draining":
+            return self.answer(503, {"detail": "not now"}, Retry_After=1)
+        if mood == "moved" or isinstance(mood, int):
+            return self.answer(404 if mood == "moved" else mood, {"detail": "as scripted"})
+        for _ in range(20 * (mood == "slow")):
+            self.show_progress(0.1)
+        time.sleep(1.5 * (mood == "sluggish"))
+        buffer.frames[frame] = data
+        self.answer(202 if query.get("until") == "copied" else 201, Butterfly_Checksum=xxhash.xxh3_128_hexdigest(data))
+
+    def do_POST(self):
+        buffer, asked = self.server, json.loads(self.read())
+        has = {(frame, xxhash.xxh3_128_hexdigest(data)) for frame, data in buffer.frames.copy().items()}
+        state = "here" if buffer.mood == "alone" else "copied"
+        self.answer(200, [state if (each["frame"], each["checksum"]) in has else "absent" for each in asked])
+        buffer.questions.append({each["frame"] for each in asked})

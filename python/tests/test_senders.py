@@ -1,0 +1,272 @@
+"""One suite of cases for every sender, against stand-in buffers. test_readout.py has the real ones."""
+
+import json
+import os
+import re
+import ssl
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from cluster import REPOSITORY, until
+from stand_in import Buffer
+
+import butterfly
+
+KEEPING = ["c++", "go", "python", "command"]
+# The calls that return once a frame is durable, and keep nothing.
+PLAIN = ["go-plain", "python-plain"]
+every_sender = pytest.mark.parametrize("kind", KEEPING + PLAIN)
+keeping_senders = pytest.mark.parametrize("kind", KEEPING)
+
+
+@pytest.fixture(scope="module")
+def certificate(tmp_path_factory):
+    path = tmp_path_factory.mktemp("tls") / "ca.pem"
+    request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=buffer -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run([*request.split(), "-out", path, "-keyout", path.with_suffix(".key")], check=True)
+    return path
+
+
+@pytest.fixture(scope="module")
+def go_records(tmp_path_factory):
+    path = tmp_path_factory.mktemp("go") / "records"
+    subprocess.run(["go", "build", "-o", path, "./client/testdata/records"], cwd=REPOSITORY, check=True)
+    return path
+
+
+class Buffers:
+    """The stream's own buffer, its standby, and another stream's."""
+
+    def __init__(self, certificate, directory):
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(certificate, certificate.with_suffix(".key"))
+        self.all = self.own, self.standby, self.other = Buffer(tls), Buffer(tls), Buffer(tls)
+        streams, standbys = {"s000": self.own.url, "s001": self.other.url}, {"s000": [self.standby.url]}
+        self.connection = {"ca": str(certificate), "token": "secret", "sites": {}, "streams": streams, "standbys": standbys}
+        self._file = directory / "connect.json"
+
+    def file(self):
+        self._file.write_text(json.dumps(self.connection))
+        return self._file
+
+
+@pytest.fixture
+def buffers(certificate, tmp_path):
+    made = Buffers(certificate, tmp_path)
+    yield made
+    for buffer in made.all:
+        buffer.stop()
+
+
+class Readout:
+    """A sender's process, which starts with the first frame."""
+
+    def __init__(self, command):
+        self.memory, self.sent, self.process, self._command = 1 << 30, {}, None, command
+
+    def send(self, count=1, size=1000):
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+        self.process = self.process or subprocess.Popen(self._command(str(self.memory)), **pipes)
+        frames = {len(self.sent) + i: os.urandom(size) for i in range(count)}
+        self.sent |= frames
+        for data in frames.values():
+            self.process.stdin.write(size.to_bytes(4) + data)
+        self.process.stdin.flush()
+        return frames
+
+    def send_to(self, buffer, count=1, size=1000):
+        """Sends frames, waits until a buffer has them, and gives the seconds that this took."""
+        began, frames = time.monotonic(), self.send(count, size)
+        until(lambda: frames.items() <= buffer.frames.copy().items(), 30)
+        return time.monotonic() - began
+
+    def ends(self, complaining=None):
+        output = self.process.communicate(timeout=25)[0].decode()
+        assert (self.process.returncode != 0) == bool(complaining) and re.search(complaining or "", output), output
+
+
+@pytest.fixture
+def readout(kind, buffers, request):
+    def command(memory):
+        language, _, plain = kind.partition("-")
+        if language == "command":
+            return [request.getfixturevalue("binary"), "send", "1", "s000", "--records", "--connect", buffers.file()]
+        programs = {
+            "c++": lambda: [request.getfixturevalue("build") / "records"],
+            "go": lambda: [request.getfixturevalue("go_records")],
+            "python": lambda: [sys.executable, Path(__file__).with_name("records.py")],
+        }
+        return [*programs[language](), buffers.file(), plain or memory]
+
+    command("")  # so that no case times the build
+    made = Readout(command)
+    yield made
+    if made.process:
+        made.process.kill()
+        made.process.wait()
+
+
+@every_sender
+@pytest.mark.parametrize("mood", ["dead", "full", "draining", "moved", 500, 410, 401])
+def test_it_turns_to_the_standby(buffers, readout, mood):
+    readout.send_to(buffers.own)
+    buffers.own.mood = mood
+    assert readout.send_to(buffers.standby, 5) < 3
+    readout.ends()
+    assert not buffers.own.refused
+
+
+@every_sender
+def test_it_leaves_a_hung_buffer_and_comes_back(buffers, readout):
+    readout.send_to(buffers.own)
+    buffers.own.mood = "hung"
+    assert readout.send_to(buffers.standby, 20) < 3  # so only the first frames have waited for it
+    buffers.own.mood = "well"
+    until(lambda: readout.send() and len(buffers.own.frames) > 2, 30)
+    readout.send_to(buffers.own, 5)
+    readout.ends()
+    assert buffers.own.frames | buffers.standby.frames == readout.sent
+
+
+@every_sender
+def test_it_leaves_a_buffer_that_hangs_in_an_upload(buffers, readout):
+    readout.send_to(buffers.own)
+    buffers.own.mood = "hung"
+    assert readout.send_to(buffers.standby, size=10_000_000) < 5
+    readout.ends()
+
+
+@keeping_senders
+def test_a_slow_buffer_is_not_left(buffers, readout):
+    buffers.own.mood = "slow"
+    readout.send_to(buffers.own, size=6_000_000)
+    readout.ends()
+    assert len(buffers.own.offers) == 1 and not buffers.standby.offers
+
+
+@keeping_senders
+def test_buffers_that_are_all_sluggish_get_the_frame(buffers, readout):
+    buffers.own.mood = buffers.standby.mood = "sluggish"
+    readout.send()
+    readout.ends()
+    assert buffers.own.frames == readout.sent
+
+
+@every_sender
+def test_it_waits_for_room_when_all_are_full(buffers, readout):
+    buffers.own.mood, buffers.standby.mood = "crowded", "full"
+    readout.send_to(buffers.own)
+    assert float(buffers.own.offers[-1][1]["wait"].removesuffix("s")) == 30
+    buffers.own.mood = "full"
+    readout.send()
+    readout.ends(complaining="(?i)refused")
+    assert (buffers.own.refused, buffers.standby.refused) == ({1}, set())
+
+
+@every_sender
+@pytest.mark.parametrize("status", [409, 413])
+def test_a_rejected_frame_goes_to_no_standby(buffers, readout, status):
+    buffers.own.mood = status
+    readout.send()
+    readout.ends(complaining=str(status))
+    assert not buffers.standby.offers
+
+
+@every_sender
+def test_a_wrong_token_fails_although_the_standby_is_dead(buffers, readout):
+    buffers.own.mood, buffers.standby.mood = 401, "dead"
+    readout.send()
+    readout.ends(complaining="401")
+
+
+@keeping_senders
+@pytest.mark.parametrize("fate", ["dead", "hung", "wiped"])
+def test_it_sends_again_what_only_one_buffer_had(buffers, readout, fate):
+    readout.send_to(buffers.own)
+    until(lambda: {0} in buffers.own.questions, 30)  # frame 0 is copied
+    buffers.own.mood = "alone"
+    readout.send_to(buffers.own, 3)
+    until(lambda: {1, 2, 3} in buffers.own.questions, 30)
+    if fate == "wiped":
+        buffers.own.frames = {}
+    else:
+        buffers.own.mood = fate
+    readout.ends()  # no further frame shows it what has happened
+    assert (buffers.own if fate == "wiped" else buffers.standby).frames == {n: readout.sent[n] for n in (1, 2, 3)}
+
+
+@keeping_senders
+def test_a_lost_frame_that_no_buffer_takes_again_is_reported(buffers, readout):
+    buffers.own.mood = "alone"
+    readout.send_to(buffers.own)
+    until(lambda: buffers.own.questions, 30)
+    vars(buffers.own).update(frames={}, mood=409)
+    readout.ends(complaining="no buffer took it again")
+
+
+@keeping_senders
+def test_an_outage_of_both_sites_holds_nothing_back(buffers, readout):
+    buffers.own.mood, readout.memory = "alone", 4000
+    readout.send_to(buffers.own)
+    assert readout.send_to(buffers.own, 100) < 10  # to wait for each copy until it is overdue would take 50 s
+    readout.ends()
+    assert len(buffers.own.offers) == 101 and not buffers.standby.offers
+
+
+@every_sender
+def test_it_follows_a_new_map(buffers, readout):
+    readout.send_to(buffers.own)
+    buffers.own.map = buffers.other.map = [buffers.other, buffers.own]
+    until(lambda: readout.send() and buffers.other.frames, 30)
+    readout.send_to(buffers.other, 5)
+    readout.ends()
+
+
+@every_sender
+def test_an_old_connection_file_learns_of_the_standby(buffers, readout):
+    del buffers.connection["standbys"]
+    buffers.own.map = [buffers.own, buffers.standby]
+    readout.send_to(buffers.own, 2)
+    buffers.own.mood = "dead"
+    readout.send_to(buffers.standby)
+    readout.ends()
+
+
+@every_sender
+def test_an_old_connection_file_does_so_though_its_buffer_never_answered(buffers, readout):
+    del buffers.connection["standbys"]
+    buffers.own.mood, buffers.other.map = "hung", [buffers.own, buffers.standby]
+    assert readout.send_to(buffers.standby) < 10
+    readout.ends()
+
+
+def test_pythons_sender_never_blocks_and_drops_nothing(buffers):
+    buffers.own.mood = buffers.standby.mood = "dead"
+    with butterfly.Client(buffers.file(), patience=0).sender("s000", memory=3) as sender:
+        reused = bytearray(1)
+        for reused[0] in range(3):
+            sender.send(1, reused[0], reused)
+        with pytest.raises(butterfly.QueueFullError):
+            sender.send(1, 3, b"3")
+        until(lambda: len(buffers.standby.offers) > 6)
+        buffers.standby.mood = "well"
+    assert buffers.standby.frames == {n: bytes([n]) for n in range(3)}
+
+
+def test_pythons_sender_hands_back_what_it_could_not_send(buffers):
+    buffers.own.mood = buffers.standby.mood = "dead"
+    sender = butterfly.Client(buffers.file()).sender("s000", connections=1)
+    for frame in range(3):
+        sender.send(1, frame, b"bytes")
+    with pytest.raises(butterfly.UnsentError) as failure:
+        sender.close()
+    assert [(unsent.frame, unsent.data) for unsent in failure.value.frames] == [(n, b"bytes") for n in range(3)]
+
+
+def test_pythons_sender_is_flushed_when_its_script_ends(buffers):
+    script = "import butterfly, sys; butterfly.Client(sys.argv[1]).sender('s000').send(1, 0, b'last')"
+    subprocess.run([sys.executable, "-c", script, buffers.file()], check=True)
+    assert buffers.own.frames == {0: b"last"}
