@@ -15,9 +15,10 @@ type handler = func(http.ResponseWriter, *http.Request) error
 
 // namingBuffers has every answer say which buffers take the request's stream. That is how senders learn of a new map.
 func (b *buffer) namingBuffers(answer handler) handler {
+	takers := b.Config.Takers()
 	return func(w http.ResponseWriter, r *http.Request) error {
 		var addresses []string
-		for _, n := range b.takers[r.PathValue("stream")] {
+		for _, n := range takers[r.PathValue("stream")] {
 			addresses = append(addresses, "https://"+n.Addr)
 		}
 		if len(addresses) > 0 {

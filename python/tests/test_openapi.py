@@ -11,6 +11,7 @@ import schemathesis
 from cluster import take_run
 
 SETTINGS = Path(__file__).parent / "openapi"
+AT_BUFFERS = "^(sendFrame|askCopies)$"
 
 
 @pytest.fixture(scope="module")
@@ -33,11 +34,11 @@ def fuzz(cluster, node, directory, *arguments):
 
 
 def test_a_keeper(cluster, tmp_path):
-    fuzz(cluster, cluster.info["sites"]["corbel"][0], tmp_path, "--exclude-operation-id", "sendFrame")
+    fuzz(cluster, cluster.info["sites"]["corbel"][0], tmp_path, "--exclude-operation-id-regex", AT_BUFFERS)
 
 
 def test_a_buffer(cluster, tmp_path):
-    fuzz(cluster, cluster.info["streams"]["s000"], tmp_path, "--include-operation-id", "sendFrame")
+    fuzz(cluster, cluster.info["streams"]["s000"], tmp_path, "--include-operation-id-regex", AT_BUFFERS)
 
 
 @pytest.mark.parametrize(("ranges", "status"), [(None, 200), ("bytes=1-2", 206), ("bytes=1-2,5-6", 206), ("bytes=99999-", 416)])

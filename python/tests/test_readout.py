@@ -16,9 +16,26 @@ from cluster import REPOSITORY, until
 import butterfly
 
 
-def test_the_guide(build, own_cluster, tmp_path):
+def test_the_guides_go(own_cluster, tmp_path):
+    [example] = re.findall(r"```go\n(.*?)```", (REPOSITORY / "docs/readout.md").read_text(), re.DOTALL)
+    (tmp_path / "guide.go").write_text(f"""package main
+        import ("context"; "time"; "github.com/halcyon-daq/butterfly/client")
+        var running = true
+        func readDetector() []byte {{ running = false; return []byte("a") }}
+        func writeToLocalDisk(_ uint32, _ []byte, err error) {{ panic(err) }}
+        func take(ctx context.Context, c *client.Client, run uint64) error {{ {example.replace("tpc-0", "s000")} }}
+        func main() {{
+            conn, _ := client.Load("{own_cluster.connect}")
+            c, _ := client.New(conn, "")
+            if err := take(context.Background(), c, 8); err != nil {{ panic(err) }}
+        }}""")
+    subprocess.run(["go", "run", tmp_path / "guide.go"], cwd=REPOSITORY, check=True)
+    assert own_cluster.client().get(8, "s000", 0) == b"a"
+
+
+def test_the_guides_cpp(build, own_cluster, tmp_path):
     [example] = re.findall(r"```cpp\n(.*?)```", (REPOSITORY / "docs/readout.md").read_text(), re.DOTALL)
-    include, _, body = example.replace("/etc/butterfly", str(tmp_path)).partition("\n")
+    include, _, body = example.replace("/etc/butterfly", str(tmp_path)).replace("tpc-0", "s000").partition("\n")
     (tmp_path / "connect.json").write_text(json.dumps({**own_cluster.info, "token": ""}))
     (tmp_path / "detector-token").write_text(own_cluster.info["token"])
     (tmp_path / "guide.cpp").write_text(f"""{include}

@@ -549,6 +549,36 @@ paths:
         <<: *ofRun
         "200": {description: The catalog, content: {application/json: {schema: {$ref: "#/components/schemas/Catalog"}}}}
 
+  /v1/runs/{run}/streams/{stream}/copies:
+    parameters: [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/stream"}]
+    post:
+      operationId: askCopies
+      summary: Ask a buffer what has become of frames that it has acknowledged, and which buffers take the stream now
+      description: Any buffer answers for any stream. Its answers to a frame have these two headers as well.
+      servers: [{url: "https://{buffer}", description: Any buffer, variables: {buffer: {default: "localhost:7001"}}}]
+      security: [{token: [write]}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: array
+              maxItems: 4096
+              items:
+                type: object
+                additionalProperties: false
+                required: [checksum]
+                properties:
+                  frame: {type: integer, minimum: 0, maximum: 4294967295, default: 0}
+                  checksum: {type: string, pattern: "^[0-9a-fA-F]{32}$"}
+      responses:
+        <<: *refusals
+        "200":
+          description: "For each frame in turn: a second machine has it, it is only here, or it is absent and must be sent again"
+          headers:
+            Butterfly-Buffers: {schema: {type: string}, description: "The addresses of the stream's buffer and then of its standbys, with spaces between them"}
+            Butterfly-Buffer: {schema: {type: string}, description: The address of the buffer that answers}
+          content: {application/json: {schema: {type: array, items: {enum: [copied, here, absent]}}}}
+
   /v1/runs/{run}/streams/{stream}/frames:
     parameters: [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/stream"}]
     get:
