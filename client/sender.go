@@ -189,7 +189,7 @@ func (s *Sender) rescue(ctx context.Context, frames []*keptFrame, silent bool) {
 	var taken receipt
 	var err error
 	for _, k := range frames {
-		if err == nil || isFinal(err) {
+		if err == nil || isFinal(err) || isRefusal(err) { // those answers were about one frame
 			taken, err = k.sendAgain(ctx, silent)
 		}
 		s.mu.Lock()

@@ -140,7 +140,8 @@ class Kept {
   void rescue(Courier& courier, const Batch& stranded, bool is_silent) {
     std::optional<Verdict> verdict;
     for (const auto& kept : stranded) {
-      if (!verdict || verdict->is_final()) verdict = courier.send_again(kept->frame, is_silent ? kept->buffer : "");
+      const bool has_hope = !verdict || verdict->is_final() || verdict->outcome == Outcome::refused;  // those were about one frame
+      if (has_hope) verdict = courier.send_again(kept->frame, is_silent ? kept->buffer : "");
       const bool is_taken = verdict->outcome == Outcome::durable;
       const bool is_hopeless = verdict->is_final() || cluster_.stopping || Clock::now() - kept->checked > rescue_patience;
       const bool is_lost = !is_taken && !is_silent && is_hopeless;

@@ -219,6 +219,17 @@ def test_it_sends_again_what_only_one_buffer_had(buffers, readout, fate):
 
 
 @keeping_senders
+def test_a_frame_that_cannot_be_sent_again_holds_up_no_other(buffers, readout):
+    buffers.own.mood, buffers.standby.refused = "alone", {0}
+    for asked in ({0}, {0, 1}):
+        readout.send_to(buffers.own)
+        until(lambda asked=asked: asked in buffers.own.questions, 30)
+    buffers.own.mood = "dead"
+    readout.ends()
+    assert buffers.standby.frames == {1: readout.sent[1]}
+
+
+@keeping_senders
 def test_a_lost_frame_that_no_buffer_takes_again_is_reported(buffers, readout):
     buffers.own.mood = "alone"
     readout.send_to(buffers.own)

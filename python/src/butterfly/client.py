@@ -209,6 +209,8 @@ class Client:
         A frame is refused if no buffer has room for `wait` seconds. `on_unsent` is called for each frame that
         fails, on the sender's threads, one call at a time. It must not call the sender.
         """
+        if stream not in self._connection.buffers:
+            raise NotFoundError(404, f"the connection file has no stream {stream!r}")
         return Sender(self._connection, _checked(stream), memory, connections, wait, on_unsent)
 
     def frames(self, run: int, stream: str) -> list[Frame]:

@@ -34,6 +34,11 @@ def is_final(error: Error) -> bool:
     return isinstance(error, RevokedError) or _answer_in(error).status in (400, 403, 409, 413)
 
 
+def is_refusal(error: Error) -> bool:
+    """Whether a buffer has recorded the frame as lost."""
+    return _answer_in(error).status in (410, 503)
+
+
 class Delivery:
     """A standby can only help: if none takes the frame, the answer of the stream's own buffer counts, as if that were the only one."""
 
@@ -62,7 +67,7 @@ class Delivery:
             except Error as error:
                 answer = _answer_in(error)
                 own_is_full = answer.status in (429, 507)
-                if answer.status in (410, 503):
+                if is_refusal(error):
                     raise RefusedError(answer.status, answer.detail) from None
                 if isinstance(error, Transient) and not own_is_full:
                     self._ask_the_way()

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from .connection import Transient
-from .delivery import Delivery, Receipt, is_final
+from .delivery import Delivery, Receipt, is_final, is_refusal
 from .errors import Error
 
 # How many frames are kept at most, and so how many a buffer is asked about at once.
@@ -97,7 +97,7 @@ class Kept:
         """Sends frames again, until one finds no taker. The rest then wait for the next sweep."""
         verdict: Receipt | Error | None = None
         for frame in stranded:
-            if not isinstance(verdict, Error) or is_final(verdict):
+            if not isinstance(verdict, Error) or is_final(verdict) or is_refusal(verdict):  # those were about one frame
                 try:
                     verdict = frame.delivery.send_again(frame.buffer if is_silent else None)
                 except Error as error:

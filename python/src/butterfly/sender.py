@@ -3,6 +3,7 @@
 import atexit
 import logging
 import operator
+import os
 import queue
 import threading
 import time
@@ -57,7 +58,13 @@ class Sender:
         self._workers = [threading.Thread(target=self._work, daemon=True) for _ in range(connections)]
         for thread in (*self._workers, threading.Thread(target=self._watch, daemon=True)):
             thread.start()
-        atexit.register(self.__exit__)  # a script that just ends must not drop its queue
+        self._process = os.getpid()
+        atexit.register(self._at_exit)
+
+    def _at_exit(self) -> None:
+        """A script that just ends must not drop its queue."""
+        if os.getpid() == self._process:
+            self.__exit__()
 
     def __enter__(self) -> "Sender":
         return self
@@ -73,6 +80,8 @@ class Sender:
 
         If the frames that no buffer has taken yet fill the sender's memory, it raises QueueFullError, or with `block` waits.
         """
+        if os.getpid() != self._process:
+            raise Error("a forked process must make a sender of its own")
         run, frame = operator.index(run), operator.index(frame)
         data = data if isinstance(data, bytes) else memoryview(data).tobytes()
         with self._changed:
@@ -103,7 +112,7 @@ class Sender:
 
     def close(self) -> None:
         """Stops, and hands back the frames that no buffer has taken, as `flush` does. Call that first."""
-        atexit.unregister(self.__exit__)
+        atexit.unregister(self._at_exit)
         with self._changed:
             self._closed.set()
             self._changed.notify_all()
