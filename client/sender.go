@@ -90,9 +90,10 @@ func (s *Sender) Send(ctx context.Context, run uint64, frame uint32, data []byte
 // two seconds in which no site has taken it. It fails if a buffer has lost a frame, and none would take it again.
 func (s *Sender) Flush(ctx context.Context) error {
 	began := time.Now()
+	unsettled := func(k *keptFrame) bool { return !k.overdue() || k.checked.Before(began) }
 	for {
 		s.mu.Lock()
-		waiting := slices.ContainsFunc(s.kept, func(k *keptFrame) bool { return !k.overdue() || k.checked.Before(began) })
+		waiting := slices.ContainsFunc(s.kept, unsettled)
 		swept, lost := s.swept, s.lost
 		s.mu.Unlock()
 		if !waiting {
@@ -201,7 +202,8 @@ func (s *Sender) rescue(ctx context.Context, frames []*keptFrame, silent bool) {
 			k.stranded = false // for all that is known, it is still on that buffer's disk
 		case isFinal(err) || time.Since(k.checked) > s.client.Patience:
 			k.copied = true // so that it is forgotten
-			s.lost = errors.Join(s.lost, fmt.Errorf("%s has lost %s, and no buffer took it again: %w", k.buffer, k.name, err))
+			loss := fmt.Errorf("%s has lost %s, and no buffer took it again: %w", k.buffer, k.name, err)
+			s.lost = errors.Join(s.lost, loss)
 		}
 		s.mu.Unlock()
 	}

@@ -3,8 +3,10 @@ package buffer
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -13,17 +15,28 @@ const postCopies = "POST /v1/runs/{run}/streams/{stream}/copies"
 
 type handler = func(http.ResponseWriter, *http.Request) error
 
+// takersOfMap remembers one map's Takers, which are too costly to work out for each frame.
+type takersOfMap struct {
+	config *cluster.Config
+	takers cluster.Takers
+}
+
 // namingBuffers has every answer say which buffers take the request's stream. That is how senders learn of a new map.
 func (b *buffer) namingBuffers(answer handler) handler {
-	takers := b.Config.Takers()
+	var known atomic.Pointer[takersOfMap]
 	return func(w http.ResponseWriter, r *http.Request) error {
+		current := known.Load()
+		if config := b.Config.Now(); current == nil || current.config != config {
+			current = &takersOfMap{config, config.Takers()}
+			known.Store(current)
+		}
 		var addresses []string
-		for _, n := range takers[r.PathValue("stream")] {
-			addresses = append(addresses, "https://"+n.Addr)
+		for _, n := range current.takers[r.PathValue("stream")] {
+			addresses = append(addresses, "https://"+n.Now().Addr)
 		}
 		if len(addresses) > 0 {
 			w.Header().Set(client.BuffersHeader, strings.Join(addresses, " "))
-			w.Header().Set(client.BufferHeader, "https://"+b.Self.Addr)
+			w.Header().Set(client.BufferHeader, "https://"+b.Self.Now().Addr)
 		}
 		return answer(w, r)
 	}
