@@ -17,7 +17,22 @@ An overlay keeps the names that it has looked up, so a resident program would go
 **1088.** The tester then gave a resident program 302 files, and its search found none. One that sets `dir` now gets real directories for up to 4,095 paths (`TestAProgramThatStartsOnceFindsHundredsOfFiles`, which failed first).
 There is a bound because every path is checked for every task. That cost was not measured.
 
-**Left.** Beyond those bounds, entries are still links for resident, shared, unconfined and Landlock programs, and so is all above `dir`. There the bug remains, and `TestAnUnconfinedProgramFindsHundredsOfFiles` is expected to fail.
+**The second mend: all of a `dir` that the program names is real, or the task is refused.** Beyond those bounds, entries had stayed links for resident, shared, unconfined and Landlock programs.
+
+| Option | Outcome |
+|---|---|
+| Hard links | They need one filesystem, let writes through, and change the times by which builds are known |
+| Copy on demand, when a task lists a directory or follows a link | `find calib` and `stat` only call `lstat`, which leaves no sign. Built only for programs with no `dir` |
+| An overlay for resident and shared programs too | Built. We had been wrong that it must stay stale: reconfiguring a mount empties its cache of names. The launcher hands the worker the mount, which needs no privilege, and the worker does that before each task |
+| A whole copy where there is no overlay | Built, up to 100,000 paths, and half of scratch over the slots. Beyond that, tasks are handed back with the cure |
+
+An overlay cannot forget a file that is open, or one that it copied up because it was opened for writing, as SQLite does. If the source of either has changed, the process is replaced.
+The worker now learns by one trial whether Linux allows the overlay, and a launcher that cannot mount it fails. Before, it went on over the links in silence. Nothing is copied below an overlay any more.
+
+**Tests.** In large_linux_test.go, four failed first. `TestAProgramReadsFromALargeDirAsThatChanges` guards what links had got right. They replace the two tests that counted hundreds of files.
+
+**Left.** What lies above `dir` is links. So is a large entry where the worker was started, if the program names no `dir`, can have no overlay, and never follows that link (or scratch is `noatime`).
+That directory may be `/` or a home, so it cannot be copied unasked, and to refuse it would refuse every such program, of which most read nothing there. `TestAProgramWithNoDirFindsALargeFileThatItNeverOpens` is expected to fail.
 
 **1081.** In `reco 2> >(grep -v Warning >&2)`, grep is an orphan, and exits 1 if it passes no line. That failed every task.
 Now grep's status 1 is no failure, nor is any end of a process that was seen with standard error or `/dev/null` as its standard output.

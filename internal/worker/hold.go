@@ -74,7 +74,7 @@ func (p *process) watch(ctx context.Context) {
 			return
 		}
 		if time.Since(refreshed) >= refreshEvery {
-			_, refreshed = p.space.work.Refresh(), time.Now() // a program that misses a file will say so
+			_, refreshed = p.refresh(), time.Now() // a program that misses a file will say so
 		}
 	}
 }

@@ -36,15 +36,3 @@ func TestAStoppedTaskOfASharedGoProgramEndsBeforeItsNeighbour(t *testing.T) {
 		t.Skip("expected to fail: the task runs on")
 	}
 }
-
-// TestAnUnconfinedProgramFindsHundredsOfFiles is expected to fail: see journal/bug-1080-links-are-not-files.md.
-func TestAnUnconfinedProgramFindsHundredsOfFiles(t *testing.T) {
-	t.Parallel()
-	spec := runsLines(t)
-	if spec.Unconfined = true; !findsAll(t, spec, 10) {
-		t.Fatal("it does not even find a few")
-	}
-	if !findsAll(t, spec, 300) {
-		t.Skip("expected to fail: their directory is a link, which find does not follow")
-	}
-}

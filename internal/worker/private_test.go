@@ -193,7 +193,9 @@ func TestATaskThatWroteThroughALinkIsRepeatedByItsOwnWorker(t *testing.T) {
 	spec := script("cat >a/b/old; cat a/b/old")
 	spec.Dir = t.TempDir()
 	spec.Unconfined = true
-	makeLarge(t, filepath.Join(spec.Dir, "a/b/old"))
+	elsewhere := t.TempDir()
+	makeLarge(t, filepath.Join(elsewhere, "b/old"))
+	assert.Must(0, os.Symlink(elsewhere, filepath.Join(spec.Dir, "a")))
 	report, _ := newBench(t, spec, t.TempDir()).try(t.Context(), "p", "a", protocol.Job{})
 	if report.State != work.Finished {
 		t.Errorf("the attempt is %s: %s", report.State, report.Error)
@@ -240,25 +242,5 @@ func TestThereIsRoomForASocketsNameInTmpdir(t *testing.T) {
 	b := newBench(t, script(`touch $TMPDIR/f && printf %s $TMPDIR`), deep)
 	if dir := b.shell(t, ""); len(dir)+32 > 107 {
 		t.Errorf("$TMPDIR is %s", dir)
-	}
-}
-
-// findsAll reports whether a program's search finds each of so many files in its dir.
-func findsAll(t *testing.T, spec cluster.Program, files int) bool {
-	spec.Dir = t.TempDir()
-	for i := range files {
-		write(t, filepath.Join(spec.Dir, "calib/gains", fmt.Sprint(i, ".txt")), "", 0o600)
-	}
-	found := newBench(t, spec, t.TempDir()).shell(t, "find . -name '*.txt' | wc -l")
-	return strings.TrimSpace(found) == fmt.Sprint(files)
-}
-
-// Bug 1088.
-func TestAProgramThatStartsOnceFindsHundredsOfFiles(t *testing.T) {
-	t.Parallel()
-	resident, shared := runsLines(t), runsLines(t)
-	resident.Resident, shared.Shared = true, true
-	if !findsAll(t, resident, 600) || !findsAll(t, shared, 600) {
-		t.Error("it did not find them all")
 	}
 }

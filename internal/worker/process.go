@@ -36,18 +36,19 @@ var errSignalled = &handBack{work.Signalled, "a signal ended the program, as in 
 
 // A process is a program and whatever it starts, in a process group of their own.
 type process struct {
-	cmd    *exec.Cmd
-	family *family.Family
-	space  *workspace
-	stdin  *os.File
-	stdout *os.File
-	outlet outlet
-	stderr tail
-	heard  chan struct{} // closed when standard error ends
-	exited chan struct{}
-	build  *build // what was installed when it started
-	stop   func() // kills the group, waits and closes the pipes; safe to repeat
-	gone   bool   // after stop: none of its family is left
+	cmd     *exec.Cmd
+	family  *family.Family
+	space   *workspace
+	overlay *sandbox.Overlay // nil unless its working directory is one
+	stdin   *os.File
+	stdout  *os.File
+	outlet  outlet
+	stderr  tail
+	heard   chan struct{} // closed when standard error ends
+	exited  chan struct{}
+	build   *build // what was installed when it started
+	stop    func() // kills the group, waits and closes the pipes; safe to repeat
+	gone    bool   // after stop: none of its family is left
 
 	signalsBefore    uint64     // programs.signals when it started
 	verdict          sync.Mutex // guards the next three, and keeps its workspace while that is judged
@@ -97,6 +98,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd) (*pr
 	}
 	if err := p.launch(in, proc); err != nil {
 		hangUp()
+		proc.overlay.Close()
 		return nil, err
 	}
 	proc.follow(stderr, hangUp)
@@ -118,9 +120,10 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 	if !in.spec.Shared && !in.spec.Mentions(cluster.OutputVariable) { // their standard output carries no output
 		cmd.Env = append(cmd.Env, program.PipesVariable+"="+space.io())
 	}
-	// An overlay goes on showing a file that has been replaced in dir, so it suits only a process for one task.
-	if !in.spec.Resident && !in.spec.Shared {
-		view.Dir = space.work.Linked()
+	if view.Dir = space.work.Overlaid(); view.Dir != "" {
+		if proc.overlay, err = sandbox.Hold(cmd, &view); err != nil {
+			return fmt.Errorf("%w: %w", errEnvironment, err)
+		}
 	}
 	confined := !in.spec.Unconfined && p.sandbox.Kind != sandbox.None
 	if confined {
@@ -149,6 +152,7 @@ func (p *process) follow(stderr io.Reader, hangUp func()) {
 		<-p.exited
 		hangUp()
 		watcher.Wait()
+		p.overlay.Close()
 		p.gone = p.family.End()
 	})
 	go func() {

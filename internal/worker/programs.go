@@ -69,15 +69,27 @@ func newPrograms(n *node.Node) *programs {
 		if !in.simulated {
 			in.doubts = Doubts(spec)
 		}
-		words := shellWord.FindAllString(strings.Join(spec.Command, " "), -1)
-		in.spaces.source = workdir.NewSource(spec.Dir, words, p.sandbox.Hides)
-		// With no dir, it is wherever the worker was started, which may be "/".
-		in.spaces.source.Lasting = (spec.Resident || spec.Shared) && spec.Dir != ""
+		in.spaces.source = p.newSource(n, spec)
 		p.allowed[name], assumed[name] = in, ""
 	}
 	p.installed.Store(&assumed)
 	p.look()
 	return p
+}
+
+// newSource describes a program's dir, of which its working directories are made.
+func (p *programs) newSource(n *node.Node, spec cluster.Program) *workdir.Source {
+	words := shellWord.FindAllString(strings.Join(spec.Command, " "), -1)
+	source := workdir.NewSource(spec.Dir, words, p.sandbox.Hides)
+	source.CanOverlay = func(dir string) bool { return !spec.Unconfined && p.sandbox.CanOverlay(dir, p.scratch.dir) }
+	data := sync.OnceValue(func() []string { return localDataDirs(n.Config.Now()) })
+	source.Apart = func(dir string) bool {
+		return strings.HasPrefix(filepath.Base(dir), scratchPrefix) || slices.Contains(data(), dir)
+	}
+	if !spec.Shared {
+		source.Processes = n.Self.Slots / max(spec.Slots, 1)
+	}
+	return source
 }
 
 // newSandbox finds what this machine can do to keep programs from the node's secrets, and tells the operator.

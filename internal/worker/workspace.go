@@ -29,7 +29,7 @@ func (s *workspace) workRoot() string { return filepath.Join(s.dir, "work") }
 func (s *workspace) tmp() string      { return filepath.Join(s.dir, "tmp") }
 func (s *workspace) io() string       { return filepath.Join(s.dir, "io") } // for what it exchanges with the worker
 
-// workspaces are one program's. Only their links are used again, of which there may be thousands.
+// workspaces are one program's. Only their copies and links are used again, of which there may be thousands.
 type workspaces struct {
 	source *workdir.Source
 
@@ -112,8 +112,8 @@ func emptyDir(path string, but ...string) error {
 	return err
 }
 
-// errSharedEntry says that a task may have shared a file of its program's dir with another. The next try will not.
-var errSharedEntry = &handBack{text: "another task may have written to its files"}
+// errSharedEntry says that a task may have shared a file of its program's dir, or taken a link for one.
+var errSharedEntry = &handBack{text: "its files may not have been its own"}
 
 // judge takes what a process's task ended with, and what its workspace shows. It returns the task's error.
 func (p *programs) judge(proc *process, err error) error {
@@ -154,8 +154,25 @@ func (p *programs) closeWorkspace(in *installation, proc *process) {
 func (p *programs) fit(in *installation, proc *process) bool {
 	proc.verdict.Lock()
 	defer proc.verdict.Unlock()
-	sound := !proc.spaceClosed && proc.spaceErr == nil && !proc.space.work.Outdated()
+	sound := !proc.spaceClosed && proc.spaceErr == nil && !proc.outdated()
 	return sound && proc.alive() && proc.build == in.last.Load() && !p.toldToStop(proc)
+}
+
+// refresh shows a running process what has changed in its program's dir.
+func (p *process) refresh() error {
+	if p.overlay != nil {
+		return p.overlay.Forget()
+	}
+	return p.space.work.Refresh()
+}
+
+// outdated is refresh, and reports whether the process still cannot see its program's dir as that is now.
+func (p *process) outdated() bool {
+	dir := p.space.work
+	if p.overlay != nil && (p.refresh() != nil || dir.HidesAChange(p.family.OpenFiles(), p.overlay.Upper)) {
+		return true
+	}
+	return dir.Outdated()
 }
 
 // blocksUsed counts the room that a workspace's files take.

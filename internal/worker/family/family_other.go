@@ -24,3 +24,6 @@ func (*Family) End() (gone bool) { return false }
 
 // Sweep does nothing here.
 func Sweep() {}
+
+// OpenFiles knows of none here.
+func (*Family) OpenFiles() []string { return nil }

@@ -21,19 +21,26 @@ var python = regexp.MustCompile(`(python|pypy)[^/]*$`)
 func (f *Family) Look() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	queue := f.reap()
+	members := f.members()
 	maps.DeleteFunc(f.aside, func(pid int, _ bool) bool { return syscall.Kill(pid, 0) == syscall.ESRCH })
-	if !f.ended {
-		queue = append(queue, f.first)
-	}
-	for ; len(queue) > 0; queue = queue[1:] {
-		s := statusOf(queue[0])
-		f.noteHandlers(queue[0], s)
-		if out, err := os.Stat(fmt.Sprintf("/proc/%d/fd/1", queue[0])); err == nil {
-			f.aside[queue[0]] = slices.ContainsFunc(f.Sinks, func(s os.FileInfo) bool { return os.SameFile(s, out) })
+	for _, pid := range members {
+		f.noteHandlers(pid, statusOf(pid))
+		if out, err := os.Stat(fmt.Sprintf("/proc/%d/fd/1", pid)); err == nil {
+			f.aside[pid] = slices.ContainsFunc(f.Sinks, func(s os.FileInfo) bool { return os.SameFile(s, out) })
 		}
-		queue = append(queue, childrenOf(queue[0])...)
 	}
+}
+
+// members lists the processes that are left. The caller holds mu.
+func (f *Family) members() []int {
+	pids := f.reap()
+	if !f.ended {
+		pids = append(pids, f.first)
+	}
+	for i := 0; i < len(pids); i++ {
+		pids = append(pids, childrenOf(pids[i])...)
+	}
+	return pids
 }
 
 // noteHandlers takes in one process's signals. The caller holds mu.

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A launcher's arguments are: launcherName KIND TAG DIR SCRATCH OWN... -- HIDDEN... -- PATH [ARGV...]
+// A launcher's arguments are: launcherName KIND TAG HOLDER DIR SCRATCH OWN... -- HIDDEN... -- PATH [ARGV...]
 const launcherName = "butterfly-sandbox"
 
 // cannotRun is the status with which a shell says the same.
@@ -27,9 +27,10 @@ func init() {
 		return
 	}
 	tag, _ := strconv.ParseUint(os.Args[2], 10, 64) // Confine wrote it
-	own, rest := cutAtDashes(os.Args[5:])
+	holder, _ := strconv.Atoi(os.Args[3])
+	own, rest := cutAtDashes(os.Args[6:])
 	hidden, command := cutAtDashes(rest)
-	t := Task{Tag: tag, Dir: os.Args[3], Scratch: os.Args[4], Own: own}
+	t := Task{Tag: tag, Dir: os.Args[4], Scratch: os.Args[5], Own: own, holder: holder}
 	if err := launch(Kind(os.Args[1]), t, hidden, command[0], command[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(cannotRun)

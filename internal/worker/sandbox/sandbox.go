@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // A Kind is the kernel feature that keeps a program from the secrets.
@@ -30,6 +31,8 @@ type Sandbox struct {
 	Kind   Kind
 	hidden []string
 	data   []string // see KeepUnmountable
+
+	overlays sync.Map // what CanOverlay has found, by directory
 }
 
 // A Task is what differs between the programs that are started in a sandbox.
@@ -37,10 +40,12 @@ type Task struct {
 	// Scratch is a directory of which the program sees only the entries in Own. That takes Namespaces.
 	Scratch string
 	Own     []string
-	// Dir, if set, is shown in place of the working directory if Linux allows. Writes to it go to the first of Own.
+	// Dir, if set, is shown in place of the working directory: see CanOverlay. Writes to it go to the first of Own.
 	Dir string
 	// Tag, if set, becomes the program's soft RLIMIT_LOCKS, by which the worker knows its processes.
 	Tag uint64
+
+	holder int // the launcher's descriptor for Hold's socket, or 0
 }
 
 // credentials are the environment variables that hold a credential for Butterfly, or say where one is.

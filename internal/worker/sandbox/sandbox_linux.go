@@ -71,10 +71,10 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) {
 		return
 	}
 	kind := s.Kind
-	if kind == Namespaces && s.wouldPinData() {
+	if kind == Namespaces && t.Dir == "" && s.wouldPinData() { // with a Dir, CanOverlay has just asked
 		kind = Landlock
 	}
-	launcher := []string{launcherName, string(kind), strconv.FormatUint(t.Tag, 10), t.Dir, t.Scratch}
+	launcher := []string{launcherName, string(kind), fmt.Sprint(t.Tag), fmt.Sprint(t.holder), t.Dir, t.Scratch}
 	cmd.Args = slices.Concat(launcher, t.Own, []string{"--"}, existing(s.hidden), []string{"--", cmd.Path}, cmd.Args)
 	cmd.Path = "/proc/self/exe"
 	if kind != Namespaces {

@@ -25,3 +25,18 @@ func (s *Sandbox) Hides(*os.File) bool { return false }
 
 // OwnGroup starts a child in a process group of its own. Here it cannot be made to die with its parent.
 func OwnGroup() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+// CanOverlay is never so here.
+func (*Sandbox) CanOverlay(_, _ string) bool { return false }
+
+// An Overlay does not exist here.
+type Overlay struct{ Upper string }
+
+// Hold has nothing to hold here.
+func Hold(*exec.Cmd, *Task) (*Overlay, error) { return &Overlay{}, nil }
+
+// Forget does nothing here.
+func (*Overlay) Forget() error { return nil }
+
+// Close does nothing here.
+func (*Overlay) Close() {}

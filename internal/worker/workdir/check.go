@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,6 +23,8 @@ func (d *Dir) check(m *mirror) (err error) {
 			if !d.intact(e) {
 				d.source.noteWritten(e.source)
 			}
+		case e.standIn && d.followed(e):
+			err = d.replaceStandIn(d.small.entryOf(e.source))
 		case d.used(e) && d.changedBehind(e.source):
 			d.source.noteWritten(e.source)
 			err = fmt.Errorf("%s was changed while the program used it, so each task now gets its own", e.source)
@@ -39,9 +42,23 @@ func (d *Dir) used(e *entry) bool {
 	if e.made == (stamp{}) {
 		return false // the name was the process's own first
 	}
-	var link unix.Stat_t
 	name, _ := filepath.Rel(d.home, e.source) // both are absolute
-	return d.source.named[name] || unix.Lstat(d.place(e.source), &link) != nil || link.Atim.Nano() != untouched
+	return d.source.named[name] || d.followed(e)
+}
+
+// followed reports whether a link shows that it was followed, read or removed.
+func (d *Dir) followed(e *entry) bool {
+	var link unix.Stat_t
+	return unix.Lstat(d.place(e.source), &link) != nil || link.Atim.Nano() != untouched
+}
+
+// replaceStandIn has later processes get a copy of a large entry. It says why this one's task does not count.
+func (d *Dir) replaceStandIn(entry string) error {
+	d.source.used.Store(entry, nil)
+	if !d.source.needs(entry) || d.small.left[entry] && slices.Contains(d.small.needed, entry) {
+		return errTooLarge(entry)
+	}
+	return fmt.Errorf("the program used a link in place of %s, so each task now gets a copy", entry)
 }
 
 // changedBehind reports whether a file, or one of those nearest to the top of a directory, has changed since Reset.

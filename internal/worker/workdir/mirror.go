@@ -26,6 +26,7 @@ func newMirror(source string) *mirror { return &mirror{source: source, entries: 
 type entry struct {
 	source  string
 	private bool
+	standIn bool // it is a link only because its source is large
 	below   *mirror
 	made    stamp // the link's or the copy's
 	copied  stamp // the source's, when it was copied
@@ -65,6 +66,13 @@ func (d *Dir) wantsPrivate(source string) bool {
 	return d.leadsHome(source) || d.small.has(source) || d.source.isPrivate(source)
 }
 
+func (d *Dir) needsRenewal(e *entry) bool {
+	if e.standIn && (!d.small.leaves(e.source) || d.followed(e)) {
+		return true
+	}
+	return e.private != d.wantsPrivate(e.source) || e.isCopy() && !d.intact(e) || e.isOldCopy()
+}
+
 // reset undoes all that a process has done to a mirror and those below it, and brings them up to date.
 func (d *Dir) reset(m *mirror) error {
 	place := d.place(m.source)
@@ -74,7 +82,7 @@ func (d *Dir) reset(m *mirror) error {
 		}
 	}
 	for name, e := range m.entries {
-		if e.private != d.wantsPrivate(e.source) || e.isCopy() && !d.intact(e) || e.isOldCopy() {
+		if d.needsRenewal(e) {
 			if err := d.drop(m, name); err != nil {
 				return err
 			}
@@ -184,6 +192,9 @@ func (d *Dir) list(m *mirror) error {
 // namesIn lists a directory. Of one that may only be passed through, it gives the names that are known.
 func (d *Dir) namesIn(dir string) (map[string]bool, error) {
 	names := map[string]bool{}
+	if d.overlaid && dir == d.home {
+		return names, nil
+	}
 	for path := d.home; path != d.top; path = filepath.Dir(path) {
 		if filepath.Dir(path) == dir {
 			names[filepath.Base(path)] = true
@@ -226,7 +237,7 @@ func (d *Dir) make(e *entry) error {
 		return err
 	}
 	err := markUntouched(place)
-	e.made = stampOf(unix.Lstat, place)
+	e.made, e.standIn = stampOf(unix.Lstat, place), d.small.leaves(e.source)
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,13 +14,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// To find, tar and cp, a link is not the file. So as many of dir's entries are copied as fit these bounds.
+// To find, tar and cp, a link is not the file. So dir's entries are copied, within these bounds unasked.
 const (
-	maxSmallPaths   = 256
-	maxLastingPaths = 4096 // see Source.Lasting; each path costs every task a few microseconds
-	maxSmallBytes   = 4 << 20
-	scratchShare    = 1000 // nor may one process's copies take more than this fraction of the scratch disk
-	maxSurveyed     = 16   // the most directories that are looked into and found too large
+	maxSmallPaths = 256
+	maxSmallBytes = 4 << 20
+	scratchShare  = 1000 // nor may one process's copies take more than this fraction of the scratch disk
+	maxSurveyed   = 16   // the most directories that are looked into and found too large
 )
 
 // A survey says which entries of a directory are small enough to copy.
@@ -30,13 +30,28 @@ type survey struct {
 	bytes int64
 	// tooLarge has the directories of too many paths, which are not looked into again while they stay the same.
 	tooLarge map[string]stamp
-	// whole says that no entry was too large.
-	whole bool
+	// left has the entries of home that are not copied in full.
+	left map[string]bool
+	// base and needed are what Source.enlarge made it from.
+	base   *survey
+	needed []string
 }
 
 func newSurvey(home string) *survey {
-	return &survey{home: home, dirs: map[string]stamp{}, files: map[string]bool{}, whole: true}
+	return &survey{home: home, dirs: map[string]stamp{}, files: map[string]bool{}, left: map[string]bool{}}
 }
+
+// entryOf is the entry of home that a path lies in. It is empty for a path outside home.
+func (v *survey) entryOf(path string) string {
+	rest, inside := strings.CutPrefix(path, strings.TrimSuffix(v.home, "/")+"/")
+	if !inside {
+		return ""
+	}
+	name, _, _ := strings.Cut(rest, "/")
+	return filepath.Join(v.home, name)
+}
+
+func (v *survey) leaves(path string) bool { return v.left[v.entryOf(path)] }
 
 func (v *survey) has(path string) bool {
 	_, isDir := v.dirs[path]
@@ -74,30 +89,32 @@ func (v *survey) holds(home string, room int64) bool {
 
 func roomFor(size int64) int64 { return size + int64(os.Getpagesize()) }
 
+// scratchSize is that of the disk which has the mirrors at root.
+func scratchSize(root string) int64 {
+	var disk syscall.Statfs_t
+	if syscall.Statfs(filepath.Dir(root), &disk) != nil || disk.Blocks == 0 {
+		return math.MaxInt64
+	}
+	return int64(disk.Blocks * uint64(disk.Bsize))
+}
+
 // survey returns that of the program's dir, for mirrors at root.
 func (s *Source) survey(home, root string) *survey {
-	var disk syscall.Statfs_t
-	room := int64(maxSmallBytes)
-	if syscall.Statfs(filepath.Dir(root), &disk) == nil && disk.Blocks > 0 {
-		room = min(room, int64(disk.Blocks*uint64(disk.Bsize)/scratchShare))
-	}
+	room := min(maxSmallBytes, scratchSize(root)/scratchShare)
 	last := s.surveyed.Load()
 	if last.holds(home, room) {
 		return last
 	}
-	v, paths := newSurvey(home), maxSmallPaths
+	v := newSurvey(home)
 	v.tooLarge = map[string]stamp{}
-	if s.Lasting {
-		paths = maxLastingPaths
-	}
 	v.noteDir(home)
 	scratch, _ := filepath.EvalSymlinks(filepath.Dir(root)) // if it has gone, Reset fails anyway
 	for _, e := range s.ranked(home) {
 		path := filepath.Join(home, e.Name())
 		if !e.IsDir() {
-			v.whole = v.add(path, paths, room) && v.whole
-		} else if v.passesOver(path, scratch, last) || !v.add(path, paths, room) {
-			v.whole, v.tooLarge[path] = false, stampOf(unix.Stat, path)
+			s.add(v, path, maxSmallPaths, room)
+		} else if v.passesOver(path, scratch, last) || !s.add(v, path, maxSmallPaths, room) {
+			v.left[path], v.tooLarge[path] = true, stampOf(unix.Stat, path)
 		}
 	}
 	s.surveyed.Store(v)
@@ -119,19 +136,26 @@ func (s *Source) ranked(home string) []fs.DirEntry {
 }
 
 // add takes an entry with all that is below it, unless those are too many. Files that find no room stay links.
-func (v *survey) add(top string, paths int, room int64) (fits bool) {
+func (s *Source) add(v *survey, top string, paths int, room int64) (fits bool) {
 	tree := newSurvey(top)
 	_ = filepath.WalkDir(top, func(path string, e fs.DirEntry, err error) error {
-		if fits = err == nil && v.paths()+tree.paths() < paths; !fits {
+		if fits = v.paths()+tree.paths() < paths; !fits {
 			return fs.SkipAll
+		}
+		if err != nil || e.IsDir() && s.Apart(path) {
+			delete(tree.dirs, path)
+			return fs.SkipDir
 		}
 		tree.note(path, e, room-v.bytes)
 		return nil
 	})
+	v.left[top] = true
 	if fits {
 		maps.Copy(v.dirs, tree.dirs)
 		maps.Copy(v.files, tree.files)
-		v.bytes, v.whole = v.bytes+tree.bytes, v.whole && tree.whole
+		if v.bytes += tree.bytes; !tree.left[top] {
+			delete(v.left, top)
+		}
 	}
 	return fits
 }
@@ -143,7 +167,7 @@ func (v *survey) note(path string, e fs.DirEntry, room int64) {
 	case err != nil || !info.Mode().IsRegular():
 		v.files[path] = false
 	case v.bytes+roomFor(info.Size()) > room:
-		v.files[path], v.whole = false, false
+		v.files[path], v.left[v.home] = false, true
 	default:
 		v.files[path], v.bytes = true, v.bytes+roomFor(info.Size())
 	}

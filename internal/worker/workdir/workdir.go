@@ -1,9 +1,11 @@
 // Package workdir gives each process of a program a working directory of its own, which looks like the program's `dir`.
 //
-// It is a mirror: a directory with a copy of each of dir's small entries (small.go), and a symbolic link to each other.
-// So what the process creates is its own. The directories above it are mirrors too, so that ".." leads where it should.
+// It is a mirror: a directory with a copy of each of dir's entries. So what the process creates is its own.
+// A dir that is not small (small.go) is shown by an overlay where that is possible (large.go).
+// The directories above it are mirrors of symbolic links, so that ".." leads where it should.
 //
-// A process can still write through a link, to a name that dir has already. Dir.Check finds that afterwards.
+// If the program names no dir, a large entry is a link too, until a task uses it. So is a link that dir has itself.
+// A process can write through such a link. Dir.Check finds that afterwards.
 // Later processes then get a copy of that file, or a mirror of that directory.
 package workdir
 
@@ -28,15 +30,20 @@ const (
 
 // A Source is one program's dir, and what has been learned of the entries that the program writes to.
 type Source struct {
-	// Lasting says that a process serves many tasks, and so can afford far more of dir's directories as real ones.
-	Lasting bool
+	// CanOverlay reports whether the program can be shown a directory by an overlay.
+	CanOverlay func(dir string) bool
+	// Apart reports whether a directory is one of Butterfly's own, which is never copied.
+	Apart func(dir string) bool
+	// Processes is how many of the program's may run at once.
+	Processes int
 
 	path   string
 	above  int
 	named  map[string]bool     // the paths within it that the command names
 	secret func(*os.File) bool // see NewSource
 
-	surveyed atomic.Pointer[survey]
+	surveyed, enlarged atomic.Pointer[survey]
+	used               sync.Map // has as keys the large entries that a task has used
 
 	mu      sync.Mutex
 	written map[string]time.Time // by path
@@ -78,7 +85,8 @@ type Dir struct {
 	root      string // where top's mirror is
 	top, home string // the highest directory that is mirrored, and the program's dir
 	tree      *mirror
-	small     *survey
+	small     *survey // says what is copied
+	overlaid  bool
 	stale     bool  // the process has read a copy whose source has changed since
 	began     int64 // when it was Reset, by fileClock, or zero during that
 }
@@ -98,20 +106,26 @@ func (d *Dir) Reset(root string) (string, error) {
 		d.home, d.top = home, filepath.Join(home, strings.Repeat("../", d.source.above))
 		d.tree = newMirror(d.top)
 	}
-	d.began, d.stale, d.small = 0, false, d.source.survey(home, root)
+	small := d.source.survey(home, root)
+	if overlaid := len(small.left) > 0 && d.source.CanOverlay(home); overlaid != d.overlaid {
+		d.overlaid, d.tree = overlaid, newMirror(d.top)
+	}
+	if d.began, d.stale, d.small = 0, false, small; !d.overlaid {
+		if err := d.enlarge(small); err != nil {
+			return "", err
+		}
+	}
 	err = d.reset(d.tree)
 	d.began = fileClock()
 	return d.place(home), err
 }
 
-// Linked returns the program's dir if some of its entries were too large to copy, and otherwise nothing.
-func (d *Dir) Linked() string {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.small.whole {
-		return ""
+func (d *Dir) enlarge(small *survey) error {
+	all, err := d.source.enlarge(small, d.root)
+	if err == nil {
+		d.small = all
 	}
-	return d.home
+	return err
 }
 
 // resolve follows links, since a new build is often installed by pointing one elsewhere.
@@ -141,7 +155,12 @@ func (d *Dir) leadsHome(path string) bool {
 func (d *Dir) Refresh() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.small = d.source.survey(d.home, d.root)
+	if d.overlaid {
+		return nil
+	}
+	if err := d.enlarge(d.source.survey(d.home, d.root)); err != nil {
+		return err
+	}
 	return d.refresh(d.tree)
 }
 

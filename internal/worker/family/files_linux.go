@@ -1,0 +1,29 @@
+package family
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// OpenFiles lists the paths that the processes have open, have mapped, or work in.
+func (f *Family) OpenFiles() (paths []string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, pid := range f.members() {
+		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // it may have gone
+		for _, link := range append(links, fmt.Sprintf("/proc/%d/cwd", pid)) {
+			if path, err := os.Readlink(link); err == nil {
+				paths = append(paths, path)
+			}
+		}
+		mapped, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
+		for line := range strings.Lines(string(mapped)) {
+			if at := strings.IndexByte(line, '/'); at >= 0 {
+				paths = append(paths, strings.TrimSuffix(line[at:], "\n"))
+			}
+		}
+	}
+	return paths
+}

@@ -1,0 +1,109 @@
+package worker
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
+
+// Bug 1080.
+func TestALargeDirIsRealFilesToEveryProgram(t *testing.T) {
+	t.Parallel()
+	spec := runsLines(t)
+	spec.Dir = t.TempDir()
+	makeLarge(t, filepath.Join(spec.Dir, "field"))
+	for i := range 300 {
+		write(t, filepath.Join(spec.Dir, "calib/gains", fmt.Sprint(i)), "", 0o600)
+	}
+	inEachConvention(t, spec, func(t *testing.T, spec cluster.Program) {
+		const line = "find calib/gains -type f | wc -l; stat -c %s field; tar c field | tar xO | wc -c; find . -type l"
+		if got := newBench(t, spec, t.TempDir()).shell(t, line); got != "300\n5242880\n5242880\n" {
+			t.Errorf("it found %q", got)
+		}
+	})
+}
+
+func TestAProgramReadsFromALargeDirAsThatChanges(t *testing.T) {
+	t.Parallel()
+	const keeps = `kept = open("calib/kept")`
+	spec := served(t, keeps, `lambda task: subprocess.check_output(task.parameters["line"], shell=True)`)
+	inEachConvention(t, spec, func(t *testing.T, spec cluster.Program) {
+		spec.Dir = t.TempDir()
+		install := func(name, text string) {
+			write(t, filepath.Join(spec.Dir, name+".new"), text, 0o600)
+			assert.Must(0, os.Rename(filepath.Join(spec.Dir, name+".new"), filepath.Join(spec.Dir, name)))
+		}
+		makeLarge(t, filepath.Join(spec.Dir, "field"))
+		for _, name := range []string{"calib/kept", "replaced", "database"} {
+			install(name, "old")
+		}
+		b := newBench(t, spec, t.TempDir())
+		for _, name := range []string{"added", "replaced", "database", "calib/kept"} {
+			b.shell(t, "cat added replaced; cat <>database") // SQLite too opens for writing what it only reads
+			install(name, "new")
+			if got := b.shell(t, "cat "+name); got != "new" {
+				t.Errorf("%s reads %q", name, got)
+			}
+		}
+	})
+}
+
+func TestAResidentProgramOutlastsANewFileInALargeDir(t *testing.T) {
+	t.Parallel()
+	spec := runsLines(t)
+	spec.Resident, spec.Dir = true, t.TempDir()
+	makeLarge(t, filepath.Join(spec.Dir, "field"))
+	b := newBench(t, spec, t.TempDir())
+	first := b.shell(t, "cat run2; : >own; echo $PPID")
+	makeLarge(t, filepath.Join(spec.Dir, "run2"))
+	if got := b.shell(t, "stat -c %s run2; echo $PPID"); got != "5242880\n"+first {
+		t.Errorf("after process %s came %q", first, got)
+	}
+}
+
+func TestADirThatCanNeitherBeMountedNorCopiedIsRefused(t *testing.T) {
+	t.Parallel()
+	spec := script("find . -type f")
+	spec.Unconfined, spec.Dir = true, t.TempDir()
+	b := newBench(t, spec, t.TempDir())
+	disk := assert.Must(b.programs.scratch.measure())
+	write(t, filepath.Join(spec.Dir, "huge"), "", 0o600)
+	assert.Must(0, os.Truncate(filepath.Join(spec.Dir, "huge"), disk.blocks*disk.blockSize))
+	report, _ := b.try(t.Context(), "p", "a", protocol.Job{})
+	if report.State != work.Returned || !strings.Contains(report.Error, "absolute path") {
+		t.Errorf("the attempt is %s: %s", report.State, report.Error)
+	}
+	assert.Must(0, os.Truncate(filepath.Join(spec.Dir, "huge"), 1))
+	if got := b.shell(t, ""); got != "./huge\n" {
+		t.Errorf("once the file was small, it found %q", got)
+	}
+}
+
+// withoutDir is an unconfined program with no dir, whose worker was started beside a large file.
+func withoutDir(t *testing.T) bench {
+	t.Chdir(t.TempDir())
+	makeLarge(t, assert.Must(filepath.Abs("field")))
+	spec := script(`eval "$BUTTERFLY_PARAM_LINE"`)
+	spec.Unconfined = true
+	return newBench(t, spec, t.TempDir())
+}
+
+func TestATaskThatReadALinkInPlaceOfAFileIsRepeatedWithTheFile(t *testing.T) {
+	if got := withoutDir(t).shell(t, "tar c field | tar xO | wc -c"); got != "5242880\n" {
+		t.Errorf("the archive has %q bytes", got)
+	}
+}
+
+// It is expected to fail: see journal/bug-1080-links-are-not-files.md.
+func TestAProgramWithNoDirFindsALargeFileThatItNeverOpens(t *testing.T) {
+	if withoutDir(t).shell(t, "find . -type f") != "./field\n" {
+		t.Skip("expected to fail: it is a link, and Linux leaves no sign of a look at one")
+	}
+}

@@ -1,0 +1,81 @@
+package workdir
+
+import (
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxLargePaths bounds a copy of a large dir. Each path costs every task some tens of microseconds.
+const maxLargePaths = 100_000
+
+func errTooLarge(path string) error {
+	return fmt.Errorf("%s is too large to copy into a working directory, and no overlay can show it to this program: "+
+		"give the program a smaller `dir`, and have it name large files by an absolute path", path)
+}
+
+// needs reports whether a large entry of dir is to be copied. All are, if the program names its dir.
+// Otherwise that is wherever the worker was started, and only those are copied that a task has used.
+func (s *Source) needs(entry string) bool {
+	_, used := s.used.Load(entry)
+	return (s.path != "" || used) && filepath.Dir(entry) != "/" // the root has /proc and /sys
+}
+
+// enlarge adds to a survey of the small entries those large ones that are needed, as far as they fit.
+func (s *Source) enlarge(small *survey, root string) (*survey, error) {
+	needed := slices.DeleteFunc(slices.Sorted(maps.Keys(small.left)), func(e string) bool { return !s.needs(e) })
+	if len(needed) == 0 {
+		return small, nil
+	}
+	room := scratchSize(root) / 2 / int64(max(s.Processes, 1))
+	last := s.enlarged.Load()
+	if last != nil && last.base == small && slices.Equal(last.needed, needed) && last.holds(small.home, room) {
+		return last, nil
+	}
+	v := &survey{
+		home: small.home, dirs: maps.Clone(small.dirs), files: maps.Clone(small.files), left: maps.Clone(small.left),
+		bytes: small.bytes, base: small, needed: needed,
+	}
+	for _, entry := range needed {
+		if s.add(v, entry, maxLargePaths, room); v.left[entry] && s.path != "" {
+			return nil, errTooLarge(v.home)
+		}
+	}
+	s.enlarged.Store(v)
+	return v, nil
+}
+
+// Overlaid returns the program's dir if an overlay of that is to be mounted on the working directory, which is empty.
+func (d *Dir) Overlaid() string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.overlaid {
+		return ""
+	}
+	return d.home
+}
+
+// HidesAChange reports whether an overlay that has just forgotten what it can may still show an old file of dir:
+// one that a process has open, or that was copied to the upper layer when it was opened for writing.
+func (d *Dir) HidesAChange(open []string, upper string) (hides bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	changed := func(name string) bool { return stampOf(unix.Lstat, filepath.Join(d.home, name)).changed >= d.began }
+	shown, _ := filepath.EvalSymlinks(d.place(d.home)) // Outdated finds out if it has gone
+	for _, path := range open {
+		name, inDir := strings.CutPrefix(path, shown+"/")
+		for ; inDir && name != "."; name = filepath.Dir(name) {
+			hides = hides || changed(name)
+		}
+	}
+	_ = filepath.WalkDir(upper, func(path string, e fs.DirEntry, err error) error {
+		hides = hides || err == nil && !e.IsDir() && changed(strings.TrimPrefix(path, upper))
+		return nil
+	})
+	return hides
+}
