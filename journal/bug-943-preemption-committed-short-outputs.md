@@ -23,6 +23,13 @@ With the worker told 950 ms after its programs, 0 of 8 outputs were short.
 **Tests.** `TestWhichProgramsMayHideAStop`, `TestASuccessIsHandedBackIfTheWorkerGetsASignalAfterIt`, `TestAHeldAttemptFreesItsSlotAndGivesNoResultYet`, and `TestSlurmsSignalsCutNoOutputShort` with the real Slurm.
 None was run against the old code: three use new names, and the last is a race there.
 
-**Left.** A shell or Python script that catches only SIGINT is not held. A signal that never reaches the worker cannot be known of. A handler that lives only between two looks is missed, until it has been seen once.
-A shell that hides its child's death, as in `reco | cat`, is not held either (bug 1086): a tester got 2 of 4 outputs empty by signalling its processes 5 ms apart. To hold all that have children would delay every wrapper.
-A warning that goes to the worker alone makes the running tasks of a catching program repeat needlessly.
+**Bug 1086.** A shell that hid its child's death, as in `reco | cat`, was not held: a tester got 2 of 4 outputs empty by signalling its processes 5 ms apart. Two rules mend that.
+
+- A signal at the worker now voids every task that was running, whatever its program seems to catch. That costs no wait, but a warning that goes to the worker alone repeats them needlessly.
+- The worker keeps a pidfd for each process that a look finds. Since Linux 6.15 that gives the status of a process that another has reaped. A death by one of the signals holds the success. So does one of unknown cause, so on older kernels every wrapper waits.
+
+`TestAnOutputThatASignalCutShortInAPipelineIsMadeAgain` and `TestAShellThatHidesAChildsDeathIsHeld` failed first. No older kernel was tried.
+We also weighed a sentinel process, which is signalled no sooner than the worker, and starting programs with SIGINT ignored, which would hang a script that stops a helper with it.
+
+**Left.** Each of these needs a worker that hears only after the output has been stored and reported: Python that catches only `KeyboardInterrupt`, and a handler or a killed child that lived only between two looks.
+To hold every success would end them all, by one condition less in `hold`, but programs that catch nothing are not to wait. A signal that never reaches the worker cannot be known of.

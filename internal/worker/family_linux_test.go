@@ -87,6 +87,9 @@ func TestWhichProgramsMayHideAStop(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			p := allowing(t, c.spec)
+			if (name == "a shell" || name == "Python") && !kernelTellsExitStatuses() { // Python may be behind a shim
+				t.Skip("this kernel does not say how a child ended, so any program with one is held")
+			}
 			for range 2 { // the second time, the build is known and the process is new
 				task := frameOf("")
 				if _, err := p.run(t.Context(), "p", task); err != nil || task.process.mayHideAStop() != c.held {
@@ -96,6 +99,12 @@ func TestWhichProgramsMayHideAStop(t *testing.T) {
 			}
 		})
 	}
+}
+
+func kernelTellsExitStatuses() bool {
+	var major, minor int
+	fmt.Sscanf(string(assert.Must(os.ReadFile("/proc/sys/kernel/osrelease"))), "%d.%d", &major, &minor)
+	return major > 6 || major == 6 && minor >= 15
 }
 
 func TestASuccessIsHandedBackIfTheWorkerGetsASignalAfterIt(t *testing.T) {

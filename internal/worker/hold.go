@@ -28,7 +28,7 @@ func (p *programs) hearSignals() (stop func()) {
 	go func() {
 		for s := range heard {
 			p.signals.Add(1)
-			p.log.Info("got a signal, so the programs that catch it must do their tasks again", "signal", s.String())
+			p.log.Info("got a signal, so the tasks that are running will be done again", "signal", s.String())
 		}
 	}()
 	return func() {
@@ -42,17 +42,20 @@ func (p *programs) hearSignals() (stop func()) {
 func (p *process) mayHideAStop() bool { return p.build.catches.Load() || p.family.MayHideAStop() }
 
 // toldToStop reports whether none of a process's outputs can be trusted any more.
+// That holds for any process, since a look can miss a handler or a child.
 func (p *programs) toldToStop(proc *process) bool {
-	return p.signals.Load() != proc.signalsBefore && proc.mayHideAStop()
+	return p.signals.Load() != proc.signalsBefore
 }
 
 // hold returns what to report of an attempt that has finished, once that is known. Its slots are free meanwhile.
 func (w *worker) hold(ctx context.Context, l *lease, finished work.Report) work.Report {
-	if l.madeBy == nil || !l.madeBy.mayHideAStop() {
+	if l.madeBy == nil {
 		return finished
 	}
-	w.report(l, work.Report{Lease: finished.Lease, State: work.Running, Held: true})
-	clock.Sleep(ctx, timing.StopNotice)
+	if l.madeBy.mayHideAStop() {
+		w.report(l, work.Report{Lease: finished.Lease, State: work.Running, Held: true})
+		clock.Sleep(ctx, timing.StopNotice)
+	}
 	if w.programs.toldToStop(l.madeBy) {
 		return ended(finished.Lease, "", fmt.Errorf("%w: the worker got it too", errSignalled))
 	}

@@ -16,10 +16,41 @@ func TestAnOutputThatASignalCutShortIsMadeAgain(t *testing.T) {
 	}
 }
 
-// Bug 1086. It is expected to fail: see journal/bug-943-preemption-committed-short-outputs.md.
+// Bug 1086.
 func TestAnOutputThatASignalCutShortInAPipelineIsMadeAgain(t *testing.T) {
 	if !isWholeAfterASignal(t, `sh -c '`+signalledOnce+`' | cat`) {
-		t.Skip("expected to fail: the empty output was committed")
+		t.Error("the empty output was committed")
+	}
+}
+
+// Bug 1086. The worker may hear of the signal only after the program has ended.
+func TestAShellThatHidesAChildsDeathIsHeld(t *testing.T) {
+	t.Parallel()
+	for _, line := range []string{
+		`sh -c 'sleep 3; kill $$' | cat`, `x=$(sh -c 'sleep 3; kill -USR1 $$'); true`,
+		`trap 'exit 0' INT; (sleep 3; kill -INT 0) & env --default-signal sleep 60`,
+	} {
+		t.Run(line, func(t *testing.T) {
+			t.Parallel()
+			task := frameOf("")
+			_, err := allowing(t, script(line)).run(t.Context(), "p", task)
+			if err != nil || !task.process.mayHideAStop() {
+				t.Errorf("its success is not held: %v", err)
+			}
+		})
+	}
+}
+
+// It is expected to fail: see journal/bug-943-preemption-committed-short-outputs.md.
+func TestAPythonProgramThatCatchesKeyboardInterruptIsHeld(t *testing.T) {
+	t.Parallel()
+	const catches = "try: signal.raise_signal(signal.SIGINT)\nexcept KeyboardInterrupt: pass"
+	task := frameOf("")
+	if _, err := allowing(t, served(t, catches, "lambda task: task.data")).run(t.Context(), "p", task); err != nil {
+		t.Fatal(err)
+	}
+	if !task.process.mayHideAStop() {
+		t.Skip("expected to fail: it looks like every other Python program")
 	}
 }
 

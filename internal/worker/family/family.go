@@ -24,8 +24,9 @@ type Family struct {
 	mayCatch map[int]bool // those that seemed to have one when they were last seen
 	outlived map[int]bool // the orphans that the first process left running
 	aside    map[int]bool // those whose standard output was one of Sinks when they were last seen
+	followed map[int]int  // the pidfds of those that have been seen, and not yet seen to end
 	failure  error
-	stopped  bool // an orphan has died of a signal of preemption
+	stopped  bool // one has died of a signal of preemption, or may have
 }
 
 // Catches reports whether one of the processes has been seen with a handler for a signal of preemption.
@@ -39,6 +40,7 @@ func (f *Family) Catches() bool {
 func (f *Family) MayHideAStop() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.noteDeaths()
 	return f.catches || f.stopped || len(f.mayCatch) > 0
 }
 

@@ -27,3 +27,5 @@ func Sweep() {}
 
 // OpenFiles knows of none here.
 func (*Family) OpenFiles() []string { return nil }
+
+func (*Family) noteDeaths() {}

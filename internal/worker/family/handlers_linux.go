@@ -23,7 +23,9 @@ func (f *Family) Look() {
 	defer f.mu.Unlock()
 	members := f.members()
 	maps.DeleteFunc(f.aside, func(pid int, _ bool) bool { return syscall.Kill(pid, 0) == syscall.ESRCH })
+	f.noteDeaths()
 	for _, pid := range members {
+		f.follow(pid)
 		f.noteHandlers(pid, statusOf(pid))
 		if out, err := os.Stat(fmt.Sprintf("/proc/%d/fd/1", pid)); err == nil {
 			f.aside[pid] = slices.ContainsFunc(f.Sinks, func(s os.FileInfo) bool { return os.SameFile(s, out) })

@@ -37,7 +37,9 @@ var ownLimit = sync.OnceValue(func() (limit unix.Rlimit) {
 // New returns a family that has yet to Start.
 func New() *Family {
 	tag := min(ownLimit().Cur, 1<<62) - made.Add(1)
-	return &Family{Tag: tag, mayCatch: map[int]bool{}, outlived: map[int]bool{}, aside: map[int]bool{}}
+	return &Family{
+		Tag: tag, mayCatch: map[int]bool{}, outlived: map[int]bool{}, aside: map[int]bool{}, followed: map[int]int{},
+	}
 }
 
 // Start starts the first process, which must get a process group of its own.
@@ -125,6 +127,7 @@ func (f *Family) Orphans() (left int, busy bool, failure error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	orphans := f.reap()
+	f.noteDeaths()
 	for _, pid := range orphans {
 		s := statusOf(pid)
 		busy = busy || !s.asleep
@@ -138,6 +141,7 @@ func (f *Family) Orphans() (left int, busy bool, failure error) {
 // End leaves what remains of the family to Sweep, and reports whether nothing does. It is called after Wait.
 func (f *Family) End() (gone bool) {
 	left, _, _ := f.Orphans()
+	f.unfollow()
 	families.Delete(f)
 	return left == 0
 }
