@@ -9,4 +9,7 @@ its own site was 7.3 ms away, and the other 14 µs. With the queue idle, it star
 
 **The mend.** The refusal stays, since it costs only time. Its message now names both causes, with the cure for each. `TestAStoreThatStandsAtTheOtherSiteIsFoundOut` asks for that, and failed before.
 
-**What is left.** A store does not start while the queue to its own site is at least 2 ms, and ten times the other site's round trip. For sites that are 20 ms apart, that is 200 ms.
+**The second mend.** A queue can only lengthen a round trip. So a store is now refused only if the other site is also under 2 ms away, which no queue can feign for sites that are further apart than that.
+One more case of that test failed first.
+
+**What is left** belongs to the limit of bug 703. Between sites that are under 2 ms apart, a store still does not start while such a queue stands. systemd tries it again every second.

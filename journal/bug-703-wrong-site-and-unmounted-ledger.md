@@ -25,6 +25,10 @@ Before a store opens its disks, it times handshakes with up to seven machines of
 Addresses of its own machine are not counted, so a cluster on one machine is never refused. `TestAStoreThatStandsAtTheOtherSiteIsFoundOut` has the rule.
 It costs up to half a second at each start while a machine of the site is unreachable, and a line in each measured machine's log about a connection that ended before TLS.
 
-**What is left.** Sites under 2 ms apart cannot be told apart, and nor can anything on one machine. A store that starts while either site is wholly unreachable is not checked until its next start.
-Refusing it then would keep a site from restarting while the other is dark.
+**A store that starts while a site is silent** must run, or a site could not restart while the other is dark. It was then not checked until its next start.
+It now checks again every 10 s until both have answered, and stops if it is misplaced (`TestAStoreThatStartsWhileASiteIsDarkIsCheckedWhenThatReturns`, which failed first).
+Until then its copies count for the wrong site. To count none from an unchecked store would stop all saving at a site that restarts beside a dark one.
+
+**The limit.** Sites under 2 ms apart cannot be told apart, and nor can anything on one machine. Which room a machine stands in then shows in no packet.
+The only source is a person, whom the cluster file has asked already. A list of each site's networks would ask again, but sites that near often share their networks.
 The refusal has not been tried over a real distance: the kernel that we had cannot delay packets.

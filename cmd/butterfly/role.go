@@ -24,10 +24,8 @@ func init() {
 
 // runStore makes sure of a store's location before the store claims its disks for it.
 func runStore(ctx context.Context, n *node.Node) error {
-	if err := store.CheckLocation(ctx, n.Config.Now(), n.Self, wire.RoundTrip); err != nil {
-		return err
-	}
-	return store.Run(ctx, n)
+	run := func(ctx context.Context) error { return store.Run(ctx, n) }
+	return store.InItsPlace(ctx, n.Config.Now(), n.Self, wire.RoundTrip, run)
 }
 
 // addRole adds the command that runs a node of one role.

@@ -6,8 +6,11 @@ import (
 	"time"
 )
 
+// SameMachine is the RoundTrip to an address of this machine's own.
+const SameMachine time.Duration = -1
+
 // RoundTrip is how long the kernel found a TCP handshake with an address to take. A busy process at either end does
-// not lengthen that. It is 0 if nothing answers, if the address is this machine's own, or if the system does not say.
+// not lengthen that. It is 0 if nothing answers, or if the system does not say.
 func RoundTrip(ctx context.Context, addr string) time.Duration {
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 	if err != nil {
@@ -16,7 +19,7 @@ func RoundTrip(ctx context.Context, addr string) time.Duration {
 	defer conn.Close()
 	peer := conn.RemoteAddr().(*net.TCPAddr).IP
 	if peer.IsLoopback() || peer.Equal(conn.LocalAddr().(*net.TCPAddr).IP) {
-		return 0
+		return SameMachine
 	}
 	return kernelRoundTrip(conn.(*net.TCPConn))
 }

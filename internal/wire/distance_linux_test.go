@@ -19,7 +19,7 @@ func TestTheKernelTimesAHandshakeButThisMachineHasNoDistance(t *testing.T) {
 	if kernelRoundTrip(conn) <= 0 {
 		t.Error("a new connection has no round trip")
 	}
-	if trip := RoundTrip(t.Context(), l.Addr().String()); trip != 0 {
+	if trip := RoundTrip(t.Context(), l.Addr().String()); trip != SameMachine {
 		t.Errorf("this machine is %v away", trip)
 	}
 }
