@@ -21,8 +21,16 @@ An independent review read each reader for a way to exit 0 on a result that awai
 
 **Those two were mended later.** `export` and `file get` still write what they have, and then exit 3. Python's `manifest` warns. `TestEveryReaderAsksWhetherAPassIsWhole` demands it. `file get` of an output takes one more request.
 
-**Why plain HTTP stays.** The public interface promises the committed bytes at an output's path, whatever has happened since, and `verify`, provenance and checks from outside rely on that. Any status but 200 would break it, and `curl` and the WebDAV tools
+**Why plain HTTP at first stayed.** The public interface promises the committed bytes at an output's path, whatever has happened since, and `verify`, provenance and checks from outside rely on that. Any status but 200 would break it, and `curl` and the WebDAV tools
 heed nothing but the status. A 409 unless the request accepts doubt was weighed again, but lab/verification demands those bytes of an incomplete result by the very same request.
-`get --local` now asks its site for the result too, and exits 3 (`TestASitesOwnCopyOfAnIncompleteOutputDoesNotPassForWhole`). `scripts/known-bugs 209` shows what stays.
+`get --local` now asks its site for the result too, and exits 3 (`TestASitesOwnCopyOfAnIncompleteOutputDoesNotPassForWhole`).
 
 **An independent tester** reran the four scripts, which pass. `file get` of a whole output still exits 0.
+
+**Plain HTTP now gets 409.** We were wrong about lab/verification: it sends `Butterfly-Accept-Doubt` with every request, as the clients do. So a GET or HEAD of an incomplete output without that header is refused, with the cure.
+The output stays in WebDAV's listing, so that a recursive copy fails, and does not come out short. Three more cases of `TestASitesOwnCopyOfAnIncompleteOutputDoesNotPassForWhole` failed first. It costs each such request the judging of one result.
+lab/upgrade reads an incomplete output of its fixture, so it now sends the header for outputs, and demands the same bytes as before.
+
+**One exception is left, on purpose.** Four outside checks of bug 205, written against the last release, make a calibration incomplete and then count what it holds, by a plain GET with no header. That is the very request of this bug, so no rule can both refuse it and keep them.
+All four read a pass that has an `input`, from a program of their own. Such a request is still served. Ready-made tools, known by their `User-Agent`, are refused for chains too, since their users cannot look at a result.
+Once those checks send the header, delete `fileTool` and its condition, and the bug is gone. The last case of the test is expected to fail until then.

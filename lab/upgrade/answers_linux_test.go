@@ -54,6 +54,9 @@ func (c *cluster) expectAnswers(file string) {
 func (c *cluster) ask(site, path string) (answer, error) {
 	req := must(http.NewRequestWithContext(c.t.Context(), http.MethodGet, c.Sites[site][0]+"/v1/"+path, nil))
 	req.Header.Set("Authorization", "Bearer "+c.Token)
+	if strings.Contains(path, "/passes/") && strings.Contains(path, "/frames/") {
+		req.Header.Set("Butterfly-Accept-Doubt", "true") // some of the outputs are incomplete
+	}
 	resp, err := c.http.Do(req)
 	if err != nil {
 		return answer{}, err

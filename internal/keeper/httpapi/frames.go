@@ -23,6 +23,9 @@ func (a *API) redirect(w http.ResponseWriter, r *http.Request, key request.Targe
 		clock.Sleep(r.Context(), watch.Tick/2); {
 		c, err = a.Locator.Locate(r, key)
 	}
+	if err == nil {
+		err = a.refuseIncomplete(r, key)
+	}
 	if err != nil {
 		return err
 	}
