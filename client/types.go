@@ -241,6 +241,11 @@ type Pass struct {
 	Distrusted bool `json:"distrusted,omitempty"`
 	// FileIncomplete says that one of its Files is an incomplete output, and so all its results are incomplete. Only Client.Pass says it.
 	FileIncomplete bool `json:"file_incomplete,omitempty"`
+	// UnknownFiles are those of its Files whose results are no longer known, so that nothing shows whether they were
+	// incomplete. BuildUnverified says that the cluster file lists no `build` for its program, so that two versions may
+	// share a ProgramID. Only Client.Pass says either.
+	UnknownFiles    []string `json:"unknown_files,omitempty"`
+	BuildUnverified bool     `json:"build_unverified,omitempty"`
 	// Stalled, if set, says why the pass cannot go on.
 	Stalled string `json:"stalled,omitempty"`
 	// Conflict says that the pass is stalled because it began otherwise than its run was opened, or because two runs share its number.

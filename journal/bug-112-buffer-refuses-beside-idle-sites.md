@@ -29,3 +29,6 @@ The figures in docs/scale.md are from before this, and we did not measure them a
 
 **What keeping the whole upload cost.** `butterfly-lab bench` with 50 MB frames was run three times, in turn with the build from before all these mends. The medians are 8.70 CPU seconds a gigabyte against 8.62, and 0.73 GB/s for both.
 The buffer's peak memory rose from 466 to 574 MB. The rate over the floor fell from 0.81 to 0.74, since the floor ran faster beside the new build. Other mends are in those figures too.
+
+**The 500 on a starved machine,** by reading, since that play's logs are gone. A relayed frame is acknowledged only once two stores have it. If they have not confirmed within `timing.Relay`, `relay` tries the disk again, and then answers 500 with "send it again".
+At a load of a thousand, stores can be that slow. A 201 would then be false, and a refusal would be for good though a store may have the frame. So 500 is the right answer, and a sender that can wait longer says so with `?wait`.

@@ -29,4 +29,8 @@ Demanding a version everywhere would break every plain HTTP program. So it is de
 Dating a request by when its connection was opened was weighed, and fails for a proxy that holds the request and connects later.
 `TestADeletionWithoutAVersionDoesNotUndoAnUndeletion` and `TestALateRevocationWithoutAVersionSparesTheSuccessor` failed before.
 
-**What stays.** A DELETE that is held up for longer than the grace, and a late end, reopening or command to a pass without a version.
+**A third case.** A late `switch-build` or `accept-failures` has results committed for good. Without a version they now get 428, once a switch has overruled an earlier switch or an acceptance.
+`TestARequestWithoutAVersionDoesNotUndoASwitchOfBuild` failed before.
+
+**What stays.** A late pause, resumption or undeletion without a version, and a DELETE that is held up for longer than a whole grace. Each has the very bytes of a new request, to which the interface promises success.
+Each shows in `status` or `run list`, and can be undone: the DELETE begins a new grace. A late end or reopening without a version stays too.

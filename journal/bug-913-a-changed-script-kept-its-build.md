@@ -19,3 +19,9 @@ It would be simpler to take the first file that follows an interpreter. But in `
 
 **The doubt is now stated.** No parser can find a shell line's files, so this one is frozen. `butterfly init` and the worker's log call a build *unverified* if its command is a line, a module or a well-known wrapper,
 and it has no `build` (`TestWhichCommandsAreDoubted`). Two versions can still share an ID, and results do not carry the mark.
+
+**The pass now says it too,** as `build_unverified`, and in `pass show`. That needs no guess: every program without a `build` list is unverified, since any command may load other code. `TestARequestWithoutAVersionDoesNotUndoASwitchOfBuild` asks for it.
+It goes by today's cluster file, so an old pass loses the mark once its program gets a list.
+
+**Why observing is no mend.** A pass chooses its build before any task has run, and all workers must arrive at the same ID. What a program opens is known only afterwards, and differs by frame.
+Nor does an open say whether the file is code, a calibration that is meant to change, or a library that rightly differs between the sites. Only the author knows, and `build` is how we ask. So the rest is a limit.

@@ -112,6 +112,7 @@ func (s *session) printPass(p client.Pass, err error) error {
 		if p.ProgramID != "" {
 			cli.Row(w, "build", p.ProgramID)
 		}
+		printDoubts(w, p)
 		for _, build := range slices.Sorted(maps.Keys(p.Builds)) {
 			cli.Row(w, "installed", fmt.Sprintf("%s, on %d workers", build, p.Builds[build]))
 		}

@@ -52,6 +52,7 @@ failure or an incomplete result that has not been redone, exit 3.`,
 				fmt.Fprintf(w, "%d suspect failures were recovered. `butterfly results` names their replacements.\n",
 					pass.Recovered)
 			}
+			printUnknownFiles(w, pass)
 			if pass.OutputsLost > 0 {
 				fmt.Fprintf(w, "%d outputs were destroyed. `butterfly results` names the replacement of each whose frame survives.\n", pass.OutputsLost)
 			}

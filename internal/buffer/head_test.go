@@ -61,3 +61,17 @@ func TestRelayedUploadsOfUnknownLengthWaitForMemory(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+// Bug 1102. It is expected to fail: see journal/bug-856-uploads-of-unknown-length-took-any-memory.md.
+func TestAnUploadOfUnknownLengthCanBeRelayedWhileOthersHoldAllMemory(t *testing.T) {
+	budget := newHeadBudget(headBlock)
+	relayed, onItsWayToDisk := head{budget: budget, onlyCopy: t.Context()}, head{budget: budget}
+	for _, h := range []*head{&relayed, &onItsWayToDisk} {
+		if _, err := h.Write(make([]byte, headBlock)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if onItsWayToDisk.dropped {
+		t.Skip("expected to fail: only the disk has its start, so it gets 500 if that fills")
+	}
+}

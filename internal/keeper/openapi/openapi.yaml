@@ -294,6 +294,8 @@ components:
         complete: {type: boolean, description: "The run has ended, every frame has a result or is lost, and no output is unreadable. The pass is whole if, besides, no result has `redo`"}
         incomplete: {type: string, description: Why it is not complete}
         distrusted: {type: boolean, description: "A worker was distrusted after the pass began, so even the result of one frame may be incomplete"}
+        unknown_files: {type: array, items: {type: string}, description: "Those of its files whose results are no longer known, so that nothing shows whether they were incomplete. Only the answer about this one pass says it"}
+        build_unverified: {type: boolean, description: "The cluster file lists no `build` for its program, so two versions may share a program_id. Only the answer about this one pass says it"}
         file_incomplete: {type: boolean, description: "One of its files is an incomplete output, and so all its results are incomplete. Only the answer about this one pass says it"}
         stalled: {type: string, description: Why it cannot go on}
         conflict: {type: boolean, description: It is stalled because it began otherwise than its run was opened or because two runs share its number}
@@ -715,7 +717,7 @@ paths:
       - {$ref: "#/components/parameters/pass"}
       - {$ref: "#/components/parameters/stream"}
       - {$ref: "#/components/parameters/frame"}
-    get: {operationId: getOutput, summary: The bytes of a committed output, security: *read, parameters: &ofBytes [{$ref: "#/components/parameters/local"}, {$ref: "#/components/parameters/range"}], responses: *ofRead}
+    get: {operationId: getOutput, summary: The bytes of a committed output, security: *read, parameters: &ofBytes [{$ref: "#/components/parameters/local"}, {$ref: "#/components/parameters/range"}], responses: {<<: *ofRead, "409": {description: "The output is incomplete, and the request lacks Butterfly-Accept-Doubt: true", content: *problem}}}
 
   /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}/result:
     parameters: *output

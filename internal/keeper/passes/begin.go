@@ -29,12 +29,14 @@ func (m *Manager) GetPass(w http.ResponseWriter, r *http.Request, t request.Targ
 	}
 	begun, _ := m.db.Pass(t.Run, t.Pass)
 	pass.Only = begun.Only // too long for a list of passes
-	files, err := m.lineage.Inquire(t.Run).SoundnessOfFiles(r.Context(), begun)
+	inquiry := m.lineage.Inquire(t.Run)
+	files, err := inquiry.SoundnessOfFiles(r.Context(), begun)
 	if err != nil {
 		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether the pass's files are incomplete: %v",
 			err)
 	}
-	pass.FileIncomplete = !files.Sound
+	pass.FileIncomplete, pass.UnknownFiles = !files.Sound, inquiry.UnknownFiles()
+	pass.BuildUnverified = len(m.Config.Now().Programs[pass.Program].Build) == 0
 	return wire.WriteJSON(w, http.StatusOK, pass)
 }
 

@@ -88,6 +88,7 @@ func switchBuild(r *http.Request, pass client.Pass) (func(*results.Control), err
 	}
 	return func(c *results.Control) {
 		if c.ProgramID != wanted.ProgramID {
+			c.Switched, c.Overruled = true, c.Switched || c.AcceptFailures
 			// It was the old build's failures that were accepted.
 			c.ProgramID, c.AcceptFailures = wanted.ProgramID, false
 		}
@@ -145,7 +146,8 @@ func (m *Manager) commandControl(
 	err = m.changeControl(r.Context(), t, func(c *results.Control) {
 		next := *c
 		change(&next)
-		if overtaken = !p.HoldsAt(c.Commands) && next != *c; p.HoldsAt(c.Commands) {
+		holds := p.HoldsAt(c.Commands) && (p != request.Unconditional || !mayBeLateTwin(*c, next))
+		if overtaken = !holds && next != *c; holds {
 			*c = next
 			c.Commands++
 		}
@@ -154,6 +156,12 @@ func (m *Manager) commandControl(
 		return p.Refuse(w, version())
 	}
 	return err
+}
+
+// mayBeLateTwin reports whether a change could repeat a command that was overruled, and so commit unwanted results.
+// A late pause or resumption costs only time, and must stay open to plain HTTP.
+func mayBeLateTwin(now, next results.Control) bool {
+	return now.Overruled && (next.ProgramID != now.ProgramID || next.AcceptFailures != now.AcceptFailures)
 }
 
 func (m *Manager) changeControl(ctx context.Context, t request.Target, change func(*results.Control)) error {

@@ -31,6 +31,10 @@ type Control struct {
 	Discarded bool `cbor:"6,keyasint,omitempty"`
 	// Commands counts the commands that were carried out, so that one which arrives late can be told from a new one.
 	Commands uint64 `cbor:"7,keyasint,omitempty"`
+	// Switched says that a command has chosen the build.
+	// Overruled says that such a command has undone an earlier one, or an acceptance of failures.
+	Switched  bool `cbor:"8,keyasint,omitempty"`
+	Overruled bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Halted says why the pass takes no results at all, or is nil.

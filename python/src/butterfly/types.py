@@ -146,6 +146,8 @@ class Pass(Struct, frozen=True):
     file_incomplete: bool = False
     stalled: str | None = None
     waiting: str | None = None
+    unknown_files: list[str] = []
+    build_unverified: bool = False
 
 
 class Run(Struct, frozen=True):
