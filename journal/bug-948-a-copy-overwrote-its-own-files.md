@@ -10,7 +10,8 @@ A `pathlib.Path` or a tuple as the target raised `TypeError` or paired the wrong
 
 **Out of reach.** `simplecache` with `same_names=True` keeps one file for each last part, and does not ask the filesystem on a hit.
 
-The caches also have their own `get`, which never calls ours, and left 12 files of 48 (bug 1085, open).
+The caches also have their own `get`, which never calls ours, and left 12 files of 48 (bug 1085).
+We had thought that out of reach, but it calls our `expand_path`, and hands those very strings to our `get_file`. So where names repeat, the strings carry the directories to keep. Patching fsspec's classes would have changed other filesystems too.
 
 **What the first mend got wrong** (bug 1084). It refused any match that was a directory, and so `fs.get("runs/7/streams/**", "out/")`, which had copied all 48 files before.
 A directory is now refused only if something in it would be left out. And with `recursive=True`, fsspec passes over a listed path that does not exist; that is an error now.

@@ -75,11 +75,12 @@ def test_a_recursive_copy_passes_over_no_absent_path(fs: Any, tmp_path: Path, ab
         fs.get([f"runs/{RUN}/streams/s000", f"runs/{RUN}/streams/{absent}"], tmp_path, recursive=True)
 
 
-@pytest.mark.xfail(reason="bug 1085: fsspec's caches have their own `get`, which names a file by its last part")
-def test_a_copy_through_a_cache_gives_every_file(fs: Any, tmp_path: Path) -> None:
-    cached = fsspec.filesystem("simplecache", fs=fs, cache_storage=f"{tmp_path}/cache")
-    cached.get(fs.glob(f"runs/{RUN}/streams/*/frames/0"), f"{tmp_path}/out/")
-    assert len(files_in(tmp_path / "out")) == len(STREAMS)
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+@pytest.mark.parametrize("pattern", ["*/frames/*", "*"])
+def test_a_copy_through_a_cache_gives_every_file(fs: Any, tmp_path: Path, cache: str, pattern: str) -> None:
+    cached = fsspec.filesystem(cache, fs=fs, cache_storage=f"{tmp_path}/cache")
+    cached.get(fs.glob(f"runs/{RUN}/streams/{pattern}"), f"{tmp_path}/out/", recursive=pattern == "*")
+    assert files_in(tmp_path / "out") == {f"{s}/frames/{n}": data_of(RUN, s, n) for s in STREAMS for n in range(3)}
 
 
 def test_closed_files_hold_no_sockets(client: butterfly.Client, tmp_path: Path) -> None:

@@ -53,6 +53,16 @@ def _write_whole(path: Path, data: bytes) -> None:
         partial.unlink(missing_ok=True)
 
 
+class _Namesake(str):
+    """A path from a list in which names repeat, with the part that a copy must keep to tell it from the others."""
+
+    kept: str
+
+
+def _names_differ(paths: list[str]) -> bool:
+    return len({path.rpartition("/")[2] for path in paths}) == len(paths)
+
+
 class ButterflyFileSystem(AbstractFileSystem):
     """Takes the arguments of Client. Listings come from the catalog and the results, so that they can say what they lack."""
 
@@ -236,11 +246,21 @@ class ButterflyFileSystem(AbstractFileSystem):
             return
         else:
             sources = self._files_in(rpath, recursive, maxdepth)
-            names_differ = len({source.rpartition("/")[2] for source in sources}) == len(sources)
-            targets = other_paths(sources, make_path_posix(lpath), flatten=names_differ)
+            targets = other_paths(sources, make_path_posix(lpath), flatten=_names_differ(sources))
         if not len(sources) == len(targets) == len({os.path.realpath(target) for target in targets}):
             raise ValueError(f"{len(sources)} files need {len(sources)} different names to be copied to")
-        super().get(sources, targets, callback=callback, **options)
+        super().get([str(source) for source in sources], targets, callback=callback, **options)
+
+    def expand_path(self, path: Any, *arguments: Any, **options: Any) -> list[str]:
+        """The caches have their own `get`, which flattens a list. It calls only this and `get_file`, which undo that."""
+        found: list[str] = [str(each) for each in super().expand_path(path, *arguments, **options)]
+        files = [each for each in found if FILE.fullmatch(each)]
+        if isinstance(path, str) or _names_differ(files):
+            return found
+        parent, namesakes = os.path.commonpath(files), [_Namesake(each) for each in found]
+        for each in namesakes:
+            each.kept = each[len(parent) + 1 :] if FILE.fullmatch(each) else ""
+        return list(namesakes)
 
     def _files_in(self, paths: Any, recursive: bool, maxdepth: int | None) -> list[str]:
         found: list[str] = self.expand_path(paths, recursive=recursive, maxdepth=maxdepth)
@@ -255,6 +275,8 @@ class ButterflyFileSystem(AbstractFileSystem):
 
     def get_file(self, rpath: str, lpath: Any, **options: Any) -> None:
         """Copies a file whole, so that it is checked against its checksum before any of it is written."""
+        if isinstance(rpath, _Namesake) and "callback" in options:  # as `get` calls it
+            lpath = Path(lpath).parent / rpath.kept
         if not isinstance(lpath, str | os.PathLike) or not FILE.fullmatch(self._strip_protocol(rpath)):
             super().get_file(rpath, lpath, **options)
             return
