@@ -57,7 +57,8 @@ func TestAWorkersPlacesAtAKeeperDoNotGrowWithItsSlots(t *testing.T) {
 // answerBesideUnreadOnes fails if an answer of some size has to wait for five jobs that do not read theirs.
 func answerBesideUnreadOnes(t *testing.T, size int64) error {
 	p := newPair(t)
-	long, made := Method[bool, []byte]{Name: "long", Callers: []cluster.Role{cluster.Worker}}, make(chan context.Context, 5)
+	long := Method[bool, []byte]{Name: "long", Callers: []cluster.Role{cluster.Worker}}
+	made := make(chan context.Context, 5)
 	answer := make([]byte, answersShare-1024)
 	long.Serve(p.server, func(ctx context.Context, _ Peer, _ bool) ([]byte, error) {
 		defer func() { made <- ctx }()
@@ -80,7 +81,8 @@ func answerBesideUnreadOnes(t *testing.T, size int64) error {
 		conns = append(conns, conn)
 	}
 	for _, conn := range conns {
-		fmt.Fprintf(conn, "POST /rpc/long HTTP/1.1\r\nHost: x\r\n%s: %s\r\nContent-Length: 1\r\n\r\n\xf5", versionHeader, ownVersion[0])
+		fmt.Fprintf(conn, "POST /rpc/long HTTP/1.1\r\nHost: x\r\n%s: %s\r\nContent-Length: 1\r\n\r\n\xf5",
+			versionHeader, ownVersion[0])
 	}
 	for range conns {
 		select {

@@ -58,7 +58,8 @@ func TestANameCountsOnceAtAnyNumberOfKeepers(t *testing.T) {
 	for _, k := range w.keepers {
 		all.Merge(k.Census())
 	}
-	if v := all.Vote(w.now, "prompt", Vote{}, listed(4)); v.Build != "v1" || !v.Firm || all.Builds["prompt"]["a"].Len() != 1 {
+	v := all.Vote(w.now, "prompt", Vote{}, listed(4))
+	if v.Build != "v1" || !v.Firm || all.Builds["prompt"]["a"].Len() != 1 {
 		t.Errorf("%+v from %v", v, all)
 	}
 }
