@@ -157,7 +157,7 @@ func (w *world) passesFinished(k *process, r *runHistory, passes []client.Pass) 
 }
 
 func (w *world) passFinished(k *process, r *runHistory, pass client.Pass, passes []client.Pass) *Violation {
-	if !pass.Over() {
+	if !pass.Over() || pass.Complete && pass.Suspect > 0 {
 		if cure := cureFor(pass); cure != "" {
 			w.call(r, k, Command{At: w.now(), Site: k.location, Verb: cure, Run: r.number, Pass: pass.Name})
 		}
@@ -196,13 +196,16 @@ func (w *world) passFinished(k *process, r *runHistory, pass client.Pass, passes
 	return nil
 }
 
-// cureFor is what a person would do about a pass that is not over. Only a program that fails on most frames, or on all, should need them.
+// cureFor is what a person would do about a pass that is not over, or has suspect failures. Only a program that fails
+// on most frames, or on all, should need them to end a stall.
 func cureFor(pass client.Pass) Verb {
 	switch {
 	case pass.State == client.Paused:
 		return ResumePass
 	case pass.Conflict:
 		return AcceptParameters
+	case pass.Complete && !pass.Gathers(): // a chain's suspect failures must be settled unasked
+		return AcceptFailures
 	case pass.State != client.Stalled || pass.Parameters["fails"] == "" || pass.Parameters["fails"] == "never":
 		return ""
 	case pass.Done == pass.Failed || pass.Parameters["fails"] == "on-most":
