@@ -396,10 +396,10 @@ type NodeStatus struct {
 	// It must stay while it has CopiesLeft.
 	Draining   bool `json:"draining,omitempty"`
 	CopiesLeft int  `json:"copies_left,omitempty"`
-	// Foreign says that the node has a disk from before the cluster was wiped, and is ignored until that is
-	// set aside. SetAside lists the directories to which that was done, until somebody removes them.
-	Foreign  bool     `json:"foreign,omitempty"`
-	SetAside []string `json:"set_aside,omitempty"`
+	// Foreign says that the node is out of service, since it has disks of another incarnation of the cluster.
+	// ForeignDisks lists their directories, if it is known which incarnation is today's.
+	Foreign      bool     `json:"foreign,omitempty"`
+	ForeignDisks []string `json:"foreign_disks,omitempty"`
 	// Strangers are the stores and buffers that the node's cluster file has, and the keeper's, which was read earlier, lacks.
 	Strangers []string `json:"strangers,omitempty"`
 

@@ -115,7 +115,6 @@ func Run(ctx context.Context, n *node.Node) error {
 	b.tasks.Go(func() { b.recall(ctx) })
 	b.tasks.Go(func() { b.keepSaved(ctx) })
 	b.tasks.Go(func() { b.tidy(ctx) })
-	b.tasks.Go(func() { b.carryOver(ctx) })
 
 	h.Told = b.keepLater
 	h.Serve(n.Server, b.gauges)
@@ -147,11 +146,6 @@ func (b *buffer) followDisk(ctx context.Context, changed <-chan struct{}) {
 			b.Log.Error("cannot take charge of the frames on the disk", "error", err)
 		}
 	}
-}
-
-// carryOver takes charge again of the frames that this buffer took before it learned that its disk was from before a wipe.
-func (b *buffer) carryOver(ctx context.Context) {
-	b.storage.KeepCarryingOver(ctx, func(kept frame.Copy) { b.tell(func(c *custody.Custody) { c.Recover(time.Now(), kept) }) })
 }
 
 // recover takes charge of the frames that the disk has, oldest first, and of no others that are

@@ -101,6 +101,9 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 
 // take receives a frame once no other request has its name, and words the answer if it cannot.
 func (b *buffer) take(ctx context.Context, u *upload) (status int, sum frame.Sum, err error) {
+	if err := b.storage.Foreign(); err != nil {
+		return 0, sum, decline(u, err)
+	}
 	if u.elsewhere && (b.Self.Now().Draining || b.storage.Disk.Problem() != nil) {
 		return 0, sum, decline(u, errors.New("the buffer is draining, or its disk is out of service"))
 	}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 
@@ -30,6 +31,13 @@ func Open(dir string, opt Options) (d *Disk, err error) {
 	}
 	go d.reclaimUntilClosed()
 	return d, nil
+}
+
+// Exists reports whether a Disk has been made in a directory.
+func Exists(dir string) bool {
+	data, _ := os.Stat(filepath.Join(dir, dataDir))
+	damaged, _ := os.Stat(filepath.Join(dir, damagedDir))
+	return data != nil && damaged != nil
 }
 
 // openDir checks, claims and opens a real directory, all through one handle.
@@ -85,8 +93,10 @@ func (d *Disk) recover() error {
 	if err := checkFormat(d.fs); err != nil {
 		return err
 	}
-	if err := finishSettingAside(d.fs); err != nil {
-		return err
+	// An earlier build moved a disk's files there one by one. The rest would look like a damaged disk.
+	if names, _ := d.fs.List("."); slices.Contains(names, "setting-aside") {
+		return errors.New("an earlier build stopped while it set this disk aside; nothing was changed. " +
+			"Move what is in setting-aside/ back up, and remove that directory")
 	}
 	// The sync of "." also covers a log that was renamed just before a kill.
 	if err := errors.Join(d.fs.Mkdir(dataDir), d.fs.Mkdir(damagedDir), d.fs.SyncDir(".")); err != nil {

@@ -82,8 +82,8 @@ type Gauges struct {
 	DisksOut []DiskProblem
 	// Unread says that one of those could not even be opened, and so may have any frame.
 	Unread bool
-	// Asides are the directories with what its disks held from before the cluster was wiped.
-	Asides []string
+	// ForeignDisks are the directories that are not of the incarnation that keepers have named.
+	ForeignDisks []string
 	// TurnedAway counts the frames that a buffer has not answered with 200 or 201. LastRefusal is the latest such answer.
 	TurnedAway  int64
 	LastRefusal string
@@ -126,6 +126,9 @@ func New() *Inventory {
 
 // Version rises with every change.
 func (inv *Inventory) Version() uint64 { return inv.version }
+
+// Empty reports whether the inventory has no series and no run.
+func (inv *Inventory) Empty() bool { return inv.changes.Len() == 0 }
 
 // Entry is what the inventory says of a series.
 func (inv *Inventory) Entry(s frame.Series) Entry {

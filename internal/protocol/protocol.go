@@ -8,7 +8,7 @@
 //	store          keeper         Credit   how many bytes may I have on the link
 //	keeper         buffer store   Watch    what has changed in your inventory
 //	keeper         buffer store   Note     merge these records into yours
-//	keeper         buffer store   Propose  back this incarnation for a new cluster, unless you back another
+//	keeper         store          Found    stamp your disks with a new cluster's incarnation
 //	keeper         buffer store   ReadRun  your record of one run, which I am about to change
 //	keeper         buffer store   Saved    the frames of one run that you have recorded as saved
 //	keeper         buffer store   Stat     the copies of one key, and from a store a ticket to read them
@@ -49,7 +49,7 @@ var (
 	Credit  = method[link.Report, link.Grant]("credit", cluster.Store)
 	Watch   = method[WatchRequest, inventory.Update]("watch", cluster.Keeper)
 	Note    = method[inventory.Records, Done]("note", cluster.Keeper)
-	Propose = method[inventory.Incarnation, inventory.Incarnation]("propose", cluster.Keeper)
+	Found   = method[inventory.Incarnation, Done]("found", cluster.Keeper)
 	ReadRun = method[RunRequest, inventory.RunRecord]("read-run", cluster.Keeper)
 	Saved   = method[SavedRequest, map[string]frame.Set]("saved", cluster.Keeper)
 	Survey  = method[uint64, []inventory.Extent]("survey", cluster.Keeper)

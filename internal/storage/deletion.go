@@ -29,7 +29,7 @@ func (h *Host) survey(run uint64) (extents []inventory.Extent, _ error) {
 // Purge removes the copies that purged deletions name, and has the inventory publish those that are left.
 // A deletion stays in its run's record, so a copy that comes back with an old disk goes again.
 func (h *Host) Purge() error {
-	if h.Incarnation() == inventory.MixedIncarnations { // the deletion may be from one disk, and the copies on another
+	if h.Foreign() != nil { // the deletion may be from one disk, and the copies on another
 		return nil
 	}
 	h.mu.Lock()

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -25,19 +27,19 @@ const (
 	stampEvery = 2 * time.Second
 )
 
-// ErrForeign refuses a peer when it and this node are of different incarnations of the cluster.
-var ErrForeign = wire.Errorf(http.StatusServiceUnavailable, "one of these two nodes has a disk from before the cluster was wiped")
+// ErrForeign refuses a request because of a disk from another incarnation of the cluster.
+var ErrForeign = wire.Errorf(http.StatusServiceUnavailable,
+	"a disk is of another incarnation of the cluster, so its node is out of service; see `butterfly status`")
 
 // membership is which incarnation of the cluster a node belongs to.
 type membership struct {
-	news chan struct{} // own or certain has changed
+	news chan struct{} // own has changed
 
-	mu      sync.Mutex
-	own     inventory.Incarnation
-	backed  inventory.Incarnation // the first that was proposed for a new cluster
-	certain inventory.Incarnation // the cluster's, by a keeper that is sure
-	vouched bool                  // a keeper that is sure has named own, since keepIncarnation last looked
-	asides  []string
+	mu       sync.Mutex
+	own      inventory.Incarnation
+	clusters inventory.Incarnation // the cluster's, by the last keeper that was certain of it or shared own
+	// unvouched is the frames that a buffer has taken since its start, until a keeper shares its incarnation.
+	unvouched map[frame.Series]frame.Set
 }
 
 // incarnationOf reads a disk's note, from memory. A disk that is out of service has none.
@@ -69,111 +71,126 @@ func (h *Host) Incarnation() inventory.Incarnation {
 	return m.own
 }
 
-// back returns the first incarnation that any keeper has proposed, so that two keepers cannot both win a quorum.
-// A node that has an incarnation backs none.
-func (h *Host) back(proposal inventory.Incarnation) inventory.Incarnation {
-	if h.Incarnation() != inventory.NoIncarnation {
-		return inventory.NoIncarnation
+// reportedIncarnation is what keepers are told.
+func (h *Host) reportedIncarnation() inventory.Incarnation {
+	own := h.Incarnation()
+	if own != inventory.NoIncarnation || h.Disk.Problem() != nil {
+		return own
 	}
-	m := &h.membership
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.backed = cmp.Or(m.backed, proposal)
-	return m.backed
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	if h.inventory.Empty() {
+		return own
+	}
+	return inventory.Unfounded
 }
 
 // hearOffer takes a keeper's word on the incarnation. It waits for no disk.
 func (h *Host) hearOffer(offer inventory.Offer) {
-	h.Incarnation()
+	mayTake := offer.Incarnation.Founded() && (h.reportedIncarnation() == inventory.NoIncarnation || offer.Certain)
 	m := &h.membership
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	own, certain := m.own, m.certain
-	if m.own == inventory.NoIncarnation {
+	if mayTake && m.own == inventory.NoIncarnation {
 		m.own = offer.Incarnation
-	}
-	if offer.Certain {
-		m.certain, m.vouched = offer.Incarnation, offer.Incarnation == m.own
-	}
-	if m.own != own || m.certain != certain {
 		clock.Wake(m.news)
 	}
+	switch {
+	case offer.Incarnation.Founded() && offer.Incarnation == m.own:
+		m.clusters, m.unvouched = m.own, nil
+	// A keeper may be the last to hear of a founding. That must not make a buffer refuse the detector.
+	case offer.Certain && (offer.Incarnation.Founded() || h.role == cluster.Store):
+		m.clusters = offer.Incarnation
+	}
 }
 
-func (h *Host) asides() []string {
+// Foreign returns ErrForeign if the node is known to have a disk of another incarnation. It then takes nothing new.
+func (h *Host) Foreign() error {
+	if h.Incarnation().Conflicts(h.clustersIncarnation()) {
+		return ErrForeign
+	}
+	return nil
+}
+
+func (h *Host) clustersIncarnation() inventory.Incarnation {
 	h.membership.mu.Lock()
 	defer h.membership.mu.Unlock()
-	return h.membership.asides
+	return h.membership.clusters
 }
 
-// Serving is n.Serve for a buffer or a store. Meanwhile it writes the incarnation on disks that have
-// none. If a disk has another than the cluster's, it has that set aside, and returns node.ErrRestart.
+// foreignDisks lists the directories that are not of the cluster's incarnation.
+func (h *Host) foreignDisks() (dirs []string) {
+	for _, v := range h.Disk.Volumes() {
+		if i, _ := incarnationOf(v); i.Conflicts(h.clustersIncarnation()) {
+			dirs = append(dirs, v.Dir)
+		}
+	}
+	return dirs
+}
+
+// Admit checks that a store may take a copy of an incarnation. A store that holds nothing joins that incarnation.
+func (h *Host) Admit(of inventory.Incarnation) error {
+	if h.Incarnation() == inventory.NoIncarnation {
+		h.hearOffer(inventory.Offer{Incarnation: of})
+	}
+	if of.Conflicts(h.Incarnation()) {
+		return ErrForeign
+	}
+	return h.Foreign()
+}
+
+// Create begins a buffer's new frame.
+func (h *Host) Create(key frame.Key, size int64) (*disk.ArrayWriter, error) {
+	m := &h.membership
+	m.mu.Lock()
+	if m.unvouched != nil {
+		m.unvouched[key.Series()] = m.unvouched[key.Series()].Union(frame.Span(key.N, key.N+1))
+	}
+	m.mu.Unlock()
+	return h.Disk.Create(key, size)
+}
+
+// IncarnationOf is that of one of a buffer's frames. A buffer takes frames before it can know that its disk is old.
+// Those have none: they are today's, whichever that is. No store takes the other frames of a foreign buffer.
+func (h *Host) IncarnationOf(key frame.Key) inventory.Incarnation {
+	h.membership.mu.Lock()
+	unvouched := h.membership.unvouched[key.Series()].Has(key.N)
+	h.membership.mu.Unlock()
+	switch {
+	case unvouched:
+		return inventory.NoIncarnation
+	case h.Foreign() != nil:
+		return inventory.MixedIncarnations
+	}
+	return h.Incarnation()
+}
+
+// Serving is n.Serve for a buffer or a store. Meanwhile it stamps the disks that have no incarnation.
 func (h *Host) Serving(ctx context.Context, n *node.Node) error {
 	ctx, stop := context.WithCancel(ctx)
-	foreign := make(chan error, 1)
-	go func() {
-		defer stop()
-		foreign <- h.keepIncarnation(ctx)
+	defer stop()
+	go func() { // never waited for, since it may be writing to a hung disk
+		for ok := true; ok; ok = clock.SleepUntil(ctx, h.membership.news, stampEvery) {
+			_ = h.stamp() // a failure is tried again, and is reported as the disk's
+		}
 	}()
-	err := n.Serve(ctx, h.Disk.Problem)
-	stop()
-	select {
-	case restart := <-foreign:
-		return errors.Join(err, restart)
-	default: // it may be writing to a hung disk
-		return err
-	}
+	return n.Serve(ctx, func() error { return cmp.Or(h.Disk.Problem(), h.Foreign()) })
 }
 
-func (h *Host) keepIncarnation(ctx context.Context) error {
-	m := &h.membership
-	for {
-		own := h.Incarnation()
-		m.mu.Lock()
-		certain, vouched := m.certain, m.vouched
-		m.vouched = false
-		m.mu.Unlock()
-		if own.Conflicts(certain) {
-			err := h.setAsideAllBut(certain)
-			if err == nil {
-				return fmt.Errorf("%w: it had a disk from before the cluster was wiped", node.ErrRestart)
-			}
-			h.log.Error("cannot set aside a disk from before the cluster was wiped", "error", err)
-		} else {
-			_ = h.keepHeritage(vouched) // a failure is tried again, and is reported as the disk's
-			h.stamp(own)
-		}
-		if !clock.SleepUntil(ctx, m.news, stampEvery) {
-			return nil
-		}
-	}
-}
-
-func (h *Host) setAsideAllBut(today inventory.Incarnation) (failures error) {
-	if err := h.noteHeritage(); err != nil {
-		return err
-	}
+// stamp writes the node's incarnation on the disks that lack it.
+func (h *Host) stamp() (failures error) {
+	own := h.Incarnation()
+	note := map[string][]byte{incarnationNote: fmt.Appendf(nil, incarnationFormat, own)}
 	for _, v := range h.Disk.Volumes() {
-		if i, err := incarnationOf(v); err == nil && i.Conflicts(today) {
-			h.log.Error("this disk is from before the cluster was wiped: all that it holds is set aside, and it begins empty", "disk", v.Dir)
-			failures = errors.Join(failures, v.SetAside())
+		if i, _ := incarnationOf(v); i == inventory.NoIncarnation && own.Founded() && v.Problem() == nil {
+			failures = errors.Join(failures, v.PutNotes(note))
 		}
 	}
 	return failures
 }
 
-// stamp writes the incarnation on the disks that lack it, and looks at what they have set aside.
-// A disk that fails at either is tried again later, and is reported for its own failure.
-func (h *Host) stamp(own inventory.Incarnation) {
-	var asides []string
-	for _, v := range h.Disk.Volumes() {
-		if i, _ := incarnationOf(v); i == inventory.NoIncarnation && own > inventory.MixedIncarnations {
-			_ = v.PutNotes(map[string][]byte{incarnationNote: fmt.Appendf(nil, incarnationFormat, own)})
-		}
-		paths, _ := v.Asides()
-		asides = append(asides, paths...)
-	}
-	h.membership.mu.Lock()
-	defer h.membership.mu.Unlock()
-	h.membership.asides = asides
+// found takes a new cluster's incarnation, and returns once the disks in service have it.
+func (h *Host) found(i inventory.Incarnation) error {
+	h.hearOffer(inventory.Offer{Incarnation: i, Certain: true})
+	return cmp.Or(h.Foreign(), h.stamp(), h.Disk.Problem())
 }

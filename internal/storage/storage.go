@@ -3,8 +3,8 @@
 //
 // Package disk keeps the bytes. A Host adds all that keepers need to know of them. It publishes
 // every change in its inventory, which keepers watch, and makes durable the records that keepers
-// send (storage.go). It tells them when a disk leaves service (service.go), sets aside a disk that is
-// from an earlier incarnation of the cluster (incarnation.go, carry.go), and removes deleted copies (deletion.go).
+// send (storage.go). It tells them when a disk leaves service (service.go), keeps out a disk that is
+// from another incarnation of the cluster (incarnation.go), and removes deleted copies (deletion.go).
 package storage
 
 import (
@@ -64,8 +64,6 @@ type Host struct {
 	emptyBoot uint64
 
 	membership membership
-	heritage   heritage
-	openDisk   func(string, disk.Options) (*disk.Disk, error)
 
 	noting sync.Mutex // held from reading the records to publishing them, across the sync
 
@@ -81,10 +79,11 @@ type Host struct {
 func Open(ctx context.Context, n *node.Node) (*Host, error) {
 	dirs := n.Self.DataDirs()
 	h := &Host{
-		openDisk: n.Env.OpenDisk, role: n.Self.Role, log: n.Log, ballast: make([]byte, ballastSize), inventory: inventory.New(), news: make(chan struct{}),
+		role: n.Self.Role, log: n.Log,
+		ballast: make([]byte, ballastSize), inventory: inventory.New(), news: make(chan struct{}),
 		service: service{boot: protocol.NewBoot(), disks: len(dirs), changed: make(chan struct{})},
 	}
-	h.membership.news = make(chan struct{}, 1)
+	h.membership.news, h.membership.unvouched = make(chan struct{}, 1), map[frame.Series]frame.Set{}
 	h.node, h.started = n, time.Now()
 	var err error
 	h.Disk, err = disk.OpenArray(ctx, dirs, disk.ArrayOptions{
@@ -107,8 +106,7 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 		h.emptyBoot = h.Boot()
 	}
 	h.ReadRecords()
-	_ = h.Purge()             // now, before news of a newer run of the same number can replace the deletion; a failure is tried again
-	_ = h.keepHeritage(false) // before any frame is taken; likewise
+	_ = h.Purge() // now, before news of a newer run of the same number can replace the deletion; a failure is tried again
 	exposeDisks(n.Metrics, h.Disk)
 	return h, nil
 }
@@ -133,7 +131,7 @@ func (h *Host) ReadRecords() {
 	h.Remember(inventory.Records{Runs: runs})
 }
 
-// Serve answers keepers' Watch, Note, Propose, Survey, ReadRun and Saved.
+// Serve answers keepers' Watch, Note, Found, Survey, ReadRun and Saved.
 func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 	protocol.Note.Serve(s, func(_ context.Context, _ wire.Peer, records inventory.Records) (protocol.Done, error) {
 		if h.Told != nil {
@@ -157,12 +155,12 @@ func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 			update.Setup.Running = running
 		}
 		// Only now, so that the incarnation covers every disk that the update tells of.
-		update.Incarnation, update.Gauges.Asides = h.Incarnation(), h.asides()
+		update.Incarnation, update.Gauges.ForeignDisks = h.reportedIncarnation(), h.foreignDisks()
 		update.Unreadable = h.unreadable()
 		return update, nil
 	})
-	protocol.Propose.Serve(s, func(_ context.Context, _ wire.Peer, i inventory.Incarnation) (inventory.Incarnation, error) {
-		return h.back(i), nil
+	protocol.Found.Serve(s, func(_ context.Context, _ wire.Peer, i inventory.Incarnation) (protocol.Done, error) {
+		return protocol.Done{}, h.found(i)
 	})
 	protocol.Survey.Serve(s, func(_ context.Context, _ wire.Peer, run uint64) ([]inventory.Extent, error) { return h.survey(run) })
 	protocol.ReadRun.Serve(s, func(_ context.Context, _ wire.Peer, req protocol.RunRequest) (inventory.RunRecord, error) {
@@ -308,7 +306,7 @@ func (h *Host) Keep(names iter.Seq[frame.Series]) error {
 
 // write replaces records on the disk. The caller holds noting.
 func (h *Host) write(records inventory.Records) error {
-	if h.Incarnation() == inventory.MixedIncarnations { // an old disk's records must not spread to the others
+	if h.Foreign() != nil { // an old disk's records must not spread to the others
 		return ErrForeign
 	}
 	notes := map[string][]byte{}

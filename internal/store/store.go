@@ -91,7 +91,6 @@ func Run(ctx context.Context, n *node.Node) error {
 		go s.scrub(ctx, v) // not waited for, since it may be reading from a hung disk
 	}
 	tasks.Go(func() { h.SpreadRecords(ctx) })
-	tasks.Go(func() { h.KeepCarryingOver(ctx, func(frame.Copy) {}) })
 	tasks.Go(func() { s.tidy(ctx) })
 	tasks.Go(func() { s.forgetDecidedOutputs(ctx) })
 

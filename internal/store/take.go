@@ -12,7 +12,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/storage"
@@ -54,8 +53,8 @@ func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequ
 	if from == nil || from.Role != cluster.Store && from.Role != cluster.Buffer {
 		return protocol.Taken{}, wire.Errorf(http.StatusBadRequest, "%q is no buffer or store", req.From)
 	}
-	if req.Incarnation.Conflicts(s.storage.Incarnation()) {
-		return protocol.Taken{}, storage.ErrForeign
+	if err := s.storage.Admit(req.Incarnation); err != nil {
+		return protocol.Taken{}, err
 	}
 	defer s.gate.watch(req.Rank, req.Filling)()
 	defer s.readScheduler.beginWork(req.Rank.Class())()
@@ -76,9 +75,6 @@ func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequ
 	kept.Mark, kept.Closed = retention.Raised(kept.Mark, req.Mark), max(kept.Closed, req.Closed)
 	if err == nil && kept != found {
 		err = s.storage.Disk.Mark(kept)
-	}
-	if err == nil && asker.Role == cluster.Buffer && req.Incarnation == inventory.NoIncarnation {
-		err = s.storage.NoteTodays(kept)
 	}
 	if err == nil && req.Closed > found.Closed && s.storage.Run(req.Key.Run).Deletion.Removes(found) {
 		err = wire.Errorf(http.StatusServiceUnavailable, "the purge of its run may have taken the copy that was here: ask again")

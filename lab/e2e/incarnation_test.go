@@ -8,11 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
@@ -80,7 +78,7 @@ func (w wipedCluster) checkToday(today [2]string) {
 	}
 }
 
-func TestDisksFromBeforeAWipeAreSetAside(t *testing.T) {
+func TestDisksFromBeforeAWipeStayOutOfService(t *testing.T) {
 	shape := leanShape()
 	shape.Sites[1].Disks = 2
 	w := newWipedCluster(t, shape)
@@ -99,28 +97,40 @@ func TestDisksFromBeforeAWipeAreSetAside(t *testing.T) {
 	must(0, w.StartNode(keeper.Name))
 	w.eventually(0, "status --site ridgeway", "it or the stores' disks are from before the cluster was wiped")
 	w.start(rest...)
-	w.atBothSites(0, "status", "A disk's contents were set aside", filepath.Join(store.Dir, "set-aside-1"))
+	w.checkKeptOut(store, store.Dir)
 	w.eventually(0, "verify 2", "4 frames and 4 outputs")
 
 	// One disk of a store that has two, and then the buffer.
 	for _, n := range []*cluster.Node{w.Config.Node("corbel-store-0"), w.Config.Node("readout-buffer-0")} {
 		dir := n.DataDirs()[0]
 		w.putBack(n, dir)
-		w.start(n)
-		w.atBothSites(0, "status", filepath.Join(dir, "set-aside-1"))
+		must(0, w.StartNode(n.Name))
+		w.checkKeptOut(n, dir)
 	}
 	w.checkToday(today)
-	if w.onDisk(w.marker) == nil {
-		t.Error("the old frames were destroyed, not set aside")
-	}
+}
 
-	must(0, os.RemoveAll(filepath.Join(store.Dir, "set-aside-1")))
-	until(t, func() error {
-		if o := w.pipe(nil, "status"); o.code != 0 || o.says(store.Dir) {
-			return fmt.Errorf("%s", o)
+// checkKeptOut follows docs/operations.md for a node with an old disk: it reads the frames out, and empties that disk.
+func (w wipedCluster) checkKeptOut(n *cluster.Node, dir string) {
+	w.t.Helper()
+	w.atBothSites(0, "status", n.Name+" is out of service", dir)
+	if n.Role == cluster.Buffer {
+		if o := w.pipe(noise(frameSize), "send 9 s000 --short-last --patience 1s"); o.code == 0 {
+			w.t.Errorf("a buffer that knows its disk to be old took a frame: %s", o)
 		}
-		return nil
-	})
+	}
+	out := w.t.TempDir()
+	w.expect(1, "salvage "+dir+" "+out, "stop the node")
+	w.kill(n)
+	w.expect(0, "salvage "+dir+" "+out)
+	if n.Role == cluster.Store && len(n.DataDirs()) == 1 {
+		frames := must(filepath.Glob(filepath.Join(out, "*", "*", "*")))
+		if len(frames) != 10 || !bytes.Contains(must(os.ReadFile(filepath.Join(out, "2/s000/000000"))), w.marker) {
+			w.t.Errorf("of the old run's ten frames, the disk gave %v", frames)
+		}
+	}
+	must(0, os.RemoveAll(dir))
+	w.start(n)
 }
 
 // The buffer cannot know that its disk is old until a keeper tells it, and it restarts once before that.
@@ -136,7 +146,15 @@ func TestFramesTakenOnADiskFromBeforeAWipeAreKept(t *testing.T) {
 	w.start(buffer)
 	second := w.send(3, "s001", 0, 2)
 	w.start(keepers...)
-	w.atBothSites(0, "status", filepath.Join(buffer.Dir, "set-aside-1"))
+	w.atBothSites(0, "status", buffer.Name+" is out of service")
+	w.atBothSites(0, "get 3 s001 0-1 --local") // it delivers what it has taken since it started
+
+	out := t.TempDir() // bug 114: the rest is still on its disk
+	w.kill(buffer)
+	w.expect(0, "salvage "+buffer.Dir+" "+out)
+	must(0, os.RemoveAll(buffer.Dir))
+	w.start(buffer)
+	w.expect(0, "send 3 s000 "+out+"/3/s000/000000 "+out+"/3/s000/000001")
 	for _, site := range w.Config.Sites {
 		for stream, data := range map[string][]byte{"s000": first, "s001": second} {
 			if w.eventually(0, "get 3 "+stream+" 0-1 --local --site "+site) != string(data) {
@@ -171,9 +189,14 @@ func TestFramesThatStoresFromBeforeAWipeTookAreKept(t *testing.T) {
 			return check(w.onDisksOf(site, today[len(today)-32:]), site+" lacks the last frame")
 		})
 	}
-	time.Sleep(time.Second) // in which the buffer lets go; if it has not, it carries the frames over itself
 	w.start(slices.Concat(emptied, keepers)...)
-	w.atBothSites(0, "status", filepath.Join(missed[0].Dir, "set-aside-1"), filepath.Join(missed[1].Dir, "set-aside-1"))
+	w.atBothSites(0, "status", missed[0].Dir, missed[1].Dir)
+	out := t.TempDir()
+	w.kill(missed...)
+	w.expect(0, "salvage "+missed[0].Dir+" "+out)
+	w.destroy(append(missed, buffer)...)
+	w.start(append(missed, buffer)...)
+	w.expect(0, "send 3 s000 "+out+"/3/s000/000000 "+out+"/3/s000/000001")
 	for _, site := range w.Config.Sites {
 		if w.eventually(0, "get 3 s000 0-1 --local --site "+site) != string(today) {
 			t.Errorf("%s does not serve today's frames", site)
@@ -182,88 +205,44 @@ func TestFramesThatStoresFromBeforeAWipeTookAreKept(t *testing.T) {
 	w.eventually(exitNotFound, "get 2 s000 4") // the old run has not come with them
 }
 
-// Under its old name, a cluster of which one site has its disks is repairing the loss of the
-// other two locations, and takes that site's runs back. Their deletions must still destroy nothing new.
-func TestAnOldDeletionSparesTodaysRun(t *testing.T) {
+// Bugs 215 and 704. Corbel misses the wipe. It knows run 1 as deleted, and has frames, an end and results of run 2.
+func TestASiteThatMissedTheWipeIsNotMixedIn(t *testing.T) {
 	w := newWipedCluster(t, leanShape())
 	store := w.Config.Node("corbel-store-0")
 	w.startAllBut(store)
 	w.eventually(0, "run list --site ridgeway", "No runs yet")
-	today := w.take(1, 2)
-	w.eventually(0, "run list --site ridgeway", "1 open 4 4")
+	today := w.takeToday()
 
 	w.putBack(store, store.Dir)
-	w.start(store)
-	for _, site := range w.Config.Sites {
-		w.eventually(0, "run list --site "+site, "2 settled")
-		if got := w.eventually(0, "get 1 s000 0-1 --local --site "+site); got != string(today) {
-			t.Errorf("%s does not serve today's run", site)
-		}
+	must(0, w.StartNode(store.Name))
+	w.atBothSites(0, "status", store.Name+" is out of service")
+	w.eventually(exitRefused, "ledger recover --accept-loss", "--join")
+	if o := w.pipe(nil, "get 2 s000 4 --patience 1s"); o.code == 0 {
+		t.Error("a frame of the old run 2 passes for today's")
 	}
-}
-
-// The old run 2 had settled. That must not keep the sites from finding out that today's has other bytes.
-func TestAnOldSitesFramesDoNotPassForTodays(t *testing.T) {
-	w := newWipedCluster(t, leanShape())
-	store := w.Config.Node("corbel-store-0")
-	w.startAllBut(store)
-	w.eventually(0, "run list --site ridgeway", "No runs yet")
-	w.take(2, 2)
-	w.eventually(0, "run list --site ridgeway", "2 open 4 4")
-
-	// A buffer that still had the frames would bring them to Corbel by itself.
-	buffer := w.Config.Node("readout-buffer-0")
-	w.eventually(0, "get 2 s000 0-1 --local --site ridgeway")
-	w.destroy(buffer)
-	w.start(buffer)
-	time.Sleep(5 * time.Second) // for the comparisons that today's own frames have set off
-	w.putBack(store, store.Dir)
-	w.start(store)
-	w.atBothSites(exitUnfinished, "gaps 2", "s000 conflict yes 2 0-1")
-
-	// Nor does its end apply to today's.
-	w.atBothSites(0, "run list", "2 open")
-	w.send(2, "s000", 5, 1)
-	w.expect(0, "run end 2 --frames 6")
-
-	// The old store's backups have the old run's results. Only a person can bring those back.
-	w.atBothSites(0, "status", "ledger recover")
 	if o := w.pipe(nil, "results 2 --json --patience 1s"); o.out != "" {
 		t.Errorf("the run has the results %s", o)
 	}
-
-	// No pass may call those today's unless a person says so.
-	w.eventually(0, "ledger recover --accept-loss", "10 results")
-	w.eventually(0, "pass show 2 prompt")
-	w.awaitPass("2 prompt", func(p client.Pass) bool { return p.Complete || p.Conflict })
-	w.expect(exitUnfinished, "wait 2 --timeout 1s", "an older run")
-	w.atBothSites(0, "status", "an older run", "STALLED")
-	w.eventually(0, "pass accept-parameters 2 prompt")
-	w.expect(0, "wait 2", "11 results")
+	w.checkKeptOut(store, store.Dir)
+	w.checkToday(today)
 }
 
-// The old site is back between the opening of today's run and its first frame, so the two runs have no conflict.
-func TestAnOldRunsResultsDoNotPassForTodays(t *testing.T) {
+// Bug 704. The same disks are left by a disaster, after which the empty machines are started first.
+func TestADisastersSurvivorIsJoinedOnRequest(t *testing.T) {
 	w := newWipedCluster(t, leanShape())
 	store := w.Config.Node("corbel-store-0")
 	w.startAllBut(store)
-	w.eventually(0, "run start 2 --site ridgeway")
-	w.putBack(store, store.Dir)
-	w.start(store)
-	w.atBothSites(0, "run list", "2 settled")
-	buffer := w.Config.Node("readout-buffer-0")
-	w.kill(buffer)
-	w.start(buffer) // so that it is sure to know the old names
-	if o := w.pipe(noise(frameSize), "send 2 s000 --short-last"); o.code != exitRefused {
-		t.Fatal(o)
-	}
+	w.eventually(0, "run list --site ridgeway", "No runs yet")
+	w.take(3, 2)
+	w.eventually(0, "run list --site ridgeway", "3 open 4 4")
 
-	w.eventually(0, "ledger recover --accept-loss", "10 results")
-	w.eventually(0, "pass show 2 prompt")
-	w.atBothSites(exitUnfinished, "wait 2 --timeout 1s", "an older run")
-	w.expect(exitUnfinished, "verify 2", "an older run")
-	w.eventually(0, "pass accept-parameters 2 prompt")
-	w.expect(0, "wait 2", "10 results")
+	w.putBack(store, store.Dir)
+	must(0, w.StartNode(store.Name))
+	w.atBothSites(0, "status", store.Name+" is out of service")
+	w.eventually(0, "ledger recover --join --accept-loss", "10 results")
+	w.eventually(0, "run end 3 --frames 2")
+	w.eventually(0, "verify 2", "10 frames and 10 outputs")
+	w.eventually(0, "verify 3", "4 frames and 4 outputs")
 }
 
 // The wipe of docs/operations.md. The site that misses it keeps its disks, and at first its cluster file and secrets too.

@@ -421,3 +421,19 @@ func TestSitesThatAreApartRedoNothingThatExists(t *testing.T) {
 		t.Errorf("%d frames had %d attempts, against %d with a long store_grace", f.Taken, f.Attempts, patient)
 	}
 }
+
+// Keepers die, and the ledger fails, between the drawing of the incarnation, the stamping and the ledger's identity.
+func TestAFoundingIsInterrupted(t *testing.T) {
+	t.Parallel()
+	playSeeds(t, func(seed uint64) Setup {
+		s := cutAtTheStart(seed)
+		late := time.Duration(seed%2) * 4 * time.Second // so that frames come first
+		at := late + time.Duration(seed/2%6)*100*time.Millisecond
+		s.Faults = []Fault{
+			{For: late, Kind: NoLedger},
+			{At: at, For: time.Second, Kind: Kill, Role: cluster.Keeper},
+			{At: at, For: 6 * time.Second, Kind: NoLedger},
+		}
+		return s
+	}, 12)
+}

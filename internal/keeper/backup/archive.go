@@ -10,8 +10,6 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/link"
@@ -80,23 +78,7 @@ func (a Archive) Shown(ctx context.Context) (all []results.Marks, silent []strin
 			all = append(all, marks)
 		}
 	}
-	// An output is on two stores before it is committed, so one store cannot hide a ledger that another keeper has used
-	// meanwhile.
-	if len(silent) == 1 && a.watch.AwaitsFirstLedger() {
-		return all, nil
-	}
 	return all, silent
-}
-
-// Incarnation is the one that the keeper goes by.
-func (a Archive) Incarnation() (uint64, error) {
-	chosen := watch.FromCensus(a.watch, (*catalog.Census).Chosen)
-	if chosen == inventory.NoIncarnation {
-		return 0, errors.New(
-			"no store or buffer has told this keeper the cluster's incarnation; a new cluster gets one once most " +
-				"machines in two locations, a store at each site, and all stores but one have answered")
-	}
-	return uint64(chosen), nil
 }
 
 // Put stores a pack at both sites, on two stores of each if it can.

@@ -45,6 +45,9 @@ func (rs *Restorer) RestoreLedger(w http.ResponseWriter, r *http.Request, _ requ
 			Backups: map[string][][]byte{}, Stored: map[string]results.Marks{},
 			AcceptLoss: r.URL.Query().Get("accept_loss") == "true",
 		}
+		if err := rs.chooseIncarnation(r.Context(), r.URL.Query().Get("join") == "true"); err != nil {
+			return e, err
+		}
 		err := rs.askKeepers(r.Context(), &e)
 		rs.fetchBackups(r.Context(), &e)
 		return e, err

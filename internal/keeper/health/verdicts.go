@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -92,13 +93,12 @@ func (f facts) data() client.Verdict {
 	return d.Verdict
 }
 
-// oldDisks names the disks that are, or were, from before the cluster was wiped.
+// oldDisks names the disks that are of another incarnation of the cluster.
 func (f facts) oldDisks(d *draft) {
 	for _, n := range first(f.status.Nodes, func(n client.NodeStatus) bool { return n.Foreign }) {
-		d.raise(client.Warning, "A disk is from before the cluster was wiped", oldDisk, "%s is out of service until most machines in two locations answer, and it can be set aside.", n.Name)
-	}
-	for _, n := range first(f.status.Nodes, func(n client.NodeStatus) bool { return len(n.SetAside) > 0 }) {
-		d.raise(client.Warning, "A disk's contents were set aside", oldDisk, "%s had a disk from before the cluster was wiped. Archive or remove %s.", n.Name, n.SetAside[0])
+		d.raise(client.Warning, "A disk is from before the cluster was wiped", oldDisk,
+			"%s is out of service, and keeps all that is in %s. Empty that only if the wipe was meant.",
+			n.Name, cmp.Or(strings.Join(n.ForeignDisks, " and "), "its data directory"))
 	}
 }
 

@@ -130,7 +130,7 @@ func (a *API) vouched(answer request.Handler) request.Handler {
 // for false.
 func checkFlags(query url.Values) error {
 	for _, name := range []string{
-		"accept_loss", "beyond_end", "connected", "follow", "force", "inputs", "local", "now", "passes",
+		"accept_loss", "beyond_end", "connected", "follow", "force", "inputs", "join", "local", "now", "passes",
 		"skip_archive_check",
 	} {
 		if values := query[name]; len(values) > 1 || len(values) == 1 && values[0] != "true" && values[0] != "false" {

@@ -7,7 +7,9 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/health"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/ledger"
 )
 
@@ -32,7 +34,7 @@ func (mo *Monitor) watchMember(ctx context.Context, i int, n *cluster.Node) {
 	served := time.Now() // when it last did, or else when it was first asked
 	awaited := served    // since when a new cluster's first ledger has been
 	for ok := true; ok; ok = clock.Sleep(ctx, health.Every) {
-		if !mo.watch.AwaitsFirstLedger() {
+		if !watch.AskFounding(mo.watch, (*catalog.Founding).IsNew) {
 			awaited = time.Now()
 		} else if time.Since(awaited) > lateMemberWait {
 			ledger.SayClusterIsNew(ctx, mo.Client, n)

@@ -83,7 +83,7 @@ func (mo *Monitor) statusOf(runs []client.Run, debt catalog.Debt) client.Status 
 			CopiesLeft: debt.Left[s.Name], CaughtUp: s.CaughtUp,
 			UsedBytes: s.Gauges.Used, CapacityBytes: s.Gauges.Capacity, PinnedBytes: s.Gauges.Pinned,
 			LiveBytes: s.Gauges.Live, BackfillBytes: s.Gauges.Backfill, Disks: s.Gauges.Disks,
-			Foreign: mo.watch.Foreign(s.Node), SetAside: s.Gauges.Asides, Strangers: s.Strangers,
+			Foreign: mo.watch.Foreign(s.Node), ForeignDisks: mo.watch.ForeignDisks(s.Node), Strangers: s.Strangers,
 			TurnedAway: s.Gauges.TurnedAway, LastRefusal: s.Gauges.LastRefusal,
 		}
 		for _, out := range s.Gauges.DisksOut {

@@ -853,7 +853,9 @@ paths:
       operationId: restoreLedger
       summary: Fill an empty ledger from its backups in the stores
       security: *admin
-      parameters: [{name: accept_loss, in: query, schema: {type: boolean}, description: Go on although the backups may lack a result that was shown}]
+      parameters:
+        - {name: accept_loss, in: query, schema: {type: boolean}, description: Go on although the backups may lack a result that was shown}
+        - {name: join, in: query, schema: {type: boolean}, description: 'After a disaster, make one cluster of the machines that kept their data and those that began empty'}
       responses:
         <<: *refusals
         "200": {description: What was taken back, content: {application/json: {schema: {$ref: "#/components/schemas/Restored"}}}}

@@ -23,11 +23,11 @@ func (db *DB) Restore(ctx context.Context, gather func() (results.Evidence, erro
 	if _, err := db.restoreStep(ctx, results.CheckEmpty(), errNotEmpty); err != nil {
 		return none, err
 	}
-	incarnation, err := db.archive.Incarnation()
+	evidence, err := gather()
 	if err != nil {
 		return none, err
 	}
-	evidence, err := gather()
+	incarnation, err := db.archive.Incarnation(0)
 	if err != nil {
 		return none, err
 	}

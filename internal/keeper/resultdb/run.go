@@ -89,15 +89,26 @@ type follower struct {
 }
 
 func (f follower) Load(revision int64, records []results.Record) error {
-	shown, silent := f.archive.Shown(f.ctx)
-	if results.IsEmpty(records) {
-		if err := f.mayBootstrap(shown, silent); err != nil {
+	ofLedger, empty := results.IncarnationIn(records), results.IsEmpty(records)
+	if empty {
+		var err error
+		if ofLedger, err = f.found(f.ctx); err != nil {
 			return err
 		}
 	}
-	incarnation, err := f.archive.Incarnation()
+	incarnation, err := f.archive.Incarnation(ofLedger)
 	if err != nil {
 		return err
+	}
+	shown, silent := f.archive.Shown(f.ctx)
+	if empty {
+		// In the cluster's first ledger, one store cannot hide results: an output is on two before it is committed.
+		if ofLedger == incarnation && len(silent) == 1 {
+			silent = nil
+		}
+		if err := f.mayBootstrap(shown, silent); err != nil {
+			return err
+		}
 	}
 	// This keeper may have been away while writes were made and lost, and those that saw them may be away now.
 	check, rolledBack := results.CheckShown(records, shown)

@@ -111,7 +111,7 @@ func (c *Core) Load(revision int64, records []Record) (changed []frame.Series, e
 		return nil, err
 	}
 	if m.marks.identity() != "" && m.origin.Incarnation != c.Incarnation {
-		return nil, errOtherIncarnation
+		return nil, ErrOtherIncarnation
 	}
 	if slices.Contains(m.origin.Replaces, c.seen.identity()) {
 		c.recent = newRecent() // a restore may have put results in other places

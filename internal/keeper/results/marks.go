@@ -33,8 +33,6 @@ type origin struct {
 	Incarnation uint64 `cbor:"2,keyasint,omitempty"`
 }
 
-var errOtherIncarnation = fmt.Errorf("%w: it or the stores' disks are from before the cluster was wiped; see docs/operations.md", ErrBackwards)
-
 // noIdentity holds in a ledger that has no identity yet.
 func noIdentity() Condition {
 	return Condition{Key: nodeKey(kindHead, identityMark), End: nodeKey(kindHead, string(identityMark[0]+1))}

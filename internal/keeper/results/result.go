@@ -110,10 +110,16 @@ type Archive interface {
 	Purged(run uint64) bool
 	// PutBackup makes a backup durable, on two machines if two take it.
 	PutBackup(ctx context.Context, b *Backup) error
-	// Shown is the marks of the keepers' last backups, at the stores that answer promptly. It names the other stores, if they may be the only ones to know of a ledger.
+	// Shown is the marks of the keepers' last backups, at the stores that answer promptly.
+	// It names the other stores.
 	Shown(ctx context.Context) (_ []Marks, silent []string)
 	// Get returns only bytes that have the sum.
 	Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte, error)
 	// Incarnation is that of the cluster to which the stores belong, once the keeper knows it.
-	Incarnation() (uint64, error)
+	// It is given the ledger's, or 0.
+	Incarnation(ofLedger uint64) (uint64, error)
+	// IsNew reports whether a cluster may be founded, since no disk has an incarnation.
+	IsNew() bool
+	// Found stamps stores with a new cluster's incarnation, unless they have another.
+	Found(ctx context.Context, incarnation uint64) error
 }

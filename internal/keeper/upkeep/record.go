@@ -9,7 +9,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
@@ -102,7 +101,7 @@ func (u *Service) spreadRuns(ctx context.Context) {
 			if !u.watch.Current() || !u.watch.MindsRuns() {
 				return
 			}
-			u.watch.View.BeginAndSettleRuns(watch.FromCensus(u.watch, (*catalog.Census).Blind), u.auditor.Compared)
+			u.watch.View.BeginAndSettleRuns(false, u.auditor.Compared)
 			for _, s := range u.watch.View.Sources() {
 				if s.Up && (s.Role == cluster.Buffer || s.Location == u.Self.Location) &&
 					!u.recorder.writing[noteKind{s.Node, false}] {

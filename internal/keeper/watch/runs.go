@@ -27,7 +27,7 @@ func (w *Watcher) RunRecord(run uint64) inventory.RunRecord {
 func (w *Watcher) BegunRecord(run uint64) inventory.RunRecord {
 	w.Lock()
 	defer w.Unlock()
-	return w.View.Begun(run, FromCensus(w, (*catalog.Census).Blind))
+	return w.View.Begun(run, false)
 }
 
 // NextSequence is the Sequence of the next run to be opened.
@@ -163,7 +163,7 @@ func (w *Watcher) recall(ctx context.Context, from wire.Peer, req protocol.Recal
 	if err := w.AwaitHeard(ctx, OnFrames); err != nil {
 		return protocol.Recalled{}, err
 	}
-	if req.Incarnation.Conflicts(w.incarnation()) {
+	if req.Incarnation.Conflicts(w.incarnation()) || w.Foreign(w.Config.Node(from.Name)) {
 		return protocol.Recalled{}, wire.Errorf(http.StatusConflict,
 			"%s or this keeper goes by a disk from before the cluster was wiped", from.Name)
 	}

@@ -56,11 +56,11 @@ func (w *Watcher) hear(
 		if source.Role == cluster.Store && source.Location == w.Self.Location {
 			req.Permits = new(w.listeners.PermitKey())
 		}
-		offer := FromCensus(w, (*catalog.Census).Offer)
+		offer := AskFounding(w, (*catalog.Founding).Offer)
 		req.Terms = protocol.WatchTerms{Incarnation: offer.Incarnation, Certain: offer.Certain}
 		page, err := w.askForPage(ctx, source, req)
 		if err != nil {
-			w.missInCensus(source.Node)
+			w.TellFounding(func(f *catalog.Founding) { f.Miss(source.Node) })
 			return req, err
 		}
 		if err := w.checkIncarnation(ctx, source.Node, page); err != nil {

@@ -37,8 +37,8 @@ type Watcher struct {
 	missed       atomic.Pointer[[]string]        // this keeper's entry in misses
 	outputLosses atomic.Pointer[[]uint64]        // the view's, so that listing results seldom needs the lock
 
-	censusMu sync.Mutex // may be taken under the view's lock
-	census   *catalog.Census
+	foundingMu sync.Mutex // may be taken under the view's lock
+	founding   *catalog.Founding
 
 	// Mutex is the view's lock. It guards the fields below, and what the Listeners keep in step with the view.
 	sync.Mutex
@@ -76,7 +76,7 @@ func New(life context.Context, n *node.Node) *Watcher {
 	now := time.Now()
 	w := &Watcher{
 		Node: n, Life: life, Placement: n.Config.Now().Placement(), paging: make(chan struct{}, maxPaging),
-		View: catalog.NewView(n.Config.Now(), n.Self.Location), census: catalog.NewCensus(n.Config.Now()),
+		View: catalog.NewView(n.Config.Now(), n.Self.Location), founding: catalog.NewFounding(n.Config.Now()),
 		news:  news{up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{}},
 		peers: map[*cluster.Node]bool{n.Self: true}, resultChanges: map[uint64]uint64{},
 		division: division(n.Config.Now(), n.Self.Location), dividesApart: map[string]bool{},
@@ -113,7 +113,7 @@ func (w *Watcher) Run(ctx context.Context) error {
 		}
 	}
 	w.Background.Go(func() { w.conclude(ctx) })
-	return w.keepCensus(ctx)
+	return w.restartIfMistaken(ctx)
 }
 
 // Keepers lists the site's keepers that are up.

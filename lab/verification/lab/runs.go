@@ -3,7 +3,6 @@ package lab
 import (
 	"maps"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -223,7 +222,11 @@ func returnFromBeforeTheWipe(s *stage, a, _ string) {
 		runs[s.quiet] = frames
 	}
 	s.hold(0, s.rollBack(old))
+	before := old[0].volume.dataSums()
 	api.Sleep(s.ctx, deleteGrace*5/4)
+	kept := len(before) > 0 && maps.Equal(old[0].volume.dataSums(), before)
+	s.require(check, kept, "the %d old data files of %s are as they were", len(before), old[0].Name)
+	s.hold(0, s.wipe(old))
 	s.awaitReady()
 	for run, frames := range runs {
 		s.quiet = run
@@ -233,8 +236,6 @@ func returnFromBeforeTheWipe(s *stage, a, _ string) {
 			return !slices.ContainsFunc(s.Client.StreamNames(), func(name string) bool { return len(s.stream(keeper, name).Conflicts) > 0 })
 		})
 	}
-	kept, _ := filepath.Glob(filepath.Join(old[0].volume.dir(), "set-aside-1", "data", "*")) // the pattern is sound
-	s.require(check, len(kept) > 0, "%s has set its old data aside", old[0].Name)
 }
 
 // wipeUnderNewName follows docs/operations.md but for one store, and uses a run's number again.

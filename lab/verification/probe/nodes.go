@@ -30,7 +30,7 @@ var (
 		{"credit", keepers, stores},
 		{"watch", holders, keepers},
 		{"note", holders, keepers},
-		{"propose", holders, keepers},
+		{"found", holders, keepers},
 		{"read-run", holders, keepers},
 		{"saved", holders, keepers},
 		{"survey", holders, keepers},

@@ -1,0 +1,142 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+// Each story is what a keeper hears, in order. NODE=N is an answer with incarnation N, NODE=u one from unstamped disks
+// that hold something, and NODE- is no answer. The nodes are a buffer, and stores r0, r1, c0 and c1.
+var foundingStories = []struct{ name, hears, want string }{
+	{"empty disks are a new cluster", "buffer=0 r0=0 r1=0 c0=0 c1=0", "new"},
+	{"also with a store away", "buffer=0 r0=0 r1=0 c0=0 c1-", "new"},
+	{"also once they have frames", "buffer=u r0=u r1=u c0=u c1=u", "u, certain, new"},
+	{"but not before all have been asked", "buffer=0 r0=0 r1=0 c0=0", ""},
+	{"nor while a site is silent", "buffer=0 r0=0 r1=0 c0- c1-", ""},
+	{"nor once it has fallen silent", "buffer=0 r0=0 r1=0 c0=0 c1=0 c0- c1-", ""},
+	{"nor with two stores away", "buffer=0 r0=0 r1- c0=0 c1-", ""},
+	{"the last disk left gives its own to empty ones", "buffer=0 r0=0 r1=0 c0=0 c1=5", "5"},
+	{"the first to answer does not decide", "c1=5", ""},
+	{"most machines in two locations do", "c1=5 buffer=7 r0=7 r1=7", "7, certain, not c1"},
+	{"also against a whole site", "buffer=7 r0=7 r1=7 c0=5 c1=5", "7, certain, not c0, not c1"},
+	{"and against an old ledger", "buffer=7 r0=7 r1=7 c0=5 c1- ledger=5", "7, certain, not c0"},
+	{"a cut-off site goes by its own", "r0=7 r1=7 c0- c1- buffer-", "7"},
+	{"unless they disagree", "r0=5 r1=7 c0- c1- buffer-", "not r0, not r1"},
+	{"then the ledger decides", "r0=5 r1=7 c0- c1- buffer- ledger=7", "7, certain, not r0"},
+	{"empty disks do not join an old ledger", "buffer=0 r0=0 r1=0 c0=0 c1=0 ledger=5", "new"},
+	{"an old disk that was alone gives way", "r0=5 r1- c0- c1- buffer- r1=7", "not r1, mistaken"},
+	{"a machine with two is never believed", "r0=1 r1=1 c0=7 c1- buffer-", "7, not r0, not r1"},
+	{"bug 704: an old site fills no gap", "buffer=u r0=u r1=u c0- c1- c0=5 c1=5", "u, certain, not c0, not c1"},
+	{"nor for its own keeper", "c0=5 c1=5 buffer=u r0=u r1=u", "u, certain, not c0, not c1"},
+	{"which stamps nobody when a cut ends", "c0=5 c1=5 buffer- r0- r1- r0=u r1=u", "5, not r0, not r1"},
+	{"until the operator joins them", "c0=5 c1=5 buffer=u r0=u r1=u r0=5", "5, certain, not buffer, not r1"},
+	{"an emptied site joins the readout", "r0=u r1=u c0- c1- buffer- buffer=5 r0=5 r1=5", "5, certain"},
+	{"an emptied readout joins the sites", "buffer=u r0=5 r1=5 c0=5 c1=5 buffer=5", "5, certain"},
+}
+
+func TestAKeeperNeverGuessesTheIncarnation(t *testing.T) {
+	for _, story := range foundingStories {
+		config := newScene(t).config
+		f := NewFounding(config)
+		for event := range strings.FieldsSeq(story.hears) {
+			switch name, said, answered := strings.Cut(event, "="); {
+			case !answered:
+				f.Miss(config.Node(strings.TrimSuffix(name, "-")))
+			case name == "ledger":
+				f.HearLedger(inventory.Incarnation(said[0] - '0'))
+			case said == "u":
+				f.Hear(config.Node(name), inventory.Update{Incarnation: inventory.Unfounded})
+			default:
+				f.Hear(config.Node(name), inventory.Update{Incarnation: inventory.Incarnation(said[0] - '0')})
+			}
+		}
+		if got := describeFounding(f, config); got != story.want {
+			t.Errorf("%s: got %q, want %q", story.name, got, story.want)
+		}
+	}
+}
+
+func describeFounding(f *Founding, config *cluster.Config) string {
+	var parts []string
+	add := func(holds bool, part string) {
+		if holds {
+			parts = append(parts, part)
+		}
+	}
+	offer := f.Offer()
+	add(offer.Incarnation == inventory.Unfounded, "u")
+	add(offer.Incarnation.Founded(), fmt.Sprint(offer.Incarnation))
+	add(offer.Certain, "certain")
+	add(f.IsNew(), "new")
+	for _, n := range config.Nodes {
+		add(f.Foreign(n), "not "+n.Name)
+	}
+	add(f.Mistaken(), "mistaken")
+	return strings.Join(parts, ", ")
+}
+
+// The readout and Ridgeway have lost their disks, and so has one store of three at Corbel. The other two, which have all that is left, start last.
+func TestASitesSurvivorsAreWaitedFor(t *testing.T) {
+	config := newScene(t).config
+	config.Nodes = append(config.Nodes, &cluster.Node{Name: "c2", Role: cluster.Store, Location: config.Node("c0").Location})
+	c, survivors := NewFounding(config), config.Select(config.Node("c0").Location, cluster.Store)[1:]
+	for _, name := range []string{"buffer", "r0", "r1", "c0"} {
+		c.Hear(config.Node(name), inventory.Update{})
+	}
+	for _, n := range survivors {
+		c.Miss(n)
+	}
+	if c.IsNew() {
+		c.Confirm(9)
+	}
+	for _, n := range survivors {
+		if c.Hear(n, inventory.Update{Incarnation: 5}); c.Foreign(n) {
+			t.Errorf("%s is taken for a store from before a wipe", n.Name)
+		}
+	}
+}
+
+// Bug 877. A keeper that is added along with stores and buffers finds those empty. The old ones refuse it until they have
+// restarted with the new cluster file. They may also be down, or be without their disks.
+func TestAddedMachinesDoNotPassForANewCluster(t *testing.T) {
+	for name, old := range map[string]func(*Founding, *cluster.Node){
+		"silent": (*Founding).Miss,
+		"without their disks": func(c *Founding, n *cluster.Node) {
+			c.Hear(n, inventory.Update{Gauges: inventory.Gauges{Disks: 1, DisksOut: make([]inventory.DiskProblem, 1)}})
+		},
+	} {
+		for added := range 5 * 5 * 5 {
+			config := newScene(t).config
+			before := []*cluster.Node{config.Node("buffer"), config.Node("r0"), config.Node("c0")}
+			config.Nodes = slices.Clone(before)
+			counts := []int{added % 5, added / 5 % 5, added / 25}
+			for i, like := range before {
+				for range counts[i] {
+					config.Nodes = append(config.Nodes, &cluster.Node{Role: like.Role, Location: like.Location})
+				}
+			}
+			c := NewFounding(config)
+			for _, n := range config.Nodes {
+				if slices.Contains(before, n) {
+					old(c, n)
+				} else {
+					c.Hear(n, inventory.Update{Gauges: inventory.Gauges{Disks: 1}})
+				}
+				if c.IsNew() {
+					c.Confirm(9)
+				}
+			}
+			for _, n := range before {
+				c.Hear(n, inventory.Update{Incarnation: 5})
+			}
+			if got := c.Offer().Incarnation; got != 5 {
+				t.Errorf("with the old machines %s, and %v added to the three locations, the census offers %d", name, counts, got)
+			}
+		}
+	}
+}
