@@ -42,7 +42,7 @@ const (
 // DistrustWorker distrusts, in one run, the worker that made the latest result which the operator has seen of it.
 const DistrustWorker Verb = "distrust"
 
-// RecoverLedger never accepts a loss, and has --join with even seeds. It must change nothing, unless the ledger was lost.
+// RecoverLedger never accepts a loss, and has --join in even seconds. It must change nothing, unless the ledger was lost.
 const RecoverLedger Verb = "recover"
 
 // A Command is one request of the public interface. It is sent once, whether or not it makes sense by then.
@@ -176,7 +176,7 @@ func (w *world) request(r *runHistory, c Command) (method, path string, body []b
 	case DistrustWorker:
 		return http.MethodPost, "distrusts", value(json.Marshal(client.Distrust{Worker: r.suspect(), Run: &c.Run}))
 	case RecoverLedger:
-		return http.MethodPost, fmt.Sprint("ledger/restore?join=", r.Seed%2 == 0), nil
+		return http.MethodPost, fmt.Sprint("ledger/restore?join=", c.At/time.Second%2 == 0), nil
 	}
 	return http.MethodPost, passPath + "/" + string(c.Verb), body
 }
