@@ -1,5 +1,7 @@
 # Bug 215: an old run's results passed for today's
 
+[The founding](founding.md) has since replaced what this entry describes, and its scripts.
+
 **How it showed.** An independent review found it. The disks were emptied under the same name, and a site that was missed came back between `run start 1` and the first frame. Today's frames all got 409.
 After `ledger recover --accept-loss`, `wait` and `verify` exited 0 with the old run's outputs.
 

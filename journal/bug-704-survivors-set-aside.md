@@ -1,5 +1,7 @@
 # Bug 704: a disaster is taken for a wipe, or a wipe for a disaster
 
+[The founding](founding.md) has since replaced what this entry describes, and its scripts.
+
 **How it showed.** An independent review found it in the documents. It has two halves.
 
 **Survivors are set aside.** A new incarnation was drawn once most machines of two locations, and any one store of each site, had answered with empty disks.

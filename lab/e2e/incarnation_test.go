@@ -124,9 +124,10 @@ func (w wipedCluster) checkKeptOut(n *cluster.Node, dir string) {
 	w.kill(n)
 	w.expect(0, "salvage "+dir+" "+out)
 	if n.Role == cluster.Store && len(n.DataDirs()) == 1 {
-		frames := must(filepath.Glob(filepath.Join(out, "*", "*", "*")))
-		if len(frames) != 10 || !bytes.Contains(must(os.ReadFile(filepath.Join(out, "2/s000/000000"))), w.marker) {
-			w.t.Errorf("of the old run's ten frames, the disk gave %v", frames)
+		must(os.Stat(filepath.Join(out, "2/s001/000004")))
+		isOld := func(path string) bool { return bytes.Contains(must(os.ReadFile(path)), w.marker) }
+		if !slices.ContainsFunc(must(filepath.Glob(filepath.Join(out, "2/s000*/000000"))), isOld) {
+			w.t.Error("the old run's first frame is not on the disk")
 		}
 	}
 	must(0, os.RemoveAll(dir))
@@ -138,14 +139,15 @@ func TestFramesTakenOnADiskFromBeforeAWipeAreKept(t *testing.T) {
 	w := newWipedCluster(t, leanShape())
 	buffer, keepers := w.Config.Node("readout-buffer-0"), w.Config.Select("", cluster.Keeper)
 	w.start(w.Config.Nodes...)
-	w.kill(keepers...)
+	stores := w.Config.Select("", cluster.Store)
+	w.kill(slices.Concat(keepers, stores)...)
 	w.putBack(buffer, buffer.Dir)
 	w.start(buffer)
 	first := w.send(3, "s000", 0, 2)
 	w.kill(buffer)
 	w.start(buffer)
 	second := w.send(3, "s001", 0, 2)
-	w.start(keepers...)
+	w.start(slices.Concat(stores, keepers)...)
 	w.atBothSites(0, "status", buffer.Name+" is out of service")
 	w.atBothSites(0, "get 3 s001 0-1 --local") // it delivers what it has taken since it started
 

@@ -1,0 +1,38 @@
+# A cluster's founding is drawn by the ledger, and doubt goes to the operator
+
+**The problem.** Bugs [114](bug-114-acknowledged-frames-set-aside.md), [215](bug-215-old-results-pass-for-todays.md), [704](bug-704-survivors-set-aside.md) and [846](bug-846-one-run-taken-for-two.md) have one cause.
+Disks that were emptied under the old name look like a disaster, and the cluster guessed which it was. It then either moved a disk's files aside, or joined two runs.
+
+**Options.** Only the last was built.
+
+| | Why not, or why |
+|---|---|
+| A command `cluster create`, once for each name | It breaks the documented installation, and every script that follows it |
+| `init` draws the number, and certificates carry it | That is the cluster's name again. Whoever empties the disks runs no `init`, so old disks would always be mixed in |
+| Found unasked only when every disk answers | A new cluster must give results with one machine down |
+| The ledger draws it, when no disk that answers has one | No new step, and no election of our own. A wrong founding is still possible, but moves and mixes nothing |
+
+**The rules.**
+
+1. An empty ledger draws the incarnation by compare-and-swap. A store at each site is stamped, and only then does the ledger get its identity. So a ledger whose number is on no disk is old, and any keeper can finish a founding that was interrupted.
+2. A machine that holds nothing joins the first incarnation that it hears of. One that holds something unstamped joins only if a ledger, most machines of two locations, or most buffers vouch for that incarnation.
+3. Unstamped machines that hold something in two locations are a cluster of their own, until `ledger recover --join`.
+4. A node with a disk of another incarnation takes nothing, and is believed in nothing. `butterfly salvage` reads it.
+
+`--accept-loss` does not imply `--join`. Status sends operators to the restore, so bug 215 would have come straight back.
+
+**What went.** The election, the plurality vote, the setting aside, and the carrying with its two notes.
+We had hoped to delete the keepers' count of stamps too. It stays, as `catalog.Founding`, since a cut-off keeper has neither a disk nor a ledger, and still owes a catalog.
+
+**A wrong guess.** We expected an old site's disks to stay byte for byte as they were. The first play showed that unstamped buffers gave such a store today's frames, in the moment before a keeper told it.
+To refuse those would stop an emptied buffer from saving while keepers are down, so we left it. Nothing old is lost or served.
+
+**Limits.** All need a wipe that kept the name and missed a machine, or the loss of two locations.
+
+- An old site that hears nobody else serves the old cluster's frames.
+- An old buffer that no keeper has told can deliver its last old frames to stores that hold something and are not stamped yet.
+- Frames that an old buffer took before its last restart, and had not passed on, need `salvage`.
+
+**Upgrading.** The stamps are unchanged. A `set-aside-N` stays where it is, and status no longer names it. Frames that f8cda1f had not yet carried out of it need `salvage`.
+
+**Tests.** `TestAKeeperNeverGuessesTheIncarnation`, lab/e2e/incarnation_test.go, and `TestAFoundingIsInterrupted` in the simulation. The simulation never destroys two locations, so there `--join` is only shown to do no harm.
