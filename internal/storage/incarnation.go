@@ -156,13 +156,16 @@ func (h *Host) IncarnationOf(key frame.Key) inventory.Incarnation {
 	h.membership.mu.Lock()
 	unvouched := h.membership.unvouched[key.Series()].Has(key.N)
 	h.membership.mu.Unlock()
+	own := h.Incarnation()
 	switch {
+	case own == inventory.NoIncarnation:
+		return h.clustersIncarnation() // which keeps an Unfounded cluster's frames off an old site's disks
 	case unvouched:
 		return inventory.NoIncarnation
 	case h.Foreign() != nil:
 		return inventory.MixedIncarnations
 	}
-	return h.Incarnation()
+	return own
 }
 
 // Serving is n.Serve for a buffer or a store. Meanwhile it stamps the disks that have no incarnation.

@@ -106,7 +106,8 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 		h.emptyBoot = h.Boot()
 	}
 	h.ReadRecords()
-	_ = h.Purge() // now, before news of a newer run of the same number can replace the deletion; a failure is tried again
+	// Now, before news of a newer run of the same number can replace the deletion. A failure is tried again.
+	_ = h.Purge()
 	exposeDisks(n.Metrics, h.Disk)
 	return h, nil
 }

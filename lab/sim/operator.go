@@ -42,7 +42,8 @@ const (
 // DistrustWorker distrusts, in one run, the worker that made the latest result which the operator has seen of it.
 const DistrustWorker Verb = "distrust"
 
-// RecoverLedger never accepts a loss, and has --join in even seconds. It must change nothing, unless the ledger was lost.
+// RecoverLedger never accepts a loss, and has --join in even seconds.
+// It must change nothing, unless the ledger was lost.
 const RecoverLedger Verb = "recover"
 
 // A Command is one request of the public interface. It is sent once, whether or not it makes sense by then.

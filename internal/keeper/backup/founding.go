@@ -26,8 +26,8 @@ var (
 // IsNew reports whether a cluster may be founded on the machines' disks.
 func (a Archive) IsNew() bool { return watch.AskFounding(a.watch, (*catalog.Founding).IsNew) }
 
-// Found has a store at each site stamped with a new cluster's incarnation. The other machines are stamped as keepers
-// watch them.
+// Found has the buffers and a store at each site stamped with a new cluster's incarnation. The other machines are
+// stamped as keepers watch them.
 func (a Archive) Found(ctx context.Context, drawn uint64) error {
 	i := inventory.Incarnation(drawn)
 	a.watch.TellFounding(func(f *catalog.Founding) {
@@ -38,6 +38,10 @@ func (a Archive) Found(ctx context.Context, drawn uint64) error {
 	if own, _ := a.Incarnation(drawn); own != drawn {
 		return nil // the caller asks too, and learns why
 	}
+	// The buffers come first, since a stamped store refuses one that knows itself to be of an unfounded cluster.
+	briefly, cancel := context.WithTimeout(ctx, watch.Promptly)
+	defer cancel()
+	watch.AskAll(briefly, a.Client, protocol.Found, a.Config.Select("", cluster.Buffer), i)
 	for _, site := range a.Config.Sites {
 		if _, err := protocol.Hedge(ctx, a.Config.Select(site, cluster.Store), watch.Promptly,
 			func(ctx context.Context, store *cluster.Node) (protocol.Done, error) {
@@ -70,7 +74,9 @@ func (a Archive) Incarnation(ofLedger uint64) (own uint64, err error) {
 // machines replace ones that a disaster destroyed, so that what they hold belongs to the stamped ones' cluster.
 func (rs *Restorer) chooseIncarnation(ctx context.Context, join bool) error {
 	found := watch.AskFounding(rs.watch, (*catalog.Founding).OnDisks)
-	apart := slices.DeleteFunc(slices.Clone(rs.Config.Nodes), func(n *cluster.Node) bool { return !rs.watch.Foreign(n) })
+	apart := slices.DeleteFunc(slices.Clone(rs.Config.Now().Nodes), func(n *cluster.Node) bool {
+		return !rs.watch.Foreign(n)
+	})
 	switch decided := watch.AskFounding(rs.watch, (*catalog.Founding).Own).Founded(); {
 	case len(apart) == 0, decided && watch.AskFounding(rs.watch, (*catalog.Founding).Offer).Certain:
 		return nil

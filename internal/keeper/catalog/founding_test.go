@@ -80,10 +80,12 @@ func describeFounding(f *Founding, config *cluster.Config) string {
 	return strings.Join(parts, ", ")
 }
 
-// The readout and Ridgeway have lost their disks, and so has one store of three at Corbel. The other two, which have all that is left, start last.
+// The readout and Ridgeway have lost their disks, and so has one store of three at Corbel. The other two,
+// which have all that is left, start last.
 func TestASitesSurvivorsAreWaitedFor(t *testing.T) {
 	config := newScene(t).config
-	config.Nodes = append(config.Nodes, &cluster.Node{Name: "c2", Role: cluster.Store, Location: config.Node("c0").Location})
+	config.Nodes = append(config.Nodes,
+		&cluster.Node{Name: "c2", Role: cluster.Store, Location: config.Node("c0").Location})
 	c, survivors := NewFounding(config), config.Select(config.Node("c0").Location, cluster.Store)[1:]
 	for _, name := range []string{"buffer", "r0", "r1", "c0"} {
 		c.Hear(config.Node(name), inventory.Update{})
@@ -101,8 +103,8 @@ func TestASitesSurvivorsAreWaitedFor(t *testing.T) {
 	}
 }
 
-// Bug 877. A keeper that is added along with stores and buffers finds those empty. The old ones refuse it until they have
-// restarted with the new cluster file. They may also be down, or be without their disks.
+// Bug 877. A keeper that is added along with stores and buffers finds those empty. The old ones refuse it until they
+// have restarted with the new cluster file. They may also be down, or be without their disks.
 func TestAddedMachinesDoNotPassForANewCluster(t *testing.T) {
 	for name, old := range map[string]func(*Founding, *cluster.Node){
 		"silent": (*Founding).Miss,
@@ -135,7 +137,7 @@ func TestAddedMachinesDoNotPassForANewCluster(t *testing.T) {
 				c.Hear(n, inventory.Update{Incarnation: 5})
 			}
 			if got := c.Offer().Incarnation; got != 5 {
-				t.Errorf("with the old machines %s, and %v added to the three locations, the census offers %d", name, counts, got)
+				t.Errorf("with the old machines %s, and %v added to the locations, the keeper offers %d", name, counts, got)
 			}
 		}
 	}
