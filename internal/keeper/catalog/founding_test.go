@@ -137,7 +137,7 @@ func TestAddedMachinesDoNotPassForANewCluster(t *testing.T) {
 				c.Hear(n, inventory.Update{Incarnation: 5})
 			}
 			if got := c.Offer().Incarnation; got != 5 {
-				t.Errorf("with the old machines %s, and %v added to the locations, the keeper offers %d", name, counts, got)
+				t.Errorf("with the old machines %s, and %v added, the keeper offers %d", name, counts, got)
 			}
 		}
 	}
