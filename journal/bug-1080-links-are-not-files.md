@@ -31,6 +31,9 @@ The worker now learns by one trial whether Linux allows the overlay, and a launc
 
 **Tests.** In large_linux_test.go, four failed first. `TestAProgramReadsFromALargeDirAsThatChanges` guards what links had got right. They replace the two tests that counted hundreds of files.
 
+**Cost of the second mend.** `BenchmarkStart` in this repository's root, three runs of each build in turn on two cores of a busy machine: 30.9 to 32.2 ms before and 21.0 to 24.1 ms after in namespaces, and 11.2 to 13.9 against 12.7 to 15.5 ms with no sandbox.
+A resident program with 6,001 files and 100 MB in `dir` found them all for frames of 50 MB, confined and not. What a large copy costs each task was not measured.
+
 **Left.** What lies above `dir` is links. So is a large entry where the worker was started, if the program names no `dir`, can have no overlay, and never follows that link (or scratch is `noatime`).
 That directory may be `/` or a home, so it cannot be copied unasked, and to refuse it would refuse every such program, of which most read nothing there. `TestAProgramWithNoDirFindsALargeFileThatItNeverOpens` is expected to fail.
 

@@ -29,6 +29,7 @@ heed nothing but the status. A 409 unless the request accepts doubt was weighed 
 
 **Plain HTTP now gets 409.** We were wrong about lab/verification: it sends `Butterfly-Accept-Doubt` with every request, as the clients do. So a GET or HEAD of an incomplete output without that header is refused, with the cure.
 The output stays in WebDAV's listing, so that a recursive copy fails, and does not come out short. Three more cases of `TestASitesOwnCopyOfAnIncompleteOutputDoesNotPassForWhole` failed first. It costs each such request the judging of one result.
+The real curl, wget, davix-get, gfal-copy and xrdcp each fetched a calibration, and each failed once it was incomplete. gfal-copy says "No such file". A recursive copy of a run goes on failing after the redo, since the first output stays incomplete.
 lab/upgrade reads an incomplete output of its fixture, so it now sends the header for outputs, and demands the same bytes as before.
 
 **One exception is left, on purpose.** Four outside checks of bug 205, written against the last release, make a calibration incomplete and then count what it holds, by a plain GET with no header. That is the very request of this bug, so no rule can both refuse it and keep them.
