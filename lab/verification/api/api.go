@@ -20,10 +20,11 @@ import (
 
 // A Client is a connection file, and the means to use it.
 type Client struct {
-	CA      string              `json:"ca"`
-	Token   string              `json:"token"`
-	Sites   map[string][]string `json:"sites"`
-	Streams map[string]string   `json:"streams"`
+	CA       string              `json:"ca"`
+	Token    string              `json:"token"`
+	Sites    map[string][]string `json:"sites"`
+	Streams  map[string]string   `json:"streams"`
+	Standbys map[string][]string `json:"standbys"`
 
 	Roots *x509.CertPool `json:"-"`
 	HTTP  *http.Client   `json:"-"`

@@ -26,6 +26,7 @@ var nodeActs = []act{
 		s.wait(2)
 		s.hold(7, s.pause(s.oneEach(b, roles...)))
 	}},
+	{"a buffer is destroyed with frames that no site has, and their sender turns to the standby", failOver},
 	{"everything loses power", func(s *stage, _, _ string) {
 		s.hold(1, s.cutPower(s.nodes))
 	}},
