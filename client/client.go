@@ -9,6 +9,7 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -40,6 +41,8 @@ type Connection struct {
 	Streams map[string]string `json:"streams"`
 	// Standbys has the addresses of the other buffers that take a stream's frames, in the order to try them.
 	Standbys map[string][]string `json:"standbys,omitempty"`
+	// Dial, if set, opens the connections, as in an http.Transport.
+	Dial func(ctx context.Context, network, addr string) (net.Conn, error) `json:"-"`
 
 	tokenFile, tokenOfFile string
 }
@@ -109,6 +112,9 @@ func New(conn Connection, site string) (*Client, error) {
 		TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: 32,
 		IdleConnTimeout:     time.Minute,
+	}
+	if conn.Dial != nil {
+		transport.DialContext = conn.Dial
 	}
 	once := transport.Clone()
 	once.DisableKeepAlives = true

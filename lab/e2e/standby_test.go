@@ -185,3 +185,22 @@ func TestTheStatusNamesStreamsOnAStandbyAndThoseWithNoBuffer(t *testing.T) {
 		t.Error(status)
 	}
 }
+
+// Each buffer stays away until the sender has got further frames through, which only a standby can have taken.
+func TestAllBuffersCanBeRestartedInTurnDuringARun(t *testing.T) {
+	shape := standbyShape()
+	shape.Buffers, shape.Streams = 3, []string{"s000", "s001", "s002"}
+	s := newShift(t, shape)
+	s.during("all buffers are restarted", func(run uint64) {
+		saved := func() int {
+			summary, _ := s.client.Run(t.Context(), run) // one that fails has saved nothing
+			return summary.Saved
+		}
+		for _, buffer := range s.Config.Select("", cluster.Buffer) {
+			must(0, s.StopNode(buffer.Name))
+			enough := must(s.client.Run(t.Context(), run)).Known + 5*len(shape.Streams)
+			until(t, func() error { return check(saved() >= enough, "the run has stopped with "+buffer.Name) })
+			s.start(buffer)
+		}
+	})
+}

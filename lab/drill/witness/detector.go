@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
@@ -22,6 +23,7 @@ type detector struct {
 	*Session
 	*caller
 	pending sync.WaitGroup
+	senders map[string]*client.Sender // by stream, if the scenario has `standby`
 }
 
 // Detect emits the frames of a share of the buffers. The first share also
@@ -34,6 +36,13 @@ func (s *Session) Detect(ctx context.Context, dial Dialer, share Share) error {
 	}
 	defer c.http.CloseIdleConnections()
 	d := &detector{Session: s, caller: c}
+	if s.Plan.Scenario.Readout.Standby {
+		finish, err := d.useSenders(ctx, dial)
+		if err != nil {
+			return err
+		}
+		defer finish()
+	}
 	if share.Index == 0 {
 		d.controlRuns(ctx)
 	}
@@ -67,7 +76,7 @@ func (d *detector) offer(ctx context.Context, put history.Put, content []byte) {
 	ctx, cancel := context.WithTimeout(ctx, d.Plan.Scenario.Readout.Buffer)
 	defer cancel()
 	if key := frame.Key(put.Key); d.Plan.Scenario.Readout.Standby {
-		put.Exchange = d.deliver(ctx, key, content)
+		put.Exchange = d.send(ctx, put.Key, content)
 	} else {
 		put.Exchange = d.do(ctx, http.MethodPut, d.Cluster.Streams[key.Stream]+"/v1/"+key.String(), content, nil)
 	}

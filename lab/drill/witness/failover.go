@@ -2,60 +2,43 @@ package witness
 
 import (
 	"context"
+	"fmt"
 	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
-	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
 )
 
-const (
-	// turnAfter is how long a buffer may show no progress before the detector turns to the next.
-	turnAfter = time.Second
-	// askAgainAfter is the pause before a frame that only its buffer has is offered again.
-	askAgainAfter = 2 * time.Second
-)
-
-// deliver goes round a stream's buffers until two machines have a frame, or ctx ends.
-// Its exchange lasts until a buffer first had the frame, or else until the last try.
-func (d *detector) deliver(ctx context.Context, key frame.Key, content []byte) history.Exchange {
-	buffers := append([]string{d.Cluster.Streams[key.Stream]}, d.Cluster.Standbys[key.Stream]...)
-	outcome := history.Exchange{Sent: history.Now()}
-	for failures := 0; ctx.Err() == nil; {
-		url := buffers[failures%len(buffers)] + "/v1/" + key.String() + "?until=copied&progress=true"
-		if failures < len(buffers) { // after one round, a full buffer may as well refuse it on record
-			url += "&elsewhere=true"
-		}
-		// As in the shipped senders the limit grows, so that buffers which are all slow still get the frame.
-		patience := max(turnAfter, history.Now().Sub(outcome.Sent))
-		try := d.putWhileProgressing(ctx, url, content, patience)
-		if !outcome.OK() && try.Status != http.StatusGone { // which only repeats a refusal
-			outcome.Took, outcome.Status, outcome.Error = try.Got()-outcome.Sent, try.Status, try.Error
-		}
-		if try.OK() && try.Status != http.StatusAccepted {
-			break
-		}
-		if try.OK() {
-			clock.Sleep(ctx, askAgainAfter)
-		} else if failures++; failures%len(buffers) == 0 {
-			clock.Sleep(ctx, controlPause)
-		}
+// useSenders gives each stream one of the shipped Go senders, which keep a frame until two machines have it, and turn
+// to standbys. finish waits for the frames that they still keep.
+func (d *detector) useSenders(ctx context.Context, dial Dialer) (finish func(), _ error) {
+	conn := d.Cluster
+	conn.Dial = dial
+	c, err := client.New(conn, "")
+	if err != nil {
+		return nil, err
 	}
-	return outcome
+	c.Patience, d.senders = d.Plan.Scenario.Readout.Buffer, map[string]*client.Sender{}
+	for _, stream := range d.Plan.Streams {
+		d.senders[stream] = c.NewSender(stream, client.DefaultMemory)
+	}
+	return func() {
+		ctx, cancel := context.WithTimeout(ctx, c.Patience)
+		defer cancel()
+		for _, sender := range d.senders {
+			_ = sender.Flush(ctx) // the audit finds any frame that was acknowledged and lost
+			sender.Close()
+		}
+		c.Close()
+	}, nil
 }
 
-func (d *detector) putWhileProgressing(
-	ctx context.Context, url string, content []byte, patience time.Duration,
-) history.Exchange {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stalled := time.AfterFunc(patience, cancel)
-	defer stalled.Stop()
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		Got1xxResponse: func(int, textproto.MIMEHeader) error { stalled.Reset(patience); return nil },
-	})
-	return d.do(ctx, http.MethodPut, url, content, nil)
+// send is a frame's exchange with all of its buffers. It lasts until one of them has the frame.
+func (d *detector) send(ctx context.Context, key history.Key, content []byte) history.Exchange {
+	e := history.Exchange{Sent: history.Now(), Status: http.StatusCreated}
+	if err := d.senders[key.Stream].Send(ctx, key.Run, key.N, content, 0); err != nil {
+		e.Status, e.Error = client.StatusOf(err), fmt.Sprintf("%.200s", err)
+	}
+	e.Took = history.Now() - e.Sent
+	return e
 }

@@ -1,7 +1,8 @@
 // Package witness plays the clients of a drill: the detector, the processing
 // program, and an observer at each site. They use the public HTTP interface
 // alone, without package client's retries and checks, which would hide what
-// they are there to see. They record, and judge nothing.
+// they are there to see. They record, and judge nothing. Only a detector that
+// fails over uses the shipped sender, since that is then part of what is tested.
 package witness
 
 import (
