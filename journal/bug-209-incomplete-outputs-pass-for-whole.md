@@ -32,6 +32,5 @@ The output stays in WebDAV's listing, so that a recursive copy fails, and does n
 The real curl, wget, davix-get, gfal-copy and xrdcp each fetched a calibration, and each failed once it was incomplete. gfal-copy says "No such file". A recursive copy of a run goes on failing after the redo, since the first output stays incomplete.
 lab/upgrade reads an incomplete output of its fixture, so it now sends the header for outputs, and demands the same bytes as before.
 
-**One exception is left, on purpose.** Four outside checks of bug 205, written against the last release, make a calibration incomplete and then count what it holds, by a plain GET with no header. That is the very request of this bug, so no rule can both refuse it and keep them.
-All four read a pass that has an `input`, from a program of their own. Such a request is still served. Ready-made tools, known by their `User-Agent`, are refused for chains too, since their users cannot look at a result.
-Once those checks send the header, delete `fileTool` and its condition, and the bug is gone. The last case of the test is expected to fail until then.
+**An exception was tried, and taken out.** Four outside checks of bug 205, written against the last release, make a calibration incomplete and then count what it holds, by a plain GET with no header. That is the very request of this bug, so no rule can both refuse it and keep them.
+c64be50 went on serving chains to any program whose `User-Agent` was not that of a known tool. That fitted the checks and left users' own programs with a wrong answer. There is now one rule for every reader, and those four checks need the header.

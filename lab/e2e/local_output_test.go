@@ -35,7 +35,8 @@ func TestASitesOwnCopyOfAnIncompleteOutputDoesNotPassForWhole(t *testing.T) {
 		{"sums", "User-Agent", "mine", http.StatusConflict},
 		{"sums", client.DoubtHeader, "true", http.StatusOK},
 		{"chained", "User-Agent", "curl/8.14.1", http.StatusConflict},
-		{"chained", "User-Agent", "ROOT/6.32 TDavixFile/0.2.0 libdavix/0.8.7", http.StatusConflict},
+		{"chained", "User-Agent", "mine", http.StatusConflict},
+		{"chained", client.DoubtHeader, "true", http.StatusOK},
 		{"prompt", "User-Agent", "curl/8.14.1", http.StatusOK},
 	} {
 		status, answer := o.firstOutput(c.pass, c.header, c.value)
@@ -43,11 +44,6 @@ func TestASitesOwnCopyOfAnIncompleteOutputDoesNotPassForWhole(t *testing.T) {
 			t.Errorf("%v got %d: %.300q", c, status, answer)
 		}
 	}
-	t.Run("a program of one's own reads a chain", func(t *testing.T) {
-		if status, _ := o.firstOutput("chained", "User-Agent", "mine"); status == http.StatusOK {
-			t.Skip("expected to fail: see journal/bug-209-incomplete-outputs-pass-for-whole.md")
-		}
-	})
 }
 
 // firstOutput asks Corbel for a pass's first output by plain HTTP, with one more header.
