@@ -24,6 +24,8 @@ const (
 	copiedSoon = 2 * time.Second
 	// A Sender asks its buffers after each pause: the long one while a copy is overdue.
 	shortPause, longPause = 25 * time.Millisecond, 500 * time.Millisecond
+	// framesPerPause is how many kept frames add a short pause, since a long question is costly.
+	framesPerPause = 16
 )
 
 // A Sender sends one stream's frames as Client.Send does, and keeps each until two machines have it. If a buffer
@@ -142,7 +144,7 @@ func (s *Sender) endSweep() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.kept = slices.DeleteFunc(s.kept, func(k *keptFrame) bool { return k.copied })
-	pause := shortPause
+	pause := min(shortPause*time.Duration(1+len(s.kept)/framesPerPause), longPause)
 	s.bytes = 0
 	for _, k := range s.kept {
 		s.bytes += int64(len(k.data))

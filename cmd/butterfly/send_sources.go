@@ -93,7 +93,7 @@ func checkFinished(path string, before fs.FileInfo, vouched bool) error {
 
 // readStandardInput yields its records, or else frames of the given size.
 func readStandardInput(ctx context.Context, in io.Reader, records bool, size int64, vouched bool) iter.Seq2[[]byte, error] {
-	r := interruptible(ctx, untilFinished(in, vouched))
+	r := interruptible{ctx, untilFinished(in, vouched)}
 	if records {
 		return readRecords(r)
 	}
@@ -146,15 +146,32 @@ func readFiles(ctx context.Context, files []string, vouched bool) iter.Seq2[[]by
 	}
 }
 
-// interruptible lets Ctrl-C end a read of a pipe that has gone quiet.
-func interruptible(ctx context.Context, in io.Reader) io.Reader {
-	r, w := io.Pipe()
-	context.AfterFunc(ctx, func() { w.CloseWithError(context.Cause(ctx)) })
+// An interruptible lets Ctrl-C end a read of a pipe that has gone quiet.
+type interruptible struct {
+	ctx context.Context
+	in  io.Reader
+}
+
+// Read fills p, so that a frame costs one goroutine and no copy. After an interruption p may still be written to.
+func (r interruptible) Read(p []byte) (int, error) {
+	if err := context.Cause(r.ctx); err != nil {
+		return 0, err
+	}
+	var n int
+	var err error
+	done := make(chan struct{})
 	go func() {
-		_, err := io.Copy(w, in)
-		w.CloseWithError(err)
+		defer close(done)
+		if n, err = io.ReadFull(r.in, p); errors.Is(err, io.ErrUnexpectedEOF) {
+			err = io.EOF
+		}
 	}()
-	return r
+	select {
+	case <-done:
+		return n, err
+	case <-r.ctx.Done():
+		return 0, context.Cause(r.ctx)
+	}
 }
 
 // An ending says when the bytes at the end of standard input are a frame, though they are fewer than the frame size.

@@ -21,6 +21,8 @@ constexpr std::chrono::seconds copied_soon = 2s;
 constexpr std::chrono::seconds rescue_patience = 30s;
 // The buffers are asked after each pause: the long one while a copy is overdue.
 constexpr std::chrono::milliseconds short_pause = 25ms, long_pause = 500ms;
+// So many kept frames add a short pause, since a long question is costly.
+constexpr std::size_t frames_per_pause = 16;
 
 // A frame that is durable in one buffer alone. Only the watcher changes it, and under the lock.
 struct KeptFrame {
@@ -42,6 +44,7 @@ class Kept {
   Kept(Cluster& cluster, std::mutex& mutex, std::condition_variable& changed, OnLoss on_loss)
       : cluster_(cluster), mutex_(mutex), changed_(changed), on_loss_(std::move(on_loss)) {}
 
+  std::size_t size() const { return frames_.size(); }
   std::size_t bytes() const { return bytes_; }
 
   // Gives memory for a copy. That of an earlier one costs no page faults.
@@ -109,7 +112,8 @@ class Kept {
     frames_.erase(done, frames_.end());
     changed_.notify_all();
     const auto is_late = [](const auto& kept) { return kept->stranded || kept->is_overdue(); };
-    return std::any_of(frames_.begin(), frames_.end(), is_late) ? long_pause : short_pause;
+    if (std::any_of(frames_.begin(), frames_.end(), is_late)) return long_pause;
+    return std::min<std::chrono::milliseconds>(short_pause * (1 + frames_.size() / frames_per_pause), long_pause);
   }
 
   // Asks one buffer about its frames, and sends those again for which it does not vouch.

@@ -93,7 +93,9 @@ class Sender::State {
 
   void send(Frame frame) {
     std::unique_lock lock(mutex_);
+    ++held_back_;
     changed_.wait(lock, [&] { return make_room(frame.data.size()); });
+    --held_back_;
     queue_.push_back(std::move(frame));
     owed_bytes_ += queue_.back().data.size();
     ++owed_frames_;
@@ -139,7 +141,7 @@ class Sender::State {
       if (copy) kept_.add(std::move(*copy), verdict.buffer);
       owed_bytes_ -= size;
       --owed_frames_;
-      changed_.notify_all();
+      if (owed_frames_ == 0 || held_back_ > 0 || kept_.size() == 1) changed_.notify_all();  // flush, send, or the watcher
     }
   }
 
@@ -183,6 +185,7 @@ class Sender::State {
   std::condition_variable queued_, changed_;
   std::deque<Frame> queue_;
   std::size_t owed_frames_ = 0, owed_bytes_ = 0;  // in the queue or on their way
+  unsigned held_back_ = 0;                        // calls of send that wait for memory
   Kept kept_{cluster_, mutex_, changed_, [this](const Frame& frame, const std::string& why) { report_loss(frame, why); }};
 };
 

@@ -16,6 +16,8 @@ MAX_KEPT = 4096
 COPIED_SOON = 2
 # The buffers are asked after each pause: the long one while a copy is overdue.
 SHORT_PAUSE, LONG_PAUSE = 0.025, 0.5
+# So many kept frames add a short pause, since a long question is costly.
+FRAMES_PER_PAUSE = 16
 
 
 @dataclass(eq=False)
@@ -77,7 +79,9 @@ class Kept:
             self._frames = deque(frame for frame in self._frames if not frame.done)
             self._bytes = sum(len(frame.delivery.data) for frame in self._frames)
             self._changed.notify_all()
-            return LONG_PAUSE if any(frame.stranded or frame.is_overdue for frame in self._frames) else SHORT_PAUSE
+            if any(frame.stranded or frame.is_overdue for frame in self._frames):
+                return LONG_PAUSE
+            return min(SHORT_PAUSE * (1 + len(self._frames) // FRAMES_PER_PAUSE), LONG_PAUSE)
 
     def _check(self, batch: list[_Frame]) -> None:
         """Asks one buffer about its frames, and sends those again for which it does not vouch."""
