@@ -9,10 +9,11 @@ import (
 // standby. The frames that it was told to forget must survive by themselves.
 func failOver(s *stage, _, _ string) {
 	const check = "standby"
-	stream := s.Client.StreamNames()[0]
-	own, standbys := s.Client.Streams[stream], s.Client.Standbys[stream]
-	if !s.require(check, len(standbys) > 0, "%s has a standby", stream) {
-		return
+	doomed := s.all("buffer")[:1]
+	own := doomed[0].URL()
+	ownFrames := func() []sample {
+		row := s.send(check, 200_000)
+		return slices.DeleteFunc(row, func(f sample) bool { return s.Client.Streams[f.Stream] != own })
 	}
 	put := func(buffer string, f sample) int {
 		return s.Client.Do(s.ctx, http.MethodPut, s.quietURL(buffer, f.path()+"?until=copied"), f.data).Status
@@ -23,19 +24,26 @@ func failOver(s *stage, _, _ string) {
 		})
 	}
 	s.awaitBuffers()
-	forgotten := s.send(check, 200_000)
-	awaitCopied(own, forgotten[0])
+	forgotten := ownFrames()
+	for _, f := range forgotten {
+		if !s.require(check, len(s.Client.Standbys[f.Stream]) > 0, "%s has a standby", f.Stream) {
+			return
+		}
+		awaitCopied(own, f)
+	}
 
 	heal := s.cut(readout)
-	kept := s.send(check, 200_000)
+	kept := ownFrames()
 	status := put(own, kept[0])
-	s.require(check, status == http.StatusAccepted, "a frame that no site can have gets 202, not %d", status)
-	revive := s.wipe(slices.DeleteFunc(s.all("buffer"), func(n *node) bool { return n.URL() != own }))
-	status = put(standbys[0], kept[0])
-	s.require(check, status == http.StatusAccepted, "the standby takes it with no keeper, and says 202, not %d", status)
+	s.require(check, status == http.StatusAccepted, "a frame that no site can have gets 202: %d", status)
+	revive := s.wipe(doomed)
+	status = put(s.Client.Standbys[kept[0].Stream][0], kept[0])
+	s.require(check, status == http.StatusAccepted, "the standby takes it with no keeper, and says 202: %d", status)
 	heal()
-	awaitCopied(standbys[0], kept[0])
-	frames := append(forgotten, kept...)
+	for _, f := range kept {
+		awaitCopied(s.Client.Standbys[f.Stream][0], f)
+	}
+	frames := slices.Concat(forgotten, kept)
 	s.awaitSaved(check, frames)
 	revive()
 	s.awaitAtBothSites(check, frames)
