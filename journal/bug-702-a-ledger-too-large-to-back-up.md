@@ -1,4 +1,6 @@
-# Bug 702: a ledger of over 1 GiB cannot be backed up (open)
+# Bug 702: a ledger of over 1 GiB cannot be backed up
+
+[The quorum of stores](backup-quorum.md) has since replaced what this entry describes, and says what is left.
 
 **How it showed.** An independent review found it by reading. A real store does refuse a backup of 1,025 MiB. We have not built a whole ledger of that size.
 

@@ -1,4 +1,6 @@
-# Bug 865: a restore is refused for a keeper that never ran (open)
+# Bug 865: a restore is refused for a keeper that never ran
+
+[The quorum of stores](backup-quorum.md) has since replaced what this entry describes, and says what is left.
 
 It was found while mending bug 603.
 

@@ -1,5 +1,7 @@
 # Bug 867: a restore is refused when a keeper's backups were lost just before the ledger (partly mended)
 
+[The quorum of stores](backup-quorum.md) has since replaced what this entry describes, and says what is left.
+
 An independent review found it, as a part of bug 603. The check `ledger-restore` of lab/verification met it too.
 
 **How it showed.** A site's stores were emptied, and within a minute the ledger was lost and that site's keepers restarted. `butterfly ledger recover` then refused for good. No frame got a result until the operator gave `--accept-loss`.

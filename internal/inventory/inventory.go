@@ -82,6 +82,8 @@ type Gauges struct {
 	DisksOut []DiskProblem
 	// Unread says that one of those could not even be opened, and so may have any frame.
 	Unread bool
+	// Unenlisted says that a store may have lost backups of the ledger, and has not been told how far those can go.
+	Unenlisted bool
 	// ForeignDisks are the directories that are not of the incarnation that keepers have named.
 	ForeignDisks []string
 	// TurnedAway counts the frames that a buffer has not answered with 200 or 201. LastRefusal is the latest such answer.

@@ -17,7 +17,8 @@
 //	keeper         store          Decide   the ledger has named these outputs' winners
 //	keeper         store          Drop     these extra copies may have become needless
 //	keeper         store          BackUp   keep this backup of the ledger
-//	keeper         store          Backups  all that you have of one keeper's backups
+//	keeper         store          Backups  list your backups, whose parts BackupParts reads
+//	keeper         store          Enlist   note that you have lost no backup beyond these marks
 //	keeper         store          Shown    how far the ledger had come, by each keeper's last backup
 //	keeper         store          Offer    what this bundle holds; give me a ticket to read it
 //	keeper         store          ReadBack read this bundle from the archive, and check it
@@ -59,8 +60,9 @@ var (
 	Decide  = method[[]frame.Copy, Done]("decide", cluster.Keeper)
 	Drop    = method[DropRequest, Done]("drop", cluster.Keeper)
 	Discard = method[Selection, Done]("discard", cluster.Keeper)
-	BackUp  = wire.Method[Backup, Done]{Name: "back-up", Callers: []cluster.Role{cluster.Keeper}, Limit: maxBackups}
-	Backups = wire.Method[string, [][]byte]{Name: "backups", Callers: []cluster.Role{cluster.Keeper}, Limit: maxBackups}
+	BackUp  = method[BackupPart, Done]("back-up", cluster.Keeper)
+	Backups = method[Done, BackupList]("backups", cluster.Keeper)
+	Enlist  = method[Enlistment, Done]("enlist", cluster.Keeper)
 	Shown   = method[Done, [][]byte]("shown", cluster.Keeper)
 	Recall  = method[RecallRequest, Recalled]("recall", cluster.Buffer)
 	Lookup  = method[frame.Key, []frame.Copy]("lookup", cluster.Buffer)
@@ -70,23 +72,12 @@ var (
 	ReadBack = method[bundle.ReadBack, Done]("read-back", cluster.Keeper)
 )
 
-// maxBackups bounds a backup of the ledger, and all of one keeper's together. A full one is as large as the ledger's keys.
-const maxBackups = 1 << 30
-
 func method[Req, Resp any](name string, callers ...cluster.Role) wire.Method[Req, Resp] {
 	return wire.Method[Req, Resp]{Name: name, Callers: callers}
 }
 
 // Done is a message with nothing to say.
 type Done struct{}
-
-// A Backup is one of a keeper's backups of the ledger. It replaces that keeper's last one of the same number.
-type Backup struct {
-	Number int
-	Data   []byte
-	// Marks are those in Data. They are kept apart too, since Shown is asked for often.
-	Marks []byte
-}
 
 // A TakeRequest asks a store to have a copy. Asking twice does no harm.
 type TakeRequest struct {

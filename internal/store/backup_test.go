@@ -60,45 +60,48 @@ func (b bed) withStore(call func(context.Context, *cluster.Node) error) {
 	}
 }
 
-// Other messages end at 64 MiB. A full backup is as large as the ledger, and no result is shown without it.
-func TestABackupThatIsLargerThanOtherMessagesOutlastsARestart(t *testing.T) {
-	b, data := newBed(t), make([]byte, 65*frame.MiB)
+// keeps gives the store a full backup, and demands that it has no other after a restart.
+func (b bed) keeps(size int) {
+	b.Helper()
+	data := make([]byte, size)
 	rand.Read(data)
 	b.withStore(func(ctx context.Context, store *cluster.Node) error {
-		_, err := protocol.BackUp.Call(ctx, b.keeper.Client, store, protocol.Backup{Data: data})
+		if err := protocol.PutBackup(ctx, b.keeper.Client, store, 0, data, nil); err != nil {
+			return err
+		}
+		unfinished := protocol.BackupPart{Parts: 2, Data: []byte("the first half of the next")}
+		_, err := protocol.BackUp.Call(ctx, b.keeper.Client, store, unfinished)
 		return err
 	})
 	var kept [][]byte
 	b.withStore(func(ctx context.Context, store *cluster.Node) (err error) {
-		kept, err = protocol.Backups.Call(ctx, b.keeper.Client, store, b.keeper.Self.Name)
+		kept, _, err = protocol.GetBackups(ctx, b.keeper.Client, store)
 		return err
 	})
 	if len(kept) != 1 || !bytes.Equal(kept[0], data) {
-		t.Errorf("the store has %d backups, and should have just the one that it was given", len(kept))
+		b.Errorf("the store has %d backups, and should have just the one of %d bytes", len(kept), size)
 	}
 }
 
-// -large shows bug 702 on a real store; there is no gain to measure. It is off because it needs several gigabytes of memory. Turn it on to
-// work on that bug. See journal/bug-702-a-ledger-too-large-to-back-up.md.
+// Messages end at 64 MiB. A full backup is as large as the ledger, and no result is shown without it.
+func TestABackupThatIsLargerThanOtherMessagesOutlastsARestart(t *testing.T) {
+	b := newBed(t)
+	for _, size := range []int{100, 65 * frame.MiB, 17 * frame.MiB, 100} {
+		b.keeps(size)
+	}
+}
+
+// -large tries a backup of over 1 GiB on a real store; there is no gain to measure. It is off because it needs
+// several gigabytes of memory. Turn it on after a change to how backups are sent or kept.
+// See journal/bug-702-a-ledger-too-large-to-back-up.md.
 var large = flag.Bool("large", false, "run the tests that need several gigabytes of memory")
 
-// TestABackupOfOverAGibibyte is expected to fail: see journal/bug-702-a-ledger-too-large-to-back-up.md.
+// Bug 702.
 func TestABackupOfOverAGibibyte(t *testing.T) {
 	if !*large {
-		t.Skip("it is expected to fail: use -large")
+		t.Skip("it needs several gigabytes of memory: use -large")
 	}
-	b := newBed(t)
-	var refusal error
-	b.withStore(func(ctx context.Context, store *cluster.Node) error {
-		_, err := protocol.BackUp.Call(ctx, b.keeper.Client, store, protocol.Backup{Data: []byte("small")})
-		if err == nil {
-			_, refusal = protocol.BackUp.Call(ctx, b.keeper.Client, store, protocol.Backup{Data: make([]byte, 1025*frame.MiB)})
-		}
-		return err
-	})
-	if refusal != nil {
-		t.Skipf("expected to fail: %v", refusal)
-	}
+	newBed(t).keeps(1025 * frame.MiB)
 }
 
 // Only two stores of a site have its backups. When those were lost with the ledger, a new one was begun unasked, and gave second results.

@@ -62,6 +62,8 @@ type store struct {
 	mu       sync.Mutex
 	taking   map[frame.Key]*turn
 	partials map[frame.Key]*partial
+
+	backupParts sync.Mutex // held while a part of a large backup is stored
 }
 
 // Run is a store, until ctx ends.
@@ -113,6 +115,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.Discard.Serve(n.Server, s.discard)
 	protocol.BackUp.Serve(n.Server, s.putBackup)
 	protocol.Backups.Serve(n.Server, s.backups)
+	protocol.BackupParts.Serve(n.Server, s.readBackupParts)
+	protocol.Enlist.Serve(n.Server, s.enlist)
 	protocol.Shown.Serve(n.Server, s.shown)
 	protocol.Offer.Serve(n.Server, s.offer)
 	protocol.ReadBack.Serve(n.Server, s.readBack)
@@ -264,7 +268,10 @@ func (s *store) digests(_ context.Context, _ wire.Peer, req protocol.Selections)
 
 func (s *store) gauges() inventory.Gauges {
 	used, free := s.storage.Disk.Usage()
-	return inventory.Gauges{Used: used, Capacity: used + free, Live: s.receiver.live.Load(), Backfill: s.receiver.backfill.Load()}
+	return inventory.Gauges{
+		Used: used, Capacity: used + free, Live: s.receiver.live.Load(), Backfill: s.receiver.backfill.Load(),
+		Unenlisted: s.enlisted() == nil,
+	}
 }
 
 func (s *store) tidy(ctx context.Context) {

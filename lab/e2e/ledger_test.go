@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -187,7 +188,7 @@ func TestAnOldBackupElsewhereDoesNotPassForTheNewest(t *testing.T) {
 	for _, n := range slices.Concat(stores, keeper, away) {
 		must(0, s.StartNode(n.Name))
 	}
-	s.eventually(exitRefused, "ledger recover", "the stores that take the backups by "+keeper[0].Name+" have none")
+	s.eventually(exitRefused, "ledger recover", "were emptied ("+stores[0].Name)
 }
 
 // Bug 810. Ridgeway's first store is away with older backups, and outlives the loss of all the rest of its site.
@@ -208,5 +209,46 @@ func TestAnOldBackupAtHomeDoesNotPassForTheNewest(t *testing.T) {
 	for _, n := range slices.Concat(stores[1:], keeper, away) {
 		must(0, s.StartNode(n.Name))
 	}
-	s.eventually(exitRefused, "ledger recover", "the stores that take the backups by "+keeper[0].Name)
+	s.eventually(exitRefused, "ledger recover", "were emptied ("+stores[1].Name)
+}
+
+// Bugs 810 and 867. Ridgeway's first two stores are away with older backups, so the other two take the newest.
+// Every keeper then restarts. The ledger can be lost with one of those two stores, but not with both.
+func TestARestoreOutlastsOneLostStoreAndNoticesTwo(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[0].Stores, shape.Sites[1].Stores = 4, 3
+	s := newOperator(t, shape)
+	stores, keeper := s.Config.Select(local.Ridgeway, cluster.Store), s.Config.Select(local.Ridgeway, cluster.Keeper)
+	away := slices.Concat(stores[:2], s.Config.Select(local.Corbel, cluster.Keeper))
+	showAndLose := func(n int, lost []*cluster.Node) {
+		s.awaitEnlisted()
+		s.kill(away...)
+		s.send(1, "s000", n, 1)
+		s.eventually(0, fmt.Sprint("get 1 s000 ", n, " --pass prompt --site ridgeway"))
+		s.destroy(slices.Concat(keeper, lost, s.members())...)
+		s.start(s.members()...)
+		for _, n := range slices.Concat(lost, keeper, away) {
+			must(0, s.StartNode(n.Name))
+		}
+	}
+	s.take(1, 1)
+	s.atBothSites(0, "run list", "prompt 2/2")
+	showAndLose(1, stores[3:])
+	s.eventually(0, "ledger recover", "3 results")
+	s.atBothSites(0, "get 1 s000 1 --pass prompt")
+	showAndLose(2, stores[2:])
+	s.eventually(exitRefused, "ledger recover", "were emptied ("+stores[2].Name+", "+stores[3].Name+")")
+}
+
+// awaitEnlisted waits until every store's log has the note that a restore goes by.
+func (u user) awaitEnlisted() {
+	for _, store := range u.Config.Select("", cluster.Store) {
+		until(u.t, func() error {
+			paths := must(filepath.Glob(filepath.Join(store.Dir, "*")))
+			return check(slices.ContainsFunc(paths, func(path string) bool {
+				data, _ := os.ReadFile(path) // it may be a directory, or have just been replaced
+				return bytes.Contains(data, []byte("ledger-enlisted"))
+			}), store.Name+" is not enlisted")
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,15 +76,19 @@ func (a *Archive) Shown(context.Context) (all []results.Marks, silent []string) 
 	return all, nil
 }
 
-// Backups is what results.Evidence wants.
-func (a *Archive) Backups() map[string][][]byte {
-	all := map[string][][]byte{}
+// Backups is what results.Evidence wants: the backups of the named keepers, or of all.
+func (a *Archive) Backups(keepers ...string) [][]byte {
+	all := [][]byte{}
 	for n, data := range a.backups.Range {
-		keeper := n.(backupName).keeper
-		all[keeper] = append(all[keeper], data.([]byte))
+		if len(keepers) == 0 || slices.Contains(keepers, n.(backupName).keeper) {
+			all = append(all, data.([]byte))
+		}
 	}
 	return all
 }
+
+// Enlist has nothing to do, since a test gives a restore its own evidence.
+func (a *Archive) Enlist(context.Context, func() results.Marks) {}
 
 // DestroyBackup loses one of a keeper's backups.
 func (a *Archive) DestroyBackup(keeper string, number int) {

@@ -81,17 +81,11 @@ func (l *ledger) swapDisks() {
 }
 
 // recoverLedger is the operator, who tries again for as long as the restore is refused.
-// A refusal that doubts only keepers which never read a ledger is bug 865. The operator counts it, which marks
-// the test as an expected failure, and accepts that loss, so that the rest of the schedule is still judged.
 func (w *world) recoverLedger() {
 	for ; ; time.Sleep(time.Second) {
 		keepers := slices.Concat(w.keepers[:]...)
 		if k := keepers[rand.IntN(len(keepers))]; k.running() {
 			_, err := k.life.ask(http.MethodPost, "ledger/restore", nil, nil)
-			if doubtsOnlyUnusedKeepers(err, keepers) && k.running() {
-				w.figures.NeedlessDoubts++
-				_, err = k.life.ask(http.MethodPost, "ledger/restore?accept_loss=true", nil, nil)
-			}
 			w.trace(k, "restore", err)
 			if w.ledger.lostWithDisks && w.now() > w.calmAt+w.Deadline && doubtsOnlyBackups.MatchString(fmt.Sprint(err)) {
 				w.broken(4, "%s: %v", refusedForGood, err)
@@ -109,18 +103,8 @@ func (w *world) recoverLedger() {
 const refusedForGood = "the ledger was lost while disks were damaged, and its restore is refused for good"
 
 // doubtsOnlyBackups matches a refusal to which every machine has answered.
-var doubtsOnlyBackups = regexp.MustCompile(`second result: (((no store has|the stores that take the backups by|\S+ has seen writes) [^;]*)(; )?)+\. Mend that`)
-
-func doubtsOnlyUnusedKeepers(refusal error, keepers []*machine) bool {
-	var doubts []string
-	for _, k := range keepers {
-		if !k.hasReadLedger {
-			doubts = append(doubts, "no store has a backup by "+k.Name)
-		}
-	}
-	slices.Sort(doubts)
-	return strings.Contains(fmt.Sprint(refusal), "second result: "+strings.Join(doubts, "; ")+". Mend that")
-}
+var doubtsOnlyBackups = regexp.MustCompile(
+	`second result: (((no store has|the newest backups|\S+ has seen writes) [^;]*)(; )?)+\. Mend that`)
 
 // A ledgerClient is one keeper's results.Ledger.
 type ledgerClient struct {
@@ -227,7 +211,6 @@ func (c ledgerClient) Follow(ctx context.Context, f results.Follower) error {
 		return err
 	}
 	err := f.Load(revision, records)
-	c.hasReadLedger = c.hasReadLedger || err == nil
 	for heard := time.Now(); err == nil && ctx.Err() == nil; {
 		switch latest := c.Revision(); {
 		case c.losses > losses, !c.reaches() && time.Since(heard) > ledgerSilence:

@@ -38,7 +38,6 @@ type machine struct {
 	location, index int
 	disks           disks    // of a buffer or a store
 	life            *process // nil while it is down
-	hasReadLedger   bool     // a keeper, in any of its lives
 
 	// Faults may overlap, so each of these counts the ones in force.
 	down, dark, paused, isolated, full, slow int

@@ -72,11 +72,6 @@ func play(t *testing.T, setup Setup) Outcome {
 	if err != nil {
 		t.Fatalf("%v\n%s\nreplay: %s", err, describe(setup), replay(t, setup))
 	}
-	if outcome.NeedlessDoubts > 0 {
-		t.Cleanup(func() { // the test's other demands come first
-			t.Skip("expected to fail: a restore was refused though nothing was lost; see journal/bug-865-a-keeper-that-never-ran.md")
-		})
-	}
 	return outcome
 }
 

@@ -187,7 +187,6 @@ func TestALedgerFromBeforeARestoreIsNotTakenUp(t *testing.T) {
 }
 
 // The site that had been dark used to begin a new ledger, since the stores had no output yet, and the other site refused that one for good.
-// It also shows bug 865, and is expected to fail for that alone.
 func TestALedgerThatIsLostBeforeItsFirstResultIsNotBegunAgain(t *testing.T) {
 	t.Parallel()
 	setup := Random(1)
@@ -247,6 +246,19 @@ func TestALedgerThatIsLostBetweenASitesStoresAndItsKeepers(t *testing.T) {
 	setup := ledgerLostAfterStores()
 	setup.Faults = append(setup.Faults, Fault{At: 12 * time.Second, For: time.Second, Kind: Kill, Location: Sites[1], Role: cluster.Keeper})
 	measure(t, setup)
+}
+
+// Bug 867. The store that is lost took half of its site's backups, and no keeper remembers its last one.
+func TestALedgerIsLostWithAStoreAndAllKeepersRestart(t *testing.T) {
+	t.Parallel()
+	setup := ledgerLostAfterStores()
+	setup.Stores, setup.Faults[0].Index = 3, []int{0}
+	setup.Faults = append(setup.Faults, Fault{At: 11 * time.Second, For: time.Second, Kind: Kill, Role: cluster.Keeper})
+	// play would take a refusal for what is left of the bug.
+	o, err := simulator.Run(setup)
+	if err != nil || o.Violation != nil || o.Recoveries != 1 || o.Damages != 1 {
+		t.Errorf("%d restores after %d losses of stores: %v, %v", o.Recoveries, o.Damages, o.Violation, err)
+	}
 }
 
 // Readers wait for a backup, and a backup for its packs. With no store at a keeper's site, both go to the other.

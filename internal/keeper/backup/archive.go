@@ -3,7 +3,6 @@ package backup
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -25,41 +24,6 @@ type Archive struct {
 
 // NewArchive makes a keeper's Archive.
 func NewArchive(watcher *watch.Watcher) Archive { return Archive{watcher.Node, watcher} }
-
-// PutBackup deals the stores into two lists, this site's first, and has one store of each list take the backup.
-// It needs no time limit: a call fails by itself once its store is silent, or that store's disks make no progress.
-func (a Archive) PutBackup(ctx context.Context, b *results.Backup) error {
-	stores := a.watch.UpStores(
-		slices.Concat(
-			a.Config.Select(a.Self.Location, cluster.Store),
-			a.Config.Select(a.Config.OtherSite(a.Self.Location), cluster.Store),
-		),
-	)
-	var lists [2][]*cluster.Node
-	for i, store := range stores {
-		lists[i%2] = append(lists[i%2], store)
-	}
-	backup, outcomes := protocol.Backup{
-		Number: b.Number, Data: b.Bytes(), Marks: b.Shown().Bytes(),
-	}, make(chan error, len(lists))
-	for _, list := range lists {
-		go func() {
-			_, err := protocol.Hedge(
-				ctx,
-				list,
-				watch.Promptly,
-				func(ctx context.Context, store *cluster.Node) (protocol.Done, error) {
-					return protocol.BackUp.Call(ctx, a.Client, store, backup)
-				},
-			)
-			outcomes <- err
-		}()
-	}
-	if first, second := <-outcomes, <-outcomes; first != nil && second != nil {
-		return errors.Join(first, second)
-	}
-	return nil
-}
 
 // Shown asks every store, since a keeper that has just started or woken does not know which are up.
 func (a Archive) Shown(ctx context.Context) (all []results.Marks, silent []string) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
@@ -42,7 +41,7 @@ func NewRestorer(watcher *watch.Watcher, db *resultdb.DB) *Restorer {
 func (rs *Restorer) RestoreLedger(w http.ResponseWriter, r *http.Request, _ request.Target) error {
 	restored, err := rs.db.Restore(r.Context(), func() (results.Evidence, error) {
 		e := results.Evidence{
-			Backups: map[string][][]byte{}, Stored: map[string]results.Marks{},
+			Enlisted: map[string]results.Marks{}, Stored: map[string]results.Marks{}, Quorum: quorum(rs.Config),
 			AcceptLoss: r.URL.Query().Get("accept_loss") == "true",
 		}
 		if err := rs.chooseIncarnation(r.Context(), r.URL.Query().Get("join") == "true"); err != nil {
@@ -76,33 +75,21 @@ func (rs *Restorer) askKeepers(ctx context.Context, e *results.Evidence) error {
 			return fmt.Errorf("%s still finds its ledger working: if that is another set of members, stop them",
 				peer.Name)
 		}
-		e.Seen, e.Stored[peer.Name], e.Backups[peer.Name] = append(e.Seen, standing.Seen), standing.Stored, nil
+		e.Seen, e.Stored[peer.Name] = append(e.Seen, standing.Seen), standing.Stored
 	}
 	return nil
 }
 
-// fetchBackups asks every store that is up for every keeper's backups.
-//
-// A keeper's backups go to the first two stores of its site whenever they can. Those on other stores may be from some
-// outage long ago. So if those two have none, they may have been emptied, and the newest may have gone with them.
-// If only one has none, the other may have missed the newest. Only a keeper that remembers its last backup can rule
-// that out.
+// fetchBackups reads the backups of every store that is up.
 func (rs *Restorer) fetchBackups(ctx context.Context, e *results.Evidence) {
-	atHome, lacking := map[string]bool{}, map[string]string{}
 	for _, store := range rs.Config.Select("", cluster.Store) {
 		rs.watch.Lock()
 		up, whole := rs.watch.View.Source(store).Up, len(rs.watch.View.Source(store).Gauges.DisksOut) == 0
 		rs.watch.Unlock()
-		for _, keeper := range rs.Config.Select("", cluster.Keeper) {
-			if up {
-				backups, err := protocol.Backups.Call(ctx, rs.Client, store, keeper.Name)
-				e.Backups[keeper.Name], up = append(e.Backups[keeper.Name], backups...), err == nil
-				atHome[keeper.Name] = atHome[keeper.Name] ||
-					len(backups) > 0 && slices.Contains(rs.firstStores(keeper), store)
-				if up && len(backups) == 0 && !store.Now().Draining && slices.Contains(rs.firstStores(keeper), store) {
-					lacking[keeper.Name] = store.Name
-				}
-			}
+		if up {
+			backups, enlisted, err := protocol.GetBackups(ctx, rs.Client, store)
+			e.Backups, up = append(e.Backups, backups...), err == nil
+			e.Enlisted[store.Name], _ = results.ParseMarks(enlisted) // none, if it is not enlisted
 		}
 		if !up || !whole {
 			e.Doubts = append(
@@ -111,30 +98,4 @@ func (rs *Restorer) fetchBackups(ctx context.Context, e *results.Evidence) {
 			)
 		}
 	}
-	rs.doubtBackups(e, atHome, lacking)
-}
-
-// doubtBackups notes the keepers whose newest backups may be gone. atHome says whether a keeper's first stores have
-// any of its backups, and lacking names one of those stores that has none.
-func (rs *Restorer) doubtBackups(e *results.Evidence, atHome map[string]bool, lacking map[string]string) {
-	for _, keeper := range rs.Config.Select("", cluster.Keeper) {
-		if len(e.Backups[keeper.Name]) > 0 && !atHome[keeper.Name] {
-			e.Doubts = append(
-				e.Doubts,
-				"the stores that take the backups by "+keeper.Name+" have none, and those elsewhere may be old",
-			)
-		} else if store := lacking[keeper.Name]; store != "" && atHome[keeper.Name] && e.Stored[keeper.Name] == nil {
-			e.Doubts = append(
-				e.Doubts,
-				"the stores that take the backups by "+keeper.Name+" may have lost the newest, since "+
-					store+" has none and that keeper has restarted",
-			)
-		}
-	}
-}
-
-// firstStores are those of a keeper's own site that PutBackup tries first.
-func (rs *Restorer) firstStores(keeper *cluster.Node) []*cluster.Node {
-	stores := rs.Config.Select(keeper.Location, cluster.Store)
-	return stores[:min(len(stores), 2)]
 }

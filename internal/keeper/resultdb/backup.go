@@ -57,6 +57,35 @@ func (db *DB) backUpInFull(ctx context.Context) {
 	}
 }
 
+// enlist tells each new or emptied store how far the backups have come, until ctx ends. Any backup that such a store
+// has lost is then no newer than that, so a restore notices if it is missing.
+func (db *DB) enlist(ctx context.Context) {
+	for clock.Sleep(ctx, results.RetryGap) {
+		db.archive.Enlist(ctx, func() results.Marks { return db.storedByNow(ctx) })
+	}
+}
+
+// storedByNow waits for a backup that has all that any keeper has shown so far, and returns its marks, or nil.
+func (db *DB) storedByNow(ctx context.Context) (marks results.Marks) {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	if db.Problem() != nil {
+		return nil
+	}
+	identity := db.identity()
+	isOurs, latest, _ := db.ledger.Write(ctx, results.CheckIdentity(identity))
+	if !isOurs {
+		return nil
+	}
+	_ = db.until(ctx, func(c *results.Core) bool { // the caller tries again
+		if c.Identity() == identity {
+			marks = c.StoredThrough(latest)
+		}
+		return marks != nil
+	})
+	return marks
+}
+
 // StoreEmptied makes a full backup at once, since the incremental ones are of no use if the last was destroyed.
 // Calls that come while one waits for its turn share that one.
 func (db *DB) StoreEmptied(ctx context.Context) {

@@ -177,14 +177,14 @@ func TestAKeeperMakesAndRestoresABackupOfOver64MiB(t *testing.T) {
 	k = b.open("b") // which begins with a full backup
 	var backups [][]byte
 	eventually(t, "there is a backup of over 64 MiB", func() bool {
-		backups = b.archive.Backups()["b"]
+		backups = b.archive.Backups("b")
 		return slices.ContainsFunc(backups, func(data []byte) bool { return len(data) > 64*frame.MiB })
 	})
 	k.stop()
 	b.lose()
 
 	k = b.open("one that remembers nothing")
-	_, err := b.restore(t, k, results.Evidence{Backups: map[string][][]byte{"b": backups}})
+	_, err := b.restore(t, k, results.Evidence{Backups: backups})
 	check(t, err)
 	eventually(t, "the restored ledger is read and backed up", func() bool {
 		return k.List(t.Context(), 1, frame.Prompt, "", false, func(results.Result, string) error { return nil }) == nil
@@ -244,12 +244,16 @@ func TestARestoreSaysWhatItMayLose(t *testing.T) {
 	shown, _ := k.list(t, "")
 	b.lose()
 	whole := b.archive.Backups()
-	b.archive.DestroyBackup("a", len(whole["a"])-2)
+	b.archive.DestroyBackup("a", len(whole)-2)
 
 	for doubt, e := range map[string]results.Evidence{
-		"b does not answer":          {Backups: whole, Doubts: []string{"b does not answer"}},
-		"no store has a backup by b": {Backups: map[string][][]byte{"a": whole["a"], "b": nil}},
-		"a has seen writes":          {},
+		"b does not answer": {Backups: whole, Doubts: []string{"b does not answer"}},
+		"new or were emptied (s), and keepers have restarted (b)": {
+			Backups: whole, Quorum: 1,
+			Enlisted: map[string]results.Marks{"s": nil}, Stored: map[string]results.Marks{"b": nil},
+		},
+		"a backup that s was told of": {Enlisted: map[string]results.Marks{"s": k.PrepareRestore().Stored}},
+		"a has seen writes":           {},
 	} {
 		if _, err := b.restore(t, k, e); !errors.Is(err, results.ErrRefused) || !strings.Contains(err.Error(), doubt) {
 			t.Fatalf("the restore did not say %q: %v", doubt, err)
@@ -304,7 +308,7 @@ func TestABackupThatIsCutOffOrOfAnotherVersionIsNotRestored(t *testing.T) {
 	t.Parallel()
 	backup := (&results.Backup{Keeper: "a", To: 1}).Bytes()
 	restore := func(data []byte) error {
-		_, err := results.PlanRestore(results.Evidence{Backups: map[string][][]byte{"a": {data}}}, 0)
+		_, err := results.PlanRestore(results.Evidence{Backups: [][]byte{data}}, 0)
 		return err
 	}
 	check(t, restore(backup))
@@ -473,8 +477,8 @@ func TestARestoreReadsEachPackThatWasLostWithTheLedger(t *testing.T) {
 	k.holds(t, shown)
 }
 
-// A purge may be in no backup, since it is also made while backups fail.
-func TestARestoreDoesNotMissThePacksOfAPurgedRun(t *testing.T) {
+// Bug 1260. A purged run keeps its packs, since other runs' results may rest on them.
+func TestARestoreMissesAPurgedRunsPacksThatWereLostWithTheLedger(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
 	b.lostWithItsPacks(t)
@@ -482,6 +486,24 @@ func TestARestoreDoesNotMissThePacksOfAPurgedRun(t *testing.T) {
 	for _, c := range b.archive.Copies() {
 		b.archive.Destroy(c)
 	}
-	_, err := b.restore(t, b.open("b"), results.Evidence{})
+	if _, err := b.restore(t, b.open("b"), results.Evidence{}); !errors.Is(err, results.ErrRefused) {
+		t.Errorf("the packs are gone, and the restore says: %v", err)
+	}
+}
+
+// Bug 867. The newest changes hang on a full backup that is lost, and another keeper's backups lead up to them.
+func TestOneKeepersBackupsGoOnFromAnothers(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	first, second := b.keeper("a"), b.keeper("b")
+	first.fill(t, frame.SetOf(0))
+	first.list(t, "")
+	first.stop()
+	second.fill(t, frame.Span(1, 3))
+	shown, _ := second.list(t, "")
+	b.lose()
+	b.archive.DestroyBackup("b", 0)
+	_, err := b.restore(t, second, results.Evidence{})
 	check(t, err)
+	second.holds(t, shown)
 }

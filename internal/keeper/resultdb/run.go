@@ -32,7 +32,10 @@ const (
 // Run follows the ledger and writes to it until ctx ends, whatever fails meanwhile.
 func (db *DB) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){db.follow, db.keepSession, db.admit, db.send, db.runCompactions, db.ship, db.backUp, db.backUpInFull} {
+	for _, loop := range []func(context.Context){
+		db.follow, db.keepSession, db.admit, db.send, db.runCompactions, db.ship,
+		db.backUp, db.backUpInFull, db.enlist,
+	} {
 		loops.Go(func() { loop(ctx) })
 	}
 	remembered := make(chan struct{})

@@ -185,6 +185,14 @@ func (c *Core) BackupStored(b *Backup) {
 // Stored is the marks of the last backup that this Core has had stored. Seen would not do for a restore, since claims move it on too.
 func (c *Core) Stored() Marks { return c.stored }
 
+// StoredThrough is Stored, if that backup has every change up to a revision, and otherwise nil.
+func (c *Core) StoredThrough(revision int64) Marks {
+	if l := c.backups; c.revision >= revision && l.last != nil && l.last.To >= min(revision, l.changed) {
+		return l.last.Marks
+	}
+	return nil
+}
+
 // BackupsFound tells a Core that has just been loaded of the marks of the backups in the stores.
 // What those have may be shown at once, so stores that are full hide no run that was finished before.
 func (c *Core) BackupsFound(shown []Marks) {

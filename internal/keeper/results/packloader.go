@@ -139,12 +139,10 @@ func (l *PackLoader) From(ctx context.Context, packSet PackSet, position uint64)
 // since a store may have had the only other copy, or have other bytes of that name. Both sites have had the rest, and there
 // are too many to read, so a store need only list them.
 func LostPacks(ctx context.Context, archive Archive, packSet PackSet) frame.Set {
-	if archive.Purged(packSet.pass.run) {
-		return nil
-	}
+	purged := archive.Purged(packSet.pass.run) // so that a pack which was lost long ago does not hold up every restore
 	var lost []uint32
 	for n := range packSet.archived {
-		if !archive.Has(packSet.pass.object(n)) {
+		if !purged && !archive.Has(packSet.pass.object(n)) {
 			lost = append(lost, n)
 		}
 	}

@@ -17,11 +17,15 @@ var ErrRefused = errors.New("the ledger was not restored")
 
 // Evidence is all that a lost ledger is restored from.
 type Evidence struct {
-	// Backups has, for each keeper in the cluster file, the bytes of all its backups that the stores hold.
-	Backups map[string][][]byte
+	// Backups are all that the stores hold, whichever keeper made them.
+	Backups [][]byte
+	// Quorum is how many stores had each backup before what is in it was shown.
+	Quorum int
+	// Enlisted has, by store, the marks beyond which it has lost no backup. They are nil if it may have lost any.
+	Enlisted map[string]Marks
 	// Seen has the marks of the keepers that answered. They take the restored ledger for the one that they remember.
 	Seen []Marks
-	// Stored has, by keeper, the marks of the last backup that it remembers having stored.
+	// Stored has, by keeper, the marks of the last backup that it has stored since it started, or nil.
 	Stored map[string]Marks
 	// LostPacks, if set, finds those of a pass's packs and indexes that the stores cannot give.
 	LostPacks func(PackSet) frame.Set
@@ -51,15 +55,7 @@ func PlanRestore(e Evidence, incarnation uint64) (*RestorePlan, error) {
 			replay(keys, r)
 		}
 	}
-	for _, keeper := range slices.Sorted(maps.Keys(e.Backups)) {
-		lacks := func(b *Backup) bool { return b.Keeper == keeper && b.Marks.missingFrom(newest.Marks) != nil }
-		stored := e.Stored[keeper]
-		if slices.ContainsFunc(backups, lacks) {
-			p.Doubts = append(p.Doubts, keeper+" has seen writes that the newest complete backup lacks")
-		} else if !slices.Contains(newest.Origin.Replaces, stored.identity()) && stored.missingFrom(newest.Marks) != nil {
-			p.Doubts = append(p.Doubts, "no store has the last backup that "+keeper+" made")
-		}
-	}
+	p.Doubts = slices.Concat(p.Doubts, e.beyondTheChain(backups, newest), e.untraceable())
 	records := sortedByKey(keys)
 	m, err := loadMirror(newest.To, records)
 	if err != nil {
@@ -91,30 +87,65 @@ func (p *RestorePlan) doubtPacks(m *mirror, lostPacks func(PackSet) frame.Set) {
 	}
 }
 
-// read returns the backups but for those of ledgers that were replaced, by a wipe or an earlier restore.
-// It notes every ledger that this one replaces, and every keeper that has no backup.
-func (p *RestorePlan) read(e Evidence) (backups []*Backup, _ error) {
-	replaced, known := map[string]bool{}, map[string]bool{}
-	for _, keeper := range slices.Sorted(maps.Keys(e.Backups)) {
-		before := len(backups)
-		for _, data := range e.Backups[keeper] {
-			b, err := decode[Backup](data)
-			if err != nil {
-				return nil, fmt.Errorf("a backup by %s: %w", keeper, err)
-			}
-			if b.Origin.Incarnation != p.origin.Incarnation {
-				continue
-			}
-			backups, known[b.Marks.identity()] = append(backups, &b), true
-			for _, identity := range b.Origin.Replaces {
-				replaced[identity], known[identity] = true, true
-			}
-		}
-		if len(backups) == before {
-			p.Doubts = append(p.Doubts, "no store has a backup by "+keeper)
+// beyondTheChain names all who know of a backup that the chain, which ends with newest, does not reach.
+func (e Evidence) beyondTheChain(backups []*Backup, newest *Backup) (doubts []string) {
+	beyond := func(m Marks) bool {
+		return !slices.Contains(newest.Origin.Replaces, m.identity()) && m.missingFrom(newest.Marks) != nil
+	}
+	if len(backups) == 0 {
+		doubts = append(doubts, "no store has a backup")
+	}
+	for _, b := range backups {
+		if beyond(b.Marks) {
+			doubts = append(doubts, b.Keeper+" has seen writes that the newest complete backup lacks")
 		}
 	}
-	for _, seen := range e.Seen {
+	for keeper, stored := range e.Stored {
+		if beyond(stored) {
+			doubts = append(doubts, "no store has the last backup that "+keeper+" made")
+		}
+	}
+	for store, enlisted := range e.Enlisted {
+		if beyond(enlisted) {
+			doubts = append(doubts, "no store has a backup that "+store+" was told of")
+		}
+	}
+	slices.Sort(doubts)
+	return slices.Compact(doubts)
+}
+
+// untraceable says so if the newest backups may be gone without a trace. That takes a quorum of stores that may have
+// lost theirs, and a keeper that has forgotten its last one.
+func (e Evidence) untraceable() (doubts []string) {
+	without := func(marks map[string]Marks) []string {
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(marks)), func(name string) bool { return marks[name] != nil })
+	}
+	stores, keepers := without(e.Enlisted), without(e.Stored)
+	if len(stores) < e.Quorum || len(keepers) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("the newest backups may have been on stores that are new or were emptied (%s), and "+
+		"keepers have restarted (%s)", strings.Join(stores, ", "), strings.Join(keepers, ", "))}
+}
+
+// read returns the backups but for those of ledgers that were replaced, by a wipe or an earlier restore.
+// It notes every ledger that this one replaces.
+func (p *RestorePlan) read(e Evidence) (backups []*Backup, _ error) {
+	replaced, known := map[string]bool{}, map[string]bool{}
+	for _, data := range e.Backups {
+		b, err := decode[Backup](data)
+		if err != nil {
+			return nil, fmt.Errorf("a backup: %w", err)
+		}
+		if b.Origin.Incarnation != p.origin.Incarnation {
+			continue
+		}
+		backups, known[b.Marks.identity()] = append(backups, &b), true
+		for _, identity := range b.Origin.Replaces {
+			replaced[identity], known[identity] = true, true
+		}
+	}
+	for _, seen := range slices.AppendSeq(slices.Clone(e.Seen), maps.Values(e.Enlisted)) {
 		known[seen.identity()] = true
 	}
 	delete(known, "")
@@ -122,34 +153,29 @@ func (p *RestorePlan) read(e Evidence) (backups []*Backup, _ error) {
 	return slices.DeleteFunc(backups, func(b *Backup) bool { return replaced[b.Marks.identity()] }), nil
 }
 
-// longestChain is the full backup, with the incremental ones that follow it, that reaches the highest revision.
+// longestChain is a ledger's newest full backup, and the incremental ones that follow it without a gap.
+// Those may be any keeper's, and may overlap, since making some changes again in their order does no harm.
+// Of several ledgers, it takes the one that reaches the highest revision.
 func longestChain(backups []*Backup) (longest []*Backup) {
-	type link struct {
-		keeper, ledger string
-		revision       int64
-	}
-	after := map[link]*Backup{}
-	for _, b := range backups {
-		// A store may have kept a try that the keeper gave up. The chain goes on from the last try, which reaches furthest.
-		at := link{b.Keeper, b.Marks.identity(), b.From}
-		if b.From < b.To && (after[at] == nil || after[at].To < b.To) { // the first, or a chain might never end
-			after[at] = b
-		}
-	}
-	var highest int64
-	for _, full := range backups {
-		if full.Number > 0 {
+	chains := map[string][]*Backup{}
+	byEnd := func(a, b *Backup) int { return cmp.Compare(a.To, b.To) }
+	for _, b := range slices.SortedStableFunc(slices.Values(backups), byEnd) {
+		switch chain := chains[b.Identity()]; {
+		case b.Number == 0:
+			longest = []*Backup{b}
+		case chain != nil && b.continues(chain[len(chain)-1]):
+			longest = append(chain, b)
+		default:
 			continue
 		}
-		var chain []*Backup
-		for b := full; b != nil; b = after[link{b.Keeper, b.Marks.identity(), b.To}] {
-			chain = append(chain, b)
-		}
-		if reached := chain[len(chain)-1].To; reached > highest {
-			longest, highest = chain, reached
-		}
+		chains[b.Identity()] = longest
 	}
 	return longest
+}
+
+// continues reports whether a backup goes on from another, in the same history of the ledger.
+func (b *Backup) continues(last *Backup) bool {
+	return b.From <= last.To && last.To < b.To && last.Marks.missingFrom(b.Marks) == nil
 }
 
 // copyKeys plans to write the old ledger's keys again, in their order. It changes
@@ -208,6 +234,11 @@ func batches(results []*Result) (all [][]*Result) {
 
 // CheckEmpty changes nothing, and is refused by a ledger that has an identity.
 func CheckEmpty() Txn { return Txn{If: []Condition{noIdentity()}} }
+
+// CheckIdentity changes nothing, and is refused by any other ledger than the one with the given identity.
+func CheckIdentity(identity string) Txn {
+	return Txn{If: []Condition{present(nodeKey(kindHead, identity))}}
+}
 
 // BeginRestore closes an empty ledger to keepers.
 func BeginRestore() Txn {

@@ -106,10 +106,13 @@ type Archive interface {
 	HasHere(key frame.Key) bool
 	// Has is HasHere for both sites.
 	Has(key frame.Key) bool
-	// Purged reports whether the stores know a run to be purged. A restore is not held up for such a run's packs.
+	// Purged reports whether the stores know a run to be purged.
 	Purged(run uint64) bool
 	// PutBackup makes a backup durable, on two machines if two take it.
 	PutBackup(ctx context.Context, b *Backup) error
+	// Enlist gives marks to the stores that may have lost backups. If there are any, it calls marks after it has seen
+	// them, and does nothing if that returns nil.
+	Enlist(ctx context.Context, marks func() Marks)
 	// Shown is the marks of the keepers' last backups, at the stores that answer promptly.
 	// It names the other stores.
 	Shown(ctx context.Context) (_ []Marks, silent []string)

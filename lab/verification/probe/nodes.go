@@ -36,6 +36,8 @@ var (
 		{"survey", holders, keepers},
 		{"back-up", stores, keepers},
 		{"backups", stores, keepers},
+		{"backup-parts", stores, keepers},
+		{"enlist", stores, keepers},
 		{"stat", stores, keepers},
 		{"list", stores, []string{"keeper", "store"}},
 		{"digests", stores, keepers},
