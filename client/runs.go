@@ -74,17 +74,23 @@ func (c *Client) changeRun(ctx context.Context, method, path string, in, out any
 // pass has begun otherwise. It succeeds without the ledger too, but the pass is then Waiting, and
 // stalls with a Conflict if it turns out to have begun otherwise. At a site that stays cut off for all of Patience it may be ErrUnheard.
 func (c *Client) StartRun(ctx context.Context, run uint64, spec RunSpec) error {
+	_, err := c.RequestStart(ctx, run, spec)
+	return err
+}
+
+// RequestStart is StartRun, and returns the run, which says whether the opening is only Queued.
+func (c *Client) RequestStart(ctx context.Context, run uint64, spec RunSpec) (Run, error) {
 	if err := checkParameters(spec.Parameters); err != nil {
-		return err
+		return Run{}, err
 	}
 	// A keeper cannot tell a cut from a slow moment, so an opening that nobody else has heard of is repeated like any that failed.
 	for b := new(backoff); ; {
 		var opened Run
 		if err := c.changeRun(ctx, http.MethodPut, runPath(run), spec, &opened); err != nil || !opened.Unheard {
-			return err
+			return opened, err
 		}
 		if b.wait(ctx, c.Patience, transient{ErrUnheard}) != nil {
-			return ErrUnheard
+			return opened, ErrUnheard
 		}
 	}
 }
@@ -115,11 +121,18 @@ type RunEnd struct {
 }
 
 // EndRunWith ends a run, or corrects its length. Losses beyond the new end are withdrawn.
+// Without the ledger's majority a first end is queued, and a correction fails.
 func (c *Client) EndRunWith(ctx context.Context, run uint64, end RunEnd) error {
 	return c.changeRun(ctx, http.MethodPost, runPath(run)+"/end", end, nil)
 }
 
-// ReopenRun withdraws the end of a run.
+// RequestEnd is EndRunWith, and returns the run, which says whether the end is only Queued.
+func (c *Client) RequestEnd(ctx context.Context, run uint64, end RunEnd) (ended Run, err error) {
+	err = c.changeRun(ctx, http.MethodPost, runPath(run)+"/end", end, &ended)
+	return ended, err
+}
+
+// ReopenRun withdraws the end of a run. It needs the ledger's majority.
 func (c *Client) ReopenRun(ctx context.Context, run uint64) error {
 	return c.changeRun(ctx, http.MethodPost, runPath(run)+"/reopen", nil, nil)
 }

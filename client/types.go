@@ -20,6 +20,8 @@ const (
 	Held     = "held"
 	Saved    = "saved"
 	Lost     = "lost"
+	// NotInRun is a number for which a stream had no part in the run, so that no such frame should exist.
+	NotInRun = "not_in_run"
 )
 
 // A Gap is a range of frames that are not saved, or not at this site, and why.
@@ -57,7 +59,7 @@ type StreamCatalog struct {
 	// Unsaved lists the frames below Known that this site cannot call saved.
 	Unsaved []Gap `json:"unsaved"`
 	// Missing lists the frames below Known that this site cannot serve itself. The
-	// reason is at_other_site, in_buffer, lost or unknown.
+	// reason is at_other_site, in_buffer, lost, not_in_run or unknown.
 	Missing []Gap `json:"missing"`
 	// Conflicts are frames under whose name different bytes were sent. All are kept.
 	Conflicts Ranges `json:"conflicts,omitempty"`
@@ -66,8 +68,19 @@ type StreamCatalog struct {
 	BeyondEnd Ranges `json:"beyond_end,omitempty"`
 	// LostBeyondEnd are the loss records of such frames that were refused, or have been destroyed. They are not in BeyondEnd.
 	LostBeyondEnd []Gap `json:"lost_beyond_end,omitempty"`
-	// Rejected are frames under whose name other bytes were sent after the run had ended, or in a run that began on empty disks. Those were not kept.
+	// Rejected are frames under whose name other bytes were sent after the run had ended. Those were not kept.
 	Rejected Ranges `json:"rejected,omitempty"`
+}
+
+// Expected is the frames that should exist: those below Known that are not NotInRun.
+func (s StreamCatalog) Expected() Ranges {
+	expected := frame.Span(0, s.Known)
+	for _, gap := range s.Unsaved {
+		if gap.State == NotInRun {
+			expected = expected.Minus(frame.Span(gap.From, gap.To))
+		}
+	}
+	return expected
 }
 
 // A Frame describes one frame that a site has.
@@ -283,6 +296,9 @@ type BuildSwitch struct {
 type RunSpec struct {
 	// Period is the time between a stream's frames, such as "1s".
 	Period string `json:"period"`
+	// Streams are the run's streams, in which * matches as in a shell. By default they are all.
+	// Frames of any other are kept and processed too, but it is not expected to have every frame.
+	Streams []string `json:"streams,omitzero"`
 	// The rest is the prompt pass's, as in a PassSpec.
 	Program    string              `json:"program,omitempty"`
 	Parameters map[string]string   `json:"parameters,omitempty"`
@@ -309,6 +325,12 @@ type Run struct {
 	// Frames is the length of each stream, once the run has ended.
 	Frames  uint32 `json:"frames,omitempty"`
 	Settled bool   `json:"settled"`
+	// Queued says that an opening or an end is waiting for the ledger, and is shown as if it had been taken.
+	// The other site may not have heard of it.
+	Queued bool `json:"queued,omitempty"`
+	// OverruledEnds are lengths that lost to a longer end, or to a reopening, which was given without knowing of them.
+	// Ending the run again clears them.
+	OverruledEnds []uint32 `json:"overruled_ends,omitempty"`
 	// A run that is Deleted can be undeleted for about GraceSeconds more. Then it is Purged.
 	Deleted      time.Time `json:"deleted,omitzero"`
 	GraceSeconds float64   `json:"grace_s,omitempty"`

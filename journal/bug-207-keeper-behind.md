@@ -33,3 +33,5 @@ A catalog, a single run or pass, and a listing with `local=true` are answered as
 So only refusing could mend that, and the clients already prefer a connected site. `scripts/known-bugs 207` shows it.
 
 **An independent tester** reran the five scripts, which pass, and asked a site that was alone over plain HTTP. Its listings of runs, frames, bundles and results were refused, also with `follow`. Its catalog, single run, own frames and status were given.
+
+**Closed** by [keeping runs in the ledger](runs-in-the-ledger.md). A site that is cut off now only queues the request, answers 202 with `queued`, and the command warns. The script's successor is in lab/e2e/run_queue_test.go.

@@ -20,3 +20,5 @@ Such a reopening at a site that is cut off now also reopens a run that the other
 
 **Still open.** `scripts/known-bugs 813` is expected to fail: a correction of which no attempt was answered is carried out after a `run end` that repeated the run's length.
 The same mend was not tried there. Ends are repeated all the time, and each step would unsettle the run and withdraw the loss records that rest on its end. It would take a version that is counted apart from the corrections.
+
+**Closed** by [keeping runs in the ledger](runs-in-the-ledger.md). Every end now takes a version, counted apart from the corrections. The script's successor is in lab/e2e/run_queue_test.go.

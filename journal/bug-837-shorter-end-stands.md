@@ -18,3 +18,5 @@ The same length after as many corrections counts as one end. So if a cut-off sit
 
 No keeper can mend that with today's requests. A client that gives up one site and asks the other leaves the same two records, and there the correction must stand, or a late request would undo a later command (bug 835).
 Each command would have to carry a number of its own, and the run's record keep it with the end. That changes the clients, the interface and the record, and was not tried.
+
+**Closed** by [keeping runs in the ledger](runs-in-the-ledger.md). A correction now needs the ledger, and an end that loses raises an alarm. The script's successor is in lab/e2e/run_queue_test.go.

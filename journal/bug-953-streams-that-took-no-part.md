@@ -1,5 +1,14 @@
-# Bug 953: streams that took no part in a run are listed as lost (open)
+# Bug 953: streams that took no part in a run were listed as lost
 
-A run has every stream of the cluster file, from frame 0. So a run of one stream lists all the others as lost, and a stream that is added gets loss records for the time before it existed. Physicists correct their luminosity from those.
+**Problem.** A run had every stream of the cluster file, from frame 0. So a run of one stream listed all the others as lost, and a stream that was added got loss records for the time before it existed. Physicists correct their luminosity from those. `TestAnAddedStreamHasLostNothingFromBeforeItExisted` showed it.
 
-No mend has been tried. A run must name its streams, which belongs with keeping runs in the ledger. `TestAnAddedStreamHasLostNothingFromBeforeItExisted` in lab/e2e is expected to fail.
+**Mend.** An opening has patterns, `*` by default. The streams that they match then owe every frame. Any other stream joins with its first frame (`catalog/streams.go`). Buffers know nothing of this, so they refuse nothing.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| How does the catalog show the numbers before a first frame? | A key `first`, with the prefixes counted from it; or a state `not_in_run` in both lists | `not_in_run`. An older program takes whatever is not in `unsaved`, or is below `saved_prefix`, for saved. With `first`, a sender could forget frames that only a dead buffer had |
+| Does a stream that joined owe the rest of the run? | Always; never; by the patterns | By the patterns. Never would hide the last frames of an added stream whose buffer died. Always would turn one stray frame into thousands of losses |
+| What of the cluster file's groups that name a stream which is left out? | Refuse the opening; pass over patterns that match nothing; resolve against the cluster, and then narrow | The last. The second was tried, and let a malformed pattern through in `TestMistakesInAChainAreNamed` |
+| What of runs from f8cda1f? | Withdraw their false losses; leave them | Leave them. Their losses are in their bundles' names, and an archived run must still pass its check |
+
+**Limits.** If a joining stream's very first frames never arrive, nothing shows that they should have. A task over a group counts an absent input in `missing`. A restored run treats every stream that had joined as one that was left out, so it lacks the loss records after that stream's last frame.

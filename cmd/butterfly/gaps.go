@@ -93,7 +93,8 @@ func gapsOf(catalog client.Catalog) []gap {
 		for _, state := range states {
 			for _, place := range partition(all, stream.Missing, "") {
 				frames := state.frames.Intersect(place.frames)
-				if !frames.Empty() && (state.state != client.Saved || place.reason != "") {
+				fine := state.state == client.NotInRun || state.state == client.Saved && place.reason == ""
+				if !frames.Empty() && !fine {
 					gaps = append(gaps, gap{stream.Stream, frames, state.state, state.reason, place.reason})
 				}
 			}
@@ -130,7 +131,7 @@ func partition(all frame.Set, listed []client.Gap, others string) []gap {
 func printGaps(w io.Writer, catalog client.Catalog, gaps []gap) {
 	known := 0
 	for _, stream := range catalog.Streams {
-		known += int(stream.Known)
+		known += stream.Expected().Len()
 	}
 	asOf := "as of " + catalog.AsOf.Local().Format(time.TimeOnly)
 	if catalog.AsOf.Unix() == 0 {
@@ -186,7 +187,8 @@ func advice(g gap) string {
 	case g.state == beyondEnd:
 		return "beyond_end: sent although the run ended before them. They are kept, but not processed.\n  If they belong to it, end it again with its true length, or `butterfly run reopen RUN`."
 	case g.state == rejected:
-		return "rejected: other bytes were sent under these names after the run had ended, or had begun on\n  empty disks, and were turned away. The run's own frames are unchanged.\n  Did the detector use its number again?"
+		return "rejected: other bytes were sent under these names after the run had ended, and were turned away.\n" +
+			"  The run's own frames are unchanged. Did the detector use its number again?"
 	case g.state == conflict:
 		return "conflict: different bytes were sent under one name. All are kept; the first are served, if known."
 	}

@@ -116,7 +116,7 @@ func checkBundles(files []string, partial bool) (run bundle.Run, _ error) {
 		}
 	}
 	for _, stream := range run.Streams {
-		if absent := frame.Span(0, run.Frames).Minus(covered[stream]); !absent.Empty() && !partial {
+		if absent := frame.Span(0, run.LengthOf(stream)).Minus(covered[stream]); !absent.Empty() && !partial {
 			return run, fmt.Errorf("the bundles with frames %s of %s are missing, of those in which the run has its last length of %d frames: give them too, or give --partial", absent, stream, run.Frames)
 		}
 	}
@@ -128,8 +128,18 @@ func describesPrompt(run bundle.Run) bool { return run.Program != "" || !run.Ope
 
 // withoutEnd is what stays the same of a run when its end is corrected.
 func withoutEnd(run bundle.Run) bundle.Run {
-	run.Frames, run.Corrections, run.Streams = 0, 0, nil
+	run.Frames, run.Corrections, run.Streams, run.Joined = 0, 0, nil, nil
 	return run
+}
+
+// streamsToRestore lists the streams that the old run began with, and that the cluster still has.
+func streamsToRestore(old bundle.Run, cluster []string) (streams []string) {
+	for _, stream := range old.Streams {
+		if _, joined := old.Joined[stream]; !joined && slices.Contains(cluster, stream) {
+			streams = append(streams, stream)
+		}
+	}
+	return streams
 }
 
 // openRestored opens the new run. Its parameter restored_from makes the cluster refuse a run that was opened for anything else.
@@ -148,6 +158,7 @@ func (s *session) openRestored(ctx context.Context, run uint64, old bundle.Run, 
 	if spec.Exact = program == "" && describesPrompt(old); spec.Exact && spec.Program == client.Prompt {
 		spec.Program = "" // which is the same, but that a cluster with no such program takes it
 	}
+	spec.Streams = streamsToRestore(old, s.client.Streams())
 	maps.Copy(spec.Parameters, old.Parameters)
 	spec.Parameters[client.RestoredFrom] = fmt.Sprint(old.Number)
 	if len(old.OtherKeys) > 0 && program == "" {

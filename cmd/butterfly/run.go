@@ -34,26 +34,25 @@ func runStartCommand() *cobra.Command {
 	period := cmd.Flags().Duration("period", time.Second, "the time between a stream's frames")
 	program := cmd.Flags().String("program", "", "one of the cluster file's programs (default prompt)")
 	pairs := cmd.Flags().StringArray("param", nil, "a `NAME=VALUE` for the program; may be repeated")
+	streams := cmd.Flags().StringSlice("streams", nil, "the run's streams; * matches as in a shell (default all)")
 	tasks, files := addTaskFlags(cmd), addFileFlag(cmd)
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
 		parameters, err := parseParameters(*pairs)
 		if err != nil {
 			return err
 		}
-		spec := client.RunSpec{Period: period.String(), Program: *program, Parameters: parameters}
+		spec := client.RunSpec{Period: period.String(), Streams: *streams, Program: *program, Parameters: parameters}
 		if spec.Groups, spec.Span, err = tasks(); err != nil {
 			return err
 		}
 		if spec.Files, err = parsePairs("file", *files); err != nil {
 			return err
 		}
-		if err := s.client.StartRun(ctx, run, spec); err != nil {
+		opened, err := s.client.RequestStart(ctx, run, spec)
+		if err != nil {
 			return err
 		}
-		// Run, unlike Pass, is answered without the ledger.
-		once := *s.client
-		once.Patience = 0
-		if opened, _ := once.Run(ctx, run); slices.ContainsFunc(opened.Passes, func(p client.Pass) bool { return p.Waiting != "" }) {
+		if opened.Queued {
 			fmt.Fprintf(s.notes, "Warning: the ledger has not confirmed the prompt pass's program and parameters. If the pass turns out\n"+
 				"to have begun otherwise, it will stall. Check later, with: butterfly pass show %d prompt\n", run)
 		}
@@ -81,8 +80,13 @@ To correct a wrong length, end the run again. Losses beyond the new end are with
 	cmd.Flags().BoolVar(&end.Force, "force", false, "take N even if it differs from what was seen")
 	cobra.CheckErr(cmd.MarkFlagRequired("frames"))
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
-		if err := s.client.EndRunWith(ctx, run, end); err != nil {
+		ended, err := s.client.RequestEnd(ctx, run, end)
+		if err != nil {
 			return err
+		}
+		if ended.Queued {
+			fmt.Fprintln(s.notes, "Warning: the end is queued until the ledger can be reached, and the other site\n"+
+				"may not know of it. If the run is given another length meanwhile, `butterfly status` raises an alarm.")
 		}
 		return s.printRunState(run, "ended")
 	})

@@ -102,6 +102,12 @@ groups:
         annotations:
           summary: 'Frames are being sent to a run that has ended'
           runbook: docs/runbook.md#framesafterend
+      - alert: EndOverruled
+        expr: max(butterfly_keeper_overruled_ends) > 0
+        labels: {severity: page}
+        annotations:
+          summary: 'A run was given two lengths, and one of them was overruled'
+          runbook: docs/runbook.md#endoverruled
       - alert: LateFrames
         expr: max(butterfly_keeper_late_frames) > 0
         labels: {severity: page}

@@ -278,6 +278,7 @@ tests:
       - {series: 'butterfly_keeper_silent_streams{node="r"}', values: '0x4 240x4 0x10'}
       - {series: 'butterfly_keeper_frames_after_end{node="r"}', values: '3x11 3+240x8'}
       - {series: 'butterfly_keeper_late_frames{node="r"}', values: '0x11 2x8'}
+      - {series: 'butterfly_keeper_overruled_ends{node="r"}', values: '0x11 1x8'}
     promql_expr_test:
       - expr: *firing
         eval_time: 8m
@@ -286,6 +287,7 @@ tests:
       - expr: *firing
         eval_time: 15m
         exp_samples:
+          - {labels: '{alertname="EndOverruled"}', value: 1}
           - {labels: '{alertname="FramesAfterEnd"}', value: 1}
           - {labels: '{alertname="LateFrames"}', value: 1}
 

@@ -142,7 +142,7 @@ func newRow(name client.Name, state string) Row {
 // frameRows merges two lists that are both in order of frame: the gaps, and the frames at the site.
 func frameRows(run uint64, stream client.StreamCatalog, frames []client.Frame, each func(Row) error) error {
 	gaps := stream.Unsaved
-	for n := range stream.Known {
+	for n := range stream.Expected().All() {
 		row := newRow(client.Name{Run: run, Stream: stream.Stream, Frame: n}, client.Saved)
 		for len(gaps) > 0 && gaps[0].To <= n {
 			gaps = gaps[1:]

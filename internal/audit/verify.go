@@ -94,7 +94,7 @@ func (v *verifier) frames(ctx context.Context, run uint64) error {
 				fmt.Sprintf("%d frames from here on lie beyond the run's end, and were not read", s.beyondEnd.Len()),
 				"if they belong to the run, end it again with its true length")
 		}
-		for n := range frame.Span(0, s.known).Minus(s.lost).All() {
+		for n := range s.expected.Minus(s.lost).All() {
 			if ctx.Err() != nil {
 				return cmp.Or(group.Wait(), ctx.Err())
 			}
@@ -112,7 +112,7 @@ func (v *verifier) frames(ctx context.Context, run uint64) error {
 // A stream is what either site knows of one.
 type stream struct {
 	name                       string
-	known                      uint32
+	expected                   frame.Set
 	lost, conflicts, beyondEnd frame.Set
 }
 
@@ -130,7 +130,7 @@ func survey(ctx context.Context, c *client.Client, run uint64) ([]*stream, error
 				s = &stream{name: entry.Stream}
 				streams, byName[s.name] = append(streams, s), s
 			}
-			s.known = max(s.known, entry.Known)
+			s.expected = s.expected.Union(entry.Expected())
 			for _, gap := range entry.Unsaved {
 				if gap.State == client.Lost {
 					s.lost = s.lost.Union(frame.Span(gap.From, gap.To))

@@ -120,8 +120,8 @@ func (b *buffer) take(ctx context.Context, u *upload) (status int, sum frame.Sum
 		err = fmt.Errorf("%w; send the frame again", err)
 	case errors.Is(err, errNoRoom), errors.Is(err, disk.ErrFull):
 		err = b.refuse(u, err)
-	case wire.Status(err) == http.StatusConflict && (run.Ended || run.Early):
-		err = b.reject(u.key, run, err)
+	case wire.Status(err) == http.StatusConflict && run.Expected().Ended:
+		err = b.reject(u.key, err)
 	}
 	return status, sum, err
 }
@@ -281,14 +281,11 @@ func (b *buffer) refuse(u *upload, cause error) error {
 	return wire.Errorf(http.StatusServiceUnavailable, "%s is refused, with a loss record: %w", u.key, cause)
 }
 
-// reject answers other bytes under a name that an ended run has used, or one that began on empty disks. They are likely
+// reject answers other bytes under a name that an ended run has used. They are likely
 // to be a new run's under an old number, so the catalog must show that they were turned away.
-func (b *buffer) reject(key frame.Key, run inventory.RunRecord, cause error) error {
+func (b *buffer) reject(key frame.Key, cause error) error {
 	if err := b.recordLoss(key, inventory.Rejected); err != nil {
 		b.Log.Error("cannot record that a frame was rejected", "frame", key.String(), "error", err)
-	}
-	if !run.Ended {
-		return cause
 	}
 	return wire.Errorf(http.StatusConflict, "run %d has ended, so send new frames under a new number: %w", key.Run, cause)
 }

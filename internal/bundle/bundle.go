@@ -42,10 +42,20 @@ type Run struct {
 	Parameters map[string]string `json:"parameters,omitempty"`
 	OtherKeys  json.RawMessage   `json:"other_keys,omitempty"`
 	Streams    []string          `json:"streams"`
+	// Joined has the length of each stream that the run did not begin with. Its frames need not begin at 0.
+	Joined map[string]uint32 `json:"joined,omitempty"`
 	// Frames is the length of every stream. A frame from there on was sent beyond the run's end.
 	Frames uint32 `json:"frames"`
 	// Corrections counts the changes of the run's end. Of two bundles that differ in it, the greater is the newer.
 	Corrections uint32 `json:"corrections,omitempty"`
+}
+
+// LengthOf is the end of a stream's frames.
+func (r Run) LengthOf(stream string) uint32 {
+	if length, joined := r.Joined[stream]; joined {
+		return length
+	}
+	return r.Frames
 }
 
 // An Index is the first file in a bundle. Each of the run's frames From, From+1, ... To-1 is in Members or in Lost.

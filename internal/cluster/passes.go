@@ -79,7 +79,7 @@ func (c *Config) Chain(run uint64, prompt client.PassSpec, streams []string) ([]
 		specs[name] = pass.Fill(client.PassSpec{})
 	}
 	specs[frame.Prompt] = prompt
-	return task.Chain(run, specs, streams)
+	return task.ChainWithin(run, specs, streams, c.Streams())
 }
 
 func (c checker) passes() {

@@ -10,8 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/optional"
 )
 
-// A Deletion is the state of a run's deletion. Only the ledger changes it, one step at a time.
-// Run records carry copies of it to buffers and stores, which cannot read the ledger.
+// A Deletion is the part of a run's record that says whether it is deleted.
 //
 // A deletion names the frames that it saw, and touches no others. Those are late frames:
 // sent afterwards under the run's number, or on a machine that was out of reach.

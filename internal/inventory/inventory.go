@@ -2,7 +2,8 @@
 //
 // Each machine publishes two things about a series. A frame.Holding says what it has now,
 // and can shrink. A Record says what has been true, only grows, and is merged wherever
-// two meet. A RunRecord does the same for a run. Nothing here does I/O or reads a clock.
+// two meet. They also keep copies of each RunRecord, which the ledger decides.
+// Nothing here does I/O or reads a clock.
 package inventory
 
 import (

@@ -25,7 +25,7 @@ const (
 	// sent again, or turn up at a store. If it does not, this is shown in place of NeverReceived.
 	BufferFailed Reason = "buffer_failed"
 
-	// Rejected records that other bytes were sent under a frame's name after its run had ended, or in an Early run, most likely
+	// Rejected records that other bytes were sent under a frame's name after its run had ended, most likely
 	// because the run's number was used again. Those bytes were lost. The frame itself is not.
 	Rejected Reason = "rejected"
 

@@ -4,30 +4,26 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
-	"strings"
 	"time"
 )
 
-// A RunRecord is the history of one run. Every buffer and store keeps it, and either site
-// may change it while they are apart, so each part says how two versions of it are merged.
-// Times are Unix milliseconds, and 0 until it happens. They decide only which of two records stands.
+// A RunRecord is all that has been decided about one run. Only the ledger changes it. Buffers, stores and keepers have
+// copies, and a later copy replaces an earlier one whole. Times are Unix milliseconds, and 0 until it happens.
 type RunRecord struct {
-	// Sequence orders runs by when they began. Their numbers cannot, since those are typed. It is 0 until a keeper begins the run.
+	Version RunVersion `cbor:"50,keyasint,omitzero"`
+
+	// Sequence orders runs by when they began. Their numbers cannot, since those are typed.
 	Sequence uint64 `cbor:"10,keyasint,omitempty"`
-	// Early says that a keeper began the run before it knew of any incarnation, or that the cluster is new, and so could not know
-	// whether the number had been used. So the run's copies are compared even once it has settled.
-	Early bool `cbor:"16,keyasint,omitempty"`
-	// Reused says that a second opening, or the frames which buffers rejected, look like another run's under this number. It is never taken back.
-	Reused bool `cbor:"41,keyasint,omitempty"`
-	// Forked says that the ledger was restored with a loss while the run existed. An output or a pack may then have a namesake from before.
-	Forked bool `cbor:"42,keyasint,omitempty"`
-	// Streams are those that the cluster had when the run began, in order.
+	// Patterns name the run's streams, as in a shell. A run that an earlier release began has none.
+	Patterns []string `cbor:"51,keyasint,omitempty"`
+	// Streams are those that the Patterns matched when the run was opened, or else when it began, in order.
+	// They owe all the run's frames. Any other stream joins the run with its first frame.
 	Streams []string `cbor:"6,keyasint,omitempty"`
 	// Layouts are digests of which buffer took which stream while the run was unsettled: several, if streams moved.
 	Layouts []uint64 `cbor:"13,keyasint,omitempty"`
 
-	// The opening. Of two, the earlier stands.
 	Opened     int64             `cbor:"1,keyasint,omitempty"`
 	Period     time.Duration     `cbor:"2,keyasint,omitempty"`
 	Parameters map[string]string `cbor:"3,keyasint,omitempty"`
@@ -35,81 +31,178 @@ type RunRecord struct {
 	Program string `cbor:"20,keyasint,omitempty"`
 	// Keys is the prompt pass's other keys, if it has any, as the JSON of a client.PassSpec. Only keepers read it.
 	Keys string `cbor:"22,keyasint,omitempty"`
-	// Disputed says that the run was opened twice, with different prompt passes.
-	Disputed bool `cbor:"21,keyasint,omitempty"`
-	// Unconfirmed says that the run was opened without the ledger, which may therefore have it after runs that were opened later.
+	// Unconfirmed says that the opening was queued, so the ledger may have it after runs that were opened later.
 	Unconfirmed bool `cbor:"36,keyasint,omitempty"`
+	// Stall is why the run's passes must not go on unasked.
+	Stall Stall `cbor:"52,keyasint,omitempty"`
 
-	// The end. Frames is the length of every stream, and Settled lets buffers forget names and
-	// checksums. They are those of the one among Ends that stands.
+	// Frames is the length of every stream, if the run has Ended.
+	Ended  bool   `cbor:"4,keyasint,omitempty"`
+	Frames uint32 `cbor:"5,keyasint,omitempty"`
+	// Corrections counts the ends that were withdrawn.
 	Corrections uint32 `cbor:"11,keyasint,omitempty"`
-	Ended       bool   `cbor:"4,keyasint,omitempty"`
-	Frames      uint32 `cbor:"5,keyasint,omitempty"`
-	Settled     bool   `cbor:"7,keyasint,omitempty"`
-	// Ends is all that has been said of the length since the run began, or was found Mixed. It is left out while the fields above say it all.
-	Ends []End `cbor:"47,keyasint,omitempty"`
-	// Mixed says that an Early run has different bytes under one name: two runs have had its number, and are now one.
-	Mixed bool `cbor:"23,keyasint,omitempty"`
-	// Unheard are the stores that were silent when the run settled, in order. Their copies may never have been compared with the others.
-	Unheard []string `cbor:"31,keyasint,omitempty"`
+	// EndVersion grows with every end and reopening, even one that changes nothing else.
+	EndVersion uint64 `cbor:"53,keyasint,omitempty"`
+	// Lengths has each length that the run was ever given, with the EndVersion that it was last given at.
+	Lengths map[uint32]uint64 `cbor:"54,keyasint,omitempty"`
+	// Dequeued has each length that was queued, with a number above the After of all such requests that were decided.
+	Dequeued map[uint32]uint64 `cbor:"58,keyasint,omitempty"`
+	// Overruled are the lengths that lost to a command which was given without knowing of them.
+	Overruled []uint32 `cbor:"55,keyasint,omitempty"`
+	// EndTag tells the present end from all earlier ones; see NeverReceivedByEnd.
+	EndTag string `cbor:"56,keyasint,omitempty"`
 
-	// Deletion is a copy of the ledger's. Of two, the later stands.
+	// Settled lets buffers forget names and checksums.
+	Settled bool `cbor:"7,keyasint,omitempty"`
+	// Unheard are the stores that were silent when the run settled, in order.
+	// Their copies may never have been compared with the others.
+	Unheard []string `cbor:"31,keyasint,omitempty"`
+	// Forked says that the ledger was restored with a loss while the run existed.
+	// An output or a pack may then have a namesake from before.
+	Forked bool `cbor:"42,keyasint,omitempty"`
+
 	Deletion Deletion `cbor:"15,keyasint,omitzero"`
+
+	// Queued travels with the copies, and is never in the ledger. It is the requests that the record does not answer.
+	Queued []RunRequest `cbor:"57,keyasint,omitempty"`
 }
 
-// Merge is all that either record says. The order of merges does not matter.
+// A RunVersion orders the copies of a run's record. It is zero in one that no ledger has written.
+type RunVersion struct {
+	// Ledger is 1 for a cluster's first ledger, and grows with each restore.
+	Ledger int `cbor:"1,keyasint"`
+	// Revision grows with each change.
+	Revision int64 `cbor:"2,keyasint"`
+}
+
+// A Stall is a reason to doubt a run's results.
+type Stall uint8
+
+// The reasons for a Stall, from the least grave.
+const (
+	NoStall Stall = iota
+	// OpenedTwice says that a queued opening lost to one with another prompt pass.
+	OpenedTwice
+	// NumberUsedAgain says that buffers have rejected what look like another run's frames under this one's names.
+	NumberUsedAgain
+)
+
+// EveryStream is the pattern of a run that names no streams.
+const EveryStream = "*"
+
+// Merge is the later of two copies, with the requests that it does not answer.
+//
+// A restored ledger may have lost a command that the earlier copy has, and a new ledger may never have heard of one
+// that an earlier release took. So the earlier copy's commands count as requests. Nearly always they are answered.
 func (r RunRecord) Merge(o RunRecord) RunRecord {
-	r.Streams = union(r.Streams, o.Streams)
-	r.Layouts = union(r.Layouts, o.Layouts)
-	r.Unheard = union(r.Unheard, o.Unheard)
-	r.Sequence, r.Early, r.Reused = max(r.Sequence, o.Sequence), r.Early || o.Early, r.Reused || o.Reused
-	r.Forked = r.Forked || o.Forked
-	differ := r.Program != o.Program || r.Keys != o.Keys || !maps.Equal(r.Parameters, o.Parameters)
-	r.Disputed = r.Disputed || o.Disputed || r.Opened != 0 && o.Opened != 0 && differ
-	r.Unconfirmed = r.Unconfirmed || o.Unconfirmed
-	if o.Opened != 0 && (r.Opened == 0 || compareOpenings(o, r) < 0) {
-		r.Opened, r.Period, r.Program, r.Parameters, r.Keys = o.Opened, o.Period, o.Program, o.Parameters, o.Keys
+	order := r.compare(o)
+	if order < 0 {
+		r, o = o, r
 	}
-	r = r.mergeEnds(o)
-	if o.Deletion.compare(r.Deletion) > 0 {
-		r.Deletion = o.Deletion
+	if order != 0 {
+		r = r.Queue(o.commands()...)
 	}
+	return r.Queue(o.Queued...)
+}
+
+// Equal reports whether two copies say the same.
+func (r RunRecord) Equal(o RunRecord) bool {
+	return r.compare(o) == 0 && slices.CompareFunc(r.Queued, o.Queued, RunRequest.compare) == 0
+}
+
+// compare puts the earlier copy first. A purge cannot be undone, so it outranks even a restored ledger that lacks it.
+// A restore may withdraw a deletion without changing the version.
+func (r RunRecord) compare(o RunRecord) int {
+	order := cmp.Or(CompareBools(r.Purged(), o.Purged()),
+		cmp.Compare(r.Version.Ledger, o.Version.Ledger), cmp.Compare(r.Version.Revision, o.Version.Revision))
+	if order == 0 && !r.FromLedger() {
+		order = compareUnversioned(r, o)
+	}
+	return cmp.Or(order, r.Deletion.compare(o.Deletion))
+}
+
+// FromLedger reports whether a ledger wrote the record.
+func (r RunRecord) FromLedger() bool { return r.Version != RunVersion{} }
+
+// TakeUp is what the ledger's record becomes once it knows of a copy, and has decided that copy's requests.
+// The copy is the later if the ledger was restored, or has no record yet.
+func (r RunRecord) TakeUp(known RunRecord) RunRecord {
+	if r.FromLedger() {
+		known = r.Merge(known)
+	}
+	if r.Deletion.compare(known.Deletion) >= 0 {
+		known.Deletion = r.Deletion
+	} else {
+		known.Deletion.Undelete() // what else the ledger has lost may have withdrawn that grace
+	}
+	known = known.Expected()
+	known.Queued = nil
+	return known
+}
+
+// Names reports whether one of the run's Patterns matches a stream.
+func (r RunRecord) Names(stream string) bool {
+	return slices.ContainsFunc(r.Patterns, func(pattern string) bool {
+		matches, _ := path.Match(pattern, stream) // a malformed one matches nothing
+		return matches
+	})
+}
+
+// Joins reports whether a stream owes the run no frame before the first that it sends.
+func (r RunRecord) Joins(stream string) bool {
+	_, listed := slices.BinarySearch(r.Streams, stream)
+	return !listed && len(r.Patterns) > 0
+}
+
+// WithEnd is the record of the run ended with the given length, in place of any earlier end.
+func (r RunRecord) WithEnd(frames uint32) RunRecord {
+	r = r.given(frames)
+	if r.Overruled = nil; r.Ended && r.Frames == frames {
+		return r
+	}
+	r = r.withdrawn()
+	r.Ended, r.Frames, r.EndTag = true, frames, fmt.Sprint("v", r.EndVersion)
 	return r
 }
 
-// Equal reports whether two records say the same.
-func (r RunRecord) Equal(o RunRecord) bool {
-	return slices.Equal(r.Streams, o.Streams) && slices.Equal(r.Layouts, o.Layouts) && slices.Equal(r.Unheard, o.Unheard) &&
-		r.Early == o.Early && r.Reused == o.Reused && r.Forked == o.Forked && r.Sequence == o.Sequence && r.Disputed == o.Disputed && r.Unconfirmed == o.Unconfirmed &&
-		compareOpenings(r, o) == 0 && sameEnds(r, o) && r.Deletion.compare(o.Deletion) == 0
+// WithoutEnd is the record of the run reopened.
+func (r RunRecord) WithoutEnd() RunRecord {
+	r.EndVersion, r.Overruled = r.EndVersion+1, nil
+	return r.withdrawn()
 }
 
-func compareOpenings(a, b RunRecord) int {
-	flat := func(m map[string]string) (pairs []string) {
-		for _, name := range slices.Sorted(maps.Keys(m)) {
-			pairs = append(pairs, name, m[name])
-		}
-		return pairs
-	}
-	order := cmp.Or(cmp.Compare(a.Opened, b.Opened), cmp.Compare(a.Period, b.Period), cmp.Compare(a.Program, b.Program), strings.Compare(a.Keys, b.Keys))
-	if order != 0 || maps.Equal(a.Parameters, b.Parameters) { // records are compared at every frame, and nearly always agree
-		return order
-	}
-	return slices.Compare(flat(a.Parameters), flat(b.Parameters))
+// given notes that the run has been given a length, whether or not that stands.
+func (r RunRecord) given(frames uint32) RunRecord {
+	r.EndVersion++
+	r.Lengths = raised(r.Lengths, frames, r.EndVersion)
+	return r
 }
 
-// NeverReceivedByEnd is the reason of the loss records for frames that nothing but the run's present end says should exist. It is
-// shown as NeverReceived. Each end has its own, so a correction withdraws those records for good, although records only grow.
-func (r RunRecord) NeverReceivedByEnd() Reason {
-	corrections := r.Corrections
-	if r.Ended && len(r.Ends) > 0 { // a correction that never saw this end leaves its records alone
-		corrections = longest(r.Ends).Corrections
-	}
-	if r.Mixed {
-		return Reason(fmt.Sprint(NeverReceived, "_m", corrections))
-	}
-	return Reason(fmt.Sprint(NeverReceived, "_", corrections))
+// raised is a copy of some versions by length, in which one length has at least the given version.
+func raised(versions map[uint32]uint64, frames uint32, version uint64) map[uint32]uint64 {
+	next := map[uint32]uint64{}
+	maps.Copy(next, versions)
+	next[frames] = max(next[frames], version)
+	return next
 }
+
+// MayBeLonger reports whether an end was overruled that is longer than the one which stands.
+func (r RunRecord) MayBeLonger() bool {
+	return r.Ended && len(r.Overruled) > 0 && slices.Max(r.Overruled) > r.Frames
+}
+
+func (r RunRecord) withdrawn() RunRecord {
+	if r.Ended {
+		r.Corrections++
+	}
+	r.Ended, r.Frames, r.Settled, r.EndTag = false, 0, false, ""
+	return r
+}
+
+// NeverReceivedByEnd is the reason of the loss records for frames that nothing but the run's present end says
+// should exist. It is shown as NeverReceived. Each end has its own, so a correction withdraws those records for good,
+// although records only grow.
+func (r RunRecord) NeverReceivedByEnd() Reason { return NeverReceived + "_" + Reason(r.EndTag) }
 
 // Deleted reports whether the run is hidden from clients. Its copies may still be there.
 func (r RunRecord) Deleted() bool { return r.Deletion.InGrace || r.Purged() }
@@ -117,8 +210,8 @@ func (r RunRecord) Deleted() bool { return r.Deletion.InGrace || r.Purged() }
 // Purged reports whether the run is deleted for good. Only late frames are left of it, and its series have no records.
 func (r RunRecord) Purged() bool { return r.Deletion.Purged }
 
-// union joins two sorted lists. It leaves both unchanged.
-func union[T cmp.Ordered](a, b []T) []T {
+// Union joins two sorted lists. It leaves both unchanged.
+func Union[T cmp.Ordered](a, b []T) []T {
 	if len(b) == 0 || slices.Equal(a, b) {
 		return a
 	}

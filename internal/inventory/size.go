@@ -10,24 +10,36 @@ const PageBytes = 4 << 20
 const (
 	numberBytes = 9   // a number, or the head of a string or a list
 	rangeBytes  = 11  // two frame numbers
-	endBytes    = 24  // two numbers and three flags
 	lossBytes   = 48  // a range, a reason and a time
 	fixedBytes  = 160 // the keys, heads and numbers that every record has
 )
 
 // Size bounds the bytes that the record takes in a message.
 func (r RunRecord) Size() int {
-	size := fixedBytes + len(r.Program) + len(r.Keys) + len(r.Deletion.Archive) + len(r.Deletion.Met) + numberBytes*len(r.Layouts) + endBytes*len(r.Ends)
+	size := fixedBytes + r.OpeningRequest().size() + len(r.EndTag) + len(r.Deletion.Archive) + len(r.Deletion.Met)
+	size += numberBytes*(len(r.Layouts)+len(r.Overruled)+2*len(r.Lengths)+2*len(r.Dequeued)) + sizeOfNames(r.Unheard)
+	for _, q := range r.Queued {
+		size += q.size()
+	}
 	for _, e := range slices.Concat(r.Deletion.Hidden, r.Deletion.Removed) {
 		size += 6*numberBytes + len(e.Stream) + rangeBytes*(len(e.Frames)+len(e.Doubled))
 		for _, in := range e.Intakes {
 			size += 3*numberBytes + rangeBytes*len(in.Frames)
 		}
 	}
-	for _, name := range slices.Concat(r.Streams, r.Unheard) {
+	return size
+}
+
+func sizeOfNames(names []string) (size int) {
+	for _, name := range names {
 		size += numberBytes + len(name)
 	}
-	for name, value := range r.Parameters {
+	return size
+}
+
+func (q RunRequest) size() int {
+	size := fixedBytes + len(q.Program) + len(q.Keys) + sizeOfNames(q.Patterns) + sizeOfNames(q.Streams)
+	for name, value := range q.Parameters {
 		size += 2*numberBytes + len(name) + len(value)
 	}
 	return size

@@ -73,7 +73,7 @@ const (
 	SiteSilence = 1500 * time.Millisecond
 	// BuildLead is how long a build must have been the commonest before a pass takes it, if absent workers could outvote it.
 	BuildLead = 5 * time.Second
-	// OpenConfirm is how long the opening of a run waits for the ledger. It is then answered 202.
+	// OpenConfirm is how long a run's opening or end waits for the ledger. It is then queued, and answered 202.
 	OpenConfirm = 3 * time.Second
 )
 

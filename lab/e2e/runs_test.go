@@ -229,12 +229,12 @@ func TestBothSitesChangeARunWhileApart(t *testing.T) {
 	s.take(2, 3)
 	s.expect(0, "run end 2 --frames 3 --site ridgeway")
 
-	// Corbel has heard none of that, and now hears nobody.
+	// Corbel's stores have heard none of that, and its keeper now hears only those and the ledger.
 	s.kill(append(own(local.Ridgeway), buffer)...)
 	s.start(own(local.Corbel)...)
-	s.expect(0, "run start 2 --site corbel")
-	s.expect(exitRefused, "run end 2 --frames 3 --site corbel", "as far as corbel has heard")
-	s.expect(0, "run end 2 --frames 2 --force --site corbel")
+	s.eventually(exitRefused, "run start 2 --site corbel", "has ended, with 3 frames")
+	s.expect(0, "run end 2 --frames 3 --site corbel")
+	s.expect(exitRefused, "run end 2 --frames 2 --site corbel", "as far as corbel has heard")
 	s.expect(0, "run undelete 1 --site corbel") // no store knows of the deletion, but the ledger does
 
 	s.start(append(own(local.Ridgeway), buffer)...)

@@ -60,6 +60,8 @@ type Command struct {
 	// Groups and Span are those of the prompt pass of a run that it opens.
 	Groups map[string][]string
 	Span   *uint32
+	// OneStream has an opening name only the first stream. The others send their frames all the same.
+	OneStream bool
 }
 
 func (c Command) String() string {
@@ -75,6 +77,7 @@ type call struct {
 	keeper         *process
 	sent, answered time.Duration // answered is 0 while it is under way
 	status         int
+	length         uint32      // the one that it ends its run with
 	worker         string      // the one that it distrusts
 	seen           []frame.Key // the results that had been listed when that distrust was sent
 	state          string      // of the pass, in the answer
@@ -137,7 +140,7 @@ func (w *world) command(c Command) {
 }
 
 func (w *world) call(r *runHistory, k *process, command Command) {
-	c := &call{Command: command, keeper: k, sent: w.now(), majority: k.reachesMajority()}
+	c := &call{Command: command, keeper: k, sent: w.now(), majority: k.reachesMajority(), length: r.lengthIn(command)}
 	r.calls = append(r.calls, c)
 	method, path, body := w.request(r, command)
 	if c.Verb == DistrustWorker {
@@ -156,6 +159,9 @@ func (w *world) call(r *runHistory, k *process, command Command) {
 	}
 }
 
+// lengthIn is the length that an end gives the run now.
+func (r *runHistory) lengthIn(end Command) uint32 { return uint32(max(0, int(r.sent)+end.Frames)) }
+
 // request spells a command in HTTP.
 func (w *world) request(r *runHistory, c Command) (method, path string, body []byte) {
 	runPath := fmt.Sprint("runs/", c.Run)
@@ -163,9 +169,14 @@ func (w *world) request(r *runHistory, c Command) (method, path string, body []b
 	parameters := map[string]string{"fails": c.Fails}
 	switch c.Verb {
 	case OpenRun:
-		return http.MethodPut, runPath, value(json.Marshal(client.RunSpec{Period: period.String(), Parameters: parameters, Groups: c.Groups, Span: c.Span}))
+		spec := client.RunSpec{Period: period.String(), Parameters: parameters, Groups: c.Groups, Span: c.Span}
+		if c.OneStream {
+			spec.Streams = []string{w.streams[0].name}
+		}
+		return http.MethodPut, runPath, value(json.Marshal(spec))
 	case EndRun:
-		return http.MethodPost, runPath + "/end", value(json.Marshal(client.RunEnd{Frames: uint32(max(0, int(r.sent)+c.Frames)), Force: c.Force}))
+		end := client.RunEnd{Frames: r.lengthIn(c), Force: c.Force}
+		return http.MethodPost, runPath + "/end", value(json.Marshal(end))
 	case ReopenRun, UndeleteRun:
 		return http.MethodPost, runPath + "/" + string(c.Verb), nil
 	case DeleteRun, DeleteNow:

@@ -87,6 +87,8 @@ func drawCommand(rng *rand.Rand, at time.Duration, verb Verb, number uint64) Com
 	switch verb {
 	case Send:
 		c.Frames = 1 + rng.IntN(10)
+	case OpenRun:
+		c.OneStream = at.Milliseconds()%3 == 0
 	case EndRun:
 		c.Frames, c.Force = pick(rng, []int{0, 0, 0, 0, -2, 3}), rng.IntN(3) == 0
 	case DeleteRun:

@@ -184,7 +184,11 @@ func (w *world) runFinishedAt(k *process, r *runHistory) (state string, _ *Viola
 		return "", w.inCalm(2, "%s shows run %d as deleted, and the majority has not deleted it", k.Name, r.number)
 	case !shown.Deleted.IsZero():
 		return "deleted", nil
-	case !shown.Ended || shown.Frames != r.sent:
+	case shown.Queued:
+		return "", w.inCalm(3, "%s still shows a command to run %d as queued", k.Name, r.number)
+	case r.droppedEnd(shown) != nil && w.figures.Damages == 0: // or else its only disks may have been destroyed
+		return "", w.inCalm(3, "%s shows no trace of the acknowledged command %s", k.Name, r.droppedEnd(shown))
+	case !shown.Ended || shown.Frames != r.sent || len(shown.OverruledEnds) > 0:
 		w.call(r, k, Command{At: w.now(), Site: k.location, Verb: EndRun, Run: r.number, Force: true})
 		return "", w.inCalm(3, "%s does not show run %d as ended with %d frames", k.Name, r.number, r.sent)
 	case !shown.Settled:
@@ -194,6 +198,24 @@ func (w *world) runFinishedAt(k *process, r *runHistory) (state string, _ *Viola
 		return "", v
 	}
 	return "settled", w.passesFinished(k, r, shown.Passes)
+}
+
+// droppedEnd is the last end or reopening, if it was acknowledged after all others were over,
+// and neither stands nor has raised the alarm.
+func (r *runHistory) droppedEnd(shown client.Run) *call {
+	ends := slices.DeleteFunc(slices.Clone(r.calls), func(c *call) bool {
+		return c.Verb != EndRun && c.Verb != ReopenRun || !c.mayHaveWorked()
+	})
+	if len(ends) == 0 || len(shown.OverruledEnds) > 0 {
+		return nil
+	}
+	last := ends[len(ends)-1]
+	crossed := slices.ContainsFunc(ends, func(c *call) bool { return c != last && !c.overBy(last.sent) })
+	stands := shown.Ended == (last.Verb == EndRun) && (!shown.Ended || shown.Frames == last.length)
+	if stands || crossed || !last.succeeded() {
+		return nil
+	}
+	return last
 }
 
 // runCatalogued: a frame that was acknowledged is shown as saved, and one that was turned away is not said never to have come.

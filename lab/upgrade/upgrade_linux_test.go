@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -31,11 +32,12 @@ const hangLimit = 2 * time.Minute
 
 func TestWhatTheLastReleaseStoredGivesTheSameAnswers(t *testing.T) {
 	dir := t.TempDir()
-	if output, err := exec.Command("tar", "-xzf", "testdata/f8cda1f.tar.gz", "-C", dir).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
+	unpack(t, dir)
 	before := framesOnDisks(dir)
+	start(t, dir).killWhileMigrating()
 	c := up(t, dir)
+	c.expectAnswers("answers.jsonl")
+	c.awaitRunsInLedger(8)
 	c.expectAnswers("answers.jsonl")
 	if after := framesOnDisks(dir); len(before) == 0 || !maps.Equal(before, after) {
 		t.Errorf("the stores' frames were at\n%v\nand are now at\n%v", before, after)
@@ -48,6 +50,25 @@ func TestWhatTheLastReleaseStoredGivesTheSameAnswers(t *testing.T) {
 	c.run("send 8 s000 --first 2 cluster.yaml", "send 8 s001 --first 2 cluster.yaml", "run end 8 --frames 3", "wait 8")
 	c.run("run start 9 --file gains=2:calibration", "send 9 s000 cluster.yaml", "send 9 s001 cluster.yaml")
 	c.run("run end 9 --frames 1", "wait 9", "verify 2")
+
+	// A site gets its old disks back, on which run 6 is deleted and run 8 is open.
+	c.stop()
+	stores := []string{"data/corbel-store-0", "data/corbel-store-1"}
+	for _, store := range stores {
+		must(0, os.RemoveAll(filepath.Join(dir, store)))
+	}
+	unpack(t, dir, stores...)
+	c = up(t, dir)
+	c.expectAnswers("undeleted.jsonl")
+	c.run("wait 8", "gaps 8", "gaps 9", "gaps 3")
+}
+
+// unpack takes the fixture, or some paths of it, out of its archive.
+func unpack(t *testing.T, dir string, paths ...string) {
+	args := append([]string{"-xzf", "testdata/f8cda1f.tar.gz", "-C", dir}, paths...)
+	if output, err := exec.Command("tar", args...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
 }
 
 // framesOnDisks finds the fixture's frames in the stores' data files, and gives each one's SHA-256 by its place.
@@ -71,11 +92,12 @@ type cluster struct {
 	dir     string
 	network *namespace.Net
 	http    *http.Client
+	stop    func()
 }
 
-// up runs `butterfly up` until the test ends. The ledger's data has its members' addresses,
+// start runs `butterfly up` until it is stopped or the test ends. The ledger's data has its members' addresses,
 // so the cluster gets a network of its own, in which those are free.
-func up(t *testing.T, dir string) *cluster {
+func start(t *testing.T, dir string) *cluster {
 	network, err := namespace.NewNet()
 	if err != nil && os.Getenv("CI") != "true" {
 		t.Skip(err)
@@ -87,10 +109,19 @@ func up(t *testing.T, dir string) *cluster {
 	cmd, said := c.command("up --dir .")
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	must(0, network.Do(cmd.Start))
-	t.Cleanup(func() {
-		_ = cmd.Wait() // the test's context has ended it
+	c.stop = sync.OnceFunc(func() {
+		_ = cmd.Cancel() // the test's context may have ended it
+		_ = cmd.Wait()
 		t.Log(said)
+		must(0, os.RemoveAll(filepath.Join(dir, "cluster.json")))
 	})
+	t.Cleanup(c.stop)
+	return c
+}
+
+// up is start, and waits until the cluster is ready.
+func up(t *testing.T, dir string) *cluster {
+	c := start(t, dir)
 	var info []byte
 	until(t, func() (err error) {
 		info, err = os.ReadFile(filepath.Join(dir, "cluster.json"))
@@ -98,7 +129,7 @@ func up(t *testing.T, dir string) *cluster {
 	})
 	must(0, json.Unmarshal(info, &c.Connection))
 	trust := &tls.Config{RootCAs: must(auth.LoadCA(c.CA))}
-	transport := &http.Transport{DialContext: network.Dial, TLSClientConfig: trust}
+	transport := &http.Transport{DialContext: c.network.Dial, TLSClientConfig: trust}
 	c.http = &http.Client{Timeout: hangLimit, Transport: transport}
 	t.Cleanup(c.http.CloseIdleConnections)
 	return c

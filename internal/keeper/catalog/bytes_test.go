@@ -67,19 +67,6 @@ func TestFramesWithoutAnOriginAreDeletedOnlyWhileEveryDiskIsHeard(t *testing.T) 
 	}
 }
 
-// Bug 215: an old run that nobody had opened passed for the one that was opened today.
-func TestOpeningARunThatHadSettledUnopenedShowsThatItsNumberWasUsedAgain(t *testing.T) {
-	today, old := inventory.RunRecord{Sequence: 1, Early: true, Opened: 200}, inventory.RunRecord{Sequence: 1, Ended: true, Frames: 3, Settled: true}
-	for _, order := range [][]inventory.RunRecord{{today, old}, {old, today}} {
-		s := newScene(t)
-		s.MergeRun(1, order[0])
-		s.MergeRun(1, order[1])
-		if record, _ := s.View.Run(1); !record.Reused {
-			t.Errorf("%+v: the record is %+v", order, record)
-		}
-	}
-}
-
 // Bug 217: a copy that was sent again kept a frame saved whose other copies were all gone.
 func TestACopyThatWasSentAgainDoesNotKeepAFrameSaved(t *testing.T) {
 	s := newScene(t)

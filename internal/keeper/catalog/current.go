@@ -41,7 +41,7 @@ func (v *View) Vouches(id uint64) bool {
 		return false // only its buffer knows how long a stream is
 	}
 	for name := range r.series {
-		if s := v.Summary(name); name.Raw() && s.Saved.Union(s.Lost).Prefix() < min(s.Known, r.inherited) {
+		if s := v.Summary(name); name.Raw() && s.settledPrefix() < min(s.Known, r.inherited) {
 			return false
 		}
 	}

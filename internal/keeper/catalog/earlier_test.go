@@ -55,7 +55,7 @@ func TestAnEarlierVersionsWithdrawnLossDoesNotComeBack(t *testing.T) {
 		} else if refused {
 			return false
 		}
-		s.MergeRun(1, ended.WithoutEnd())
+		s.decide(1, ended.WithoutEnd())
 		s.after(1, "known 1, 0 buffered")
 		s.has("buffer", frame.Pinned, 0, 2, 3, 4, 5)
 		s.hear()

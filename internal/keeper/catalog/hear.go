@@ -66,7 +66,7 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(u.Runs))) { // the newest is reviewed first
 		record := u.Runs[id]
 		v.MergeRun(id, record)
-		if r := v.runs[id]; r.record.Equal(record) {
+		if r := v.runs[id]; r.latest.Equal(record) {
 			from.recordVersions[id] = r.recordVersion
 			r.version++ // for Late
 		}

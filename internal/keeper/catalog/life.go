@@ -70,28 +70,21 @@ func (v *View) Live(now time.Time) (id uint64, ok bool) {
 	return ids[0], true
 }
 
-// Begun is a run's record with a place among the runs, and its streams. If it has none
-// yet, they are the last place and the cluster's streams of today, and it gets the given Early.
-func (v *View) Begun(id uint64, early bool) inventory.RunRecord {
-	record, _ := v.Run(id)
+// Begin gives a record that has no place among the runs the last one, and the cluster's streams of today.
+func (v *View) Begin(record inventory.RunRecord) inventory.RunRecord {
 	if record.Sequence != 0 {
 		return record
 	}
-	record.Sequence, record.Early = v.NextSequence(), early
-	record.Layouts = v.layouts()
+	record.Sequence, record.Layouts = v.NextSequence(), v.layouts()
 	if len(record.Streams) == 0 {
+		record.Patterns = []string{inventory.EveryStream}
 		record.Streams = slices.Sorted(slices.Values(v.config.Streams()))
 	}
 	return record
 }
 
 // NextSequence is the Sequence of a run that begins now.
-func (v *View) NextSequence() (next uint64) {
-	for _, r := range v.runs {
-		next = max(next, r.record.Sequence)
-	}
-	return next + 1
-}
+func (v *View) NextSequence() uint64 { return v.lastSequence + 1 }
 
 // Longest is the length of a run's longest stream, going by the frames that were taken or refused.
 func (v *View) Longest(id uint64) (frames uint32) {
@@ -101,25 +94,27 @@ func (v *View) Longest(id uint64) (frames uint32) {
 	return frames
 }
 
-// BeginAndSettleRuns begins the runs whose first frames have been seen, and marks those that have settled, or are Mixed or Reused.
-// No keeper looks again for conflicts in a run with that mark, so it waits until the run's checksums have been compared.
-func (v *View) BeginAndSettleRuns(early bool, compared func(run uint64) bool) {
-	for _, id := range v.Runs() {
-		doubled := func(name frame.Series) bool { return !v.Summary(name).Conflicts.Empty() }
-		switch record := v.Begun(id, early); {
-		case record.Early && !record.Mixed && slices.ContainsFunc(v.Series(id, ""), doubled):
-			v.MergeRun(id, record.AsMixed())
-		case !record.Reused && v.reused(id, record):
-			record.Reused = true
-			v.MergeRun(id, record)
-		case !record.Settled:
-			record.Layouts = v.layouts() // merged with the earlier ones
-			if record.Settled = v.Settled(id) && compared(id); record.Settled {
-				record.Unheard = v.unheardStores()
-			}
-			v.MergeRun(id, record)
-		}
+// NextRecord is what the ledger should make of a run's record, if anything is due. A run begins once its first frame
+// has been seen. No keeper looks again for conflicts in a settled run, so that waits until its checksums are compared.
+func (v *View) NextRecord(id uint64, compared func(run uint64) bool) (next inventory.RunRecord, due bool) {
+	next = v.RunCopy(id)
+	switch {
+	case len(next.Queued) > 0:
+		return next, false
+	case next.Sequence == 0:
+		return v.Begin(next), v.CheckRoomToBegin() == nil
+	case next.Stall < inventory.NumberUsedAgain && v.numberUsedAgain(id, next):
+		next.Stall = inventory.NumberUsedAgain
+		return next, true
+	case next.Settled:
+		return next, false
 	}
+	layouts := len(next.Layouts)
+	next.Layouts = inventory.Union(next.Layouts, v.layouts())
+	if next.Settled = v.Settled(id) && compared(id); next.Settled {
+		next.Unheard = inventory.Union(next.Unheard, v.unheardStores())
+	}
+	return next, next.Settled || len(next.Layouts) > layouts
 }
 
 // unheardStores names, in order, the stores that cannot now say all that they have.
@@ -133,24 +128,12 @@ func (v *View) unheardStores() (names []string) {
 	return names
 }
 
-// reused reports whether a run's rejected frames are another run's. A detector that uses a number again does so on every stream, and a stray
-// frame must not stop a sound run. But nobody could tell whoever began an Early run that its number was taken, so there one frame is enough.
-func (v *View) reused(id uint64, record inventory.RunRecord) bool {
-	rejected := func(stream string) bool {
-		return !v.Record(frame.Series{Run: id, Stream: stream}).Lost(inventory.Rejected).Empty()
-	}
-	if record.Early {
-		return slices.ContainsFunc(record.Streams, rejected)
-	}
-	return len(record.Streams) > 0 && !slices.ContainsFunc(record.Streams, func(stream string) bool { return !rejected(stream) })
-}
-
-// openedAnew reports whether somebody opened a run on empty disks, although one of that number had ended elsewhere. A keeper that knew of
-// the other would have refused. An end alone may be this run's own, made by a keeper that had not yet heard of the opening.
-// But not if it has another opening, or has settled, by when that keeper has heard from whoever had the frames.
-func openedAnew(today, old inventory.RunRecord) bool {
-	openedBefore := old.Opened != 0 && old.Opened != today.Opened && !old.Early
-	return today.Early && today.Opened != 0 && old.Ended && (openedBefore || old.Opened == 0 && old.Settled)
+// numberUsedAgain reports whether a run's rejected frames are another run's. A detector that uses a number again does
+// so on every stream, and a stray frame must not stop a sound run.
+func (v *View) numberUsedAgain(id uint64, record inventory.RunRecord) bool {
+	return len(record.Streams) > 0 && !slices.ContainsFunc(record.Streams, func(stream string) bool {
+		return v.Record(frame.Series{Run: id, Stream: stream}).Lost(inventory.Rejected).Empty()
+	})
 }
 
 // CheckNoNamesakes says where there may be unseen bytes that a deletion of these frames would name too, or is nil.
@@ -184,10 +167,10 @@ func (v *View) LossesWouldReturn(id uint64, next inventory.RunRecord) bool {
 	})
 }
 
-// ForkRuns marks every run as Forked.
+// ForkRuns asks for every run to be marked as Forked.
 func (v *View) ForkRuns() {
 	for _, id := range v.Runs() {
-		v.MergeRun(id, inventory.RunRecord{Forked: true})
+		v.MergeRun(id, v.RunCopy(id).Queue(inventory.RunRequest{Kind: inventory.Fork}))
 	}
 }
 

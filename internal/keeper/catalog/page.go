@@ -23,7 +23,7 @@ func (v *View) Unrecorded(s *Source) inventory.Records {
 	slices.Sort(ids)
 	page, room := map[uint64]inventory.RunRecord{}, inventory.PageBytes
 	for i := len(ids) - 1; i >= 0 && room > 0; i-- {
-		record := v.runs[ids[i]].record
+		record := v.runs[ids[i]].latest
 		page[ids[i]] = record
 		room -= record.Size()
 	}
@@ -42,7 +42,7 @@ func (v *View) History(streams []string, before uint64) (page inventory.Records,
 		if room <= 0 {
 			return page, id + 1
 		}
-		page.Runs[id] = v.runs[id].record
+		page.Runs[id] = v.runs[id].latest
 		room -= page.Runs[id].Size()
 		for _, stream := range streams {
 			s := inventory.SeriesRecord{Series: frame.Series{Run: id, Stream: stream}}

@@ -111,7 +111,7 @@ func TestStoresHaveCaughtUpOnlyOnceTheyHaveRecordedWhatIsShown(t *testing.T) {
 // The stream's old buffer acknowledged frame 0, and has been down since before this keeper started.
 func TestNoLossOfAMovedStreamRestsOnItsNewBufferAlone(t *testing.T) {
 	s := newScene(t)
-	s.MergeRun(1, s.Begun(1, true).WithEnd(2))
+	s.decide(1, s.Begin(s.RunCopy(1)).WithEnd(2))
 	record, _ := s.View.Run(1)
 	s.has("buffer", frame.Pinned, 0)
 

@@ -8,69 +8,23 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
-	"pgregory.net/rapid"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
-// Two sites change a run's record in any way while they are apart, and now and then hear of each other.
-func TestRunRecordsMergeAlikeInAnyOrder(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var sites [2]inventory.RunRecord
-		var all []inventory.RunRecord
-		for range rapid.IntRange(1, 12).Draw(t, "steps") {
-			site, n := rapid.IntRange(0, 1).Draw(t, "site"), rapid.Uint32Range(1, 3).Draw(t, "n")
-			r := sites[site]
-			next := []inventory.RunRecord{
-				{Early: n == 1, Opened: int64(n), Period: time.Duration(site + 1), Streams: []string{fmt.Sprint("s", site)}},
-				r.WithEnd(n), r.WithoutEnd(), r.AsMixed(), sites[1-site],
-				{Deletion: inventory.Deletion{Step: n, InGrace: site == 0, Purged: n == 2}},
-			}
-			sites[site] = r.Merge(rapid.SampledFrom(next).Draw(t, "change"))
-			all = append(all, sites[site])
-		}
-		var merged inventory.RunRecord
-		for _, r := range rapid.Permutation(all).Draw(t, "order") {
-			merged = merged.Merge(r)
-		}
-		if want := sites[0].Merge(sites[1]); !merged.Equal(want) {
-			t.Fatalf("one order gives %+v, and another %+v", merged, want)
-		}
-	})
+// decide gives the view a run's next record, as the ledger would.
+func (v *View) decide(id uint64, next inventory.RunRecord) {
+	next.Version = inventory.RunVersion{Ledger: 1, Revision: v.RunCopy(id).Version.Revision + 1}
+	v.MergeRun(id, next)
 }
 
-func TestACorrectionOutranksTheEndThatItCorrects(t *testing.T) {
-	typo := inventory.RunRecord{}.WithEnd(30)
-	typo.Settled = true
-	if r := typo.Merge(typo.WithEnd(3)).Merge(typo); r.Frames != 3 || r.Settled {
-		t.Errorf("corrected, the record is %+v", r)
-	}
-	if r := typo.WithoutEnd().Merge(typo); r.Ended {
-		t.Errorf("reopened, the record is %+v", r)
-	}
-	if r := typo.Merge(inventory.RunRecord{}.WithEnd(3)); r.Frames != 30 {
-		t.Errorf("of two ends given apart the longer should stand, but the record is %+v", r)
-	}
-}
-
-func TestOnlyAnEndMadeSinceARunWasFoundMixedStands(t *testing.T) {
-	old := inventory.RunRecord{Early: true}.WithEnd(3).WithEnd(5)
-	if both := old.Merge(old.AsMixed()); both.Ended || !both.Mixed {
-		t.Errorf("the older end stands: %+v", both)
-	}
-	ended, foundLate := inventory.RunRecord{Early: true}.AsMixed().WithEnd(2), old.AsMixed()
-	if both := foundLate.Merge(old).Merge(ended); !both.Ended || both.Frames != 2 {
-		t.Errorf("the new end does not stand: %+v", both)
-	}
-}
-
-// A site that is emptied while it is cut off may hear only of a run's end. That used to pass for an older run of the same number.
-func TestAnEmptiedSitesEndAppliesToARunThatBeganEarly(t *testing.T) {
-	opened, ended := inventory.RunRecord{Sequence: 1, Early: true, Opened: 100}, inventory.RunRecord{Sequence: 1}.WithEnd(3)
-	for _, merged := range []inventory.RunRecord{opened.Merge(ended), ended.Merge(opened)} {
-		if !merged.Equal(opened.WithEnd(3)) {
-			t.Errorf("merged, the record is %+v", merged)
+// beginAndSettle decides all that is due.
+func (v *View) beginAndSettle() {
+	compared := func(uint64) bool { return true }
+	for _, id := range v.Runs() {
+		for next, due := v.NextRecord(id, compared); due; next, due = v.NextRecord(id, compared) {
+			v.decide(id, next)
 		}
 	}
 }
@@ -87,7 +41,7 @@ func newRunScene(t *testing.T) *runScene {
 
 // pass lets time go by in ticks, and begins and settles runs after each.
 func (s *runScene) pass(while, tick time.Duration) {
-	for end := s.now.Add(while); s.now.Before(end); s.BeginAndSettleRuns(false, func(uint64) bool { return true }) {
+	for end := s.now.Add(while); s.now.Before(end); s.beginAndSettle() {
 		s.now = s.now.Add(tick)
 		for _, source := range s.Sources() {
 			s.Hear(s.now, source, inventory.Update{Boot: 1})
@@ -120,15 +74,15 @@ func TestLateFramesAreThoseThatADeletionDoesNotName(t *testing.T) {
 	record := s.record(1)
 	record.Deletion.Delete(1, []inventory.Extent{{Stream: "s", Frames: frame.Span(0, 3)}})
 	record.Deletion.Step++
-	s.MergeRun(1, record)
+	s.decide(1, record)
 	late("once deleted", "")
 	s.sees(1, 5)
 	late("with two more", "3-4")
 
 	record.Deletion.Purge()
-	s.MergeRun(1, record)
+	s.decide(1, record)
 	late("before the store has heard of the purge", "")
-	s.Hear(s.now, s.Sources()[0], inventory.Update{Boot: 1, Runs: map[uint64]inventory.RunRecord{1: record}})
+	s.Hear(s.now, s.Sources()[0], inventory.Update{Boot: 1, Runs: map[uint64]inventory.RunRecord{1: s.record(1)}})
 	s.sees(1, 1)
 	late("with a name used again", "0")
 	if sum := s.Summary(stream); sum.Known != 0 || !sum.Here.Has(0) {
@@ -158,15 +112,16 @@ func TestFramesThatMakeNoStreamLongerAreBeingReceived(t *testing.T) {
 	record := s.record(1)
 	record.Deletion.Delete(1, []inventory.Extent{{Stream: "s", Frames: frame.SetOf(0, 1, 90)}})
 	record.Deletion.Step++
-	s.MergeRun(1, record)
+	s.decide(1, record)
 	doubled := has(0, 1, 90)
 	doubled.Doubled = frame.SetOf(0)
 	receiving("with other bytes under a hidden name", 0, doubled, true)
 
 	record.Deletion.Purge()
-	s.MergeRun(1, record)
+	s.decide(1, record)
 	for i := range 2 {
-		s.Hear(s.now, s.Sources()[i], inventory.Update{Boot: 1, Runs: map[uint64]inventory.RunRecord{1: record}})
+		purged := map[uint64]inventory.RunRecord{1: s.record(1)}
+		s.Hear(s.now, s.Sources()[i], inventory.Update{Boot: 1, Runs: purged})
 		receiving("while it is purged", i, has(), false)
 	}
 	receiving("with a purged name used again", 0, has(0), true)
@@ -191,7 +146,7 @@ func TestLostFramesThatTurnUpAreFillingTheirRun(t *testing.T) {
 	filling("before the end", 0, false, 0, 2)
 	record := s.record(1)
 	record.Ended, record.Frames = true, 9
-	s.MergeRun(1, record)
+	s.decide(1, record)
 	filling("with a frame that was not lost", 0, false, 0, 1, 2)
 	filling("with a lost frame", 0, true, 0, 1, 2, 3)
 	filling("while that is only copied", 1, false, 0, 1, 2, 3)
@@ -206,16 +161,16 @@ func TestAStrayFrameDoesNotMakeItsRunTheLiveOne(t *testing.T) {
 		}
 	}
 	open := func(run uint64) {
-		record := s.Begun(run, false)
+		record := s.Begin(s.record(run))
 		record.Opened = 1
-		s.MergeRun(run, record)
+		s.decide(run, record)
 	}
 	s.pass(time.Second, time.Second)
 	open(7)
 	s.sees(7, 1)
 	s.sees(999, 1)
 	order("while 7 is taken", 7, 999)
-	s.MergeRun(7, s.record(7).WithEnd(1))
+	s.decide(7, s.record(7).WithEnd(1))
 	s.pass(time.Minute, time.Second)
 	order("after 7 has ended", 7, 999)
 	s.sees(8, 1)
@@ -233,8 +188,8 @@ func TestTheEndDecidesWhatIsLostAndWhatIsBeyondIt(t *testing.T) {
 		end  uint32 // 0 reopens the run
 		want string
 	}{{30, "30 lost 3-29 beyond "}, {0, "3 lost  beyond "}, {4, "4 lost 3 beyond "}, {2, "2 lost  beyond 2"}} {
-		if s.MergeRun(1, s.record(1).WithoutEnd()); step.end > 0 {
-			s.MergeRun(1, s.record(1).WithEnd(step.end))
+		if s.decide(1, s.record(1).WithoutEnd()); step.end > 0 {
+			s.decide(1, s.record(1).WithEnd(step.end))
 		}
 		sum := s.Summary(stream)
 		if got := fmt.Sprintf("%d lost %s beyond %s", sum.Known, sum.Lost, sum.BeyondEnd); got != step.want {
@@ -281,79 +236,19 @@ func TestEveryListOfRunsComesInPages(t *testing.T) {
 	}
 }
 
-func TestARunThatTwoSitesBeganApartIsOneRun(t *testing.T) {
-	ended := inventory.RunRecord{Sequence: 1, Early: true, Opened: 100}.WithEnd(3)
-	for _, late := range []inventory.RunRecord{{Sequence: 1, Early: true}, {Sequence: 1, Early: true, Opened: 200}} {
-		if !ended.Merge(late).Equal(ended) || !late.Merge(ended).Equal(ended) {
-			t.Errorf("merged, the record is %+v", ended.Merge(late))
-		}
-	}
-}
-
 func TestRejectedFramesShowThatARunsNumberWasUsedAgain(t *testing.T) {
 	for _, c := range []struct {
-		early    bool
 		rejected []string
 		want     bool
-	}{{false, []string{"a"}, false}, {false, []string{"a", "b"}, true}, {true, nil, false}, {true, []string{"b"}, true}} {
+	}{{nil, false}, {[]string{"a"}, false}, {[]string{"a", "b"}, true}} {
 		s := newRunScene(t)
-		s.MergeRun(1, inventory.RunRecord{Sequence: 1, Early: c.early, Streams: []string{"a", "b"}}.WithEnd(1))
+		s.decide(1, inventory.RunRecord{Sequence: 1, Streams: []string{"a", "b"}}.WithEnd(1))
 		for _, stream := range c.rejected {
 			record := inventory.Record{Losses: inventory.Losses(frame.SetOf(0), inventory.Rejected, s.now)}
 			s.Hear(s.now, s.Sources()[0], inventory.Update{Boot: 1, Entries: []inventory.Entry{{Series: frame.Series{Run: 1, Stream: stream}, Record: record}}})
 		}
-		if s.pass(time.Second, time.Second); s.record(1).Reused != c.want {
+		if s.pass(time.Second, time.Second); (s.record(1).Stall == inventory.NumberUsedAgain) != c.want {
 			t.Errorf("%+v: the record is %+v", c, s.record(1))
-		}
-	}
-}
-
-// The old site is back before today's first frame, or today's frames have none of the old ones' names.
-func TestOpeningARunThatHadEndedShowsThatItsNumberWasUsedAgain(t *testing.T) {
-	today, old := inventory.RunRecord{Sequence: 1, Early: true, Opened: 200}, inventory.RunRecord{Sequence: 1, Opened: 100}
-	for _, c := range []struct {
-		first, second inventory.RunRecord
-		want          bool
-	}{
-		{today, old.WithEnd(3), true},
-		{old.WithEnd(3), today.WithEnd(5), true},
-		{today, old, false}, // it was opened again after a disaster, and goes on
-		{today, inventory.RunRecord{Sequence: 1}.WithEnd(3), false},
-		{inventory.RunRecord{Sequence: 1, Early: true}, old.WithEnd(3), false},
-		{today.Merge(old), old.WithEnd(3), false},
-	} {
-		s := newRunScene(t)
-		for _, record := range []inventory.RunRecord{c.first, c.second} {
-			s.Hear(s.now, s.Sources()[0], inventory.Update{Boot: 1, Runs: map[uint64]inventory.RunRecord{1: record}})
-		}
-		if s.record(1).Reused != c.want {
-			t.Errorf("%+v: the record is %+v", c, s.record(1))
-		}
-	}
-}
-
-func TestACorrectionWithdrawsOnlyTheEndsThatItSaw(t *testing.T) {
-	var none inventory.RunRecord
-	for name, c := range map[string]struct {
-		here, there inventory.RunRecord
-		want        uint32 // 0 for open
-	}{
-		"corrected upwards":            {none.WithEnd(2).WithEnd(3), none.WithEnd(6), 6},
-		"corrected downwards":          {none.WithEnd(30).WithEnd(3), none.WithEnd(6), 6},
-		"reopened and ended":           {none.WithEnd(2).WithoutEnd().WithEnd(3), none.WithEnd(6), 6},
-		"both corrected one end":       {none.WithEnd(30).WithEnd(2).WithEnd(3), none.WithEnd(30).WithEnd(6), 6},
-		"the correction is the longer": {none.WithEnd(2).WithEnd(9), none.WithEnd(6), 9},
-		"it saw the loser too":         {none.WithEnd(2).Merge(none.WithEnd(6)).WithEnd(1), none.WithEnd(2), 1},
-		"a reopening hides no gap":     {none.WithEnd(2).WithoutEnd(), none.WithEnd(6), 0},
-		"an older build corrected it":  {inventory.RunRecord{Corrections: 1, Ended: true, Frames: 3}, none.WithEnd(30), 3},
-		"an older build reopened it":   {inventory.RunRecord{Corrections: 1}.WithEnd(3), none.WithEnd(30), 3},
-	} {
-		both := c.here.Merge(c.there)
-		if both.Frames != c.want || both.Ended != (c.want > 0) || !both.Equal(c.there.Merge(c.here)) {
-			t.Errorf("%s: the record is %+v, and should have %d frames", name, both, c.want)
-		}
-		if after := both.WithEnd(5).Merge(c.here).Merge(c.there); after.Frames != 5 {
-			t.Errorf("%s: after one more correction the record is %+v", name, after)
 		}
 	}
 }

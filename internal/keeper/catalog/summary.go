@@ -22,6 +22,8 @@ type Summary struct {
 	InStep uint32
 	// Each frame is in at most one of these four. The rest below Known are unknown.
 	Saved, Held, Buffered, Lost frame.Set
+	// Absent is the numbers, also beyond Known, that the stream does not owe its run. They are in no other set.
+	Absent frame.Set
 
 	Here     frame.Set // at a store of this site that is answering
 	There    frame.Set // at the other site, when last heard
@@ -97,15 +99,18 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	run, _ := v.Run(name.Run)
 	if name.Raw() {
 		had, period := offered.Union(s.record.Saved), cmp.Or(run.Period, time.Second)
+		sum.Absent = absentFrom(run, name.Stream, had)
+		had = had.Union(sum.Absent.Intersect(frame.Span(0, had.End()))) // they are no gap
 		sum.overtaken = closedBy(had, period)
 		sum.Closed = sum.overtaken
 		sum.InStep = inStep(had.Union(s.record.Lost(inventory.NeverReceived).Intersect(frame.Span(0, sum.Closed))), period, v.config.Deadline)
 		if run.Ended {
 			beyond := frame.Span(run.Frames, sum.Known)
 			sum.BeyondEnd = beyond.Intersect(offered).Union(beyond.Intersect(s.record.Saved))
-			sum.Known, sum.Closed, sum.InStep = run.Frames, run.Frames, run.Frames
+			length := frame.Span(0, run.Frames).Minus(sum.Absent).End()
+			sum.Known, sum.Closed, sum.InStep = length, length, length
 		}
-		should = should.Union(frame.Span(0, sum.Closed)).Union(sum.BeyondEnd)
+		should = should.Union(frame.Span(0, sum.Closed).Minus(sum.Absent)).Union(sum.BeyondEnd)
 	}
 
 	// Last, their states. A verified copy supersedes a loss record, so no frame is both lost and saved. So does
@@ -188,7 +193,9 @@ func (v *View) Unreadable(name frame.Series, outputs frame.Set) frame.Set {
 }
 
 // Settled reports whether every frame that should exist is saved or lost.
-func (s *Summary) Settled() bool { return s.Saved.Union(s.Lost).Prefix() >= s.Known }
+func (s *Summary) Settled() bool { return s.settledPrefix() >= s.Known }
+
+func (s *Summary) settledPrefix() uint32 { return s.Saved.Union(s.Lost).Union(s.Absent).Prefix() }
 
 // Settled reports whether a run has ended, with every frame saved or lost.
 func (v *View) Settled(run uint64) bool {
@@ -221,11 +228,13 @@ func (s *Summary) Catalog(name string) client.StreamCatalog {
 
 	unsaved := gaps{rest: all.Minus(s.Saved)}
 	s.explainLosses(&unsaved)
+	unsaved.explain(s.Absent, client.Gap{State: client.NotInRun})
 	unsaved.explain(s.Held, client.Gap{State: client.Held})
 	unsaved.explain(s.Buffered, client.Gap{State: client.Buffered})
 	unsaved.explain(all, client.Gap{State: client.Unknown})
 
 	missing := gaps{rest: all.Minus(s.Here)}
+	missing.explain(s.Absent, client.Gap{Reason: client.NotInRun})
 	missing.explain(s.Lost, client.Gap{Reason: client.Lost})
 	missing.explain(s.There, client.Gap{Reason: "at_other_site"})
 	missing.explain(s.InBuffer, client.Gap{Reason: "in_buffer"})
@@ -237,7 +246,7 @@ func (s *Summary) Catalog(name string) client.StreamCatalog {
 
 	return client.StreamCatalog{
 		Stream: name, Known: s.Known,
-		SavedPrefix: min(s.Saved.Prefix(), s.Known), SettledPrefix: min(s.Saved.Union(s.Lost).Prefix(), s.Known),
+		SavedPrefix: min(s.Saved.Prefix(), s.Known), SettledPrefix: min(s.settledPrefix(), s.Known),
 		Unsaved: unsaved.sorted(), Missing: missing.sorted(),
 		Conflicts: s.Conflicts, BeyondEnd: beyond.rest, LostBeyondEnd: beyond.list, Rejected: s.Rejected,
 	}

@@ -44,6 +44,9 @@ type View struct {
 	// recorded says that a store was catching up at the last Conclude, and that the site's stores had recorded all that is shown.
 	recorded bool
 
+	unopened     int    // see maxUnopened
+	lastSequence uint64 // the highest of any run
+
 	changed   []*series // since the last call of Changed
 	corrected []uint64  // since the last call of Corrected
 	toConfirm []*series // see Conclude
@@ -98,8 +101,9 @@ type Source struct {
 func (s *Source) Boot() uint64 { return s.boot }
 
 type run struct {
-	record        inventory.RunRecord
-	recordVersion uint64 // rises when the record changes
+	latest        inventory.RunRecord // the latest copy of the ledger's record
+	record        inventory.RunRecord // that, with its queued requests carried out
+	recordVersion uint64              // rises when those change
 	series        map[frame.Series]*series
 	version       uint64 // rises when anything does
 	queued        bool   // for review, which will find whatever changes meanwhile
@@ -201,19 +205,20 @@ func (v *View) setState(s *Source, up, gone bool) {
 	v.ChangeAll()
 }
 
-// MergeRun adds to what is known of a run.
+// MergeRun takes in a copy of a run's record.
 func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	r := v.run(id)
-	merged := r.record.Merge(record)
-	merged.Reused = merged.Reused || openedAnew(r.record, record) || openedAnew(record, r.record)
-	if merged.Equal(r.record) {
+	latest := r.latest.Merge(record)
+	if latest.Equal(r.latest) {
 		return
 	}
+	merged := latest.Expected()
 	forked := merged.Forked != r.record.Forked
 	if r.record.Ended && (!merged.Ended || merged.Frames != r.record.Frames) {
 		v.corrected = append(v.corrected, id)
 	}
-	r.record = merged
+	v.countUnopened(r.record, merged)
+	r.latest, r.record, v.lastSequence = latest, merged, max(v.lastSequence, merged.Sequence)
 	r.recordVersion++
 	r.version++
 	if merged.Settled {
@@ -256,7 +261,15 @@ func (v *View) Runs() []uint64 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(v.runs)), func(id uint64) bool { return id == frame.FileRun })
 }
 
-// Run is a run's record, and a version that changes whenever its catalog may have.
+// RunCopy is the latest copy of a run's record, to pass on.
+func (v *View) RunCopy(id uint64) (record inventory.RunRecord) {
+	if r := v.runs[id]; r != nil {
+		record = r.latest
+	}
+	return record
+}
+
+// Run is a run's record as its queued requests would leave it, and a version that changes whenever its catalog may.
 // The version is 0 for a run that the site has not heard of.
 func (v *View) Run(id uint64) (record inventory.RunRecord, version uint64) {
 	if r := v.runs[id]; r != nil {
@@ -269,8 +282,8 @@ func (v *View) Run(id uint64) (record inventory.RunRecord, version uint64) {
 func (v *View) Series(id uint64, pass string) []frame.Series {
 	var names []frame.Series
 	if r := v.runs[id]; r != nil {
-		for name := range r.series {
-			if name.Pass == pass {
+		for name, s := range r.series {
+			if name.Pass == pass && r.includes(s) {
 				names = append(names, name)
 			}
 		}

@@ -22,11 +22,11 @@ func (s *scene) restartKeeper() {
 	s.MergeRun(1, record)
 }
 
-func (s *scene) begin() { s.BeginAndSettleRuns(false, func(uint64) bool { return true }) }
+func (s *scene) begin() { s.beginAndSettle() }
 
 func (s *scene) end(frames uint32) {
 	record, _ := s.View.Run(1)
-	s.MergeRun(1, record.WithEnd(frames))
+	s.decide(1, record.WithEnd(frames))
 }
 
 func TestNothingIsLostWhileANewerClusterFileHasMoreMachines(t *testing.T) {
@@ -98,7 +98,7 @@ func TestLossesThatRestedOnAWithdrawnEndDoNotComeBack(t *testing.T) {
 	s.end(100)
 	s.after(9, "known 100, 0 lost never_received, 1 buffered, 2-99 lost never_received")
 	record, _ := s.View.Run(1)
-	s.MergeRun(1, record.WithoutEnd())
+	s.decide(1, record.WithoutEnd())
 	if got := fmt.Sprint(s.Corrected(), s.Corrected()); got != "[1] []" {
 		t.Errorf("the corrected runs are %s", got)
 	}

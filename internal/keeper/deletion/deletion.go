@@ -39,41 +39,36 @@ func (p *Purger) Purge(d *inventory.Deletion, guardians results.Guardians) {
 
 // Version is the number of steps that a run's deletion has taken.
 func (p *Purger) Version(run uint64) uint64 {
-	return uint64(max(p.db.Deletions()[run].Step, p.watch.RunRecord(run).Deletion.Step))
+	return uint64(max(p.db.StoredRun(run).Deletion.Step, p.watch.RunRecord(run).Deletion.Step))
 }
 
 // Change has the ledger's majority take one step in a run's deletion, and then tells buffers and stores.
 //
 // Only a step that undeletes must be backed up too, since full stores take no backup until a run is purged.
-// A restore that lacks any other step keeps the run for longer, or takes the purge from the run's record.
+// A restore that lacks any other step keeps the run for longer, or takes the purge up from a copy.
 func (p *Purger) Change(
 	ctx context.Context, run uint64, by string, undeletes bool, step func(*inventory.Deletion, results.Guardians),
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, Wait)
 	defer cancel()
-	record := p.watch.BegunRecord(run)
-	known := record.Deletion
-	var from uint32
-	err := p.db.ChangeDeletion(ctx, run, func(d *inventory.Deletion, guardians results.Guardians) {
-		// A restored ledger may lack the last steps. It goes on from what stores know to be purged,
-		// but not from a grace, which may have been withdrawn.
-		if d.Step < known.Step || known.Purged && !d.Purged {
-			*d = known
-			d.Undelete()
-		}
-		step(d, guardians)
-		from = d.Step
+	err := p.watch.DecideRun(ctx, run, func(record inventory.RunRecord) (inventory.RunRecord, error) {
+		step(&record.Deletion, p.db.Guardians())
+		record.Deletion.Step++
+		return p.watch.Begin(record), nil
 	})
-	record.Deletion = p.db.Deletions()[run].Deletion
-	onlyBackupLacks := errors.Is(err, resultdb.ErrBackupFailed) && record.Deletion.Step > from
-	if err != nil && (undeletes || !onlyBackupLacks) {
+	if err == nil {
+		err = p.db.AwaitBackup(ctx)
+	}
+	if err != nil && (undeletes || !errors.Is(err, resultdb.ErrBackupFailed)) {
 		return wire.Errorf(http.StatusServiceUnavailable,
 			"this request is not confirmed, and may have been carried out all the same. It needs the ledger's "+
 				"majority, and then a backup: %v", err)
 	}
+	record := p.watch.RunRecord(run)
 	p.Log.Warn("a run's deletion has changed", "run", run, "in_grace", record.Deletion.InGrace, "purged",
 		record.Deletion.Purged, "archive", record.Deletion.Archive, "by", by)
-	return p.watch.RecordRun(ctx, run, record)
+	_, err = p.watch.SpreadRun(ctx, run)
+	return err
 }
 
 // A grace is for how long this keeper has watched one step of a deletion stand, with the ledger in reach.
@@ -83,10 +78,10 @@ type grace struct {
 	waited time.Duration
 }
 
-// Follow copies deletions from the ledger to the view, and purges those whose grace is over.
+// Follow purges the runs whose grace is over.
 func (p *Purger) Follow(ctx context.Context) {
 	for clock.Sleep(ctx, watch.ChoreEvery) {
-		deletions, guardians, reachable := p.db.Deletions(), p.db.Guardians(), p.db.Problem() == nil
+		deletions, guardians, reachable := p.db.InGrace(), p.db.Guardians(), p.db.Problem() == nil
 		longest := p.LongestGrace(guardians)
 		var due []uint64
 		p.watch.Change(func() {
@@ -94,8 +89,9 @@ func (p *Purger) Follow(ctx context.Context) {
 			defer p.mu.Unlock()
 			for _, run := range slices.Sorted(maps.Keys(deletions)) {
 				record, _ := p.watch.View.Run(run)
-				record.Deletion = deletions[run].Deletion
-				p.watch.View.MergeRun(run, record)
+				if record.Deletion.Step != deletions[run].Step {
+					continue // until the two agree, the view cannot tell which frames are late
+				}
 				g := p.graces[run]
 				if g.step != record.Deletion.Step {
 					g = grace{step: record.Deletion.Step}

@@ -30,6 +30,7 @@ var (
 	bufferDown    = advice{"BufferDown", "Start it again at once, with its disk."}
 	streamsSilent = advice{"StreamsSilent", "Call those who look after that part of the detector, unless the run is over."}
 	lateFrames    = advice{"LateFrames", "Stop the sender if it has the wrong run number. Undelete the run if that was the mistake."}
+	endOverruled  = advice{"EndOverruled", "Find out the run's true length, and end it again with that."}
 	afterEnd      = advice{"FramesAfterEnd", "Reopen the run if it was ended by mistake. Otherwise restart the detector under a new number."}
 
 	onStandby = advice{"StreamsOnStandby", "Bring their own buffers back, and restart no other buffer meanwhile."}

@@ -60,6 +60,11 @@ func (f facts) detector(d *draft) {
 		d.raise(client.Alarm, "A deleted run has new frames", lateFrames, "Run %d was deleted, but has %s that the deletion did not see. "+
 			"They are kept, but not processed: `butterfly run list --json` lists them.", r.Run, count(r.Late, "frame"))
 	}
+	for _, r := range first(f.status.Runs, func(r client.Run) bool { return len(r.OverruledEnds) > 0 }) {
+		d.raise(client.Alarm, "A run's end was overruled", endOverruled, "Run %d was also ended with %d frames "+
+			"a stream, but another end or a reopening stands. Check its length, and end it again: "+
+			"`butterfly run end %[1]d --frames N`", r.Run, r.OverruledEnds[0])
+	}
 	if f.overrunning {
 		d.raise(client.Alarm, "Frames are being sent to a run that has ended", afterEnd, "Either the detector has the wrong run number, or the run was ended by mistake.")
 	}

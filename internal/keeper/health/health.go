@@ -145,6 +145,8 @@ type Totals struct {
 	OutputsLost     int
 	// AfterEnd counts the frames that were sent to runs that had ended, and are no part of them.
 	AfterEnd int
+	// OverruledEnds counts the ends that lost to another command.
+	OverruledEnds int
 
 	owed      map[string]int
 	owedBytes map[string]int64
@@ -156,6 +158,7 @@ func Total(runs []client.Run) Totals {
 	for _, r := range runs {
 		t.Known, t.Saved, t.Held = t.Known+r.Known, t.Saved+r.Saved, t.Held+r.Held
 		t.Buffered, t.Lost = t.Buffered+r.Buffered, t.Lost+r.Lost
+		t.OverruledEnds += len(r.OverruledEnds)
 		t.AfterEnd += r.BeyondEnd + r.LostBeyondEnd + r.Rejected
 		for site, owed := range r.Owed {
 			t.owed[site] += owed

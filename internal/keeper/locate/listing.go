@@ -53,7 +53,7 @@ func (l *Locator) DueInTree(name frame.Series) frame.Set {
 	l.watch.Lock()
 	defer l.watch.Unlock()
 	if run, _ := l.watch.View.Run(name.Run); run.Ended && name.Raw() {
-		due = due.Union(frame.Span(0, run.Frames))
+		due = due.Union(l.watch.View.Summary(name).Expected())
 	}
 	return due.Minus(l.watch.View.Summary(name).Lost)
 }

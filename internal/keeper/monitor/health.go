@@ -103,7 +103,7 @@ func (mo *Monitor) sampleRun(run uint64, onStandby map[string]string) (streams [
 		summary, record := mo.watch.View.Summary(name), mo.watch.View.Record(name)
 		s := health.Stream{
 			Series: name, Known: summary.Known, Ahead: summary.Known - summary.InStep, Period: opening.Period,
-			Unsaved:   frame.Span(0, summary.Known).Minus(summary.Saved).Minus(summary.Lost),
+			Unsaved:   summary.Expected().Minus(summary.Saved).Minus(summary.Lost),
 			Throttled: record.Refused().Len(),
 		}
 		s.Unheard = onStandby[name.Stream] == "" && slices.ContainsFunc(silentBuffers, func(b *catalog.Source) bool {

@@ -79,6 +79,8 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 		float64(len(h.Silence.Streams)), nil)
 	gauge("frames_after_end", "Frames that were sent to runs that had ended, and are no part of them.",
 		float64(total.AfterEnd), nil)
+	gauge("overruled_ends", "Ends of runs that lost to another command, until the run is ended again.",
+		float64(total.OverruledEnds), nil)
 	late := 0
 	for _, run := range status.Deleted {
 		late += run.Late

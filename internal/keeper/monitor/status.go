@@ -65,7 +65,7 @@ func (mo *Monitor) statusOf(runs []client.Run, debt catalog.Debt) client.Status 
 			slices.ContainsFunc(run.Passes, func(p client.Pass) bool {
 				return !p.Over()
 			})
-		if i < recentRuns || unfinished || run.Destroyed > 0 {
+		if i < recentRuns || unfinished || run.Destroyed+len(run.OverruledEnds) > 0 {
 			status.Runs = append(status.Runs, run)
 		}
 	}

@@ -109,7 +109,7 @@ components:
     Duration: {type: string, pattern: "^([-+]?(0|([0-9]*\\.?[0-9]*(ns|us|µs|μs|ms|s|m|h))+))?$", description: "As in Go: 30s, 1.5s or 1m30s", examples: [1s]}
     Checksum: {type: string, pattern: "^[0-9a-f]{32}$", description: "A frame's XXH3-128, as `xxhsum -H2` prints it, or the first half of an output's SHA-256"}
     Adler32: {type: string, pattern: "^[0-9a-f]{8}$"}
-    FrameState: {enum: [unknown, buffered, held, saved, lost], description: Only a frame that is saved would survive the loss of a site}
+    FrameState: {enum: [unknown, buffered, held, saved, lost, not_in_run], description: Only a frame that is saved would survive the loss of a site. One that is not_in_run should not exist since its stream had no part in the run then}
     Ranges: {type: array, items: {$ref: "#/components/schemas/Range"}}
     Parameters:
       type: object
@@ -152,6 +152,7 @@ components:
       examples: [{period: 1s}]
       properties:
         period: {$ref: "#/components/schemas/Duration", description: The time between a stream's frames}
+        streams: {type: array, minItems: 1, items: {type: string}, description: "The run's streams, in which * matches as in a shell. By default all. Frames of any other are kept too"}
         program: {type: string, description: This and the keys below are the prompt pass's}
         parameters: {$ref: "#/components/schemas/Parameters"}
         files: {$ref: "#/components/schemas/Files"}
@@ -202,6 +203,8 @@ components:
         owed: {type: object, additionalProperties: {type: integer}, description: "For each site, the frames that exist and that it does not have"}
         owed_bytes: {type: object, additionalProperties: {type: integer}}
         passes: {type: array, items: {$ref: "#/components/schemas/Pass"}}
+        queued: {type: boolean, description: "An opening or an end is waiting for the ledger, and is shown as if it had been taken"}
+        overruled_ends: {type: array, items: {$ref: "#/components/schemas/FrameCount"}, description: Lengths that lost to a longer end or to a reopening. Ending the run again clears them}
         unheard: {type: boolean, description: "In the answer to an opening: only this site has heard of it, so the other may begin the prompt pass without its keys"}
         passes_stale: {type: boolean, description: "The passes were left out, or the keeper is not following the ledger, and so may lack passes and results"}
 
@@ -229,7 +232,7 @@ components:
         conflicts: {$ref: "#/components/schemas/Ranges", description: Frames under whose name different bytes were sent. All are kept}
         beyond_end: {$ref: "#/components/schemas/Ranges", description: "Frames past the run's end. They are kept, but not counted or processed"}
         lost_beyond_end: {type: array, items: {$ref: "#/components/schemas/Gap"}, description: "The loss records of frames that were sent past the run's end, and were refused or destroyed"}
-        rejected: {$ref: "#/components/schemas/Ranges", description: Frames under whose name other bytes were sent after the end or in a run that began on empty disks. Those were not kept}
+        rejected: {$ref: "#/components/schemas/Ranges", description: Frames under whose name other bytes were sent after the end. Those were not kept}
 
     Gap:
       type: object
@@ -238,7 +241,7 @@ components:
         from: {$ref: "#/components/schemas/FrameNumber"}
         to: {$ref: "#/components/schemas/FrameCount"}
         state: {$ref: "#/components/schemas/FrameState"}
-        reason: {type: string, description: "Why they were lost. Under `missing` it is at_other_site, in_buffer, lost or unknown"}
+        reason: {type: string, description: "Why they were lost. Under `missing` it is at_other_site, in_buffer, lost, not_in_run or unknown"}
         lost_at: {$ref: "#/components/schemas/Time"}
 
     Frame:
@@ -527,11 +530,11 @@ paths:
     parameters: *run
     post:
       operationId: endRun
-      summary: Say how many frames every stream should have
+      summary: Say how many frames every stream should have. Without the ledger a first end is queued with 202, and a correction gets 503
       security: *control
       parameters: &ofEnd [{$ref: "#/components/parameters/connected"}, {$ref: "#/components/parameters/version"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RunEnd"}}}}
-      responses: *ofRunChange
+      responses: {<<: *ofRunChange, "202": {$ref: "#/components/responses/Run"}}
 
   /v1/runs/{run}/reopen:
     parameters: *run

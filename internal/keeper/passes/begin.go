@@ -107,7 +107,7 @@ func (m *Manager) readPass(w http.ResponseWriter, r *http.Request, t request.Tar
 	if err := m.ResolveFiles(w, r, t.Run, spec.Files); err != nil {
 		return none, err
 	}
-	pass, err := m.ParsePass(t, spec)
+	pass, err := m.ParsePass(t, spec, m.watch.StreamsOf(t.Run))
 	if _, listed := m.Config.Now().Passes[t.Pass]; pass.Redoes == "" && t.Pass != frame.Prompt && !listed {
 		pass.Owner = wire.Bearer(r)
 	}
@@ -192,20 +192,28 @@ func (m *Manager) begin(ctx context.Context, p results.Pass) (_ results.Pass, fr
 		}
 	}
 	if p.Name == frame.Prompt {
-		// ParsePass has checked it, unless the run is a restored one.
-		chain, _ := m.Config.Now().Chain(p.Run, p.PassSpec, m.watch.StreamsOf(p.Run))
-		return m.db.Begin(ctx, p, chain[1:]...)
+		return m.beginChain(ctx, p, m.watch.StreamsOf(p.Run))
 	}
 	return m.db.Begin(ctx, p)
 }
 
+// beginChain begins a prompt pass over some streams, and the cluster file's passes with it.
+func (m *Manager) beginChain(
+	ctx context.Context, prompt results.Pass, streams []string,
+) (_ results.Pass, fresh bool, _ error) {
+	// ParsePass has checked it, unless the run is a restored one.
+	chain, _ := m.Config.Now().Chain(prompt.Run, prompt.PassSpec, streams)
+	prompt.Members, prompt.LeftOut = chain[0].Members, chain[0].LeftOut
+	return m.db.Begin(ctx, prompt, chain[1:]...)
+}
+
 // BeginPrompt begins the prompt pass of a run that is being opened. If the ledger
 // does not answer, the pass begins later, from the run's record.
-func (m *Manager) BeginPrompt(ctx context.Context, wanted results.Pass) (confirmed bool, _ error) {
+func (m *Manager) BeginPrompt(ctx context.Context, wanted results.Pass, streams []string) (confirmed bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.OpenConfirm)
 	defer cancel()
 	for {
-		begun, _, err := m.begin(ctx, wanted)
+		begun, _, err := m.beginChain(ctx, wanted, streams)
 		switch {
 		case err == nil && !tasks.SameSpec(begun, wanted):
 			return false, wire.Errorf(

@@ -47,8 +47,8 @@ func (m *Manager) checkAgainstRun(p results.Pass) error {
 	return nil
 }
 
-// ParsePass checks a definition, and completes it from its run.
-func (m *Manager) ParsePass(t request.Target, spec client.PassSpec) (results.Pass, error) {
+// ParsePass checks a definition, and completes it from its run, which has or is to have the given streams.
+func (m *Manager) ParsePass(t request.Target, spec client.PassSpec, streams []string) (results.Pass, error) {
 	if err := checkKeys(&spec); err != nil {
 		return results.Pass{}, err
 	}
@@ -67,7 +67,7 @@ func (m *Manager) ParsePass(t request.Target, spec client.PassSpec) (results.Pas
 		if p, err = m.parseRedo(t, spec); err != nil {
 			return p, err
 		}
-	} else if err := m.resolve(&p); err != nil {
+	} else if err := m.resolve(&p, streams); err != nil {
 		return p, Refusal(err)
 	}
 	if err := m.db.PlanOf(p).CheckCost(m.tasks.StreamCount(m.watch.RunRecord(t.Run))); err != nil {
@@ -142,8 +142,8 @@ func checkKeys(spec *client.PassSpec) (err error) {
 }
 
 // resolve checks a pass's groups, span and input against its run, and fixes each group's streams.
-func (m *Manager) resolve(p *results.Pass) error {
-	streams, record := m.watch.StreamsOf(p.Run), m.watch.RunRecord(p.Run)
+func (m *Manager) resolve(p *results.Pass, streams []string) error {
+	record := m.watch.RunRecord(p.Run)
 	switch _, begun := m.db.Pass(p.Run, p.Input); {
 	case p.Input == "":
 	case p.Name == frame.Prompt:

@@ -48,7 +48,7 @@ func (tr *Tracker) Count(p results.Pass) client.Pass {
 			lost, _ := plan.Reads(raw.Stream, summary.Lost.Minus(summary.BeyondEnd))
 			unknown, _ := plan.Reads(
 				raw.Stream,
-				frame.Span(0, record.Frames).Minus(summary.Lost).Minus(lineage.TurnedUp(summary)),
+				frame.Span(0, record.Frames).Minus(summary.Absent).Minus(summary.Lost).Minus(lineage.TurnedUp(summary)),
 			)
 			pass.Lost, unaccounted = pass.Lost+lost.Len(), unaccounted+unknown.Len()
 		}
@@ -93,7 +93,7 @@ func (tr *Tracker) countResults(pass *client.Pass, plan task.Plan, record invent
 	}
 	for _, group := range plan.GroupNames(tr.watch.Streams(p.Run)) {
 		outputs := frame.Series{Run: p.Run, Pass: p.Name, Stream: group}
-		selected := plan.Tasks(group, length)
+		selected := plan.Tasks(group, length).Minus(tr.lineage.Absent(outputs))
 		done, failed := tr.db.Done(outputs)
 		if record.Ended { // a forced end leaves results beyond it, which are no part of the pass
 			done, failed = done.Intersect(selected), failed.Intersect(selected)
@@ -175,6 +175,11 @@ func whyIncomplete(pass client.Pass, control results.Control, run inventory.RunR
 		return pass.Stalled
 	case !run.Ended:
 		return fmt.Sprintf("its run has not ended; it has %d of %d results so far", pass.Done, pass.Due)
+	case run.Awaits(inventory.Open), run.Awaits(inventory.End):
+		return "the ledger has yet to confirm its run's opening or end"
+	case run.MayBeLonger():
+		return fmt.Sprintf("its run has %d frames a stream, but was also ended with %d: end it again with the right "+
+			"length", run.Frames, slices.Max(run.Overruled))
 	case pass.Done < pass.Due:
 		return fmt.Sprintf("it has %d of %d results", pass.Done, pass.Due)
 	case unaccounted > 0:

@@ -130,7 +130,8 @@ func (tr *Tracker) sumUp(id uint64) *client.Run {
 		Run: id, Opened: watch.MilliTime(record.Opened), Ended: record.Ended, Frames: record.Frames,
 		Settled: tr.watch.View.Settled(id),
 		Owed:    map[string]int{here: 0, there: 0}, OwedBytes: map[string]int64{here: 0, there: 0},
-		Passes: []client.Pass{},
+		Passes: []client.Pass{}, OverruledEnds: record.Overruled,
+		Queued: record.Awaits(inventory.Open) || record.Awaits(inventory.End),
 	}
 	if record.Deleted() {
 		run.Deleted, run.Purged = watch.MilliTime(record.Deletion.At), record.Purged()
@@ -144,7 +145,7 @@ func (tr *Tracker) sumUp(id uint64) *client.Run {
 	}
 	for _, name := range tr.watch.View.Series(id, "") {
 		s := tr.watch.View.Summary(name)
-		run.Known += int(s.Known)
+		run.Known += s.Expected().Len()
 		run.Saved += s.Saved.Minus(s.BeyondEnd).Len()
 		run.Held += s.Held.Minus(s.BeyondEnd).Len()
 		run.Buffered += s.Buffered.Minus(s.BeyondEnd).Len()

@@ -69,14 +69,14 @@ func (a *Auditor) Changed(name frame.Series) {
 }
 
 // mayDiffer reports whether a series is worth an audit. A run settles only once it is Compared, and a keeper that starts
-// does not go through a year of them again. That does not hold for a store that was silent when the run settled, nor if the run is
-// Early. And a name that has been taken anew since then shows in a buffer, as a conflict, or as a site's second copy.
+// does not go through a year of them again, but for a store that was silent when the run settled.
+// And a name that has been taken anew since then shows in a buffer, as a conflict, or as a site's second copy.
 func (a *Auditor) mayDiffer(name frame.Series) bool {
 	run, _ := a.view.Run(name.Run)
 	if !name.Raw() {
 		return run.Forked // or else the ledger has named one content for each output and each pack
 	}
-	if !run.Settled || run.Early {
+	if !run.Settled {
 		return true
 	}
 	summary := a.view.Summary(name)

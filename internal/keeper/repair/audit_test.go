@@ -102,9 +102,9 @@ func TestANewKeeperComparesASettledRunOnlyIfItMayNotHaveBeen(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t)
 			s.view.Hear(s.now, s.source("r0"), inventory.Update{Boot: 1, Entries: []inventory.Entry{{Series: taken, Record: inventory.Record{Saved: frame.SetOf(0)}}}})
-			s.view.MergeRun(taken.Run, inventory.RunRecord{Ended: true, Frames: 1})
+			s.view.MergeRun(taken.Run, inventory.RunRecord{Streams: []string{taken.Stream}}.WithEnd(1))
 			test.before(s)
-			s.view.BeginAndSettleRuns(false, NewAuditor(s.view).Compared)
+			s.beginAndSettle(NewAuditor(s.view).Compared)
 			if run, _ := s.view.Run(taken.Run); !run.Settled {
 				t.Fatal("the run has not settled")
 			}
@@ -153,12 +153,12 @@ func TestARunSettlesOnlyOnceItsChecksumsAreCompared(t *testing.T) {
 	s := newStory(t)
 	a := NewAuditor(s.view)
 	settles := func() bool {
-		s.view.BeginAndSettleRuns(false, a.Compared)
+		s.beginAndSettle(a.Compared)
 		run, _ := s.view.Run(taken.Run)
 		return run.Settled
 	}
 	s.view.Hear(s.now, s.source("r0"), inventory.Update{Boot: 1, Entries: []inventory.Entry{{Series: taken, Record: inventory.Record{Saved: frame.SetOf(0)}}}})
-	s.view.MergeRun(taken.Run, inventory.RunRecord{Ended: true, Frames: 1})
+	s.view.MergeRun(taken.Run, inventory.RunRecord{Streams: []string{taken.Stream}}.WithEnd(1))
 	s.has("r0", taken, frame.Primary, 0)
 	s.has("c0", taken, frame.Primary, 0)
 	c := s.compares(a, "r0 c0 0")[0]
@@ -248,5 +248,13 @@ func TestOutputsOfARunThatOnlySilentMachinesKnewAreCompared(t *testing.T) {
 	}
 	if !compared(false) {
 		t.Skip("expected to fail: each site's output is taken for a copy of the other's")
+	}
+}
+
+// beginAndSettle makes the changes to the run's record that are due, as the ledger would.
+func (s *story) beginAndSettle(compared func(uint64) bool) {
+	for next, due := s.view.NextRecord(taken.Run, compared); due; next, due = s.view.NextRecord(taken.Run, compared) {
+		next.Version.Revision++
+		s.view.MergeRun(taken.Run, next)
 	}
 }

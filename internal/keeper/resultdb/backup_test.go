@@ -136,10 +136,10 @@ func TestARunCanBeDeletedWhileBackupsFail(t *testing.T) {
 	k.fill(t, frame.SetOf(0))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if err := k.ChangeDeletion(ctx, 1, func(d *inventory.Deletion, _ results.Guardians) { d.Purged = true }); err == nil {
+	if err := k.ChangeDeletion(ctx, 1, func(d *inventory.Deletion) { d.Purged = true }); err == nil {
 		t.Error("a deletion was acknowledged that is in no backup")
 	}
-	eventually(t, "the run is purged", func() bool { return k.Deletions()[1].Purged })
+	eventually(t, "the run is purged", func() bool { return k.StoredRun(1).Purged() })
 }
 
 // To make room, a run must first be read and archived. A keeper that had restarted beside full stores used to show none of it.

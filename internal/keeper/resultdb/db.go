@@ -22,7 +22,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/ledger"
 	"github.com/halcyon-daq/butterfly/internal/node"
@@ -68,7 +67,7 @@ type DB struct {
 
 // Open prepares a DB, which does nothing until it is Run. changed is called,
 // with no lock held, when a series' results or claims change, and with an empty
-// Stream when a pass begins, its Control changes, or it is forgotten.
+// Stream when a pass begins, its Control changes, or it is forgotten. For a run's record, the Pass is empty too.
 func Open(n *node.Node, archive results.Archive, changed func(frame.Series)) (*DB, error) {
 	client, err := ledger.Dial(n)
 	if err != nil {
@@ -192,17 +191,6 @@ func (db *DB) ChangeControl(ctx context.Context, run uint64, pass string, change
 		change(&next)
 		return db.core.SetControl(run, pass, next)
 	})
-	return err
-}
-
-// ChangeDeletion is ChangeControl for a run's deletion. Once it is purged, no pass can begin in the run again, and commits fail.
-func (db *DB) ChangeDeletion(ctx context.Context, run uint64, step func(*inventory.Deletion, results.Guardians)) error {
-	// A write that fails for want of a majority may be made once that is back. So one that is harmless goes first.
-	_, err := db.change(ctx, func() (*results.Txn, error) { return db.core.EmptyWrite(), nil })
-	// A deletion may be all that can make room for a backup.
-	if err == nil || errors.Is(err, errNotBackedUp) && ctx.Err() == nil {
-		_, err = db.change(ctx, func() (*results.Txn, error) { return db.core.SetDeletion(run, step), nil })
-	}
 	return err
 }
 

@@ -183,11 +183,6 @@ func (db *DB) Passes(run uint64) []results.Pass {
 // Runs lists, in rising order, the runs that have a pass.
 func (db *DB) Runs() []uint64 { return read(db, (*results.Core).Runs) }
 
-// Deletions is the state of every run that was ever deleted in this ledger.
-func (db *DB) Deletions() map[uint64]results.StoredDeletion {
-	return read(db, (*results.Core).Deletions)
-}
-
 // Guardians lists what each keeper's cluster file demands of a deletion.
 func (db *DB) Guardians() results.Guardians { return read(db, (*results.Core).Guardians) }
 

@@ -273,14 +273,14 @@ func TestARestoreInDoubtWithdrawsDeletionsInTheirGrace(t *testing.T) {
 	k := b.keeper("a")
 	k.fill(t, frame.SetOf(0))
 	check(t, k.Forget(t.Context(), 7))
-	check(t, k.ChangeDeletion(t.Context(), 1, func(d *inventory.Deletion, _ results.Guardians) { d.Delete(1, nil) }))
+	check(t, k.ChangeDeletion(t.Context(), 1, func(d *inventory.Deletion) { d.Delete(1, nil) }))
 	for _, doubts := range [][]string{nil, {"b does not answer"}} {
 		k.list(t, "") // so the restored ledger has a backup
 		b.lose()
 		_, err := b.restore(t, k, results.Evidence{Doubts: doubts, AcceptLoss: true})
 		check(t, err)
 		retry(t, k.Problem)
-		if d := k.Deletions(); d[1].InGrace != (doubts == nil) || !d[7].Purged {
+		if d := k.InGrace(); d[1].InGrace != (doubts == nil) || !k.StoredRun(7).Purged() {
 			t.Fatalf("with the doubts %q, the deletions are %+v", doubts, d)
 		}
 	}

@@ -6,18 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
-
-// A StoredDeletion is the state of a run's deletion, and the revision that wrote it, which is 0 if none has.
-type StoredDeletion struct {
-	inventory.Deletion
-	revision int64
-}
-
-// Deletions is the state of every run that was ever deleted in this ledger.
-func (c *Core) Deletions() map[uint64]StoredDeletion { return maps.Clone(c.deletions) }
 
 // Guardians are what the keepers' cluster files demand of a deletion, by keeper. The ledger lists them,
 // so that a keeper with an older file cannot get round a newer one.
@@ -54,21 +43,4 @@ func (c *Core) SetGuardian(g Guardian) *Txn {
 		return nil
 	}
 	return c.guarded(Txn{Then: []Op{{Key: nodeKey(kindGuardian, c.keeper), Value: g.encode()}}})
-}
-
-// EmptyWrite returns a transaction that changes nothing, and so only shows that the ledger has a majority.
-func (c *Core) EmptyWrite() *Txn { return c.guarded(Txn{}) }
-
-// SetDeletion returns the transaction that takes a run's deletion one step on, unless the ledger's is no
-// longer the one in the mirror. A purge keeps the run's passes and results, since other runs' may rest on
-// them. It writes the gone key, after which no pass of the run begins, changes or gets a result.
-func (c *Core) SetDeletion(run uint64, step func(*inventory.Deletion, Guardians)) *Txn {
-	key, next := nodeKey(kindDeletion, strconv.FormatUint(run, 10)), c.deletions[run]
-	step(&next.Deletion, c.guardians)
-	next.Step++
-	t := Txn{If: []Condition{writtenAt(key, next.revision)}, Then: []Op{{Key: key, Value: encode(next.Deletion)}}}
-	if next.Purged {
-		t.Then = append(t.Then, Op{Key: goneKey(run)})
-	}
-	return c.guarded(t)
 }

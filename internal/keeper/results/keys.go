@@ -2,6 +2,7 @@ package results
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,7 +19,8 @@ const (
 	kindClaim = "claim" // m/claim/KEEPER/NONCE
 	kindGone  = "gone"  // m/gone/RUN
 
-	kindDeletion = "deletion" // m/deletion/RUN
+	kindRecord   = "record"   // m/record/RUN
+	kindDeletion = "deletion" // m/deletion/RUN, which an earlier release wrote, until the run has its record
 	kindGuardian = "guardian" // m/guardian/KEEPER
 	kindDistrust = "distrust" // m/distrust/RUN/WORKER, where RUN may be "all"
 
@@ -63,7 +65,7 @@ func (p passID) logKey(revision int64, nonce string) string {
 }
 
 func nodeKey(kind, name string) string  { return Mirrored + kind + "/" + name }
-func goneKey(run uint64) string         { return nodeKey(kindGone, strconv.FormatUint(run, 10)) }
+func goneKey(run uint64) string         { return runKey(kindGone, run) }
 func runDirectory(run uint64) string    { return fmt.Sprintf("%srun/%d/", Mirrored, run) }
 func objectDirectory(run uint64) string { return fmt.Sprintf("packs/%d/", run) }
 
@@ -84,7 +86,7 @@ func parsePath(key string) (p path, err error) {
 	switch {
 	case len(parts) == 2 && (parts[0] == kindHead || parts[0] == kindLive || parts[0] == kindGuardian), len(parts) == 3 && parts[0] == kindClaim:
 		return path{kind: parts[0], keeper: parts[1]}, nil
-	case len(parts) == 2 && (parts[0] == kindGone || parts[0] == kindDeletion):
+	case len(parts) == 2 && slices.Contains([]string{kindGone, kindRecord, kindDeletion}, parts[0]):
 		p.kind = parts[0]
 		p.pass.run, err = frame.ParseRun(parts[1])
 		return p, err

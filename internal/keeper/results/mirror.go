@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 // A mirror is what the ledger held at one revision.
@@ -22,7 +21,7 @@ type mirror struct {
 	begun      map[uint64][]Pass // by run, and then by name
 	controls   map[passID]storedControl
 	gone       map[uint64]bool
-	deletions  map[uint64]StoredDeletion
+	runs       map[uint64]StoredRun
 	guardians  Guardians
 	distrusts  map[string]Distrust // by key
 }
@@ -37,7 +36,8 @@ type effect struct {
 
 func newMirror() *mirror {
 	return &mirror{
-		marks: Marks{}, live: map[string]Record{}, claims: newClaimTable(), deletions: map[uint64]StoredDeletion{}, guardians: Guardians{},
+		marks: Marks{}, live: map[string]Record{}, claims: newClaimTable(), guardians: Guardians{},
+		runs:       map[uint64]StoredRun{},
 		distrusts:  map[string]Distrust{},
 		passStates: map[passID]*passState{}, begun: map[uint64][]Pass{}, controls: map[passID]storedControl{}, gone: map[uint64]bool{},
 	}
@@ -110,10 +110,8 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 		m.live[p.keeper] = r
 	case kindClaim:
 		return m.claims.put(p.keeper, r)
-	case kindDeletion:
-		deletion, err := decode[inventory.Deletion](r.Value)
-		m.deletions[p.pass.run] = StoredDeletion{deletion, r.Revision}
-		return e, err
+	case kindRecord, kindDeletion:
+		return m.putRun(p, r)
 	case kindGuardian:
 		m.guardians[p.keeper] = decodeGuardian(r.Value)
 	case kindDistrust:
@@ -238,6 +236,7 @@ func differences(a, b *mirror) []frame.Series {
 	for _, pair := range [][2]*mirror{{a, b}, {b, a}} {
 		one, other := pair[0], pair[1]
 		changed = slices.AppendSeq(changed, maps.Keys(one.claims.bySeries))
+		changed = append(changed, one.runsUnlike(other)...)
 		for key, d := range one.distrusts {
 			if other.distrusts[key].Place != d.Place {
 				changed = append(changed, one.passesUnder(d)...)

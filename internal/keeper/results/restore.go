@@ -186,10 +186,9 @@ func (p *RestorePlan) copyKeys(m *mirror, records []Record) {
 		switch at, _ := parsePath(r.Key); at.kind { // loadMirror has read the key, and its value
 		case kindLog, kindArchived:
 			continue
-		case kindDeletion:
-			if d := m.deletions[at.pass.run].Deletion; len(p.Doubts) > 0 { // what is lost may have been an undelete
-				d.Undelete()
-				r.Value = encode(d)
+		case kindRecord, kindDeletion:
+			if len(p.Doubts) > 0 { // what is lost may have been an undelete
+				r.Value = m.undeleted(at)
 			}
 		case kindDistrust:
 			r.Value = encode(m.distrusts[r.Key]) // with its Place

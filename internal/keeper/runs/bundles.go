@@ -34,6 +34,10 @@ func (m *Manager) BundledRun(ctx context.Context, id uint64) (bundle.Run, error)
 		return bundle.Run{}, wire.Errorf(http.StatusConflict,
 			"run %d has no bundles yet: it is open, or has frames that are neither saved nor lost", id)
 	}
+	if summary.Queued {
+		return bundle.Run{}, wire.Errorf(http.StatusServiceUnavailable,
+			"the bundles of run %d describe its opening and its end, which the ledger has yet to confirm", id)
+	}
 	record, err := m.tasks.WithTruePrompt(ctx, id, m.watch.RunRecord(id))
 	if err != nil {
 		return bundle.Run{}, wire.Errorf(http.StatusServiceUnavailable,
@@ -42,8 +46,22 @@ func (m *Manager) BundledRun(ctx context.Context, id uint64) (bundle.Run, error)
 	return bundle.Run{
 		Cluster: m.Config.Name, Number: id, Opened: summary.Opened, Period: summary.Period,
 		Program: record.Program, Parameters: record.Parameters, OtherKeys: []byte(record.Keys),
-		Streams: m.watch.StreamsOf(id), Frames: summary.Frames, Corrections: record.Corrections,
+		Streams: m.watch.StreamsOf(id), Joined: m.joined(id), Frames: summary.Frames, Corrections: record.Corrections,
 	}, nil
+}
+
+// joined is the length of each stream that a run did not begin with.
+func (m *Manager) joined(id uint64) map[string]uint32 {
+	m.watch.Lock()
+	defer m.watch.Unlock()
+	record, _ := m.watch.View.Run(id)
+	lengths := map[string]uint32{}
+	for _, name := range m.watch.View.Series(id, "") {
+		if record.Joins(name.Stream) {
+			lengths[name.Stream] = m.watch.View.Summary(name).Known
+		}
+	}
+	return lengths
 }
 
 // A Gathered is a range of a stream, as the stores have just listed it.
@@ -94,7 +112,7 @@ func (m *Manager) Gather(ctx context.Context, name frame.Series, r frame.Range, 
 		},
 		Holders: map[uint32][]string{},
 	}
-	wanted := frame.Span(0, summary.Known).
+	wanted := summary.Expected().
 		Union(summary.BeyondEnd).
 		Minus(summary.Lost).
 		Intersect(frame.Span(r.From, r.To))

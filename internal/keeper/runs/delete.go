@@ -34,7 +34,7 @@ func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Ta
 	force := r.URL.Query().Get("force") == "true"
 	// A repeat changes nothing, but is answered by the ledger all the same.
 	step := func(*inventory.Deletion, results.Guardians) {}
-	inLedger, guardians := m.db.Deletions()[t.Run].Deletion, m.db.Guardians()
+	inLedger, guardians := m.db.StoredRun(t.Run).Deletion, m.db.Guardians()
 	switch deleted := run.Purged && !inLedger.InGrace ||
 		!run.Deleted.IsZero() && m.purger.MayPurge(inLedger, guardians); {
 	case r.URL.Query().Get("now") == "true":

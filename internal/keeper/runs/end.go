@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"errors"
 	"net/http"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -25,40 +26,88 @@ func (m *Manager) EndRun(w http.ResponseWriter, r *http.Request, t request.Targe
 	end := body.RunEnd
 	end.Frames = *body.Frames
 
-	err := m.checkEnd(t.Run, end)
-	if err != nil && end.Check {
-		// The end may have overtaken the last frames, or the news of them.
-		err = watch.Await(r.Context(), func() error { return m.checkEnd(t.Run, end) })
+	if end.Check { // it may have overtaken the last frames, or the news of them
+		_ = watch.Await(r.Context(), func() error { return m.checkEnd(t.Run, m.watch.RunRecord(t.Run), end) })
 	}
+	step := func(record inventory.RunRecord) (inventory.RunRecord, error) {
+		if err := m.checkEnd(t.Run, record, end); err != nil {
+			return record, err
+		}
+		return m.changeEnd(w, r, t.Run, record, m.watch.Begin(record).WithEnd(end.Frames))
+	}
+	switch err := m.decide(r.Context(), t.Run, step); {
+	case errors.Is(err, watch.ErrUndecided):
+		return m.queueEnd(w, r, t.Run, end, err)
+	case err != nil:
+		return err
+	}
+	return m.answer(w, r, t.Run, http.StatusOK)
+}
+
+// queueEnd leaves an end for the ledger to decide. A correction is refused: it must know of all that it withdraws.
+func (m *Manager) queueEnd(w http.ResponseWriter, r *http.Request, run uint64, end client.RunEnd, why error) error {
+	record := m.watch.RunCopy(run)
+	expected := record.Expected()
+	if err := m.checkEnd(run, expected, end); err != nil {
+		return err
+	}
+	if expected.Ended && expected.Frames != end.Frames {
+		return unconfirmed("correcting the length of", run, why)
+	}
+	expected.EndVersion = record.EndVersion // only the ledger counts commands
+	if _, err := m.changeEnd(w, r, run, expected, expected.WithEnd(end.Frames)); err != nil {
+		return err
+	}
+	return m.answer(w, r, run, http.StatusAccepted, m.watch.Begin(record).EndRequest(end.Frames))
+}
+
+func unconfirmed(command string, run uint64, why error) error {
+	return wire.Errorf(http.StatusServiceUnavailable, "%s run %d is not confirmed: %v", command, run, why)
+}
+
+// answer spreads a run's record with any queued requests, and answers with its summary.
+func (m *Manager) answer(
+	w http.ResponseWriter, r *http.Request, id uint64, status int, queued ...inventory.RunRequest,
+) error {
+	if _, err := m.watch.SpreadRun(r.Context(), id, queued...); err != nil {
+		return err
+	}
+	run, err := m.progress.Summary(id)
 	if err != nil {
 		return err
 	}
-	record := m.watch.BegunRecord(t.Run)
-	return m.changeEnd(w, r, t.Run, record, record.WithEnd(end.Frames))
+	return wire.WriteJSON(w, status, run)
 }
 
-// changeEnd records a run's next end, or that it has none, unless the request is out of date.
+// changeEnd is a run's record with its next end, or with none, unless the request is out of date. Even a request that
+// changes nothing else takes a version, so that one which was given up and is still on its way is refused.
 func (m *Manager) changeEnd(
 	w http.ResponseWriter, r *http.Request, run uint64, record, next inventory.RunRecord,
-) error {
+) (inventory.RunRecord, error) {
 	p, err := request.PremiseOf(r)
-	switch changes := next.EndVersion() != record.EndVersion(); {
+	holds, changes := p.HoldsAt(record.EndVersion), next.Ended != record.Ended || next.Frames != record.Frames
+	switch {
 	case err != nil:
-		return err
+		return record, err
 	case r.Context().Err() != nil: // this is all that guards a request with no version
-		return wire.Errorf(http.StatusServiceUnavailable, "the client has hung up")
-	case changes && !p.HoldsAt(record.EndVersion()):
-		return p.Refuse(w, record.EndVersion())
+		return record, wire.Errorf(http.StatusServiceUnavailable, "the client has hung up")
+	case p.Asks, changes && (!holds || p == request.Unconditional && m.repeatsAMistake(run, record, next)):
+		return record, p.Refuse(w, record.EndVersion)
+	case !holds:
+		return record, nil
 	case m.lossesWouldReturn(run, next):
-		return wire.Errorf(http.StatusConflict, "an earlier version recorded frames beyond the last of run %d "+
+		return record, wire.Errorf(http.StatusConflict, "an earlier version recorded frames beyond the last of run %d "+
 			"as lost, and new frames of those numbers would pass for lost too: take them under a new run's number", run)
-	case record.Ended && !next.Ended:
-		m.Log.Warn("reopening a run", "run", run, "frames", record.Frames, "client", r.RemoteAddr)
-	case record.Ended && changes:
-		m.Log.Warn("correcting the length of a run", "run", run, "from", record.Frames, "to", next.Frames, "client",
-			r.RemoteAddr)
 	}
-	return m.changeRun(w, r, run, next)
+	return next, nil
+}
+
+// repeatsAMistake reports whether an end leaves frames out of its run, with a length that was withdrawn before.
+// Without a version, it may be the late twin of the very request that was corrected.
+func (m *Manager) repeatsAMistake(run uint64, record, next inventory.RunRecord) bool {
+	m.watch.Lock()
+	defer m.watch.Unlock()
+	return next.Ended && record.Lengths[next.Frames] > 0 && next.Frames < m.watch.View.Longest(run)
 }
 
 func (m *Manager) lossesWouldReturn(run uint64, next inventory.RunRecord) bool {
@@ -70,12 +119,14 @@ func (m *Manager) lossesWouldReturn(run uint64, next inventory.RunRecord) bool {
 // checkEnd compares an end with what the site has seen. One that is too short is certainly wrong.
 // One that is too long may be right, since the last frames may be lost, late or out of this
 // site's hearing, so it is refused only to a client that has asked for the check.
-func (m *Manager) checkEnd(run uint64, end client.RunEnd) error {
+func (m *Manager) checkEnd(run uint64, record inventory.RunRecord, end client.RunEnd) error {
 	m.watch.Lock()
-	record, version := m.watch.View.Run(run)
-	longest := m.watch.View.Longest(run)
+	_, version := m.watch.View.Run(run)
+	longest, noRoom := m.watch.View.Longest(run), m.watch.View.CheckRoomToBegin()
 	m.watch.Unlock()
 	switch {
+	case record.Sequence == 0 && noRoom != nil:
+		return wire.Errorf(http.StatusConflict, "run %d was not ended, since %w", run, noRoom)
 	case end.Force || record.Ended && record.Frames == end.Frames:
 		return nil
 	case record.Ended && !end.Check:
@@ -98,16 +149,16 @@ func (m *Manager) checkEnd(run uint64, end client.RunEnd) error {
 
 // ReopenRun withdraws a run's end.
 func (m *Manager) ReopenRun(w http.ResponseWriter, r *http.Request, t request.Target) error {
-	if _, err := m.progress.Summary(t.Run); err != nil {
+	err := m.decide(r.Context(), t.Run, func(record inventory.RunRecord) (inventory.RunRecord, error) {
+		if err := m.watch.CheckHeardOf(t.Run); err != nil {
+			return record, err
+		}
+		return m.changeEnd(w, r, t.Run, record, record.WithoutEnd())
+	})
+	if errors.Is(err, watch.ErrUndecided) {
+		return unconfirmed("reopening", t.Run, err)
+	} else if err != nil {
 		return err
 	}
-	record := m.watch.BegunRecord(t.Run)
-	next := record.WithoutEnd()
-	// An end that was given up may still be on its way. So a reopening takes a step even in an open run, but a repeat
-	// of it takes none.
-	if p, _ := request.PremiseOf(r); !record.Ended && p != request.Unconditional &&
-		(p.Asks || p.HoldsAt(record.EndVersion())) {
-		next = record.WithEnd(0).WithoutEnd()
-	}
-	return m.changeEnd(w, r, t.Run, record, next)
+	return m.answer(w, r, t.Run, http.StatusOK)
 }

@@ -42,7 +42,7 @@ func WithPrompt(record inventory.RunRecord, spec client.PassSpec) inventory.RunR
 func (b *Board) WithTruePrompt(
 	ctx context.Context, run uint64, record inventory.RunRecord,
 ) (inventory.RunRecord, error) {
-	if record.Opened != 0 && !record.Unconfirmed && !record.Disputed {
+	if record.Opened != 0 && !record.Unconfirmed && record.Stall == inventory.NoStall {
 		return record, nil
 	}
 	if _, begun := b.db.Pass(run, frame.Prompt); !begun {
@@ -84,13 +84,9 @@ func (b *Board) Conflict(run uint64, pass string, record inventory.RunRecord) st
 	switch {
 	case !begun || b.db.Control(run, pass).AcceptConflict:
 		return ""
-	case record.Mixed:
+	case record.Stall == inventory.NumberUsedAgain:
 		return fmt.Sprintf(
-			"the run began on empty disks and has different frames under one name, so any frame or result may be "+
-				"from an older run of this number: see `butterfly gaps %d`", run)
-	case record.Reused:
-		return fmt.Sprintf(
-			"the run was opened again after its end, or new frames were rejected because their names were taken, so "+
+			"other frames were sent under names that were taken, so "+
 				"its frames and results may be from an older run of this number: see `butterfly gaps %d`", run)
 	case pass != frame.Prompt || record.Opened == 0:
 		return ""
@@ -102,7 +98,7 @@ func (b *Board) Conflict(run uint64, pass string, record inventory.RunRecord) st
 			return fmt.Sprintf("it began with %s, but the run was opened with %s", Describe(running), Describe(asked))
 		}
 	}
-	if record.Disputed {
+	if record.Stall == inventory.OpenedTwice {
 		return fmt.Sprintf("it began with %s, but the run was also opened otherwise, while the sites were apart",
 			Describe(running))
 	}

@@ -103,7 +103,8 @@ func (b *Board) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 		awaited, toCome := due.Minus(plan.Spans(done)), rest.Minus(plan.Spans(done))
 		groups[outputs] = plan.Group(group, lineage.LengthOf(record), func(s frame.Series) task.Supply {
 			_, failed := b.db.Done(s)
-			supply, own := task.Supply{Missing: b.lineage.LostForGood(s).Union(failed)}, frame.Span(0, math.MaxUint32)
+			supply := task.Supply{Missing: b.lineage.LostForGood(s).Union(b.lineage.Absent(s)).Union(failed)}
+			own := frame.Span(0, math.MaxUint32)
 			for redo, redone := range plan.Instead[s.Stream] {
 				b.supplyFrom(&supply, s.InPass(redo), redone)
 				supply.Missing, own = supply.Missing.Minus(redone), own.Minus(redone)
@@ -266,6 +267,7 @@ type source struct {
 	frame.Series
 	stores                  []catalog.Holder // this site's that are up
 	lost, failed, conflicts frame.Set
+	absent                  frame.Set
 }
 
 func (b *Board) source(name frame.Series) source {
@@ -274,7 +276,7 @@ func (b *Board) source(name frame.Series) source {
 	b.watch.Lock()
 	defer b.watch.Unlock()
 	summary := b.watch.View.Summary(name)
-	s.lost, s.conflicts = summary.Lost, summary.Conflicts
+	s.lost, s.conflicts, s.absent = summary.Lost, summary.Conflicts, b.lineage.Absent(name)
 	s.stores = slices.DeleteFunc(slices.Clone(b.watch.View.Holders(name)), func(h catalog.Holder) bool {
 		return h.Location != b.Self.Location || !h.Up
 	})
@@ -294,6 +296,8 @@ func (s source) whyMissing(n uint32) string {
 	switch {
 	case s.failed.Has(n):
 		return client.Failed
+	case s.absent.Has(n):
+		return client.NotInRun
 	case s.Raw() && !s.lost.Has(n):
 		return client.Unknown
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
@@ -92,24 +91,4 @@ func (u *Service) note(ctx context.Context, to *cluster.Node, records inventory.
 		defer u.watch.Unlock()
 		delete(u.recorder.writing, kind)
 	})
-}
-
-// spreadRuns begins and settles runs, and sends their records to the buffers and stores that lack them.
-func (u *Service) spreadRuns(ctx context.Context) {
-	for clock.Sleep(ctx, watch.ChoreEvery) {
-		u.watch.Change(func() {
-			if !u.watch.Current() || !u.watch.MindsRuns() {
-				return
-			}
-			u.watch.View.BeginAndSettleRuns(false, u.auditor.Compared)
-			for _, s := range u.watch.View.Sources() {
-				if s.Up && (s.Role == cluster.Buffer || s.Location == u.Self.Location) &&
-					!u.recorder.writing[noteKind{s.Node, false}] {
-					if lacks := u.watch.View.Unrecorded(s); !lacks.Empty() {
-						u.note(ctx, s.Node, lacks)
-					}
-				}
-			}
-		})
-	}
 }

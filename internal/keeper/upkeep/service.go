@@ -49,7 +49,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB, board *tasks.Board, workers *f
 // Run works until ctx ends.
 func (u *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){u.repair, u.audit, u.spreadRuns, u.deleteDiscarded} {
+	for _, loop := range []func(context.Context){u.repair, u.audit, u.spreadRuns, u.decideRuns, u.deleteDiscarded} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()

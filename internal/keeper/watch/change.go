@@ -36,11 +36,14 @@ func (w *Watcher) Change(apply func()) {
 // ResultsChanged notes that a series' results, claims or pass have changed. It does not wait for the view's lock.
 func (w *Watcher) ResultsChanged(name frame.Series) { w.news.postResults(name) }
 
-// HearResults tells the view which outputs to expect. The caller holds the view's lock.
+// HearResults tells the view of runs' records, and which outputs to expect. The caller holds the view's lock.
 func (w *Watcher) HearResults() {
 	for name := range w.news.takeResults() {
 		w.resultChanges[name.Run]++
 		w.listeners.ResultsHeard(name.Run)
+		if name == (frame.Series{Run: name.Run}) {
+			w.View.MergeRun(name.Run, w.db.StoredRun(name.Run).RunRecord)
+		}
 		if name.Stream != "" && !w.db.Purged(name.Run) {
 			done, failed := w.db.Done(name)
 			w.View.Expect(name, done.Minus(failed))

@@ -81,6 +81,7 @@ func (w *Watcher) UpToDate(ctx context.Context, need Need) error {
 		if err := w.db.CatchUp(ctx); err != nil {
 			return err
 		}
+		w.hearLedger(need.run)
 	}
 	if need.proof == allConfirmed {
 		return w.readNewRuns(ctx)

@@ -23,11 +23,11 @@ func (w *Watcher) RunRecord(run uint64) inventory.RunRecord {
 	return record
 }
 
-// BegunRecord is runRecord for a request that may be the first news of its run.
-func (w *Watcher) BegunRecord(run uint64) inventory.RunRecord {
+// Begin is catalog.View.Begin, for a request that may be the first news of its run.
+func (w *Watcher) Begin(record inventory.RunRecord) inventory.RunRecord {
 	w.Lock()
 	defer w.Unlock()
-	return w.View.Begun(run, false)
+	return w.View.Begin(record)
 }
 
 // NextSequence is the Sequence of the next run to be opened.
@@ -111,17 +111,12 @@ func (w *Watcher) VersionOf(run uint64) RunVersion {
 	return RunVersion{view, w.resultChanges[run]}
 }
 
-// RecordRun makes a run's record durable: in two locations if they can be reached,
-// and in any case on one machine. It needs no ledger, so a run can begin in an outage.
-func (w *Watcher) RecordRun(ctx context.Context, run uint64, record inventory.RunRecord) error {
-	_, err := w.SpreadRun(ctx, run, record)
-	return err
-}
-
-// SpreadRun is recordRun, and also reports whether a second location has the record.
+// SpreadRun makes the view's copy of a run's record durable, with any new requests for the ledger: in two locations if
+// they can be reached, and in any case on one machine. So every keeper that reaches two locations can confirm it.
 func (w *Watcher) SpreadRun(
-	ctx context.Context, run uint64, record inventory.RunRecord,
+	ctx context.Context, run uint64, requests ...inventory.RunRequest,
 ) (heardElsewhere bool, _ error) {
+	record := w.RunCopy(run).Queue(requests...)
 	records := inventory.Records{Runs: map[uint64]inventory.RunRecord{run: record}}
 	sources := slices.DeleteFunc(slices.Clone(w.View.Sources()), func(s *catalog.Source) bool {
 		return w.Foreign(s.Node)

@@ -88,7 +88,7 @@ func (s Stream) at(site int) map[string]frame.Set {
 		"owed":          safe.Minus(has),
 		client.Buffered: s.Buffered,
 		client.Lost:     s.Lost,
-		client.Unknown:  frame.Span(0, s.Known).Minus(safe).Minus(s.Buffered).Minus(s.Lost),
+		client.Unknown:  s.Expected().Minus(safe).Minus(s.Buffered).Minus(s.Lost),
 	}
 }
 
@@ -97,7 +97,7 @@ func (s Stream) results() map[string]frame.Set {
 		"done":        s.Done.Minus(s.Failed),
 		client.Failed: s.Failed,
 		client.Lost:   s.Lost.Minus(s.Done),
-		"waiting":     frame.Span(0, s.Known).Minus(s.Done).Minus(s.Lost),
+		"waiting":     s.Expected().Minus(s.Done).Minus(s.Lost),
 	}
 }
 

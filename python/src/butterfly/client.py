@@ -164,10 +164,14 @@ class Client:
             self.run(run, passes=False)  # a mistyped number has an empty catalog too, and must raise NotFoundError
         return catalog
 
-    def start_run(self, run: int, period: str = "1s", **prompt: Unpack[PassKeys]) -> Run:
-        """Opens a run, and fixes its prompt pass. Raises UnreachableError if a site that stays cut off cannot see to that."""
+    def start_run(self, run: int, period: str = "1s", *, streams: Sequence[str] | None = None, **prompt: Unpack[PassKeys]) -> Run:
+        """Opens a run, and fixes its prompt pass. Raises UnreachableError if a site that stays cut off cannot see to that.
+
+        The run has all streams, or those that `streams` names, in which `*` matches as in a shell.
+        """
+        spec = {"period": period, **prompt} | ({} if streams is None else {"streams": streams})
         backoff = Backoff(self._connection.patience)  # a keeper cannot tell a cut from a slow moment
-        while (opened := self._change_run("PUT", _run_path(run), {"period": period, **prompt})).unheard:
+        while (opened := self._change_run("PUT", _run_path(run), spec)).unheard:
             backoff.wait(UnreachableError(f"run {run} is open, but the other site may process it without these keys: open it there too"))
         return opened
 
@@ -241,7 +245,7 @@ class Client:
             answer = self._connection.request("GET", f"{keeper}/v1/{_run_path(run)}/streams/{part.stream}/frames")
             return [msgspec.json.decode(line, type=Frame) for line in lines(answer)]
 
-        wanted = set(range(part.known)).difference(*(gap.frames for gap in part.unsaved if gap.state == "lost"))
+        wanted = set(range(part.known)).difference(*(gap.frames for gap in part.unsaved if gap.state in ("lost", "not_in_run")))
         existing = wanted.difference(*(gap.frames for gap in part.unsaved if gap.state == "unknown"))
         listed = {frame.frame: frame for frame in self._connection.ask(list_at)}
         backoff = Backoff(self._connection.patience)

@@ -71,6 +71,8 @@ def frame_rows(run: int, part: StreamCatalog, frames: Mapping[int, Frame]) -> It
     unsaved = {n: (gap.state, gap.reason) for gap in part.unsaved for n in gap.frames}
     for n in range(part.known):
         row = _row(run, None, part.stream, n, *unsaved.get(n, ("saved", None)))
+        if row["state"] == "not_in_run":
+            continue
         if frame := frames.get(n):
             row.update(size=frame.size, checksum=frame.checksum, adler32=frame.adler32, closed=frame.closed)
             _note_conflict(row, frame)

@@ -164,6 +164,8 @@ class Run(Struct, frozen=True):
     passes: list[Pass]
     passes_stale: bool = False
     unheard: bool = False
+    queued: bool = False
+    overruled_ends: list[int] | None = None
     beyond_end: int = 0
     lost_beyond_end: int = 0
     frames: int = 0

@@ -1,0 +1,87 @@
+package results
+
+import (
+	"strconv"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+// A StoredRun is a run's record in the ledger, and the revision that wrote it, which is 0 if none has.
+// A run that is yet to be migrated has at most its Deletion there.
+type StoredRun struct {
+	inventory.RunRecord
+	revision int64
+}
+
+func runKey(kind string, run uint64) string { return nodeKey(kind, strconv.FormatUint(run, 10)) }
+
+// StoredRun is a run's record.
+func (c *Core) StoredRun(run uint64) StoredRun { return c.runs[run] }
+
+// InGrace is the deletions that can still be undone, by run.
+func (c *Core) InGrace() map[uint64]inventory.Deletion {
+	deletions := map[uint64]inventory.Deletion{}
+	for run, stored := range c.runs {
+		if stored.Deletion.InGrace {
+			deletions[run] = stored.Deletion
+		}
+	}
+	return deletions
+}
+
+// SwapRun returns the transaction that replaces a run's record, unless the ledger's is no longer the one given.
+// A purge keeps the run's passes and results, since other runs' may rest on them. It writes the gone key, after which
+// no pass of the run begins, changes or gets a result.
+func (c *Core) SwapRun(run uint64, was StoredRun, next inventory.RunRecord) *Txn {
+	next.Version = inventory.RunVersion{
+		Ledger:   max(next.Version.Ledger, len(c.origin.Replaces)+1),
+		Revision: max(next.Version.Revision, c.revision) + 1,
+	}
+	key := runKey(kindRecord, run)
+	t := Txn{If: []Condition{writtenAt(key, was.revision)}, Then: []Op{{Key: key, Value: deflate(next)}}}
+	if !was.FromLedger() && was.Deletion.Step > 0 {
+		t.Then = append(t.Then, Op{Key: runKey(kindDeletion, run), Delete: true})
+	}
+	if next.Purged() {
+		t.Then = append(t.Then, Op{Key: goneKey(run)})
+	}
+	return c.guarded(t)
+}
+
+// putRun takes in a run's record, or the deletion that an earlier release wrote in its place.
+func (m *mirror) putRun(p path, r Record) (e effect, err error) {
+	var stored StoredRun
+	switch {
+	case p.kind == kindRecord:
+		stored.revision = r.Revision
+		stored.RunRecord, err = inflate[inventory.RunRecord](r.Value)
+	case m.runs[p.pass.run].FromLedger():
+		return e, nil
+	default:
+		stored.Deletion, err = decode[inventory.Deletion](r.Value)
+	}
+	if err == nil {
+		m.runs[p.pass.run], e.changed = stored, []frame.Series{{Run: p.pass.run}}
+	}
+	return e, err
+}
+
+// runsUnlike names the runs whose records another mirror lacks.
+func (m *mirror) runsUnlike(other *mirror) (changed []frame.Series) {
+	for run := range m.runs {
+		if !m.runs[run].Equal(other.runs[run].RunRecord) {
+			changed = append(changed, frame.Series{Run: run})
+		}
+	}
+	return changed
+}
+
+// undeleted is the value of a run's key without the grace that its deletion may be in.
+func (m *mirror) undeleted(p path) []byte {
+	record := m.runs[p.pass.run].RunRecord
+	if record.Deletion.Undelete(); p.kind == kindDeletion {
+		return encode(record.Deletion)
+	}
+	return deflate(record)
+}

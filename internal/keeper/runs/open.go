@@ -1,0 +1,185 @@
+package runs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/passes"
+	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/tasks"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// An opening is a request to open a run, with the prompt pass that it asks for.
+type opening struct {
+	inventory.RunRequest
+	prompt results.Pass
+}
+
+// OpenRun opens a run, and begins its prompt pass. Without the ledger it queues the opening.
+func (m *Manager) OpenRun(w http.ResponseWriter, r *http.Request, t request.Target) error {
+	o, err := m.readOpening(w, r, t)
+	if err != nil {
+		return err
+	}
+	// A pass cannot be taken back, so none begins for an opening that is sure to be refused.
+	if _, err := m.open(m.watch.RunRecord(t.Run), o); err != nil {
+		return err
+	}
+	var queued []inventory.RunRequest
+	status, err := m.openInLedger(r.Context(), o)
+	if errors.Is(err, watch.ErrUndecided) {
+		status, queued = http.StatusAccepted, append(queued, o.RunRequest)
+	} else if err != nil {
+		return err
+	}
+	heardElsewhere, err := m.watch.SpreadRun(r.Context(), t.Run, queued...)
+	if err != nil {
+		return err
+	}
+	run, err := m.progress.Summary(t.Run)
+	if err != nil {
+		return err
+	}
+	// The other site begins the pass bare, unless the ledger or the queued request tells it otherwise.
+	run.Unheard = queued != nil && !heardElsewhere &&
+		!tasks.SameSpec(o.prompt, m.tasks.PromptOf(t.Run, inventory.RunRecord{}))
+	if run.Unheard && !request.HeedsDoubt(r) {
+		return wire.Errorf(http.StatusServiceUnavailable, "%v", client.ErrUnheard)
+	}
+	return wire.WriteJSON(w, status, run)
+}
+
+// openInLedger begins the prompt pass, and then records the opening.
+func (m *Manager) openInLedger(ctx context.Context, o opening) (status int, err error) {
+	if begun, err := m.passes.BeginPrompt(ctx, o.prompt, o.Streams); err != nil {
+		return 0, err
+	} else if !begun {
+		return 0, watch.ErrUndecided
+	}
+	status = http.StatusOK
+	err = m.decide(ctx, o.prompt.Run, func(record inventory.RunRecord) (inventory.RunRecord, error) {
+		if record.Opened == 0 {
+			status = http.StatusCreated
+		}
+		return m.open(record, o)
+	})
+	return status, err
+}
+
+// decide has the ledger carry out a command, if it can do so soon. A deleted run takes none.
+func (m *Manager) decide(ctx context.Context, run uint64, step watch.RunStep) error {
+	ctx, cancel := context.WithTimeout(ctx, timing.OpenConfirm)
+	defer cancel()
+	return m.watch.DecideRun(ctx, run, func(record inventory.RunRecord) (inventory.RunRecord, error) {
+		if record.Deleted() {
+			return record, wire.Errorf(http.StatusGone, "run %d was deleted", run)
+		}
+		return step(record)
+	})
+}
+
+// open is the record after an opening. A repeat changes nothing.
+func (m *Manager) open(record inventory.RunRecord, o opening) (inventory.RunRecord, error) {
+	run := o.prompt.Run
+	switch {
+	case record.Ended:
+		return record, wire.Errorf(http.StatusConflict,
+			"run %d has ended, with %d frames a stream: choose a new number, or reopen it if it was ended by mistake",
+			run, record.Frames)
+	case max(len(record.Keys), len(o.Keys)) > tasks.MaxKeys:
+		return record, passes.Refusal(tasks.ErrLongKeys)
+	case record.Opened != 0:
+		return record, m.checkSameOpening(record, o)
+	}
+	record = m.watch.Begin(record).WithOpening(o.RunRequest)
+	m.watch.Lock()
+	defer m.watch.Unlock()
+	if err := m.watch.View.CheckRoomToOpen(record); err != nil {
+		return record, wire.Errorf(http.StatusConflict, "run %d was not opened, since %w", run, err)
+	}
+	return record, nil
+}
+
+func (m *Manager) checkSameOpening(record inventory.RunRecord, o opening) error {
+	run := o.prompt.Run
+	if opened := m.tasks.PromptOf(run, record); record.Period != o.Period || !tasks.SameSpec(opened, o.prompt) {
+		return wire.Errorf(http.StatusConflict, "run %d was opened otherwise: with the period %s, %s", run,
+			record.Period, tasks.Describe(opened))
+	}
+	// The cluster may have other streams by now.
+	if !slices.Equal(patternsOf(record.Patterns), o.Patterns) && !slices.Equal(record.Streams, o.Streams) {
+		return wire.Errorf(http.StatusConflict, "run %d was opened otherwise: with the streams %.200s", run,
+			strings.Join(patternsOf(record.Patterns), ","))
+	}
+	return nil
+}
+
+// patternsOf puts the patterns that name a run's streams in order. None stands for all streams.
+func patternsOf(given []string) []string {
+	if len(given) == 0 {
+		return []string{inventory.EveryStream}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(given)))
+}
+
+// readOpening reads and checks a request to open a run.
+func (m *Manager) readOpening(w http.ResponseWriter, r *http.Request, t request.Target) (o opening, err error) {
+	var spec client.RunSpec
+	if err := wire.ReadJSON(r, &spec); err != nil {
+		return o, err
+	}
+	// A repeat has the first request's time, so that it is queued only once.
+	asked := inventory.RunRecord{
+		Opened:   cmp.Or(m.watch.RunRecord(t.Run).Opened, clock.Now().UnixMilli()),
+		Sequence: m.watch.NextSequence(), Patterns: patternsOf(spec.Streams),
+	}
+	if asked.Period, err = time.ParseDuration(spec.Period); err != nil || asked.Period <= 0 {
+		return o, wire.Errorf(http.StatusBadRequest, `"period" must be a duration such as "1s", not %.40q`, spec.Period)
+	}
+	if spec.Streams != nil && len(spec.Streams) == 0 {
+		return o, wire.Errorf(http.StatusBadRequest, "streams: name at least one, or leave the key out for all")
+	}
+	if asked.Streams, err = task.MatchStreams(asked.Patterns, m.Config.Streams()); err != nil {
+		return o, wire.Errorf(http.StatusBadRequest, "streams: %w", err)
+	}
+	o.prompt, err = m.readPrompt(w, r, t.Run, spec)
+	o.RunRequest = tasks.WithPrompt(asked, o.prompt.PassSpec).OpeningRequest()
+	return o, err
+}
+
+// readPrompt checks the prompt pass that an opening asks for, and makes sure of its files.
+func (m *Manager) readPrompt(
+	w http.ResponseWriter, r *http.Request, run uint64, spec client.RunSpec,
+) (none results.Pass, _ error) {
+	if err := m.passes.ResolveFiles(w, r, run, spec.Files); err != nil {
+		return none, err
+	}
+	keys := client.PassSpec{
+		Program: spec.Program, Parameters: spec.Parameters, Files: spec.Files, Groups: spec.Groups, Span: spec.Span,
+		Input: spec.Input,
+	}
+	if !spec.Exact {
+		keys = m.Config.Now().Passes[frame.Prompt].Fill(keys)
+	}
+	// A group of streams that this run leaves out is no mistake: the cluster file has the same groups for every run.
+	streams := inventory.Union(slices.Sorted(slices.Values(m.Config.Streams())), m.watch.StreamsOf(run))
+	prompt, err := m.passes.ParsePass(request.Target{Run: run, Pass: frame.Prompt}, keys, streams)
+	if err == nil {
+		err = m.passes.FixFilesFrom(r, &prompt, spec.FileSources)
+	}
+	return prompt, err
+}
