@@ -140,7 +140,9 @@ func (c *Client) round(ctx context.Context, try func(*keeper) error) error {
 			behind = cmp.Or(behind, error(behindAt{k, err}))
 		case isTransient(err):
 			k.failed.Store(new(time.Now()))
-			silent = err
+			if StatusOf(silent) == 0 || StatusOf(err) != 0 { // a keeper's reason says more than another's silence
+				silent = err
+			}
 		case errors.As(err, new(denial)):
 			denied = cmp.Or(denied, err)
 		case errors.As(err, new(*tls.CertificateVerificationError)):
