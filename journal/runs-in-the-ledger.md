@@ -12,6 +12,7 @@ These were reasoned, and only the chosen ones were built.
 |---|---|---|
 | A queued end is longer than the ledger's | The first wins; the longer wins | The longer, with an alarm. It hides no gap, and it is what the manual promised |
 | That very length was given and corrected meanwhile | Drop it as a late twin; take it; record the doubt | The correction stands, with the alarm, and `wait` exits 3. The first draft dropped it silently, which was bug 837 with the sites exchanged |
+| The status of a queued end | Always 202; 202 only at a site that is alone | The second. Once two locations have the request, every connected keeper hears it, and programs have always had 200 for that |
 | A correction with no majority | Queue it too; 503 | 503. A chain of queued commands is a second merged record |
 | May a queued end cause loss records? | No; yes | Yes. A loss still needs every machine's denial, and an end that loses takes its records with it. So a cluster with no ledger lists its runs as before. Passes are not complete, and there are no bundles, until the ledger has the end |
 | Does a command wait for the ledger's backup? | Yes; no | Only a deletion does. The copies in two locations are the backup, and full stores must not stop run control |

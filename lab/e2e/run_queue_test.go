@@ -21,6 +21,11 @@ func TestASiteThatIsAloneQueuesOpeningsAndEnds(t *testing.T) {
 	for range 2 {
 		s.expect(0, "run end 1 --frames 3 --force --site corbel", "the end is queued")
 	}
+	o := s.outsider()
+	url := s.Info().Sites[local.Corbel][0] + "/v1/runs/1/end"
+	if status, answer := o.ask(http.MethodPost, url, []byte(`{"frames": 3}`)); status != http.StatusAccepted {
+		t.Errorf("an end that only one site has is answered %d: %s", status, answer)
+	}
 	s.expect(0, "run start 2 --streams s000 --site corbel", "the ledger has not confirmed")
 	s.expect(0, "run end 2 --frames 1 --force --site corbel", "the end is queued")
 	for _, change := range []string{"end 1 --frames 1 --force", "reopen 1"} {

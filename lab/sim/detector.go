@@ -96,7 +96,9 @@ func (w *world) content(key frame.Key) []byte {
 
 // detect opens the run, closes a frame of every stream once a period, and ends the run.
 func (w *world) detect() {
-	go w.tellKeepers(http.MethodPut, "", fmt.Sprintf(`{"period": %q}`, period), func(m *machine) bool { return m.disks.records().Run(run).Opened != 0 })
+	go w.tellKeepers(http.MethodPut, "", fmt.Sprintf(`{"period": %q}`, period), func(m *machine) bool {
+		return m.disks.records().Run(run).Expected().Opened != 0
+	})
 	for n := range w.Frames {
 		time.Sleep(closeOf(n) - w.now())
 		for _, s := range w.streams {
@@ -104,7 +106,9 @@ func (w *world) detect() {
 		}
 	}
 	time.Sleep(period)
-	w.tellKeepers(http.MethodPost, "/end", fmt.Sprintf(`{"frames": %d}`, w.Frames), func(m *machine) bool { return m.disks.records().Run(run).Ended })
+	w.tellKeepers(http.MethodPost, "/end", fmt.Sprintf(`{"frames": %d}`, w.Frames), func(m *machine) bool {
+		return m.disks.records().Run(run).Expected().Ended
+	})
 }
 
 // emit sends a frame only once, like the real detector, unless the setup says otherwise.

@@ -530,7 +530,7 @@ paths:
     parameters: *run
     post:
       operationId: endRun
-      summary: Say how many frames every stream should have. Without the ledger a first end is queued with 202, and a correction gets 503
+      summary: Say how many frames every stream should have. Without the ledger a correction gets 503. Any other end is queued, with 202 if only this site has it
       security: *control
       parameters: &ofEnd [{$ref: "#/components/parameters/connected"}, {$ref: "#/components/parameters/version"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RunEnd"}}}}

@@ -41,7 +41,7 @@ func (m *Manager) EndRun(w http.ResponseWriter, r *http.Request, t request.Targe
 	case err != nil:
 		return err
 	}
-	return m.answer(w, r, t.Run, http.StatusOK)
+	return m.answer(w, r, t.Run)
 }
 
 // queueEnd leaves an end for the ledger to decide. A correction is refused: it must know of all that it withdraws.
@@ -58,7 +58,7 @@ func (m *Manager) queueEnd(w http.ResponseWriter, r *http.Request, run uint64, e
 	if _, err := m.changeEnd(w, r, run, expected, expected.WithEnd(end.Frames)); err != nil {
 		return err
 	}
-	return m.answer(w, r, run, http.StatusAccepted, m.watch.Begin(record).EndRequest(end.Frames))
+	return m.answer(w, r, run, m.watch.Begin(record).EndRequest(end.Frames))
 }
 
 func unconfirmed(command string, run uint64, why error) error {
@@ -66,11 +66,13 @@ func unconfirmed(command string, run uint64, why error) error {
 }
 
 // answer spreads a run's record with any queued requests, and answers with its summary.
-func (m *Manager) answer(
-	w http.ResponseWriter, r *http.Request, id uint64, status int, queued ...inventory.RunRequest,
-) error {
-	if _, err := m.watch.SpreadRun(r.Context(), id, queued...); err != nil {
+// The status is 202 if neither the ledger nor a second location has a request, so that the other site may never hear.
+func (m *Manager) answer(w http.ResponseWriter, r *http.Request, id uint64, queued ...inventory.RunRequest) error {
+	status := http.StatusOK
+	if heardElsewhere, err := m.watch.SpreadRun(r.Context(), id, queued...); err != nil {
 		return err
+	} else if len(queued) > 0 && !heardElsewhere {
+		status = http.StatusAccepted
 	}
 	run, err := m.progress.Summary(id)
 	if err != nil {
@@ -160,5 +162,5 @@ func (m *Manager) ReopenRun(w http.ResponseWriter, r *http.Request, t request.Ta
 	} else if err != nil {
 		return err
 	}
-	return m.answer(w, r, t.Run, http.StatusOK)
+	return m.answer(w, r, t.Run)
 }
