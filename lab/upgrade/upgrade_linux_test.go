@@ -60,7 +60,7 @@ func TestWhatTheLastReleaseStoredGivesTheSameAnswers(t *testing.T) {
 	unpack(t, dir, stores...)
 	c = up(t, dir)
 	c.expectAnswers("undeleted.jsonl")
-	c.run("wait 8", "gaps 8", "gaps 9", "gaps 3")
+	c.run("wait 8", "gaps 8", "gaps 9", "verify 2")
 }
 
 // unpack takes the fixture, or some paths of it, out of its archive.
