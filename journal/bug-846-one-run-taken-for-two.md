@@ -18,3 +18,5 @@ Comparing the time of the opening with that of the end was rejected, because the
 **Still open.** A keeper of that site that starts only after the cut, or had not heard every machine before it, knows nothing, and its stores' disks are empty. It cannot tell itself from a wiped site, so the pass still stalls and says so.
 `TestARunOpenedAtBothSitesOfANewClusterWhoseKeepersRestart` is expected to fail.
 No mend is possible without the wall clock. A site that was wiped and cut off, and then given a number that the other site had ended, shows the same records and gives the same answers. There the pass must stall (bug 215).
+
+**Closed** by [keeping runs in the ledger](runs-in-the-ledger.md). A second opening is no longer taken for a reused number, and the test is an ordinary one.

@@ -390,9 +390,9 @@ func TestARunOpenedAtBothSitesOfANewCluster(t *testing.T) {
 	playSeeds(t, cutAtTheStart, 12)
 }
 
-// TestARunOpenedAtBothSitesOfANewClusterWhoseKeepersRestart is expected to fail: see journal/bug-846-one-run-taken-for-two.md.
+// Bug 846.
 func TestARunOpenedAtBothSitesOfANewClusterWhoseKeepersRestart(t *testing.T) {
-	needs(t, full, "it is expected to fail: use -full")
+	needs(t, full, "it plays thirty seeds: use -full")
 	t.Parallel()
 	for seed := range uint64(30) {
 		s := cutAtTheStart(seed)
@@ -401,10 +401,8 @@ func TestARunOpenedAtBothSitesOfANewClusterWhoseKeepersRestart(t *testing.T) {
 			Fault{At: time.Second, For: 100 * time.Millisecond, Kind: Kill, Location: Sites[0], Role: cluster.Keeper},
 			Fault{At: 2 * time.Second, For: 12 * time.Second, Kind: Pause, Location: Sites[1], Role: cluster.Keeper},
 		)
-		if v := value(simulator.Run(s)).Violation; v != nil && v.Promise == 4 {
-			t.Skipf("expected to fail, with seed %d: %v", s.Seed, v)
-		} else if v != nil {
-			t.Fatal(v)
+		if v := value(simulator.Run(s)).Violation; v != nil {
+			t.Fatalf("with seed %d: %v", s.Seed, v)
 		}
 	}
 }
