@@ -27,6 +27,8 @@ We had hoped to delete the keepers' count of stamps too. It stays, as `catalog.F
 **A wrong guess.** We expected an old site's disks to stay byte for byte as they were. The first play showed that unstamped buffers gave such a store today's frames, in the moment before a keeper told it.
 To refuse those would stop an emptied buffer from saving while keepers are down, so we left it. Nothing old is lost or served.
 
+**Bug 1261,** found by reading. A keeper could give empty machines a survivor's records a moment before its incarnation, and they would then need `--join`. It now stamps them first. Three plays on real processes did not hit that moment.
+
 **Limits.** All need a wipe that kept the name and missed a machine, or the loss of two locations.
 
 - An old site that hears nobody else serves the old cluster's frames.

@@ -326,3 +326,15 @@ func (u user) onDisksOf(site string, data []byte) (found bool) {
 	}
 	return found
 }
+
+// Bug 1261. The survivor's records must not reach the empty machines before its incarnation does.
+func TestMachinesThatHoldNothingJoinASurvivorUnasked(t *testing.T) {
+	w := newWipedCluster(t, leanShape())
+	store := w.Config.Node("corbel-store-0")
+	w.startAllBut(store)
+	w.atBothSites(0, "status", store.Name)
+	w.putBack(store, store.Dir)
+	must(0, w.StartNode(store.Name))
+	w.eventually(0, "ledger recover --accept-loss", "10 results")
+	w.eventually(0, "verify 2", "10 frames and 10 outputs")
+}

@@ -194,13 +194,22 @@ func (f *Founding) Offer() inventory.Offer {
 // Mistaken reports that the view is of an incarnation that may not be the cluster's. The keeper must then forget it.
 func (f *Founding) Mistaken() bool { return f.mistaken }
 
-// Undecided reports that more machines must be asked before any that holds something is believed.
-func (f *Founding) Undecided() bool { return f.own == inventory.NoIncarnation && !f.allAsked() }
+// Undecided reports that no machine that holds something is to be believed yet. Either more must be asked, or empty
+// ones must be stamped first, since the records that the keeper would give them would make them Unfounded.
+func (f *Founding) Undecided() bool {
+	if f.own == inventory.NoIncarnation {
+		return !f.allAsked()
+	}
+	return f.own.Founded() && !f.certain && !f.mistaken && slices.ContainsFunc(f.sources, func(n *cluster.Node) bool {
+		s, asked := f.stamps[n]
+		return asked && !s.silent && s.incarnation == inventory.NoIncarnation
+	})
+}
 
 // Foreign reports whether a machine, when last heard, held something that may be of another incarnation.
 func (f *Founding) Foreign(n *cluster.Node) bool {
 	i := f.stamps[n].incarnation
-	return i != inventory.NoIncarnation && i != f.own && !f.Undecided()
+	return i != inventory.NoIncarnation && i != f.own && (f.own != inventory.NoIncarnation || f.allAsked())
 }
 
 // ForeignDisks lists the directories that make a machine Foreign, if it knows them.

@@ -142,3 +142,19 @@ func TestAddedMachinesDoNotPassForANewCluster(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1261. A machine that got the survivor's records before its incarnation would pass for one that began without it.
+func TestASurvivorIsBelievedOnlyOnceTheEmptyMachinesAreStamped(t *testing.T) {
+	config := newScene(t).config
+	f := NewFounding(config)
+	for _, name := range []string{"r0", "r1", "c1"} {
+		f.Miss(config.Node(name))
+	}
+	f.Hear(config.Node("c0"), inventory.Update{Incarnation: 5})
+	for _, stamp := range []inventory.Incarnation{inventory.NoIncarnation, 5} {
+		f.Hear(config.Node("buffer"), inventory.Update{Incarnation: stamp})
+		if f.Undecided() != (stamp != 5) || f.Offer().Incarnation != 5 {
+			t.Errorf("the buffer has %d, undecided is %v, and the offer %v", stamp, f.Undecided(), f.Offer())
+		}
+	}
+}
