@@ -192,5 +192,5 @@ func advice(g gap) string {
 	case g.state == conflict:
 		return "conflict: different bytes were sent under one name. All are kept; the first are served, if known."
 	}
-	return "unknown: not sent yet, or on a machine that this site cannot hear: `butterfly status`."
+	return "unknown: not sent yet, or on a machine that this site cannot hear, even a standby: `butterfly status`."
 }

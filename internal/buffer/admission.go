@@ -82,6 +82,7 @@ func (b *buffer) reserve(ctx context.Context, u *upload, size int64) error {
 	var patience time.Duration
 	b.asNewcomer(func() {
 		w.claim, queued = b.custody.Claim(size), b.admission.queue.PushBack(w)
+		w.claim.Guest = !b.owns(u.key.Stream)
 		patience = max(u.wait, b.custody.Patience(time.Now()))
 		b.offerRoom()
 	})

@@ -317,7 +317,7 @@ func (b *buffer) gauges() inventory.Gauges {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	gauges.Used, gauges.Pinned = b.custody.Usage()
-	gauges.Capacity, gauges.Live = int64(b.Self.Capacity), b.taken
+	gauges.Capacity, gauges.Live = b.custody.Limit(), b.taken
 	gauges.StandingIn = b.standingIn()
 	return gauges
 }

@@ -9,10 +9,12 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
+func (b *buffer) owns(stream string) bool { return slices.Contains(b.Self.Now().Streams, stream) }
+
 // standIn notes that a frame is being taken, and returns ByStandby unless its stream is the buffer's own.
 // The caller holds mu.
 func (b *buffer) standIn(stream string) frame.Origin {
-	if slices.Contains(b.Self.Now().Streams, stream) {
+	if b.owns(stream) {
 		return 0
 	}
 	if _, already := b.stoodIn[stream]; !already {

@@ -54,12 +54,16 @@ func (c *Config) namedStandbys(stream string) (standbys []*Node, named bool) {
 
 // rankStandbys orders the other buffers as standbys for a stream. Last come those on its buffer's machine, which die
 // with it, and before them those with no stream, which may be on their way out. Of the rest, those that inherit the
-// fewest of its buffer's streams come first. A rendezvous hash breaks ties, so that a new buffer changes few choices.
+// fewest of its buffer's streams come first, and of those the ones with as much room as the stream has at home.
+// A rendezvous hash breaks ties, so that a new buffer changes few choices.
 func (c *Config) rankStandbys(stream string, own *Node, others []*Node, inherits map[*Node]int) []*Node {
-	unfit, hash := map[*Node]int{}, make(map[*Node]uint64, len(others))
+	unfit, small, hash := map[*Node]int{}, map[*Node]int{}, make(map[*Node]uint64, len(others))
 	for _, n := range others {
 		sum := sha256.Sum256([]byte(stream + "/" + n.Name))
 		hash[n] = binary.BigEndian.Uint64(sum[:])
+		if n.Capacity < own.Capacity/Size(len(c.Entry(own).Streams)) {
+			small[n] = 1
+		}
 		machine := c.Entry(n).Machine
 		if machine != "" && canonicalHost(machine) == canonicalHost(c.Entry(own).Machine) {
 			unfit[n] = 2
@@ -68,7 +72,7 @@ func (c *Config) rankStandbys(stream string, own *Node, others []*Node, inherits
 		}
 	}
 	return slices.SortedFunc(slices.Values(others), func(a, b *Node) int {
-		return cmp.Or(unfit[a]-unfit[b], inherits[a]-inherits[b], cmp.Compare(hash[a], hash[b]))
+		return cmp.Or(unfit[a]-unfit[b], inherits[a]-inherits[b], small[a]-small[b], cmp.Compare(hash[a], hash[b]))
 	})
 }
 

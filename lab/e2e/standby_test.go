@@ -204,3 +204,18 @@ func TestAllBuffersCanBeRestartedInTurnDuringARun(t *testing.T) {
 		}
 	})
 }
+
+// Bug 1361.
+func TestAStreamOnAStandbyTakesNoRoomFromThatBuffersOwn(t *testing.T) {
+	const fit = 4
+	s := newOperator(t, standbyShape(fit*frameSize))
+	o, data := s.outsider(), noise(frameSize)
+	_, standby := s.takers()
+	s.kill(s.Config.Select("", cluster.Store)...)
+	for _, stream := range []frame.Series{{Run: 1, Stream: "s000"}, {Run: 1, Stream: "s001"}} {
+		for n := range uint32(fit) {
+			o.offerAt(standby, stream.At(n), "", data, http.StatusCreated)
+		}
+		o.offerAt(standby, stream.At(fit), "", data, http.StatusServiceUnavailable)
+	}
+}

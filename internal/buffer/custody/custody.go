@@ -38,6 +38,8 @@ type Custody struct {
 	placement *cluster.Placement
 
 	capacity, used, pinned int64
+	// guests is the part of used that the buffer took as a standby. Its own streams have their capacity beside that.
+	guests int64
 	// short is how much of the capacity the disk has no room for.
 	short    int64
 	pinShare float64
@@ -85,6 +87,13 @@ func (e *entry) slots() [4]*slot {
 	return [4]*slot{&e.primary[0], &e.primary[1], &e.extra[0], &e.extra[1]}
 }
 
+func (e *entry) guestSize() int64 {
+	if e.Origin&frame.ByStandby == 0 {
+		return 0
+	}
+	return e.Size
+}
+
 // A siteSet has a bit for each site.
 type siteSet uint8
 
@@ -118,6 +127,9 @@ func (c *Custody) SetConfig(config *cluster.Config, self *cluster.Node) {
 // Usage is the bytes in the buffer, and those of them that are pinned.
 func (c *Custody) Usage() (used, pinned int64) { return c.used, c.pinned }
 
+// Limit is the usage at which its own streams find no room: the capacity, plus what it has as a standby.
+func (c *Custody) Limit() int64 { return c.capacity + c.guests }
+
 // Reserve makes room for a frame, or reports that there is none. It need not
 // look for something to let go: Step releases all it can well before the buffer fills.
 func (c *Custody) Reserve(size int64) bool {
@@ -138,11 +150,15 @@ func (c *Custody) ReserveSpare(size int64) bool {
 }
 
 // A Claim is a frame's place in the queue for room.
-type Claim struct{ size int64 }
+type Claim struct {
+	size int64
+	// Guest says that the buffer only stands by for the frame's stream. It gets only room that nobody is using.
+	Guest bool
+}
 
 // Claim joins the queue for room. The caller must Withdraw the claim in the end.
 func (c *Custody) Claim(size int64) *Claim {
-	claim := &Claim{size}
+	claim := &Claim{size: size}
 	c.claims = append(c.claims, claim)
 	return claim
 }
@@ -154,7 +170,14 @@ func (c *Custody) Grant(claim *Claim, lastTry bool) bool {
 	for _, earlier := range c.claims[:slices.Index(c.claims, claim)] {
 		needed += earlier.size
 	}
-	granted := (lastTry || c.used+needed <= c.capacity) && c.Reserve(claim.size)
+	room := c.capacity - c.used
+	if !claim.Guest {
+		room += c.guests
+	}
+	granted := needed <= room || lastTry && claim.size <= room
+	if granted {
+		c.used += claim.size
+	}
 	if lastTry && !granted {
 		c.split.refused += claim.size
 	}
@@ -227,6 +250,7 @@ func (c *Custody) add(e *entry) {
 		e.primary[site], e.extra[site] = slot{frame: e, site: site}, slot{frame: e, site: site}
 	}
 	c.bytesAt[noSite] += e.Size
+	c.guests += e.guestSize()
 	c.touch(e)
 }
 
@@ -420,6 +444,7 @@ func (c *Custody) room() int64 { return c.capacity - c.short }
 
 func (c *Custody) forget(e *entry, actions *Actions) {
 	c.Unreserve(e.Size)
+	c.guests -= e.guestSize()
 	c.Unpin(e.Mark, e.Size)
 	c.bytesAt[e.sites] -= e.Size
 	c.frames.Remove(e.place)
