@@ -422,8 +422,10 @@ type NodeStatus struct {
 	// ForeignDisks lists their directories, if it is known which incarnation is today's.
 	Foreign      bool     `json:"foreign,omitempty"`
 	ForeignDisks []string `json:"foreign_disks,omitempty"`
-	// Strangers are the stores and buffers that the node's cluster file has, and the keeper's, which was read earlier, lacks.
-	Strangers []string `json:"strangers,omitempty"`
+	// Edited says that the node's own cluster file has changes that were never applied.
+	Edited bool `json:"edited,omitempty"`
+	// Drained says that the node knows that it is leaving, and has nothing left on the disks that are in service.
+	Drained bool `json:"drained,omitempty"`
 
 	UsedBytes     int64 `json:"used_bytes"`
 	CapacityBytes int64 `json:"capacity_bytes"`
@@ -460,6 +462,8 @@ type Workers struct {
 
 // A Status is the whole cluster as one keeper sees it.
 type Status struct {
+	Map MapStatus `json:"map"`
+
 	Site   string    `json:"site"`
 	Keeper string    `json:"keeper"`
 	AsOf   time.Time `json:"as_of"`

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"encoding/pem"
 	"errors"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cli"
@@ -53,7 +51,7 @@ On a terminal it asks first if the cluster would lack something that it needs.`,
 		if req.Keep, err = readKept(*keep); err != nil {
 			return cli.UsageError(err)
 		}
-		if !*yes && !*dryRun && term.IsTerminal(int(os.Stdin.Fd())) && cli.IsTerminal(s.notes) {
+		if !*yes && !*dryRun && s.interactive() {
 			if err := confirmRevoking(ctx, s, req); err != nil {
 				return err
 			}
@@ -92,18 +90,8 @@ func confirmRevoking(ctx context.Context, s *session, req client.RevokeRequest) 
 	if err != nil || outcome.Warning == "" || outcome.Already {
 		return err
 	}
-	fmt.Fprintf(s.notes, "%s\nRevoke it? [y/N] ", outcome.Warning)
-	line := make(chan string, 1)
-	go func() {
-		text, _ := bufio.NewReader(s.in).ReadString('\n') // no answer means no
-		line <- strings.ToLower(strings.TrimSpace(text))
-	}()
-	select {
-	case answer := <-line:
-		if answer == "y" || answer == "yes" {
-			return nil
-		}
-	case <-ctx.Done():
+	if s.confirm(ctx, outcome.Warning+"\nRevoke it?") {
+		return nil
 	}
 	return errors.New("nothing was revoked")
 }

@@ -70,7 +70,7 @@ func printMachines(w io.Writer, nodes []client.NodeStatus) {
 	for _, n := range nodes {
 		switch {
 		case !n.Draining || !n.Up:
-		case n.UsedBytes > 0 || n.CopiesLeft > 0:
+		case !n.Drained:
 			fmt.Fprintf(w, "%s is draining, and has %s left. Do not remove it yet.\n", n.Name, cli.Size(n.UsedBytes))
 		case len(n.DisksOut) > 0:
 			fmt.Fprintf(w, "%s is drained, except for the disks that are out of service.\n", n.Name)

@@ -61,9 +61,9 @@ func (id *Identity) checkCaller(chain []*x509.Certificate, roles []cluster.Role)
 			return fmt.Errorf("the credential of %s: %w", peer, err)
 		}
 	}
-	listed := id.config.Node(peer.Name)
-	if listed == nil || listed.Role != peer.Role || listed.Location != peer.Location {
-		return fmt.Errorf("this node's cluster file has no %s named %s at %s", peer.Role, peer.Name, peer.Location)
+	// A machine that is being added, or has been removed, gets as far as asking for the revocations and the map.
+	if err := id.Listed(peer); err != nil && (len(roles) > 0 || peer.Role == cluster.Worker) {
+		return err
 	}
 	if len(roles) > 0 && !slices.Contains(roles, peer.Role) {
 		return fmt.Errorf("%s is a %s, which may not use this port", peer, peer.Role)

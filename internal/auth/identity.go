@@ -4,7 +4,7 @@
 // (identity.go). A client has a bearer token with scopes: either a static one that the cluster has
 // signed, or one from an OpenID Connect issuer (tokens.go). A client that a keeper redirects to a
 // store gets a short-lived ticket for that one key (tickets.go). Certificates and static tokens can be
-// revoked; this package enforces the list, and package revocation spreads it.
+// revoked; this package enforces the list, and package gossip spreads it.
 //
 // secrets.go makes all of these for `butterfly init`. docs/security.md says what each protects against.
 package auth
@@ -96,14 +96,17 @@ func peerIn(cert *x509.Certificate) (Peer, bool) {
 
 // An Identity is one node's certificate, and whom that node trusts.
 type Identity struct {
-	// Revocations starts empty. Package revocation keeps it up to date.
+	// Revocations starts empty. Package gossip keeps it up to date.
 	Revocations *Revocations
+	// Cluster lists the nodes that are trusted. It starts as the node's own file.
+	Cluster *cluster.Live
 
-	config    *cluster.Config
-	name, dir string        // the node's; empty for a job
-	self      *cluster.Node // nil for a job
-	authority *x509.Certificate
-	roots     *x509.CertPool
+	config        *cluster.Config
+	name, dir     string        // the node's; empty for a job
+	self          *cluster.Node // nil for a job
+	authority     *x509.Certificate
+	roots         *x509.CertPool
+	issuedAtStart Serials // see Doubt
 
 	mu   sync.Mutex
 	cert *tls.Certificate
@@ -112,6 +115,7 @@ type Identity struct {
 
 func newIdentity(c *cluster.Config, authority *x509.Certificate) *Identity {
 	id := &Identity{Revocations: newRevocations(), config: c, authority: authority, roots: x509.NewCertPool()}
+	id.Cluster = cluster.NewLive(c)
 	id.roots.AddCert(authority)
 	return id
 }
@@ -136,6 +140,7 @@ func LoadIdentity(c *cluster.Config, self *cluster.Node) (*Identity, error) {
 	if err := checkFit(cert.Leaf, c, self, id.roots); err != nil {
 		return nil, fmt.Errorf("the certificate in %s: %w (run `butterfly init` again)", id.dir, err)
 	}
+	id.issuedAtStart, _ = id.Issued() // damage to the list is no reason to refuse frames
 	return id, nil
 }
 
@@ -223,5 +228,24 @@ func CredentialIn(text string) (_ Credential, ok bool) {
 
 // Issued reads the serial of each credential that Init last issued. Only keepers have the list.
 func (id *Identity) Issued() (Serials, error) { return readIssued(filepath.Join(id.dir, issuedFile)) }
+
+// Doubt fails for a token that had been replaced when the node's secrets were made, until the node has heard from the
+// cluster. Only then does it know whether the token was revoked too. The tokens that can write are never revoked
+// without being replaced, so a new node that reaches nobody can still take frames, and takes no forged one.
+func (id *Identity) Doubt(c Credential) error {
+	if c.Serial < id.issuedAtStart[c.Name] && id.Cluster.Now().Origin().Serial == 0 && id.Revocations.Check(c) == nil {
+		return fmt.Errorf("the token cannot be checked: %s has been renewed, and this node has not yet heard "+
+			"from the cluster whether the old one was revoked", c.Name)
+	}
+	return nil
+}
+
+// Listed fails unless the cluster has a node.
+func (id *Identity) Listed(peer Peer) error {
+	if n := id.Cluster.Node(peer.Name); n == nil || n.Role != peer.Role || n.Location != peer.Location {
+		return fmt.Errorf("this node's cluster map has no %s named %s at %s", peer.Role, peer.Name, peer.Location)
+	}
+	return nil
+}
 
 func peerFor(n *cluster.Node) Peer { return Peer{Name: n.Name, Location: n.Location, Role: n.Role} }

@@ -35,6 +35,7 @@ import (
 //	nodes/NODE/ca.pem
 //	nodes/NODE/node.pem       the node's certificate and key
 //	nodes/KEEPER/issued.json  a copy, by which a keeper knows what `revoke` means by a name
+//	nodes/NODE/issued.json    for a buffer or a store, a copy as old as its certificate; see Identity.Doubt
 //	nodes/KEEPER/lease.key    the key of leases' MACs, which a site's keepers share
 const (
 	caFile        = "ca.pem"
@@ -201,11 +202,15 @@ func (s *secrets) writeIssued() error {
 		dirs = append(dirs, nodeDir(s.config, keeper.Name))
 	}
 	for _, dir := range dirs {
-		if err := s.write(filepath.Join(dir, issuedFile), statefile.JSON(issuedList{issuedVersion, s.issued}), 0o644); err != nil {
+		if err := s.writeIssuedIn(dir); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *secrets) writeIssuedIn(dir string) error {
+	return s.write(filepath.Join(dir, issuedFile), statefile.JSON(issuedList{issuedVersion, s.issued}), 0o644)
 }
 
 // keep notes a credential that need not be issued again.
@@ -251,6 +256,11 @@ func (s *secrets) issueNodeSecrets(n *cluster.Node, renew bool) error {
 	pair, err := sign(nodeTemplate(s.config, n, s.nextSerial(n.Name), s.now), &s.authority)
 	if err != nil {
 		return err
+	}
+	if n.Role == cluster.Buffer || n.Role == cluster.Store {
+		if err := s.writeIssuedIn(dir); err != nil {
+			return err
+		}
 	}
 	return s.write(path, pair, 0o600)
 }

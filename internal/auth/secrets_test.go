@@ -47,10 +47,12 @@ func TestInitWritesOnlyWhatIsNeeded(t *testing.T) {
 	}
 	expect("again", false)
 	c.Nodes = append(c.Nodes, &cluster.Node{Name: "new", Location: "corbel", Role: cluster.Store, Addr: "10.0.0.1:7000"})
-	expect("a node added", false, "nodes/new/ca.pem", "nodes/new/node.pem", "issued.json")
+	expect("a node added", false,
+		"nodes/new/ca.pem", "nodes/new/issued.json", "nodes/new/node.pem", "issued.json")
 	c.Nodes[0].Addr = "elsewhere.example:7000"
-	expect("a node moved", false, "nodes/store/node.pem", "issued.json")
-	expect("renewal", true, "nodes/store/node.pem", "nodes/worker/node.pem", "nodes/new/node.pem", "issued.json")
+	expect("a node moved", false, "nodes/store/issued.json", "nodes/store/node.pem", "issued.json")
+	expect("renewal", true, "nodes/store/issued.json", "nodes/store/node.pem", "nodes/worker/node.pem",
+		"nodes/new/issued.json", "nodes/new/node.pem", "issued.json")
 
 	must(0, os.Remove(tokenPath(c, ReaderToken)))
 	expect("a token deleted", false, "tokens/reader", "issued.json")

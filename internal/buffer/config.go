@@ -2,6 +2,8 @@ package buffer
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -12,7 +14,10 @@ func (b *buffer) takeUp(ctx context.Context, config *cluster.Config) {
 	if b.config.Swap(config) == config {
 		return
 	}
-	b.streams.Store(new(config.Takers().StreamsOf(b.Self.Name)))
+	streams := config.TakenBy(b.Self)
+	if before := b.streams.Swap(&streams); before != nil && !slices.Equal(*before, streams) {
+		go b.recallFrom(ctx, config.Select("", cluster.Keeper), time.Time{}) // which names other buffers have taken
+	}
 	b.tell(func(c *custody.Custody) {
 		c.SetConfig(config, b.Self)
 		b.followContacts(ctx)

@@ -78,6 +78,10 @@ type Config struct {
 
 	Nodes []*Node `yaml:"nodes"`
 
+	path    string
+	text    []byte
+	written time.Time
+	origin  Origin
 	entries map[*Node]*Entry // set by a Live; see Entry
 }
 
@@ -125,7 +129,7 @@ func (n *Node) DataDirs() []string {
 }
 
 // SlotsInAll is how many slots a worker's processes may have between them.
-func (n *Node) SlotsInAll() int { return cmp.Or(n.MaxSlots, n.Slots) }
+func (n *Node) SlotsInAll() int { return cmp.Or(n.Now().MaxSlots, n.Now().Slots) }
 
 // A Program is a command that workers may run on frames.
 type Program struct {
@@ -184,6 +188,17 @@ type Archive struct {
 	Credential string `yaml:"credential,omitempty"`
 	// CA, if set, is trusted for the archive's certificate, in place of the system's authorities.
 	CA string `yaml:"ca,omitempty"`
+}
+
+// Demand says where a run must be before it is deleted. It is empty if there is no archive.
+func (a *Archive) Demand() string {
+	switch {
+	case a == nil:
+		return ""
+	case a.DiskOnly:
+		return "on disk at " + a.URL
+	}
+	return "on tape at " + a.URL
 }
 
 // Defaults is a configuration with all that a file may leave out.

@@ -21,7 +21,15 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Parse(path, text)
+	file, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	c, err := Parse(path, text)
+	if err == nil {
+		c.written = file.ModTime()
+	}
+	return c, err
 }
 
 // Parse is Load for text that is, or will be, at path.
@@ -31,6 +39,7 @@ func Parse(path string, text []byte) (*Config, error) {
 		return nil, err
 	}
 	c := Defaults()
+	c.path, c.text = filepath.Join(base, filepath.Base(path)), text
 	f := strictyaml.Decode(path, text, c)
 	if f.Err() == nil {
 		c.complete(base)

@@ -49,6 +49,7 @@ func TestAFileIsReadAsItWasMeant(t *testing.T) {
 		"an odd comment":          plain + "#\t“a\u00a0note”\n",
 		"a size in bytes":         strings.Replace(plain, "1.5GB", "1500000000", 1),
 	} {
+		want.text = []byte(text)
 		if got, err := Parse("f.yaml", []byte(text)); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: got %+v, %v", name, got, err)
 		}

@@ -11,7 +11,6 @@ import (
 	"container/list"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -44,22 +43,18 @@ type Update struct {
 	Incarnation Incarnation `cbor:"10,keyasint,omitempty"`
 	// CaughtUp is the Boot in which the store was last told that it has caught up.
 	CaughtUp uint64 `cbor:"7,keyasint,omitempty"`
-	// Setup is in the first page under a Boot, and in no other.
-	Setup *Setup `cbor:"12,keyasint,omitempty"`
+	// Emptied says that the keeper knew this store under another Boot, and that it then started with empty disks.
+	Emptied bool `cbor:"20,keyasint,omitempty"`
+	// Map is what the machine went by when it answered.
+	Map MapInUse `cbor:"21,keyasint"`
 }
 
-// A Setup is what a machine's cluster file said when it started. While the cluster is being changed, a keeper's may say otherwise.
-type Setup struct {
-	// Age is how long ago that was.
-	Age time.Duration `cbor:"1,keyasint"`
-	// Machines are the names of all the stores and buffers.
-	Machines []string `cbor:"2,keyasint,omitempty"`
-	// Streams are those that the machine itself takes.
-	Streams []string `cbor:"3,keyasint,omitempty"`
-	// Emptied says that the keeper knew this store under another Boot, and that it then started with empty disks.
-	Emptied bool `cbor:"4,keyasint,omitempty"`
-	// Running are those of the Machines that the keeper has asked about, and that have just answered this one.
-	Running []string `cbor:"5,keyasint,omitempty"`
+// A MapInUse says which of the cluster's maps a machine goes by.
+type MapInUse struct {
+	// Serial is 0 if it has heard of none, and goes by its own file.
+	Serial int64 `cbor:"1,keyasint,omitempty"`
+	// Edited is the digest of its own file, if that has changes which no map has had.
+	Edited string `cbor:"2,keyasint,omitempty"`
 }
 
 // SeriesFrames is some frames of one series.
@@ -77,6 +72,8 @@ type Gauges struct {
 	Live, Backfill int64
 	// Arriving is the frames that the detector is sending now. They are not gaps.
 	Arriving []frame.Key
+	// Taking counts the copies that a store has been asked for, and has not yet finished.
+	Taking int
 	// Disks counts the machine's disks. DisksOut are those out of service: Used and Capacity
 	// leave them out, and the inventory calls their frames Offline.
 	Disks    int

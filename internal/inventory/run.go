@@ -21,7 +21,7 @@ type RunRecord struct {
 	// Streams are those that the Patterns matched when the run was opened, or else when it began, in order.
 	// They owe all the run's frames. Any other stream joins the run with its first frame.
 	Streams []string `cbor:"6,keyasint,omitempty"`
-	// Layouts are digests of which buffer took which stream while the run was unsettled: several, if streams moved.
+	// Layouts is set in a run that is older than the cluster's first map. Any buffer may have taken its streams.
 	Layouts []uint64 `cbor:"13,keyasint,omitempty"`
 
 	Opened     int64             `cbor:"1,keyasint,omitempty"`

@@ -12,6 +12,7 @@
 //   - tasks: which tasks are ready, for the dispatcher
 //   - farm: the workers of all keepers
 //   - upkeep: recording the view's conclusions, repairing and auditing
+//   - membership: changing the cluster's map
 //   - deletion: a deleted run's grace and purge
 //   - progress: summaries of runs and passes
 //   - passes: beginning and controlling passes, their files, and redos
@@ -31,6 +32,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/backup"
 	"github.com/halcyon-daq/butterfly/internal/keeper/credit"
@@ -39,6 +41,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/httpapi"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
 	"github.com/halcyon-daq/butterfly/internal/keeper/locate"
+	"github.com/halcyon-daq/butterfly/internal/keeper/membership"
 	"github.com/halcyon-daq/butterfly/internal/keeper/monitor"
 	"github.com/halcyon-daq/butterfly/internal/keeper/passes"
 	"github.com/halcyon-daq/butterfly/internal/keeper/progress"
@@ -77,6 +80,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 	}
 	workers := farm.New(watcher, db, board)
 	upkeeper := upkeep.New(watcher, db, board, workers)
+	members := membership.New(watcher, db)
 	purger := deletion.New(watcher, db)
 	tracker := progress.New(watcher, db, locator, judge, board, workers, purger)
 	passManager := passes.New(watcher, db, locator, judge, board, tracker)
@@ -95,8 +99,13 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 			board.PostTasks()
 		},
 		SharedOut: upkeeper.SharedOut,
+		MapChanged: func(config *cluster.Config) {
+			upkeeper.MapChanged(config)
+			db.MapChanged(config, n.Self.Location)
+		},
 		PermitKey: board.Dispatcher.PermitKey,
 	})
+	monitoring.FileRefusal = members.Refusal
 	board.TooLargeChanged = tracker.Outdate
 
 	watcher.ServePeers()
@@ -109,7 +118,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 	})
 
 	for _, loop := range []func(context.Context){
-		upkeeper.Run, purger.Follow, purger.Declare, tracker.FindUrgent, passManager.RedoOutputs,
+		upkeeper.Run, purger.Follow, members.Run, tracker.FindUrgent, passManager.RedoOutputs,
 		passManager.RetrySuspects, workers.Run, workers.Remember, monitoring.Run,
 	} {
 		watcher.Background.Go(func() { loop(ctx) })
@@ -124,18 +133,18 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 		return db.Run(ctx)
 	})
 	group.Go(func() error { return board.Dispatcher.Run(ctx) })
-	group.Go(func() error { return n.Serve(ctx, func() error { return started(watcher, db, purger) }) })
+	group.Go(func() error { return n.Serve(ctx, func() error { return started(watcher, db, members) }) })
 	return group.Wait()
 }
 
-// started is what an operator waits for after a restart. By then the other keepers must be bound by this keeper's
-// archive and grace, and it must be able to show new results. A keeper whose backups fail is as ready as it can be:
-// it may be needed to make room for them.
-func started(watcher *watch.Watcher, db *resultdb.DB, purger *deletion.Purger) error {
+// started is what an operator waits for after a restart. By then this keeper's file must have become the map,
+// if it may, and the keeper must be able to show new results. A keeper whose backups fail is as ready as it can
+// be: it may be needed to make room for them.
+func started(watcher *watch.Watcher, db *resultdb.DB, members *membership.Manager) error {
 	err := watcher.UpToDate(watcher.Life, watch.Heard(watch.OnResults))
-	if err == nil && !purger.Declared() {
+	if err == nil && !members.Compared() {
 		return wire.Errorf(http.StatusServiceUnavailable,
-			"this keeper has not yet told the ledger its archive and its delete_grace")
+			"this keeper has not yet compared its cluster file with the map in the ledger")
 	}
 	if err == nil && db.FirstBackupPending() {
 		return wire.Errorf(http.StatusServiceUnavailable,

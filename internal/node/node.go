@@ -22,7 +22,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/revocation"
+	"github.com/halcyon-daq/butterfly/internal/clustermap"
+	"github.com/halcyon-daq/butterfly/internal/gossip"
 	"github.com/halcyon-daq/butterfly/internal/statefile"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/version"
@@ -34,6 +35,8 @@ type Node struct {
 	Config   *cluster.Live
 	Self     *cluster.Node
 	Identity *auth.Identity
+	Maps     *clustermap.Holder
+	Gossip   *gossip.Service
 	Log      *slog.Logger
 	Metrics  *prometheus.Registry
 	Client   *wire.Client
@@ -52,7 +55,8 @@ const metricsMemory = 2 << 20
 // ErrRestart is what a role returns to be started again, with nothing in its memory.
 var ErrRestart = errors.New("the node restarts")
 
-var errJobRefused = errors.New("the keepers refuse this job's credential: it was revoked, or their cluster file does not list its worker")
+var errJobRefused = errors.New(
+	"the keepers refuse this job's credential: it was revoked, or the map does not list its worker")
 
 // Run plays a role as the named node until ctx ends, with its data directory
 // locked. It logs JSON to standard error.
@@ -77,9 +81,8 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 		return err
 	}
 	defer n.Client.Close()
-	revocations := revocation.New(n.Config.Now(), n.Self, n.Identity, n.Client, n.Server, n.Log)
 	if n.Self.Role == cluster.Buffer || n.Self.Role == cluster.Store {
-		n.ClaimDisk = revocations.OnDisk(n.issuerKeys.OnDisk(n.claimDisk, n.Log))
+		n.ClaimDisk = n.Gossip.OnDisk(n.issuerKeys.OnDisk(n.claimDisk, n.Log))
 	} else if n.Self.Dir != "" {
 		if n.Self.Role == cluster.Ledger && config.MountCheck {
 			if err := checkOffRoot(n.Self.Dir); err != nil {
@@ -91,7 +94,7 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 			return err
 		}
 		defer dir.Close()
-		lock, err := revocations.OnDisk(n.issuerKeys.OnDisk(n.claimDir, n.Log))(dir)
+		lock, err := n.Gossip.OnDisk(n.issuerKeys.OnDisk(n.claimDir, n.Log))(dir)
 		if err != nil {
 			return err
 		}
@@ -102,17 +105,17 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 	for _, problem := range timing.Check(config.Deadline, config.StoreGrace) {
 		n.Log.Warn("a duration is too short", "problem", problem)
 	}
-	revocations.CatchUp(ctx, env.Network)
+	n.Gossip.CatchUp(ctx, env.Network)
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	go revocations.Run(ctx)
+	go n.Gossip.Run(ctx)
 	if n.issuerKeys != nil {
 		go n.issuerKeys.Follow(ctx, n.Log)
 	}
 	if env.JobCredential != "" {
 		// A node may yet be given a new certificate. A job cannot be, and would only pester its keepers.
 		go func() {
-			if clock.Await(ctx, revocations.Refused()) {
+			if clock.Await(ctx, n.Gossip.Refused()) {
 				stop(errJobRefused)
 			}
 		}()
@@ -129,8 +132,7 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 
 // New loads a node's secrets. It touches neither its port nor its directory.
 func New(env Env, config *cluster.Config, name string, log *slog.Logger) (*Node, error) {
-	live := cluster.NewLive(config)
-	self := live.Node(name)
+	self := config.Node(name)
 	if self == nil {
 		return nil, fmt.Errorf("the cluster has no node named %q", name)
 	}
@@ -143,18 +145,21 @@ func New(env Env, config *cluster.Config, name string, log *slog.Logger) (*Node,
 		return nil, err
 	}
 	log = log.With("node", name)
-	return &Node{
-		Config:   live,
-		Self:     self,
+	n := &Node{
+		Config:   identity.Cluster,
+		Self:     identity.Cluster.Node(name),
 		Identity: identity,
 		Log:      log,
 		Metrics:  newRegistry(identity),
 		Client:   wire.NewClient(identity, env.Network),
 		Env:      env,
-		Server:   wire.NewServer(config, identity, tokens, log),
+		Server:   wire.NewServer(identity, tokens, log),
 
 		issuerKeys: tokens.IssuerKeys(),
-	}, nil
+	}
+	n.Maps = clustermap.NewHolder(config, n.Self, identity, log)
+	n.Gossip = gossip.New(n.Maps, n.Self, identity, n.Client, n.Server, log)
+	return n, nil
 }
 
 func newRegistry(identity *auth.Identity) *prometheus.Registry {

@@ -131,8 +131,6 @@ type WatchTerms struct {
 	// Incarnation and Certain are an inventory.Offer.
 	Incarnation inventory.Incarnation `cbor:"1,keyasint,omitempty"`
 	Certain     bool                  `cbor:"2,keyasint,omitempty"`
-	// Strangers are machines that the keeper's cluster file lacks. The answer's Setup is to say which of them are running.
-	Strangers []string `cbor:"3,keyasint,omitempty"`
 }
 
 // A RunRequest asks for one run's record, if the node is of the same incarnation.

@@ -59,7 +59,6 @@ type Host struct {
 	log     *slog.Logger
 	ballast []byte
 	node    *node.Node
-	started time.Time
 	// emptyBoot is the boot in which a store started with empty disks, or 0.
 	emptyBoot uint64
 
@@ -84,7 +83,7 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 		service: service{boot: protocol.NewBoot(), disks: len(dirs), changed: make(chan struct{})},
 	}
 	h.membership.news, h.membership.unvouched = make(chan struct{}, 1), map[frame.Series]frame.Set{}
-	h.node, h.started = n, time.Now()
+	h.node = n
 	var err error
 	h.Disk, err = disk.OpenArray(ctx, dirs, disk.ArrayOptions{
 		Options: disk.Options{Log: n.Log, Claim: n.ClaimDisk, ReadSoon: n.Self.Role == cluster.Buffer, Changed: func(s frame.Series, holding frame.Holding) {
@@ -150,10 +149,10 @@ func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 		if req.Boot == h.Boot() {
 			h.await(ctx, req.Version)
 		}
-		running := h.reaches(ctx, req.Terms.Strangers)
 		update := h.since(req, gauges())
-		if update.Setup != nil {
-			update.Setup.Running = running
+		update.Map.Serial = h.node.Config.Now().Origin().Serial
+		if h.node.Maps.Edited() {
+			update.Map.Edited = h.node.Maps.OwnDigest()
 		}
 		// Only now, so that the incarnation covers every disk that the update tells of.
 		update.Incarnation, update.Gauges.ForeignDisks = h.reportedIncarnation(), h.foreignDisks()
@@ -187,29 +186,6 @@ func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 	})
 }
 
-// reaches picks those of some stores and buffers that answer a greeting. A buffer has no such call, and answers with a refusal.
-func (h *Host) reaches(ctx context.Context, names []string) []string {
-	if len(names) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, timing.PeerSilence/2)
-	defer cancel()
-	machines := slices.Concat(h.node.Config.Select("", cluster.Store), h.node.Config.Select("", cluster.Buffer))
-	reached := make([]string, len(machines))
-	var greetings sync.WaitGroup
-	for i, machine := range machines {
-		if slices.Contains(names, machine.Name) {
-			greetings.Go(func() {
-				if _, err := protocol.Hello.Call(ctx, h.node.Client, machine, 0); err == nil || wire.Status(err) != 0 {
-					reached[i] = machine.Name
-				}
-			})
-		}
-	}
-	greetings.Wait()
-	return slices.DeleteFunc(reached, func(name string) bool { return name == "" })
-}
-
 func (h *Host) unreadable() (list []inventory.SeriesFrames) {
 	all := h.Disk.Unreadable()
 	for _, s := range slices.SortedFunc(maps.Keys(all), frame.Series.Compare) {
@@ -231,18 +207,9 @@ func (h *Host) since(req protocol.WatchRequest, now inventory.Gauges) inventory.
 	update := h.inventory.Since(req.Version)
 	update.Boot, update.Gauges = h.service.boot, now
 	if req.Boot != h.service.boot {
-		update.Setup = h.setup()
-		update.Setup.Emptied = req.Boot != 0 && h.emptyBoot == h.service.boot
+		update.Emptied = req.Boot != 0 && h.emptyBoot == h.service.boot
 	}
 	return update
-}
-
-func (h *Host) setup() *inventory.Setup {
-	setup := &inventory.Setup{Age: time.Since(h.started), Streams: h.node.Self.Now().Streams}
-	for _, machine := range slices.Concat(h.node.Config.Select("", cluster.Store), h.node.Config.Select("", cluster.Buffer)) {
-		setup.Machines = append(setup.Machines, machine.Name)
-	}
-	return setup
 }
 
 // await returns once there is news for a keeper that has heard a version, or after a Heartbeat without any.

@@ -45,6 +45,7 @@ const tidyEvery = 2 * time.Second
 
 type store struct {
 	*node.Node
+	writing       atomic.Int32    // the copies that peers are sending
 	life          context.Context // ends when the store stops
 	storage       *storage.Host
 	receiver      *receiver
@@ -160,6 +161,11 @@ func (s *store) keep(c frame.Copy, body io.Reader) error {
 
 // write is keep, once it is the copy's turn.
 func (s *store) write(c frame.Copy, body io.Reader) error {
+	s.writing.Add(1)
+	defer s.writing.Add(-1)
+	if s.Self.Now().Draining { // the sender has an older map
+		return wire.Errorf(http.StatusServiceUnavailable, "%s is draining", s.Self.Name)
+	}
 	reserve := s.Config.Now().Reserve(c.Key.Series())
 	if c.Key.Series().File() { // its first copy
 		reserve = cluster.FrameReserve
@@ -219,8 +225,9 @@ func (s *store) drop(ctx context.Context, _ wire.Peer, req protocol.DropRequest)
 	if err != nil {
 		return protocol.Done{}, err
 	}
-	needless := retention.Needless(own, here, there, s.Self.Now().Draining)
-	assert.That(s.Self.Now().Draining || all(needless, frame.Extra), "a store drops only extra copies", req.Series)
+	draining := s.Self.Now().Draining
+	needless := retention.Needless(own, here, there, draining)
+	assert.That(draining || all(needless, frame.Extra), "a store drops only extra copies", req.Series)
 	return protocol.Done{}, s.storage.Disk.Delete(needless...)
 }
 
@@ -267,10 +274,13 @@ func (s *store) digests(_ context.Context, _ wire.Peer, req protocol.Selections)
 }
 
 func (s *store) gauges() inventory.Gauges {
+	s.mu.Lock()
+	taking := len(s.taking) + int(s.writing.Load()) // first, so that a copy which ends meanwhile is in either figure
+	s.mu.Unlock()
 	used, free := s.storage.Disk.Usage()
 	return inventory.Gauges{
 		Used: used, Capacity: used + free, Live: s.receiver.live.Load(), Backfill: s.receiver.backfill.Load(),
-		Unenlisted: s.enlisted() == nil,
+		Unenlisted: s.enlisted() == nil, Taking: taking,
 	}
 }
 

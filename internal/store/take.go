@@ -127,7 +127,8 @@ func (s *store) awaitTurn(ctx context.Context, req protocol.TakeRequest) (*turn,
 			t = &turn{done: make(chan struct{}), first: req.Rank}
 			s.taking[req.Key] = t
 		}
-		if in := t.incoming; in != nil && in.nearby == nil && s.Config.Node(req.From).Location == s.Self.Location {
+		from := s.Config.Node(req.From) // nil if it has just been removed
+		if in := t.incoming; in != nil && in.nearby == nil && from != nil && from.Location == s.Self.Location {
 			s.receiver.stop(in, errNearer)
 		}
 		s.mu.Unlock()

@@ -80,10 +80,11 @@ type dial struct {
 func (c *Client) peer(to *cluster.Node) *peer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	key := [2]string{to.Name, to.Addr}
+	addr := to.Now().Addr
+	key := [2]string{to.Name, addr}
 	p := c.peers[key]
 	if p == nil {
-		p = &peer{name: to.Name, addr: to.Addr, node: to, identity: c.identity, calls: c.transport(), bulk: c.transport()}
+		p = &peer{name: to.Name, addr: addr, node: to, identity: c.identity, calls: c.transport(), bulk: c.transport()}
 		p.calls.Protocols.SetHTTP2(true)
 		p.calls.DialTLSContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
 			raw, err := c.dialer.DialContext(ctx, network, addr)

@@ -110,8 +110,9 @@ func (s *Server) welcome(w *response, r *http.Request) bool {
 	from, isNode := auth.PeerOf(r.TLS)
 	if from.Role == cluster.Worker {
 		w.untrusted = true
+		worker := s.config.Node(from.Name)
 		// HTTP/2 would take in megabytes of an output that no place accounts for.
-		return (w.http1 || !isBulk(r)) && s.places.take(w, s.quotasOf(from, placesFor(r))...)
+		return worker != nil && (w.http1 || !isBulk(r)) && s.places.take(w, s.quotasOf(worker, from, placesFor(r))...)
 	}
 	if isNode {
 		w.visitor.leave()
@@ -121,8 +122,8 @@ func (s *Server) welcome(w *response, r *http.Request) bool {
 
 // quotasOf says what a worker's request counts against. Its jobs share its places, since its key can make any number
 // of them, but one job cannot take them all. Slots earn places only where work is done, and none for long messages.
-func (s *Server) quotasOf(from Peer, need int) []quota {
-	worker, self, perSlot := s.config.Node(from.Name), s.identity.Self(), 0
+func (s *Server) quotasOf(worker *cluster.Node, from Peer, need int) []quota {
+	self, perSlot := s.identity.Self(), 0
 	if self.Location == from.Location && (self.Role == cluster.Keeper || self.Role == cluster.Store) {
 		perSlot = placesPerSlot
 	}
@@ -135,7 +136,8 @@ func (s *Server) quotasOf(from Peer, need int) []quota {
 		{account{from.Name, longMessages}, need - 1, 2 * basePlaces},
 	}
 	if from.Job != "" {
-		quotas = slices.Insert(quotas, 0, quota{account{identity: from.String()}, need, basePlaces + perSlot*worker.Slots})
+		ofJob := basePlaces + perSlot*worker.Now().Slots
+		quotas = slices.Insert(quotas, 0, quota{account{identity: from.String()}, need, ofJob})
 	}
 	return quotas
 }

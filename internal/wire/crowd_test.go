@@ -68,6 +68,7 @@ func TestAWorkersMessagesShareItsPlacesOverAllConnections(t *testing.T) {
 func TestATokenHasOnlySoManyRequestsInProgress(t *testing.T) {
 	p := newPair(t)
 	p.config.Limits = map[string]cluster.Limit{"default": {Requests: 100}}
+	p.server.config.Set(p.config)
 	entered := make(chan struct{})
 	p.server.Public("GET /follow", auth.Read, func(http.ResponseWriter, *http.Request) error {
 		select {

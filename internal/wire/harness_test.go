@@ -37,7 +37,7 @@ func newPair(t *testing.T) *pair {
 	assert.Must(auth.Init(p.config, false))
 	p.store = p.config.Node("store")
 	identity := p.identity("store")
-	p.server = NewServer(p.config, identity, assert.Must(auth.NewTokens(identity)), slog.New(slog.DiscardHandler))
+	p.server = NewServer(identity, assert.Must(auth.NewTokens(identity)), slog.New(slog.DiscardHandler))
 	p.client = p.clientOf("keeper")
 	return p
 }

@@ -309,7 +309,7 @@ func TestOneJobCannotTakeAllItsWorkersPlaces(t *testing.T) {
 	taken := func(from Peer, need int) (requests int) {
 		for all := (&places{taken: map[account]int{}}); ; requests++ {
 			w := &response{request: &http.Request{}, visitor: &visitor{lobby: newLobby(nil)}}
-			if !all.take(w, p.server.quotasOf(from, need)...) {
+			if !all.take(w, p.server.quotasOf(p.config.Node(from.Name), from, need)...) {
 				return requests
 			}
 		}

@@ -18,7 +18,7 @@ func (s *Server) Public(pattern string, scope auth.Scope, fn func(http.ResponseW
 		return
 	}
 	s.handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
-		scope := scope.ForPass(s.config, r.PathValue("pass"))
+		scope := scope.ForPass(s.config.Now(), r.PathValue("pass"))
 		bearer, err := s.authorize(r, scope)
 		if err != nil {
 			return err
@@ -88,6 +88,9 @@ func (s *Server) authorizeAt(r *http.Request, scope auth.Scope, path string) (au
 		return bearer, Errorf(http.StatusServiceUnavailable, "%w", err)
 	case err != nil:
 		return bearer, Errorf(http.StatusUnauthorized, "%w", err)
+	}
+	if err := s.identity.Doubt(bearer); err != nil {
+		return bearer, Errorf(http.StatusServiceUnavailable, "%w", err)
 	}
 	return bearer, nil
 }

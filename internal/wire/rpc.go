@@ -61,6 +61,8 @@ type Method[Req, Resp any] struct {
 	Callers []cluster.Role
 	// Limit is the most bytes in a request or an answer, if that is not the usual 64 MiB.
 	Limit int64
+	// Unlisted lets in callers that the cluster's map does not list.
+	Unlisted bool
 }
 
 // Call waits for as long as the peer's handler takes. A peer that is dead,
@@ -104,7 +106,11 @@ func (p *peer) call(ctx context.Context, method string, limit int64, req, resp a
 // Serve answers the method with fn, whose context ends if the caller goes away.
 // If Req has a method Check() error, fn sees only requests that pass it.
 func (m Method[Req, Resp]) Serve(s *Server, fn func(ctx context.Context, from Peer, req Req) (Resp, error)) {
-	s.Bulk("POST /rpc/"+m.Name, m.Callers, func(w http.ResponseWriter, r *http.Request, from Peer) error {
+	route := s.Bulk
+	if m.Unlisted {
+		route = s.toNodes
+	}
+	route("POST /rpc/"+m.Name, m.Callers, func(w http.ResponseWriter, r *http.Request, from Peer) error {
 		var req Req
 		exchange := w.(*response)
 		if exchange.untrusted {

@@ -35,7 +35,7 @@ type Server struct {
 	// Observe, if set, is shown each call as it arrives, and then how it ended. The simulation's checkers use it.
 	Observe func(req any) (ended func(error))
 
-	config     *cluster.Config
+	config     *cluster.Live
 	identity   *auth.Identity
 	tokens     *auth.Tokens
 	log        *slog.Logger
@@ -49,10 +49,13 @@ type Server struct {
 }
 
 // NewServer makes a server with no handlers.
-func NewServer(config *cluster.Config, identity *auth.Identity, tokens *auth.Tokens, log *slog.Logger) *Server {
+func NewServer(identity *auth.Identity, tokens *auth.Tokens, log *slog.Logger) *Server {
+	limitOf := func(name string) cluster.Limit { return identity.Cluster.Now().Limit(name) }
 	return &Server{
-		config: config, identity: identity, tokens: tokens, log: log, mux: http.NewServeMux(), public: map[string]auth.Scope{},
-		versionLog: rate.Sometimes{Interval: time.Minute}, limiter: limiter{limitOf: config.Limit}, places: places{taken: map[account]int{}},
+		config: identity.Cluster, identity: identity, tokens: tokens, log: log,
+		mux: http.NewServeMux(), public: map[string]auth.Scope{},
+		versionLog: rate.Sometimes{Interval: time.Minute}, limiter: limiter{limitOf: limitOf},
+		places:     places{taken: map[account]int{}},
 		readers:    newBudget(readersBudget, readersShare).withSpare(),
 		admin:      newBudget(readersShare, readersShare),
 		monitoring: newBudget(2*metricsShare, metricsShare),
@@ -63,6 +66,19 @@ func NewServer(config *cluster.Config, identity *auth.Identity, tokens *auth.Tok
 
 // Bulk serves a ServeMux pattern to nodes with one of the given roles.
 func (s *Server) Bulk(pattern string, callers []cluster.Role, fn func(http.ResponseWriter, *http.Request, Peer) error) {
+	s.toNodes(pattern, callers, func(w http.ResponseWriter, r *http.Request, from Peer) error {
+		// Asked at each request, since a connection can outlast the map that let it in.
+		if err := s.identity.Listed(from); err != nil {
+			return Errorf(http.StatusForbidden, "%w", err)
+		}
+		return fn(w, r, from)
+	})
+}
+
+// toNodes is Bulk for all that have a node's certificate, whether or not the cluster's map lists them.
+func (s *Server) toNodes(
+	pattern string, callers []cluster.Role, fn func(http.ResponseWriter, *http.Request, Peer) error,
+) {
 	s.handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
 		from, ok := auth.PeerOf(r.TLS)
 		if !ok {

@@ -49,7 +49,8 @@ func TestAWorkersPlacesAtAKeeperDoNotGrowWithItsSlots(t *testing.T) {
 	p := newPair(t)
 	p.server.identity = p.identity("keeper")
 	p.server.config.Node("worker").MaxSlots = 10_000
-	if most := p.server.quotasOf(Peer{Name: "worker", Location: "ridgeway"}, 1)[0].most; most > storePlaces {
+	if most := p.server.quotasOf(
+		p.config.Node("worker"), Peer{Name: "worker", Location: "ridgeway"}, 1)[0].most; most > storePlaces {
 		t.Skipf("expected to fail: one key may hold %d places", most)
 	}
 }

@@ -76,6 +76,8 @@ type installation struct {
 	spec   cluster.Program
 	spaces workspaces
 	doubts []string
+	// refusal, if set, says why this machine may not run the program.
+	refusal error
 	// simulated says that a function stands in for the program, so there are no files.
 	simulated bool
 	reading   sync.Mutex
@@ -86,6 +88,9 @@ type installation struct {
 
 // look returns the build that is installed now.
 func (in *installation) look() (*build, error) {
+	if in.refusal != nil {
+		return nil, in.refusal
+	}
 	if in.simulated {
 		in.last.CompareAndSwap(nil, &build{id: "simulated"})
 		return in.last.Load(), nil

@@ -30,6 +30,7 @@ const (
 // A task is what a program is run on.
 type task struct {
 	program.Frame
+	installation *installation // see installationFor
 	// space is its workspace, if a process is started for it alone.
 	space *workspace
 	// dir is its own directory in scratch, for its inputs and its output. One that needs none may have none.
@@ -53,7 +54,7 @@ func (w *worker) gather(ctx context.Context, l *lease, job protocol.Job, t *task
 	if err := w.fetchFiles(ctx, l, job.Files, t); err != nil {
 		return err
 	}
-	inputs := w.inputsOnDisk(job)
+	inputs := w.inputsOnDisk(job, t)
 	if len(inputs) == 0 {
 		if t.Data, err = w.fetchToMemory(ctx, l, onlyInput(job)); err != nil {
 			return err
@@ -76,8 +77,11 @@ func onlyInput(job protocol.Job) protocol.Input {
 }
 
 // inputsOnDisk is those that the program gets by their paths. With none, it gets its frame's bytes.
-func (w *worker) inputsOnDisk(job protocol.Job) []protocol.Input {
-	spec := w.node.Config.Now().Programs[job.Program]
+func (w *worker) inputsOnDisk(job protocol.Job, t *task) []protocol.Input {
+	var spec cluster.Program
+	if in := w.programs.installationFor(t, job.Program); in != nil {
+		spec = in.spec
+	}
 	if len(job.Inputs) == 0 && (spec.Mentions(cluster.InputVariable) || spec.Mentions(cluster.InputListVariable)) {
 		return []protocol.Input{onlyInput(job)}
 	}
@@ -86,7 +90,7 @@ func (w *worker) inputsOnDisk(job protocol.Job) []protocol.Input {
 
 // makeDirs gives a task its place in scratch.
 func (p *programs) makeDirs(name string, t *task, hasInputs bool) (err error) {
-	switch in := p.allowed[name]; {
+	switch in := p.installationFor(t, name); {
 	case p.scratch == nil || in == nil:
 	case !in.spec.Resident && !in.spec.Shared:
 		if t.space, err = in.spaces.take(p.scratch); err == nil {
@@ -102,7 +106,7 @@ func (p *programs) makeDirs(name string, t *task, hasInputs bool) (err error) {
 func (p *programs) removeDirs(name string, t *task) {
 	var err error
 	if t.space != nil {
-		err = p.allowed[name].spaces.release(p.scratch, t.space, t.process != nil && t.process.gone)
+		err = p.installationFor(t, name).spaces.release(p.scratch, t.space, t.process != nil && t.process.gone)
 	} else if t.dir != "" {
 		err = workdir.RemoveAll(t.dir)
 	}

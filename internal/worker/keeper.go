@@ -33,14 +33,18 @@ type contact struct {
 
 var errNews = errors.New("the worker has news")
 
+func (w *worker) keepers() []*cluster.Node {
+	return w.node.Config.Select(w.node.Self.Location, cluster.Keeper)
+}
+
 // talk keeps the worker with one keeper of its site until ctx ends.
 func (w *worker) talk(ctx context.Context) error {
 	self, config := w.node.Self, w.node.Config
-	keepers := config.Select(self.Location, cluster.Keeper)
+	keepers := w.keepers()
 	var background sync.WaitGroup
 	defer background.Wait()
 	better := make(chan *cluster.Node, 1)
-	background.Go(func() { w.compare(ctx, keepers, better) })
+	background.Go(func() { w.compare(ctx, better) })
 
 	place := slices.IndexFunc(config.Select(self.Location, cluster.Worker), func(n *cluster.Node) bool { return n.Name == self.Name })
 	next := keepers[max(place, 0)%len(keepers)]
@@ -48,7 +52,7 @@ func (w *worker) talk(ctx context.Context) error {
 	var untried []*cluster.Node
 	for ctx.Err() == nil {
 		if err := w.poll(ctx, next); err != nil {
-			next, untried = w.failOver(ctx, next, err, untried, keepers)
+			next, untried = w.failOver(ctx, next, err, untried, w.keepers())
 			continue
 		}
 		if old := last; old != nil && old != next {
@@ -65,7 +69,7 @@ func (w *worker) talk(ctx context.Context) error {
 		default:
 		}
 	}
-	w.leave(context.WithoutCancel(ctx), last, keepers)
+	w.leave(context.WithoutCancel(ctx), last, w.keepers())
 	return nil
 }
 
@@ -163,10 +167,10 @@ func (w *worker) leave(ctx context.Context, last *cluster.Node, keepers []*clust
 
 // compare looks at one other keeper now and then, and proposes it if it is the
 // better one. Workers look at different moments, so they do not move as a herd.
-func (w *worker) compare(ctx context.Context, keepers []*cluster.Node, better chan<- *cluster.Node) {
-	for len(keepers) > 1 && clock.Sleep(ctx, compareEvery/2+rand.N(compareEvery)) {
-		mine := w.keeper.Load()
-		if mine == nil {
+func (w *worker) compare(ctx context.Context, better chan<- *cluster.Node) {
+	for clock.Sleep(ctx, compareEvery/2+rand.N(compareEvery)) {
+		mine, keepers := w.keeper.Load(), w.keepers()
+		if mine == nil || len(keepers) < 2 {
 			continue
 		}
 		other := keepers[(slices.Index(keepers, mine.node)+1+rand.N(len(keepers)-1))%len(keepers)]

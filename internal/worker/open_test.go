@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"testing"
+	"time"
 )
 
 // TestAFunctionThatExitsInAContainerHasNoOutput is expected to fail: see journal/bug-869-an-exit-passed-for-an-output.md.
@@ -24,7 +25,7 @@ func TestAFunctionThatExitsInAContainerHasNoOutput(t *testing.T) {
 // TestAStoppedTaskOfASharedGoProgramEndsBeforeItsNeighbour is expected to fail: see journal/bug-875-a-shared-task-outlived-its-timeout.md.
 func TestAStoppedTaskOfASharedGoProgramEndsBeforeItsNeighbour(t *testing.T) {
 	p, pid := sharing(t)
-	p.deadline = 0
+	p.deadline = func() time.Duration { return 0 }
 	ctx, cancel := context.WithCancel(t.Context())
 	defer hold(ctx, t, p)() // until then the task ends only with its process
 	defer hold(t.Context(), t, p)()

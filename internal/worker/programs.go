@@ -32,29 +32,31 @@ const (
 
 // programs runs those that the worker's own configuration allows.
 type programs struct {
-	allowed   map[string]*installation
-	env       []string
-	sandbox   *sandbox.Sandbox
-	scratch   *scratch      // nil in a simulation
-	signals   atomic.Uint64 // see hearSignals
-	maxOutput func(program string) int64
-	deadline  time.Duration // the cluster's
-	log       *slog.Logger
-	standIn   func(context.Context, string, program.Frame) ([]byte, error) // see node.Env
+	node          *node.Node
+	installations atomic.Pointer[map[string]*installation] // see allowed
+	env           []string
+	sandbox       *sandbox.Sandbox
+	scratch       *scratch      // nil in a simulation
+	signals       atomic.Uint64 // see hearSignals
+	maxOutput     func(program string) int64
+	deadline      func() time.Duration // the cluster's
+	log           *slog.Logger
+	standIn       func(context.Context, string, program.Frame) ([]byte, error) // see node.Env
 	// installed is in every heartbeat, which must not wait under mu for a program to start.
 	installed atomic.Pointer[map[string]string]
 
-	mu     sync.Mutex
-	idle   map[string][]*resident    // by program; the last used last
-	shared map[string]*sharedProcess // by program
+	mu          sync.Mutex
+	everAllowed []*installation
+	idle        map[string][]*resident    // by program; the last used last
+	shared      map[string]*sharedProcess // by program
 }
 
 func newPrograms(n *node.Node) *programs {
 	p := &programs{
-		allowed:   map[string]*installation{},
+		node:      n,
 		env:       append(sandbox.Environ(), "BUTTERFLY_SITE="+n.Self.Location, "BUTTERFLY_WORKER="+n.Self.Name),
-		maxOutput: n.Config.Now().MaxOutput,
-		deadline:  n.Config.Now().Deadline,
+		maxOutput: func(name string) int64 { return n.Config.Now().MaxOutput(name) },
+		deadline:  func() time.Duration { return n.Config.Now().Deadline },
 		log:       n.Log,
 		standIn:   n.Env.RunProgram,
 		idle:      map[string][]*resident{},
@@ -63,17 +65,9 @@ func newPrograms(n *node.Node) *programs {
 	if p.standIn == nil {
 		p.sandbox = newSandbox(n)
 	}
-	assumed := map[string]string{} // so that the first look reports those that are missing
-	for name, spec := range n.Config.Now().Programs {
-		in := &installation{name: name, spec: spec, simulated: p.standIn != nil}
-		if !in.simulated {
-			in.doubts = Doubts(spec)
-		}
-		in.spaces.source = p.newSource(n, spec)
-		p.allowed[name], assumed[name] = in, ""
-	}
-	p.installed.Store(&assumed)
-	p.look()
+	p.installations.Store(new(map[string]*installation))
+	p.installed.Store(new(map[string]string))
+	p.allow(n.Config.Now().Programs)
 	return p
 }
 
@@ -112,13 +106,22 @@ func slurmSpool(credential string) string {
 	return filepath.Dir(job)
 }
 
-// checkConfined fails if a program would have the worker's key, and the cluster file does not allow that.
+// checkConfined fails if any program fails checkConfinement.
 func (p *programs) checkConfined() error {
-	for name, in := range p.allowed {
-		if !in.simulated && !in.spec.Unconfined && p.sandbox.Kind == sandbox.None {
-			return fmt.Errorf("this machine has no sandbox, so programs could read the worker's key: "+
-				"turn on user namespaces or Landlock, or accept that with programs.%s.unconfined in the cluster file", name)
+	for _, in := range p.allowed() {
+		if err := p.checkConfinement(in); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// checkConfinement fails if a program would have the worker's key, and the cluster file does not allow that.
+func (p *programs) checkConfinement(in *installation) error {
+	if !in.simulated && !in.spec.Unconfined && p.sandbox.Kind == sandbox.None {
+		return fmt.Errorf("this machine has no sandbox, so programs could read the worker's key: "+
+			"turn on user namespaces or Landlock, or accept that with programs.%s.unconfined in the cluster file",
+			in.name)
 	}
 	return nil
 }
@@ -144,7 +147,7 @@ func (p *programs) offered() map[string]string { return *p.installed.Load() }
 // look brings what is offered up to date with what is installed.
 func (p *programs) look() {
 	before, installed := p.offered(), map[string]string{}
-	for name, in := range p.allowed {
+	for name, in := range p.allowed() {
 		b, err := in.look()
 		old, was := before[name]
 		if err != nil {
@@ -172,9 +175,7 @@ func (p *programs) maintain(ctx context.Context) {
 		if p.standIn == nil {
 			family.Sweep()
 		}
-		for _, in := range p.allowed {
-			in.spaces.trim()
-		}
+		p.trimWorkspaces()
 	}
 }
 
@@ -207,7 +208,7 @@ func (p *programs) retire(after time.Duration) {
 // A program reads its files at moments that the worker cannot see, so whatever
 // it made while they changed is thrown away.
 func (p *programs) runBuild(ctx context.Context, name, wanted string, t *task) (output []byte, id string, err error) {
-	in := p.allowed[name]
+	in := p.installationFor(t, name)
 	if in == nil {
 		return nil, "", fmt.Errorf("%w: program %.80q is not in this worker's configuration", errEnvironment, name)
 	}
@@ -230,7 +231,7 @@ func (p *programs) runBuild(ctx context.Context, name, wanted string, t *task) (
 
 // runInTime is run, within the program's timeout if it has one.
 func (p *programs) runInTime(ctx context.Context, name string, t *task) ([]byte, error) {
-	timeout := p.allowed[name].spec.Timeout
+	timeout := p.installationFor(t, name).spec.Timeout
 	if timeout == 0 {
 		return p.run(ctx, name, t)
 	}
@@ -245,7 +246,7 @@ func (p *programs) runInTime(ctx context.Context, name string, t *task) ([]byte,
 
 // run gives a task to a program, and returns its output.
 func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error) {
-	in := p.allowed[name]
+	in := p.installationFor(t, name)
 	if t.Parameters == nil {
 		t.Parameters = map[string]string{} // so that programs see {}, not null
 	}

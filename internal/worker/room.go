@@ -29,7 +29,7 @@ func (w *worker) fitsAlone(ctx context.Context, l *lease, job protocol.Job, t *t
 	if err != nil || disk.blocks == 0 {
 		return true
 	}
-	needed, inputs := int64(0), w.inputsOnDisk(job)
+	needed, inputs := int64(0), w.inputsOnDisk(job, t)
 	if t.process != nil {
 		needed = t.process.blocksAtFailure.Load()
 	}

@@ -42,7 +42,7 @@ func (p *programs) runShared(ctx context.Context, in *installation, t *task) ([]
 	began := time.Now()
 	due, timed := ctx.Deadline()
 	if !timed {
-		due = began.Add(p.deadline)
+		due = began.Add(p.deadline())
 	}
 	// A task that waits for the program to load may be late for that alone. To replace the program then would make the next one late too.
 	p.mu.Lock()

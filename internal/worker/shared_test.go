@@ -137,7 +137,7 @@ func TestASharedProgramThatIsSlowToDieHoldsUpNothingElse(t *testing.T) {
 // A goroutine cannot be killed, so only its process's end stops it.
 func TestASharedProgramThatKeepsAStoppedTaskIsReplaced(t *testing.T) {
 	p, pid := sharing(t)
-	p.deadline = 0
+	p.deadline = func() time.Duration { return 0 }
 	ctx, cancel := context.WithCancel(t.Context())
 	defer hold(ctx, t, p)()
 	finishNeighbour, first := hold(t.Context(), t, p), pid()
@@ -153,15 +153,15 @@ func TestASharedProgramThatKeepsAStoppedTaskIsReplaced(t *testing.T) {
 // Bug 898: each new process's load made a task late, and so had that process replaced in turn.
 func TestATaskThatWaitedForItsProgramToLoadHasLongerToEnd(t *testing.T) {
 	p, pid := sharing(t)
-	p.deadline = 3 * time.Second
+	p.deadline = func() time.Duration { return 3 * time.Second }
 	began := time.Now()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer hold(ctx, t, p)()
 	first := pid()
 	cancel()
-	time.Sleep(p.deadline)
+	time.Sleep(p.deadline())
 	eventually(t, "another process answers", func() bool { return pid() != first })
-	if took := time.Since(began); took < 2*p.deadline {
+	if took := time.Since(began); took < 2*p.deadline() {
 		t.Errorf("the process was replaced after %s", took)
 	}
 }

@@ -93,6 +93,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.Serve(ctx, w.ready) })
 	group.Go(func() error { w.programs.maintain(ctx); return nil })
+	group.Go(func() error { w.programs.followMap(ctx); return nil })
 	group.Go(func() error { return w.talk(ctx) })
 	return group.Wait()
 }

@@ -88,7 +88,7 @@ func TestARunIsPurgedOnlyIfItMetWhatEveryKeeperDemands(t *testing.T) {
 	u.expect(0, "run undelete 7 --site corbel")
 
 	// It comes to demand tape during the check.
-	restart(added, nil)
+	restart(added, &disk)
 	duringCheck.Store(new(func() {
 		restart(added, &tape)
 		u.expect(0, "run undelete 7 --site corbel") // a write, by which Corbel's keeper has seen the ledger's list
@@ -98,11 +98,11 @@ func TestARunIsPurgedOnlyIfItMetWhatEveryKeeperDemands(t *testing.T) {
 		return check(duringCheck.Load() == nil, "the archive was not read")
 	})
 
-	// The only keeper that names an archive is in no other keeper's file. It is heeded until it is revoked.
+	// The only keeper that names tape is not in Corbel's file. It is heeded until the map is without it.
 	restart(corbel, nil, added...)
-	u.eventually(exitRefused, "run delete 7 --site corbel", "names an archive on tape", "butterfly revoke "+added[0].Name)
+	u.eventually(exitRefused, "run delete 7 --site corbel", "names an archive on tape", "butterfly cluster apply")
 	must(0, u.StopNode(added[0].Name))
-	u.eventually(0, "revoke "+added[0].Name+" --site corbel")
+	u.expect(0, "cluster apply --site corbel "+u.ConfigPath(), "- archive.url")
 	u.eventually(0, "run delete 7 --site corbel")
 	u.expect(0, "run delete 7 --now --site corbel", "for good")
 }

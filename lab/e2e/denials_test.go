@@ -192,7 +192,7 @@ func TestAKeeperThatWasAddedWithStoresShowsNoRunAsEmpty(t *testing.T) {
 
 	o, url := s.outsider(), "https://"+added[0].Addr+"/v1/"
 	until(t, func() error {
-		status, answer := o.ask(http.MethodGet, url+"status", nil)
+		status, answer := o.ask(http.MethodGet, "https://"+added[0].Addr+"/healthz", nil)
 		return check(status == http.StatusOK, string(answer))
 	})
 	for _, path := range []string{"runs/1/catalog", "runs/1/bundles", "runs/1/streams/s000/frames", "runs/1/streams/s000/frames/0"} {
@@ -204,7 +204,7 @@ func TestAKeeperThatWasAddedWithStoresShowsNoRunAsEmpty(t *testing.T) {
 		t.Errorf("an end that is too short is answered %d: %s", status, answer)
 	}
 
-	s.restart(cluster.Store)
+	s.restart(cluster.Store, cluster.Keeper)
 	until(t, func() error {
 		status, answer := o.ask(http.MethodGet, url+"runs/1/streams/s000/frames", nil)
 		return check(status == http.StatusOK && bytes.Count(answer, []byte("\n")) == 2, string(answer))

@@ -28,9 +28,9 @@ func TestAKeeperLearnsThatItsClusterFileIsOutOfDate(t *testing.T) {
 	s.edit(func(c *cluster.Config) { c.Nodes = append(c.Nodes, added) })
 	s.start(added)
 	s.restart(cluster.Buffer)
-	s.atBothSites(0, "status", "The cluster files differ", "has corbel-store-1")
+	s.atBothSites(0, "status", "The cluster files differ", "readout-buffer-0 has changes that were never applied")
 
-	// The store is removed again. The buffer's file still has it, but is now the older.
+	// The store was never in the map, so it has nothing.
 	s.kill(added)
 	s.edit(func(c *cluster.Config) { c.Nodes = c.Nodes[:len(c.Nodes)-1] })
 	s.restart(cluster.Keeper)
@@ -50,7 +50,7 @@ func TestAKeeperThatRestartsWithAnOldClusterFileKnowsIt(t *testing.T) {
 		c.Nodes = slices.DeleteFunc(c.Nodes, func(n *cluster.Node) bool { return n == missed })
 	})
 	s.restart(cluster.Keeper)
-	s.atBothSites(0, "status", "The cluster files differ", "has corbel-store-1")
+	s.atBothSites(0, "status", "The cluster files differ", "corbel-store-1 cannot be removed")
 }
 
 func TestARefusalBeyondTheEndIsShownAsALoss(t *testing.T) {

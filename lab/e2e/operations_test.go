@@ -82,7 +82,7 @@ func TestReplacingAStore(t *testing.T) {
 	s.verify(adding, draining, removing)
 }
 
-func TestAKeeperThatLacksNewStoresDeniesNoFile(t *testing.T) {
+func TestAKeeperThatHasNotHeardANewStoreDeniesNoFile(t *testing.T) {
 	shape := leanShape()
 	shape.Sites[0].Stores = 2
 	var added *cluster.Node
@@ -103,13 +103,12 @@ func TestAKeeperThatLacksNewStoresDeniesNoFile(t *testing.T) {
 	}
 	answers(http.StatusNotFound)
 	s.edit(func(c *cluster.Config) { c.Nodes = append(c.Nodes, added) })
-	s.start(added)
-	s.restart(cluster.Store)
-	for range 10 { // a store that has just restarted would be reason enough
+	s.expect(0, s.applying(""))
+	for range 10 { // the store may have been reached by others
 		answers(http.StatusServiceUnavailable)
 		time.Sleep(300 * time.Millisecond)
 	}
-	s.restart(cluster.Keeper)
+	s.start(added)
 	answers(http.StatusNotFound)
 }
 
@@ -153,10 +152,10 @@ func TestRenewingRestartingAndRebuilding(t *testing.T) {
 		// Until it has a store to fill, `verify` names what the site lacks. New keepers
 		// answer only once one of their stores does, so one is up, but draining.
 		stores := s.Config.Select(local.Corbel, cluster.Store)
-		s.edit(func(*cluster.Config) { stores[0].Draining = true })
+		s.apply(func(*cluster.Config) { stores[0].Draining = true })
 		s.start(slices.DeleteFunc(s.at(local.Corbel), func(n *cluster.Node) bool { return n == stores[1] })...)
 		s.expect(exitUnfinished, "verify 1", "runs/1/streams/s000/frames/0: corbel has no good copy", "repair copies it from the other site")
-		s.edit(func(*cluster.Config) { stores[0].Draining = false })
+		s.apply(func(*cluster.Config) { stores[0].Draining = false })
 
 		// The rebuild proper: the stores come last, and nothing is restarted for them.
 		rest := slices.DeleteFunc(s.at(local.Corbel), func(n *cluster.Node) bool { return n.Role == cluster.Store })

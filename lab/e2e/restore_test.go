@@ -47,8 +47,8 @@ func TestAKeeperWithAnOldFileKnowsOfTheArchive(t *testing.T) {
 	restartRidgeway(&cluster.Archive{URL: "https://127.0.0.1:1/raw", DiskOnly: true})
 	u.eventually(0, "run list --site corbel", "run 6: not checked")
 	u.expect(exitRefused, "run delete 6 --now --site corbel", "without a look at the archive")
-	u.eventually(exitRefused, "run delete 7 --site corbel", "names an archive")
-	u.expect(exitRefused, "run delete 7 --force --site corbel", "names an archive")
+	u.eventually(exitRefused, "run delete 7 --site corbel", "is not safe in the archive")
+	u.expect(exitRefused, "run delete 7 --force --site corbel", "is not safe in the archive")
 
 	restartRidgeway(nil)
 	u.eventually(0, "run delete 7 --site corbel")
@@ -61,9 +61,8 @@ func TestAKeeperWithAnOldFileKnowsOfTheArchive(t *testing.T) {
 	u.each(local.Corbel, cluster.Keeper, u.StartNode)
 	u.eventually(exitRefused, "run delete 7 --site ridgeway", "names an archive on disk")
 	restartRidgeway(&cluster.Archive{URL: "https://127.0.0.1:1/raw"})
-	u.eventually(exitRefused, "run delete 7 --site corbel", "names an archive on tape")
-	// It may as well be Ridgeway's file that is the older, so neither deletes until they agree.
-	u.eventually(exitRefused, "run delete 7 --site ridgeway", "names an archive on disk")
+	u.eventually(exitRefused, "run delete 7 --site corbel", "is not safe in the archive")
+	u.eventually(exitRefused, "run delete 7 --site ridgeway", "is not safe in the archive")
 	u.each(local.Corbel, cluster.Keeper, u.StopNode)
 	u.each(local.Corbel, cluster.Keeper, u.StartNode)
 	u.eventually(exitRefused, "run delete 7 --site ridgeway", "is not safe in the archive")

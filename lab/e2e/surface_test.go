@@ -21,19 +21,20 @@ import (
 // An outsider speaks plain HTTPS, and unlike package client never asks twice.
 type outsider struct {
 	user
-	http *http.Client
+	http   *http.Client
+	bearer string
 }
 
 func (u user) outsider() outsider {
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: must(auth.LoadCA(auth.CAPath(u.Config)))}, ForceAttemptHTTP2: true}
 	u.t.Cleanup(transport.CloseIdleConnections)
-	return outsider{u, &http.Client{Transport: transport, Timeout: hangLimit}}
+	return outsider{u, &http.Client{Transport: transport, Timeout: hangLimit}, u.Info().Token}
 }
 
 // ask gives the status 0 if there was no whole answer.
 func (o outsider) ask(method, url string, body []byte) (status int, answer []byte) {
 	req := must(http.NewRequest(method, url, bytes.NewReader(body)))
-	req.Header.Set("Authorization", "Bearer "+o.Info().Token)
+	req.Header.Set("Authorization", "Bearer "+o.bearer)
 	resp, err := o.http.Do(req)
 	if err == nil {
 		defer resp.Body.Close()

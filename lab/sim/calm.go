@@ -26,7 +26,7 @@ func (w *world) unfinished() *Violation {
 			return v
 		}
 	}
-	var v *Violation
+	v := w.mapsAgree()
 	for _, r := range w.runs { // all of them, so that they are finished together
 		v = cmp.Or(v, w.runFinished(r))
 	}

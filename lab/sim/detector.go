@@ -146,6 +146,7 @@ func (w *world) offer(s *stream, key frame.Key, data []byte) {
 		p.checkRemembered(key, data)
 	case status == http.StatusServiceUnavailable:
 		w.refused(s, key)
+	case status == http.StatusNotFound && w.followMove(s, p):
 	case status != 0 && s.buffer.hampered < closeOf(key.N):
 		w.broken(6, "%s answers %s with %v", p.Name, key, err)
 	}

@@ -217,6 +217,7 @@ func (w *world) destroy(f Fault, hit []*machine, old map[*machine]disks) {
 	for _, m := range hit {
 		if f.Kind == Wipe {
 			must(os.RemoveAll(m.Dir))
+			m.savedMap = nil
 		}
 		w.damage.disks[m] = m.disks.afterPowerCut(0)
 		for slot, v := range m.disks {

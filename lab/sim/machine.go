@@ -13,6 +13,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/buffer"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/clustermap"
 	"github.com/halcyon-daq/butterfly/internal/keeper"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -36,8 +37,9 @@ type machine struct {
 	*cluster.Node
 	world           *world
 	location, index int
-	disks           disks    // of a buffer or a store
-	life            *process // nil while it is down
+	disks           disks           // of a buffer or a store
+	life            *process        // nil while it is down
+	savedMap        *clustermap.Map // stands for the file on its disks
 
 	// Faults may overlap, so each of these counts the ones in force.
 	down, dark, paused, isolated, full, slow int
@@ -72,6 +74,7 @@ func (m *machine) fill() (share float64) {
 type process struct {
 	*machine
 	lockstep.Process
+	node      *node.Node
 	terminate context.CancelFunc // SIGTERM
 	listener  *listener
 	conns     map[*conn]bool
@@ -126,6 +129,12 @@ func (p *process) main(ctx context.Context) error {
 	// These two measure the real machine, which no seed decides.
 	n.Metrics.Unregister(collectors.NewGoCollector())
 	n.Metrics.Unregister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	p.node = n
+	must(n.Maps.Take(p.savedMap))
+	go n.Gossip.Run(ctx)
+	if p.Dir != "" {
+		go n.Config.Follow(ctx, func(*cluster.Config) { p.savedMap, _ = n.Maps.Current() })
+	}
 	switch p.Role {
 	case cluster.Buffer:
 		return buffer.Run(ctx, n)

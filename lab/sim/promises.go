@@ -202,7 +202,7 @@ func (s *stream) outlasts(hit []*machine) frame.Set {
 // noteDamagedBuffers notes what a stream's buffers may have forgotten, and which pins have gone with their frames.
 func (w *world) noteDamagedBuffers(s *stream, hit []*machine) {
 	for _, m := range s.takers {
-		if !slices.Contains(hit, m) || m != s.buffer && !w.Standby {
+		if !slices.Contains(hit, m) || m != s.buffer && !w.Standby && w.Changes == nil {
 			continue
 		}
 		s.forgotten = frame.Span(0, w.closedBy(w.now()))

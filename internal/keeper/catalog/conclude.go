@@ -170,10 +170,10 @@ func (v *View) Lacking(name frame.Series, stores []*cluster.Node) (lacking []*cl
 	}
 	for i, withRoom := 0, 0; i < len(stores) && withRoom < recordCopies; i++ {
 		store := stores[(name.Run+uint64(i))%uint64(len(stores))]
-		if g := v.byNode[store].Gauges; g.Used < g.Capacity { // a full one may be unable to write it
+		if g := v.Source(store).Gauges; g.Used < g.Capacity { // a full one may be unable to write it
 			withRoom++
 		}
-		if !s.recordAt(v.byNode[store]).Equal(s.record) {
+		if !s.recordAt(v.Source(store)).Equal(s.record) {
 			lacking = append(lacking, store)
 		}
 	}

@@ -91,7 +91,7 @@ func TestASavedFrameIsAloneWithoutItsPin(t *testing.T) {
 
 func TestABufferWithoutAStreamMustStayForItsPins(t *testing.T) {
 	s := pinned(t)
-	s.Buffer("s").Streams = nil
+	s.config.Node("buffer").Streams = nil
 	s.boots["buffer"]++
 	s.owes(1, Debt{Sites: atCorbel(SiteDebt{Frames: 1}), Left: map[string]int{"buffer": 1}})
 }

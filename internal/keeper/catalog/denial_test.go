@@ -16,6 +16,7 @@ func withStandby(t *testing.T) *scene {
 	standby := &cluster.Node{Name: "standby", Location: cluster.Readout, Role: cluster.Buffer}
 	s.config.Nodes, s.config.StandbyCount = append(s.config.Nodes, standby), 1
 	s.View, s.nodes["standby"], s.boots["standby"] = NewView(s.config, s.site), inventory.New(), 1
+	s.mapped(1, "buffer", "standby")
 	s.gauges = map[string]inventory.Gauges{"buffer": witnessToAll, "standby": witnessToAll}
 	return s
 }

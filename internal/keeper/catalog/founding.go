@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -54,7 +55,7 @@ func (f *Founding) Miss(n *cluster.Node) {
 }
 
 func (f *Founding) note(n *cluster.Node, s stamp) {
-	if before, asked := f.stamps[n]; asked && before == s {
+	if before, asked := f.stamps[n]; asked && before == s || !slices.Contains(f.sources, n) {
 		return
 	}
 	f.stamps[n] = s
@@ -107,6 +108,12 @@ func (f *Founding) HearLedger(i inventory.Incarnation) {
 	if !f.certain && f.allAsked() && slices.Contains(f.OnDisks(), i) {
 		f.Confirm(i)
 	}
+}
+
+// SetMachines names the buffers and stores of a new map.
+func (f *Founding) SetMachines(machines []*cluster.Node) {
+	f.sources = machines
+	maps.DeleteFunc(f.stamps, func(n *cluster.Node, _ stamp) bool { return !slices.Contains(machines, n) })
 }
 
 func (f *Founding) allAsked() bool { return len(f.stamps) == len(f.sources) }

@@ -52,9 +52,6 @@ func (s *interner[T]) intern(value T) *T {
 // an earlier life: half an inventory must not look like a damaged disk.
 func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 	v.started = cmp.Or(v.started, asked)
-	if u.Setup != nil {
-		v.hearSetup(asked, from, *u.Setup)
-	}
 	if u.Boot != from.boot {
 		if from.boot != 0 {
 			v.ChangeAll()
@@ -87,6 +84,7 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 	// A store with no working disk has said that it has nothing, so there is no grace to wait out.
 	diskless := from.Role == cluster.Store && u.Gauges.Diskless()
 	v.setState(from, !diskless, diskless)
+	from.hearMap(asked, u)
 	from.Asked, from.tried, from.Gauges = asked, asked, u.Gauges
 	if !u.Gauges.Unread {
 		from.askedInFull = asked

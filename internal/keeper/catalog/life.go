@@ -75,7 +75,7 @@ func (v *View) Begin(record inventory.RunRecord) inventory.RunRecord {
 	if record.Sequence != 0 {
 		return record
 	}
-	record.Sequence, record.Layouts = v.NextSequence(), v.layouts()
+	record.Sequence = v.NextSequence()
 	if len(record.Streams) == 0 {
 		record.Patterns = []string{inventory.EveryStream}
 		record.Streams = slices.Sorted(slices.Values(v.config.Streams()))
@@ -109,12 +109,10 @@ func (v *View) NextRecord(id uint64, compared func(run uint64) bool) (next inven
 	case next.Settled:
 		return next, false
 	}
-	layouts := len(next.Layouts)
-	next.Layouts = inventory.Union(next.Layouts, v.layouts())
 	if next.Settled = v.Settled(id) && compared(id); next.Settled {
 		next.Unheard = inventory.Union(next.Unheard, v.unheardStores())
 	}
-	return next, next.Settled || len(next.Layouts) > layouts
+	return next, next.Settled
 }
 
 // unheardStores names, in order, the stores that cannot now say all that they have.
@@ -145,7 +143,7 @@ func (v *View) CheckNoNamesakes(frames []inventory.Extent, vouched bool) error {
 		return nil
 	case unseen >= 0:
 		return fmt.Errorf("%s is silent or has a disk out of service: "+
-			"bring that back, or take it out of the cluster file", v.sources[unseen].Name)
+			"bring that back, or apply a cluster file without it", v.sources[unseen].Name)
 	case !vouched:
 		return errors.New("a disk that is out of its machine may have such: if none is to return, force the deletion")
 	}

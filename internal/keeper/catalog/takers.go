@@ -28,15 +28,20 @@ func (v *View) firstTaker(stream string) *Source {
 	return nil
 }
 
-// StreamsOf lists the streams that a buffer takes, as its own or as a standby, in order.
+// StreamsOf lists the streams that a buffer takes, as its own or as a standby, or has ever taken, in order.
 func (v *View) StreamsOf(buffer string) (streams []string) {
 	for stream, takers := range v.takers {
 		if slices.ContainsFunc(takers, func(b *Source) bool { return b.Name == buffer }) {
 			streams = append(streams, stream)
 		}
 	}
+	for stream, takers := range v.config.Origin().EverTook {
+		if slices.Contains(takers, buffer) {
+			streams = append(streams, stream)
+		}
+	}
 	slices.Sort(streams)
-	return streams
+	return slices.Compact(streams)
 }
 
 // OnStandby names the standby of each stream that has lately sent frames to one.

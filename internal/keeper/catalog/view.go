@@ -13,6 +13,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -26,16 +27,19 @@ type View struct {
 	// Agreed, if it is set, picks those of some frames that the two sites are known to have with the same bytes. Inventories have only their names.
 	Agreed func(frame.Series, frame.Set) frame.Set
 
+	// OwnFile is the digest of the keeper's own cluster file.
+	OwnFile string
+
+	listed atomic.Pointer[[]*Source] // sources, for those who hold no lock
+
 	config  *cluster.Config
 	site    string
 	sources []*Source
 	byNode  map[*cluster.Node]*Source
-	buffers map[string]*Source // by stream
-	layout  uint64             // a digest of buffers
 	runs    map[uint64]*run
 	// takers has each stream's buffer, and then its standbys.
 	takers map[string][]*Source
-	// started is when the first question was sent, by when the keeper had read its cluster file.
+	// started is when the first question was sent.
 	started time.Time
 	// firstMiss is when a source first failed to answer.
 	firstMiss time.Time
@@ -72,10 +76,12 @@ type Source struct {
 	// askedInformed is as Asked, for a buffer's last answer, in any life, as one that both sites had informed.
 	askedInformed time.Time
 
-	// Strangers are the machines that its cluster file has and the keeper's lacks, if it read its file later, or if they are running.
-	Strangers []string
-	// otherStreams says that it takes other streams than the keeper's file gives it.
-	otherStreams bool
+	// Map is what it last went by.
+	Map inventory.MapInUse
+	// leavingFrom is the serial of a map since which it has been Leaving, or 0.
+	leavingFrom int64
+	// usedWhileLeaving is when a buffer that is Leaving was last heard to have taken a frame.
+	usedWhileLeaving time.Time
 
 	// CaughtUp says that, since the store started, a keeper has made sure that its site has the records of all that it had shown.
 	CaughtUp bool
@@ -143,33 +149,24 @@ type series struct {
 
 // NewView makes the view of a keeper at the given site, which has heard nothing yet.
 func NewView(config *cluster.Config, site string) *View {
-	v := &View{
-		config: config, site: site,
-		byNode: map[*cluster.Node]*Source{}, buffers: map[string]*Source{}, runs: map[uint64]*run{},
-	}
-	for _, n := range slices.Concat(config.Select("", cluster.Store), config.Select("", cluster.Buffer)) {
-		source := &Source{Node: n}
-		v.sources, v.byNode[n] = append(v.sources, source), source
-		for _, stream := range n.Streams {
-			v.buffers[stream] = source
-		}
-	}
-	v.setTakers(config.Takers())
-	v.layout = layoutOf(v.buffers)
+	v := &View{site: site, runs: map[uint64]*run{}}
+	v.SetMap(time.Time{}, config)
 	return v
 }
 
 // Site is the site whose view this is.
 func (v *View) Site() string { return v.site }
 
-// Sources lists every store, then every buffer.
-func (v *View) Sources() []*Source { return v.sources }
+// Sources lists every store, then every buffer. The list is never changed, and may be read without the view's lock.
+func (v *View) Sources() []*Source { return *v.listed.Load() }
 
-// Source finds a buffer or a store.
-func (v *View) Source(n *cluster.Node) *Source { return v.byNode[n] }
-
-// Buffer finds a stream's buffer, if it has one.
-func (v *View) Buffer(stream string) *Source { return v.buffers[stream] }
+// Source finds a buffer or a store. One that the view's map lacks has never answered.
+func (v *View) Source(n *cluster.Node) *Source {
+	if s := v.byNode[n]; s != nil {
+		return s
+	}
+	return &Source{Node: n}
+}
 
 // holder is a source's place among the holders, or -1.
 func (s *series) holder(source *Source) int {

@@ -23,6 +23,7 @@ type scene struct {
 	nodes  map[string]*inventory.Inventory
 	boots  map[string]uint64 // 0 while a node is down
 	gauges map[string]inventory.Gauges
+	maps   map[string]inventory.MapInUse
 }
 
 func newScene(t *testing.T, moreStores ...string) *scene {
@@ -57,7 +58,7 @@ func (s *scene) hear(nodes ...string) {
 			continue
 		}
 		u := s.nodes[source.Name].Since(0)
-		u.Gauges = s.gauges[source.Name]
+		u.Gauges, u.Map = s.gauges[source.Name], s.maps[source.Name]
 		if u.Boot = s.boots[source.Name]; u.Boot == 0 {
 			s.Miss(s.now, source)
 		} else {

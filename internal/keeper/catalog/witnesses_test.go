@@ -3,16 +3,20 @@ package catalog
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
-// says has a node tell what its cluster file said when it started.
-func (s *scene) says(node string, setup inventory.Setup) {
-	s.Hear(s.now, s.Source(s.config.Node(node)), inventory.Update{Boot: s.boots[node], More: true, Setup: &setup})
+// mapped has the keeper and all machines go by a map, under which some buffers have ever taken the stream.
+func (s *scene) mapped(serial int64, everTook ...string) {
+	origin := cluster.Origin{Serial: serial, EverTook: map[string][]string{"s": everTook}}
+	s.SetMap(s.now, s.config.Under(s.config, origin, s.config.Nodes[0]))
+	s.maps = map[string]inventory.MapInUse{}
+	for name := range s.nodes {
+		s.maps[name] = inventory.MapInUse{Serial: serial}
+	}
 }
 
 // restartKeeper keeps only the run's record, as the stores would.
@@ -29,20 +33,25 @@ func (s *scene) end(frames uint32) {
 	s.decide(1, record.WithEnd(frames))
 }
 
-func TestNothingIsLostWhileANewerClusterFileHasMoreMachines(t *testing.T) {
+// Bug 826.
+func TestNothingIsLostWhileAMachineMayHaveANewerMap(t *testing.T) {
+	const waits, lost = "known 2, 0-1 unknown", "known 2, 0 lost never_received, 1 lost destroyed"
 	for _, c := range []struct {
+		own   int64
 		node  string
-		age   time.Duration
+		its   inventory.MapInUse
 		want  string
 		whole int // outputs that are not lost
 	}{
-		{"buffer", time.Second, "known 2, 0-1 unknown", 1},
-		{"c1", time.Second, "known 2, 0-1 unknown", 1},
-		{"buffer", time.Hour, "known 2, 0 lost never_received, 1 lost destroyed", 0}, // the store has been removed since
+		{2, "buffer", inventory.MapInUse{Serial: 3}, waits, 1},
+		{2, "c1", inventory.MapInUse{Serial: 3}, waits, 1},
+		{0, "c1", inventory.MapInUse{Edited: "another file"}, waits, 1},
+		{2, "buffer", inventory.MapInUse{Serial: 1}, lost, 0},
 	} {
 		s := newScene(t)
+		s.mapped(c.own, "buffer")
 		s.after(5, "known 0")
-		s.says(c.node, inventory.Setup{Age: c.age, Machines: []string{"r0", "r9"}, Streams: s.config.Node(c.node).Streams})
+		s.maps[c.node] = c.its
 		s.has("buffer", frame.Released, 1)
 		s.Expect(stream.InPass(frame.Prompt), frame.SetOf(0))
 		s.after(60, c.want)
@@ -52,37 +61,29 @@ func TestNothingIsLostWhileANewerClusterFileHasMoreMachines(t *testing.T) {
 	}
 }
 
+// Bug 821.
 func TestABufferThatMayHaveTakenAStreamMustAnswer(t *testing.T) {
 	const waits, lost = "known 1, 0 unknown", "known 1, 0 lost never_received"
 	for name, c := range map[string]struct {
-		history func(s *scene, own, other *cluster.Node)
+		history func(s *scene)
 		want    string
 	}{
-		"it never did": {func(s *scene, _, _ *cluster.Node) { s.says("other", inventory.Setup{}); s.begin() }, lost},
-		"the stream moved there and back": {func(s *scene, own, other *cluster.Node) {
-			s.begin()
-			for range 2 {
-				own.Streams, other.Streams = other.Streams, own.Streams
-				s.restartKeeper()
-				s.hear()
-				s.begin()
-			}
+		"it never did":                    {func(*scene) {}, lost},
+		"the stream moved there and back": {func(s *scene) { s.mapped(3, "buffer", "other"); s.hear() }, waits},
+		"it goes by its own file":         {func(s *scene) { delete(s.maps, "other"); s.hear() }, waits},
+		"the run is older than the first map": {func(s *scene) {
+			s.MergeRun(1, inventory.RunRecord{Layouts: []uint64{7}})
 		}, waits},
-		"it goes by another file": {func(s *scene, _, _ *cluster.Node) { s.says("other", inventory.Setup{Streams: []string{"s"}}) }, waits},
-		"it did so until it restarted": {func(s *scene, _, _ *cluster.Node) {
-			s.says("other", inventory.Setup{Streams: []string{"s"}})
-			s.begin()
-			s.says("other", inventory.Setup{})
-		}, waits},
-		"this keeper has never heard it": {func(s *scene, _, _ *cluster.Node) { s.restartKeeper() }, waits},
+		"this keeper has never heard it": {(*scene).restartKeeper, waits},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, other := newScene(t), &cluster.Node{Name: "other", Location: cluster.Readout, Role: cluster.Buffer}
 			s.config.Nodes, s.nodes["other"], s.boots["other"] = append(s.config.Nodes, other), inventory.New(), 1
+			s.mapped(1, "buffer")
 			s.restartKeeper()
 			s.MergeRun(1, inventory.RunRecord{Streams: []string{"s"}})
 			s.hear()
-			c.history(s, s.config.Nodes[0], other)
+			c.history(s)
 			s.boots["other"] = 0
 			s.end(1)
 			s.after(60, c.want)

@@ -1,53 +1,43 @@
 package deletion
 
 import (
-	"context"
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/auth"
-	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// CheckFilesAgree refuses if some keeper demands what this one cannot check. Nothing says whose file is the newest.
+// theMap stands for the cluster's map among the names of keepers.
+const theMap = "the map"
+
+// CheckFilesAgree refuses if some keeper proposes an archive that the map lacks, and so nobody can check.
 func (p *Purger) CheckFilesAgree(guardians results.Guardians) error {
 	demands := p.Demands(guardians)
 	for _, name := range slices.Sorted(maps.Keys(demands)) {
-		if demands[name] == p.OwnArchive() {
-			continue
+		if demands[name] != p.OwnArchive() {
+			return wire.Errorf(http.StatusConflict, "the cluster file of %s names an archive %s, and the map "+
+				"does not: run `butterfly cluster apply` with the right file", name, demands[name])
 		}
-		cure := "restart every keeper with the same file"
-		if p.Config.Node(name) == nil {
-			cure += fmt.Sprintf(", or run `butterfly revoke %s` if that keeper has been removed", name)
-		}
-		return wire.Errorf(http.StatusConflict,
-			"the cluster file of %s names an archive %s, and that of %s does not: %s", name, demands[name], p.Self.Name,
-			cure)
 	}
 	return nil
 }
 
-// binding is the ledger's list with this keeper's present demands, and without the keepers that have left.
-// A keeper that our own file lacks may be newer than that file, so it counts until it is revoked too.
+// binding is what a deletion must meet: the map's demands, and those of the files that keepers propose in its place.
 func (p *Purger) binding(guardians results.Guardians) results.Guardians {
-	binding := results.Guardians{}
+	current, _ := p.Maps.Current()
+	binding := results.Guardians{theMap: {Archive: p.OwnArchive(), Grace: p.Config.Now().DeleteGrace}}
 	for name, g := range guardians {
-		revoked := p.Identity.Revocations.Check(auth.Credential{Name: name, Serial: g.Serial}) != nil
-		if p.Config.Node(name) != nil || !revoked {
+		if g.Epoch >= current.Epoch && p.Config.Node(name) != nil {
 			binding[name] = g
 		}
 	}
-	binding[p.Self.Name] = p.ownGuardian()
 	return binding
 }
 
-// Demands are the archives that a run must be in, by the keeper whose cluster file names each.
+// Demands are the archives that a run must be in, by who names each.
 func (p *Purger) Demands(guardians results.Guardians) map[string]string {
 	demands := map[string]string{}
 	for name, g := range p.binding(guardians) {
@@ -58,7 +48,7 @@ func (p *Purger) Demands(guardians results.Guardians) map[string]string {
 	return demands
 }
 
-// LongestGrace is the longest delete_grace in any keeper's cluster file. Nothing says whose file is the newest.
+// LongestGrace is the longest delete_grace that binds.
 func (p *Purger) LongestGrace(guardians results.Guardians) (longest time.Duration) {
 	for _, g := range p.binding(guardians) {
 		longest = max(longest, g.Grace)
@@ -66,34 +56,5 @@ func (p *Purger) LongestGrace(guardians results.Guardians) (longest time.Duratio
 	return longest
 }
 
-// OwnArchive is what this keeper's cluster file demands of a run before it is deleted, or is empty.
-func (p *Purger) OwnArchive() string {
-	switch a := p.Config.Now().Archive; {
-	case a == nil:
-		return ""
-	case a.DiskOnly:
-		return "on disk at " + a.URL
-	default:
-		return "on tape at " + a.URL
-	}
-}
-
-// ownGuardian is what the ledger's list should say of this keeper.
-func (p *Purger) ownGuardian() results.Guardian {
-	serial := p.Identity.Leaf().SerialNumber.Int64()
-	return results.Guardian{Archive: p.OwnArchive(), Serial: serial, Grace: p.Config.Now().DeleteGrace}
-}
-
-// Declare keeps the ledger told of what this keeper's cluster file demands of a deletion.
-func (p *Purger) Declare(ctx context.Context) {
-	for clock.Sleep(ctx, watch.ChoreEvery) {
-		if p.db.Problem() == nil && !p.Declared() {
-			attempt, cancel := context.WithTimeout(ctx, Wait)
-			_ = p.db.SetGuardian(attempt, p.ownGuardian()) // a failure is tried again
-			cancel()
-		}
-	}
-}
-
-// Declared reports whether the ledger knows what this keeper's cluster file demands of a deletion.
-func (p *Purger) Declared() bool { return p.db.Guardians()[p.Self.Name] == p.ownGuardian() }
+// OwnArchive is what the cluster's map demands of a run before it is deleted, or is empty.
+func (p *Purger) OwnArchive() string { return p.Config.Now().Archive.Demand() }

@@ -105,7 +105,7 @@ func (t *Table) pass(s *series) *pass {
 		t.passes = slices.Insert(t.passes, i, p)
 	}
 	p := t.passes[i]
-	if _, today := t.streams[s.id.Stream]; !today && !slices.Contains(p.streams, s.id.Stream) {
+	if !slices.Contains(p.streams, s.id.Stream) {
 		p.streams = append(p.streams, s.id.Stream)
 	}
 	return p

@@ -61,7 +61,7 @@ const (
 	headroom = 10
 )
 
-// Config is what a Table is told once.
+// Config is what a Table is told of its keeper and its cluster.
 type Config struct {
 	// Name must differ between keepers, and between starts of one. It ends up in attempts' names.
 	Name string
@@ -144,9 +144,6 @@ type Table struct {
 // New makes an empty table.
 func New(config Config) *Table {
 	t := &Table{
-		config:   config,
-		streams:  map[string]int{},
-		places:   map[string]uint32{},
 		series:   map[frame.Series]*series{},
 		workers:  map[WorkerID]*worker{},
 		allotted: map[string]int{},
@@ -154,12 +151,7 @@ func New(config Config) *Table {
 
 		adoptions: map[frame.Key]time.Time{},
 	}
-	for i, stream := range config.Streams {
-		t.streams[stream] = i
-	}
-	for i, node := range config.Workers {
-		t.places[node] = uint32(i)
-	}
+	t.Configure(config)
 	return t
 }
 

@@ -41,6 +41,6 @@ var (
 	catchingUp  = advice{"DebtNotShrinking", "Nothing, while the debt shrinks. Put off work on the other site."}
 	behind      = advice{"DebtNotShrinking", "If its link is full, call the network's operators. If it is idle, look at that site's keepers."}
 	storeFull   = advice{"DiskNearlyFull", "Make room in the stores: delete an archived run, or add a store."}
-	filesDiffer = advice{"ClusterFilesDiffer", "Give every machine the present cluster file, and restart the keepers."}
+	filesDiffer = advice{"ClusterFilesDiffer", "Run `butterfly cluster apply` with the right file."}
 	memberOut   = advice{"LedgerMemberNotServing", "Start it again, and restart no other member meanwhile."}
 )

@@ -206,6 +206,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 	if !early {
 		m.next = now.Add(Every)
 	}
+	m.alignReadings(s.Status.Nodes)
 	m.read(now, s, early)
 	h := client.Health{DeadlineSeconds: m.config.Deadline.Seconds(), SavedAlone: s.Debt.Alone, SavedUnreachable: s.Debt.Unreachable}
 	m.age(now, s.Streams, early, &h)

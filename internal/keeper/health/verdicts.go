@@ -271,10 +271,7 @@ func (f facts) sites() client.Verdict {
 	for _, m := range first(f.status.LedgerMembers, func(m client.LedgerMember) bool { return m.OutSeconds > timing.UnsavedAlarm.Seconds() }) {
 		d.raise(client.Warning, "A ledger member is out of service", memberOut, "%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
 	}
-	if i := slices.IndexFunc(f.status.Nodes, func(n client.NodeStatus) bool { return len(n.Strangers) > 0 }); i >= 0 {
-		d.raise(client.Warning, "The cluster files differ", filesDiffer, "That of %s has %s, and that of %s does not. So this keeper records no loss.",
-			f.status.Nodes[i].Name, f.status.Nodes[i].Strangers[0], f.status.Keeper)
-	}
+	f.checkClusterFiles(d)
 	if d.Level == client.Fine && f.uncompared > 0 {
 		d.Headline = "The sites are comparing checksums"
 		d.say("Every store answers, but nothing shows yet that both sites have the same bytes under %s. Take no disk away until it does.", count(f.uncompared, "name"))

@@ -92,7 +92,7 @@ type Dispatcher struct {
 	node     *node.Node
 	site     Site
 	resultDB DB
-	workers  map[string]*cluster.Node // those that the cluster file lists at this site
+	base     dispatch.Config // what no map changes
 	permits  *permit.Issuer
 	kick     chan struct{}
 	calls    sync.WaitGroup // those to the ledger and the stores that are under way
@@ -103,11 +103,12 @@ type Dispatcher struct {
 	changed   map[frame.Series]struct{}
 
 	// mu is held while the table asks the Site and the DB for facts.
-	mu        sync.Mutex
-	table     *dispatch.Table
-	polls     map[dispatch.WorkerID]chan struct{} // closed to answer a waiting worker
-	lacking   map[uint64]bool                     // runs with a pass that waits for a file to reach this site
-	beginning map[uint64]bool                     // runs whose prompt pass is being begun
+	mu         sync.Mutex
+	table      *dispatch.Table
+	configured *cluster.Config                     // what the table was last told
+	polls      map[dispatch.WorkerID]chan struct{} // closed to answer a waiting worker
+	lacking    map[uint64]bool                     // runs with a pass that waits for a file to reach this site
+	beginning  map[uint64]bool                     // runs whose prompt pass is being begun
 }
 
 // A summary is the last Step's, for those who must not wait for mu.
@@ -126,7 +127,6 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 	}
 	d := &Dispatcher{
 		node: n, site: site, resultDB: resultDB,
-		workers:   map[string]*cluster.Node{},
 		permits:   permit.NewIssuer(time.Now()),
 		kick:      make(chan struct{}, 1),
 		changed:   map[frame.Series]struct{}{},
@@ -134,22 +134,9 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 		lacking:   map[uint64]bool{},
 		beginning: map[uint64]bool{},
 	}
-	for _, w := range n.Config.Select(n.Self.Location, cluster.Worker) {
-		d.workers[w.Name] = w
-	}
-	widths, timeouts := map[string]int{}, map[string]time.Duration{}
-	builds := map[string]string{}
-	for name, program := range n.Config.Now().Programs {
-		widths[name], timeouts[name], builds[name] = program.Slots, program.Timeout, program.ID
-	}
-	d.table = dispatch.New(dispatch.Config{
-		Workers:  cluster.Names(n.Config.Select("", cluster.Worker)),
-		Programs: slices.Collect(maps.Keys(n.Config.Now().Programs)),
-		Name:     strings.ToLower(rand.Text()[:6]), LeaseKey: key, Streams: n.Config.Streams(),
-		Deadline: n.Config.Now().Deadline, Facts: d.facts,
-		MaxSlots: func(node string) int { return d.workers[node].SlotsInAll() }, Widths: widths, Timeouts: timeouts,
-		JobSlots: func(node string) int { return d.workers[node].Slots }, Builds: builds,
-	})
+	d.base = dispatch.Config{Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Facts: d.facts}
+	d.table = dispatch.New(d.base)
+	d.configure()
 	d.summary.Store(&summary{})
 	d.metrics = newMetrics(n.Metrics, d.summary.Load)
 	protocol.Poll.Serve(n.Server, d.poll)
@@ -197,6 +184,7 @@ func (d *Dispatcher) step(ctx context.Context) {
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.configure()
 	now := time.Now() // only ever subtracted, so the monotonic clock decides
 	for s := range changed {
 		d.refresh(ctx, now, s)

@@ -45,6 +45,7 @@ func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.Poll
 	})
 
 	d.mu.Lock()
+	d.configure()
 	current := d.table.Hear(time.Now(), id, req.Heartbeat)
 	if current {
 		d.table.Connected(id, wire.ConnectionOf(ctx))
@@ -112,8 +113,8 @@ func (d *Dispatcher) answer(id dispatch.WorkerID) {
 // admit refuses a caller that is not one of the site's workers, and reports that no honest worker would send.
 func (d *Dispatcher) admit(from wire.Peer, reports []work.Report) error {
 	site := d.node.Self.Location
-	if from.Location != site || d.workers[from.Name] == nil {
-		return wire.Errorf(http.StatusForbidden, "this keeper's cluster file does not list %s as a worker of %s", from.Name, site)
+	if from.Location != site {
+		return wire.Errorf(http.StatusForbidden, "%s is not a worker of %s", from.Name, site)
 	}
 	if !d.resultDB.Loaded() {
 		return wire.Errorf(http.StatusServiceUnavailable, "this keeper is catching up with the ledger")

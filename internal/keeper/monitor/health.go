@@ -61,6 +61,7 @@ func (mo *Monitor) judged() client.Status {
 		}
 		c.applyBacklogs(sample.Streams)
 		c.at, c.upheavals = time.Now(), upheavals
+		c.monitor.SetMap(mo.Config.Now())
 		sample.Status.Health = c.monitor.Observe(c.at, sample)
 		mo.logNews(c.status, sample.Status)
 		c.status = sample.Status
@@ -124,12 +125,17 @@ func (mo *Monitor) sampleRun(run uint64, onStandby map[string]string) (streams [
 // logNews logs what an operator would want to have seen change. Going by
 // samples, it says little of a node or a verdict that flaps.
 func (mo *Monitor) logNews(before, now client.Status) {
-	for i, n := range now.Nodes {
-		switch wasUp := before.Nodes == nil || before.Nodes[i].Up; {
+	was := map[string]client.NodeStatus{}
+	for _, n := range before.Nodes {
+		was[n.Name] = n
+	}
+	for _, n := range now.Nodes {
+		last, known := was[n.Name]
+		switch wasUp := !known || last.Up; {
 		case wasUp && !n.Up:
 			mo.Log.Warn("a node went silent", "peer", n.Name)
 		case !wasUp && n.Up:
-			mo.Log.Info("a node came back", "peer", n.Name, "silent_s", int(before.Nodes[i].SilentSeconds))
+			mo.Log.Info("a node came back", "peer", n.Name, "silent_s", int(last.SilentSeconds))
 		}
 	}
 	levels := map[string]slog.Level{

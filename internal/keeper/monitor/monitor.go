@@ -22,6 +22,9 @@ import (
 // A Monitor keeps the keeper's judgement of the cluster.
 type Monitor struct {
 	*node.Node
+	// FileRefusal says why the changes in the keeper's own cluster file are not made, or is empty.
+	FileRefusal func() string
+
 	watch    *watch.Watcher
 	db       *resultdb.DB
 	locator  *locate.Locator

@@ -77,13 +77,15 @@ func (mo *Monitor) statusOf(runs []client.Run, debt catalog.Debt) client.Status 
 	mo.membersMu.Unlock()
 	mo.watch.Lock()
 	defer mo.watch.Unlock()
+	status.Map = mo.mapStatus()
 	for _, s := range mo.watch.View.Sources() {
 		n := client.NodeStatus{
 			Name: s.Name, Location: s.Location, Role: string(s.Role), Up: s.Up, Draining: s.Leaving(),
 			CopiesLeft: debt.Left[s.Name], CaughtUp: s.CaughtUp,
 			UsedBytes: s.Gauges.Used, CapacityBytes: s.Gauges.Capacity, PinnedBytes: s.Gauges.Pinned,
 			LiveBytes: s.Gauges.Live, BackfillBytes: s.Gauges.Backfill, Disks: s.Gauges.Disks,
-			Foreign: mo.watch.Foreign(s.Node), ForeignDisks: mo.watch.ForeignDisks(s.Node), Strangers: s.Strangers,
+			Foreign: mo.watch.Foreign(s.Node), ForeignDisks: mo.watch.ForeignDisks(s.Node),
+			Edited: s.Map.Serial > 0 && s.Map.Edited != "", Drained: mo.watch.View.Drained(s),
 			TurnedAway: s.Gauges.TurnedAway, LastRefusal: s.Gauges.LastRefusal,
 		}
 		for _, out := range s.Gauges.DisksOut {

@@ -436,6 +436,33 @@ components:
                 required: [topic, level, headline]
                 properties: {topic: {type: string}, level: {enum: [fine, warning, alarm]}, headline: {type: string}}
 
+    ClusterMap:
+      type: object
+      required: [epoch, file]
+      properties:
+        epoch: {type: integer}
+        file: {type: string, format: byte, description: The cluster file that all nodes go by}
+
+    ApplyRequest:
+      type: object
+      additionalProperties: false
+      required: [file]
+      properties:
+        file: {type: string, format: byte, description: A cluster file}
+        signature: {type: string, format: byte, description: "The authority's, as `butterfly cluster apply` makes it. A change to programs needs it"}
+        give_up: {type: array, items: {type: string}, description: "Silent machines that the file removes, and whose data is to be done without"}
+        dry_run: {type: boolean}
+        replaces: {type: integer, minimum: 0, description: The epoch with which a dry run has answered. Only a dry run may leave it out}
+
+    Applied:
+      type: object
+      required: [epoch, changes]
+      properties:
+        epoch: {type: integer, description: "The cluster's, after the request"}
+        changes: {type: array, items: {type: string}, description: For people to read}
+        warnings: {type: array, items: {type: string}}
+        unreached: {type: array, items: {type: string}, description: The nodes that have not confirmed the new map}
+
     RevokeRequest:
       type: object
       additionalProperties: false
@@ -812,6 +839,23 @@ paths:
         "200":
           description: The status, its history and a map of one run
           content: {application/json: {schema: {type: object, required: [status], properties: {status: {$ref: "#/components/schemas/Status"}}}}}
+
+  /v1/cluster:
+    get:
+      operationId: getClusterMap
+      summary: The newest map of the cluster that this keeper has heard of
+      security: *admin
+      responses:
+        <<: *refusals
+        "200": {description: The map, content: {application/json: {schema: {$ref: "#/components/schemas/ClusterMap"}}}}
+    post:
+      operationId: applyClusterFile
+      summary: Change the cluster's nodes, streams, programs and settings
+      security: *admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ApplyRequest"}}}}
+      responses:
+        <<: *ofChange
+        "200": {description: What changes, content: {application/json: {schema: {$ref: "#/components/schemas/Applied"}}}}
 
   /v1/revocations:
     get:

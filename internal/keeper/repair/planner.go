@@ -154,6 +154,11 @@ func NewPlanner(view *catalog.View, config *cluster.Config, processing Processin
 	}
 }
 
+// SetMap has the planner go by another map. Keepers must be called next.
+func (p *Planner) SetMap(config *cluster.Config) {
+	p.config, p.placement, p.siteStores = config, config.Placement(), len(config.Select(p.view.Site(), cluster.Store))
+}
+
 // Keepers says how many of the site's keepers are up, this one included.
 func (p *Planner) Keepers(up int) { p.budget = budget(p.siteStores, up) }
 

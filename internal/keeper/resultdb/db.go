@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/ledger"
@@ -97,9 +96,7 @@ func New(n *node.Node, l results.Ledger, archive results.Archive, changed func(f
 		db.log.Warn("cannot recall how far the ledger had come, and will take it as it is", "error", err)
 	}
 	db.core = results.NewCore(n.Self.Name, nonce(), seen, limits)
-	for _, keeper := range n.Config.Select(n.Config.OtherSite(n.Self.Location), cluster.Keeper) {
-		db.core.AddToOtherSite(keeper.Name)
-	}
+	db.MapChanged(n.Config.Now(), n.Self.Location)
 	db.metrics = newMetrics(n.Metrics, db)
 	return db, nil
 }

@@ -1,6 +1,7 @@
 package results
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"strconv"
@@ -8,30 +9,32 @@ import (
 	"time"
 )
 
-// Guardians are what the keepers' cluster files demand of a deletion, by keeper. The ledger lists them,
-// so that a keeper with an older file cannot get round a newer one.
+// Guardians say which cluster file each keeper has started with. While one proposes a file that the cluster's map has
+// not taken up, a deletion must meet that file's demands too.
 type Guardians map[string]Guardian
 
-// A Guardian is what one keeper demands of a run before it is removed.
+// A Guardian is what one keeper has said of its own file.
 type Guardian struct {
-	// Archive is where the run must be, if anywhere.
+	// File is the file's digest. It is empty in a record from before the first map, which counts as a proposal.
+	File string
+	// Epoch is that of the map in place of which the keeper proposes the file, or 0 if it does not.
+	Epoch uint64
+	// Archive is where the proposed file wants a run to be before it is removed, and Grace is its delete_grace.
 	Archive string
-	// Serial is that of the keeper's certificate, whose revocation shows that the keeper has left for good.
-	Serial int64
-	// Grace is the keeper's delete_grace.
-	Grace time.Duration
+	Grace   time.Duration
 }
 
+// The second line of a record is no longer used.
 func (g Guardian) encode() []byte {
-	return fmt.Appendf(nil, "%s\n%d\n%s", g.Archive, g.Serial, g.Grace)
+	return fmt.Appendf(nil, "%s\n\n%s\n%s\n%d", g.Archive, g.Grace, g.File, g.Epoch)
 }
 
-// decodeGuardian gives 0 for the lines that an earlier release did not write.
+// decodeGuardian allows for the lines that an earlier release did not write.
 func decodeGuardian(value []byte) Guardian {
-	lines := append(strings.Split(string(value), "\n"), "", "")
-	serial, _ := strconv.ParseInt(lines[1], 10, 64)
+	lines := append(strings.Split(string(value), "\n"), "", "", "", "")
 	grace, _ := time.ParseDuration(lines[2])
-	return Guardian{Archive: lines[0], Serial: serial, Grace: grace}
+	epoch, _ := strconv.ParseUint(cmp.Or(lines[4], "1"), 10, 64)
+	return Guardian{File: lines[3], Epoch: epoch, Archive: lines[0], Grace: grace}
 }
 
 // Guardians is the ledger's list.

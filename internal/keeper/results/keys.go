@@ -22,6 +22,7 @@ const (
 	kindRecord   = "record"   // m/record/RUN
 	kindDeletion = "deletion" // m/deletion/RUN, which an earlier release wrote, until the run has its record
 	kindGuardian = "guardian" // m/guardian/KEEPER
+	kindMap      = "map"      // m/map/current
 	kindDistrust = "distrust" // m/distrust/RUN/WORKER, where RUN may be "all"
 
 	kindBegun    = "begun"    // m/run/RUN/PASS/begun
@@ -90,8 +91,8 @@ func parsePath(key string) (p path, err error) {
 		p.kind = parts[0]
 		p.pass.run, err = frame.ParseRun(parts[1])
 		return p, err
-	case len(parts) >= 3 && parts[0] == kindDistrust:
-		return path{kind: kindDistrust}, nil
+	case len(parts) >= 3 && parts[0] == kindDistrust, parts[0] == kindMap:
+		return path{kind: parts[0]}, nil
 	case len(parts) < 4 || parts[0] != "run":
 		return p, errMalformed
 	}

@@ -23,6 +23,7 @@ type mirror struct {
 	gone       map[uint64]bool
 	runs       map[uint64]StoredRun
 	guardians  Guardians
+	clusterMap Record
 	distrusts  map[string]Distrust // by key
 }
 
@@ -116,6 +117,8 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 		m.guardians[p.keeper] = decodeGuardian(r.Value)
 	case kindDistrust:
 		return m.putDistrust(r)
+	case kindMap:
+		m.clusterMap = r
 	case kindGone:
 		m.gone[p.pass.run] = true
 		for _, pass := range m.begun[p.pass.run] {

@@ -32,8 +32,8 @@ type otherSite struct {
 	slowestAt time.Time
 }
 
-// AddToOtherSite names one of the keepers whose claims this one takes over if they all fall silent.
-func (c *Core) AddToOtherSite(keeper string) { c.other.keepers = append(c.other.keepers, keeper) }
+// SetOtherSite names the keepers whose claims this one takes over if they all fall silent.
+func (c *Core) SetOtherSite(keepers ...string) { c.other.keepers = keepers }
 
 // OtherSiteLive reports whether a keeper of the other site has a session in the ledger.
 func (c *Core) OtherSiteLive() bool {

@@ -18,10 +18,9 @@ type twoSites struct {
 func newTwoSites(t *testing.T) twoSites {
 	w := newWorld(t, 1)
 	s := twoSites{w, w.keepers[0], w.keepers[1], w.keepers[2]}
-	s.watcher.AddToOtherSite(s.owner.name)
-	s.watcher.AddToOtherSite(s.neighbour.name)
-	s.owner.AddToOtherSite(s.watcher.name)
-	s.neighbour.AddToOtherSite(s.watcher.name)
+	s.watcher.SetOtherSite(s.owner.name, s.neighbour.name)
+	s.owner.SetOtherSite(s.watcher.name)
+	s.neighbour.SetOtherSite(s.watcher.name)
 	s.owner.Claim([]frame.Key{simSeries(0).At(0)})
 	s.play(time.Second, w.keepers...)
 	return s

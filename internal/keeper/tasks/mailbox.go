@@ -52,7 +52,7 @@ func (b *Board) post() (news []frame.Series) {
 		if record, _ := b.watch.View.Run(name.Run); b.mailbox.postRun(name.Run, record) {
 			news = append(news, frame.Series{Run: name.Run})
 		}
-		getsFirstCopies := b.Config.Sites[b.watch.Placement.FirstSite(name.Stream)] == b.Self.Location
+		getsFirstCopies := b.Config.Sites[b.watch.Placement().FirstSite(name.Stream)] == b.Self.Location
 		if b.mailbox.postReadable(b.watch.View, name, getsFirstCopies) {
 			news = append(news, name)
 		}

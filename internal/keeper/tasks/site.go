@@ -2,6 +2,7 @@ package tasks
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -77,6 +78,9 @@ func (s site) Halts(run uint64, pass string) string {
 // CopyOutput has a neighbour take an output, which also proves that the first store has it.
 // A store of the other site is asked at the same moment, and is waited for only if no neighbour is prompt.
 func (s site) CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Node) (frame.Copy, error) {
+	if at == nil {
+		return frame.Copy{}, errors.New("the output's store has been removed from the cluster")
+	}
 	far := s.watch.Homes(output.Key, s.Config.OtherSite(s.Self.Location))
 	near := slices.DeleteFunc(s.Homes(output.Key), func(n *cluster.Node) bool { return n == at })
 

@@ -109,7 +109,7 @@ func (u *Service) takeOwed(ctx context.Context, pair repair.Pair, c frame.Copy) 
 	if wire.Status(err) != http.StatusInsufficientStorage {
 		return err
 	}
-	for _, store := range u.watch.UpStores(slices.Clone(u.watch.Placement.Homes(u.Self.Location, c.Key))) {
+	for _, store := range u.watch.UpStores(slices.Clone(u.watch.Placement().Homes(u.Self.Location, c.Key))) {
 		if store != pair.Ours && err != nil {
 			_, err = protocol.Take.Call(ctx, u.Client, store, take)
 		}

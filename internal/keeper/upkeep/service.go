@@ -6,6 +6,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/farm"
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
@@ -65,6 +66,9 @@ func (u *Service) ViewChanged(names []frame.Series) {
 		u.auditor.Changed(name) // whoever's share it is, since each keeper must know for itself that the sites agree
 	}
 }
+
+// MapChanged takes up a new map. The caller holds the view's lock.
+func (u *Service) MapChanged(config *cluster.Config) { u.planner.SetMap(config) }
 
 // SharedOut says how many keepers share the site's repair. The caller holds the view's lock.
 func (u *Service) SharedOut(keepers int) { u.planner.Keepers(keepers) }

@@ -56,7 +56,7 @@ func (w *Watcher) Holders(key frame.Key, site string) []*cluster.Node {
 
 // Homes is a site's stores that are up, the best place for the key first.
 func (w *Watcher) Homes(key frame.Key, site string) []*cluster.Node {
-	return w.UpStores(w.Placement.Homes(site, key))
+	return w.UpStores(w.Placement().Homes(site, key))
 }
 
 // Apart reports whether the sites seem to be cut apart: the other is in the ledger, and none of its stores answers. The

@@ -15,7 +15,7 @@ func TestNoStreamIsLeftToAKeeperThatAnswersNoCensus(t *testing.T) {
 	leftToB := func(answers ...Reach) []string {
 		a := keeperWithFile("a", []string{"a", "b"}, streams)
 		for range 20 {
-			census := append(slices.Clone(answers), Reach{Keeper: "a", Division: a.division})
+			census := append(slices.Clone(answers), Reach{Keeper: "a", Division: a.division.Load()})
 			a.CompareReaches(census)
 			time.Sleep(ChoreEvery)
 		}
@@ -26,7 +26,7 @@ func TestNoStreamIsLeftToAKeeperThatAnswersNoCensus(t *testing.T) {
 	var heard, unheard []string
 	synctest.Test(t, func(*testing.T) {
 		heard = leftToB(Reach{
-			Keeper: "b", Division: keeperWithFile("b", []string{"a", "b"}, streams).division,
+			Keeper: "b", Division: keeperWithFile("b", []string{"a", "b"}, streams).division.Load(),
 			Misses: []string{"buffer"},
 		})
 		unheard = leftToB()

@@ -58,8 +58,8 @@ func successions(all []string) (orders [][]string) {
 	return orders
 }
 
-// division sums up all in a cluster file that decides which streams are in which of a site's shares. While the file is
-// being changed, keepers can differ in that, and one would leave to another what that one does not take for its own.
+// division sums up all in a map that decides which streams are in which of a site's shares. While a new map is
+// on its way, keepers can differ in that, and one would leave to another what that one does not take for its own.
 func division(c *cluster.Config, site string) uint32 {
 	return crc32.ChecksumIEEE(fmt.Append(nil, cluster.Names(c.Select(site, cluster.Keeper)), c.Streams()))
 }
@@ -67,8 +67,8 @@ func division(c *cluster.Config, site string) uint32 {
 // compareDivisions takes in one census, so that no share is left to a keeper that divides the streams in another way.
 func (w *Watcher) compareDivisions(reaches []Reach) {
 	for _, f := range reaches {
-		if apart := f.Division != w.division; w.isOfSite(f.Keeper) && apart != w.dividesApart[f.Keeper] {
-			w.Log.Info("another keeper's cluster file was compared with this one's", "keeper", f.Keeper,
+		if apart := f.Division != w.division.Load(); w.isOfSite(f.Keeper) && apart != w.dividesApart[f.Keeper] {
+			w.Log.Info("another keeper's map was compared with this one's", "keeper", f.Keeper,
 				"same_keepers_and_streams", !apart)
 			w.Change(func() {
 				w.dividesApart[f.Keeper] = apart
@@ -87,7 +87,7 @@ func (w *Watcher) isOfSite(name string) bool {
 // Mine reports whether this keeper looks after a series.
 func (w *Watcher) Mine(name frame.Series) bool {
 	shares := *w.shares.Load()
-	return shares[w.Placement.Index(name.Stream)%len(shares)]
+	return shares[w.Placement().Index(name.Stream)%len(shares)]
 }
 
 // MindsRuns reports whether this keeper looks after the runs' own records.
@@ -97,7 +97,7 @@ func (w *Watcher) MindsRuns() bool { return (*w.shares.Load())[0] }
 func (w *Watcher) shareOut() {
 	up := cluster.Names(*w.keepers.Load())
 	alike := slices.DeleteFunc(slices.Clone(up), func(name string) bool { return w.dividesApart[name] })
-	shares := w.misses.shares(cluster.Names(w.Config.Select(w.Self.Location, cluster.Keeper)), alike, w.Self.Name)
+	shares := w.misses.shares(cluster.Names(w.config.Select(w.Self.Location, cluster.Keeper)), alike, w.Self.Name)
 	w.shares.Store(&shares)
 	w.listeners.SharedOut(len(slices.DeleteFunc(slices.Clone(up), func(name string) bool {
 		return w.misses.outdone(up, name)
@@ -155,13 +155,18 @@ func (w *Watcher) peerIs(peer *cluster.Node, up bool) {
 			if !up {
 				w.peerLost = time.Now()
 			}
-			keepers := slices.DeleteFunc(w.Config.Select(w.Self.Location, cluster.Keeper), func(n *cluster.Node) bool {
-				return !w.peers[n]
-			})
-			w.keepers.Store(&keepers)
-			w.shareOut()
+			w.listKeepers()
 		}
 	})
+}
+
+// listKeepers notes which of the site's keepers are up, and shares the streams out. The caller is in Change.
+func (w *Watcher) listKeepers() {
+	keepers := slices.DeleteFunc(w.config.Select(w.Self.Location, cluster.Keeper), func(n *cluster.Node) bool {
+		return !w.peers[n]
+	})
+	w.keepers.Store(&keepers)
+	w.shareOut()
 }
 
 // A Reach is what a keeper tells the others, so that they can share out the streams.
@@ -175,7 +180,7 @@ type Reach struct {
 
 // OwnReach is this keeper's Reach.
 func (w *Watcher) OwnReach() Reach {
-	return Reach{Keeper: w.Self.Name, Misses: w.ownMisses(), Division: w.division}
+	return Reach{Keeper: w.Self.Name, Misses: w.ownMisses(), Division: w.division.Load()}
 }
 
 // CompareReaches takes in the answers of one census. Only one goroutine may call it.

@@ -118,7 +118,9 @@ func TestNoStreamIsLeftOutWhileTheClusterFileChanges(t *testing.T) {
 	} {
 		b := change.b
 		for _, w := range []*Watcher{a, b} {
-			w.compareDivisions([]Reach{{Keeper: "a", Division: a.division}, {Keeper: "b", Division: b.division}})
+			w.compareDivisions([]Reach{
+				{Keeper: "a", Division: a.division.Load()}, {Keeper: "b", Division: b.division.Load()},
+			})
 		}
 		for _, stream := range streams {
 			minders := slices.DeleteFunc([]*Watcher{a, b}, func(w *Watcher) bool {

@@ -2,12 +2,10 @@ package watch
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
@@ -58,7 +56,7 @@ func (w *Watcher) hear(
 		}
 		offer := AskFounding(w, (*catalog.Founding).Offer)
 		req.Terms = protocol.WatchTerms{Incarnation: offer.Incarnation, Certain: offer.Certain}
-		page, err := w.askForPage(ctx, source, req)
+		page, err := protocol.Watch.Call(ctx, w.Client, source.Node, req)
 		if err != nil {
 			w.TellFounding(func(f *catalog.Founding) { f.Miss(source.Node) })
 			return req, err
@@ -72,11 +70,14 @@ func (w *Watcher) hear(
 		}
 		for _, piece := range page.Pieces(pieceSize) {
 			w.Change(func() {
+				if w.View.Source(source.Node) != source { // it has just been removed
+					return
+				}
 				w.View.Hear(asked, source, piece)
 				w.news.postUp(source.Node, source.Up)
 			})
 		}
-		if page.Setup != nil && page.Setup.Emptied {
+		if page.Emptied {
 			defer w.Background.Go(func() { w.db.StoreEmptied(ctx) }) // once the view has every page
 		}
 		req = protocol.WatchRequest{Boot: page.Boot, Version: page.Version}
@@ -84,22 +85,4 @@ func (w *Watcher) hear(
 			return req, nil
 		}
 	}
-}
-
-// askForPage asks once more if the source's cluster file has machines that this keeper's lacks, to learn which of those
-// are running.
-func (w *Watcher) askForPage(
-	ctx context.Context, source *catalog.Source, req protocol.WatchRequest,
-) (inventory.Update, error) {
-	page, err := protocol.Watch.Call(ctx, w.Client, source.Node, req)
-	if err != nil || page.Setup == nil {
-		return page, err
-	}
-	req.Terms.Strangers = slices.DeleteFunc(slices.Clone(page.Setup.Machines), func(name string) bool {
-		return w.Config.Node(name) != nil
-	})
-	if len(req.Terms.Strangers) == 0 {
-		return page, nil
-	}
-	return protocol.Watch.Call(ctx, w.Client, source.Node, req)
 }

@@ -23,15 +23,15 @@ type Watcher struct {
 	// Life ends when the keeper stops. The keeper then waits for the goroutines in Background.
 	Life       context.Context
 	Background sync.WaitGroup
-	Placement  *cluster.Placement
 
 	db        *resultdb.DB
 	listeners Listeners
 	news      news
 	paging    chan struct{} // a semaphore; see maxPaging
-	division  uint32        // see the function
 
 	// These are changed under the view's lock, and read without it.
+	placement    atomic.Pointer[cluster.Placement]
+	division     atomic.Uint32                   // see the function
 	keepers      atomic.Pointer[[]*cluster.Node] // those of the site that are up
 	shares       atomic.Pointer[[]bool]          // see misses.shares
 	missed       atomic.Pointer[[]string]        // this keeper's entry in misses
@@ -43,8 +43,9 @@ type Watcher struct {
 	// Mutex is the view's lock. It guards the fields below, and what the Listeners keep in step with the view.
 	sync.Mutex
 	// View is read under the lock, and changed only in Change.
-	View  *catalog.View
-	peers map[*cluster.Node]bool // whether each of the site's keepers is up
+	View   *catalog.View
+	config *cluster.Config        // the one that the view goes by
+	peers  map[*cluster.Node]bool // whether each of the site's keepers is up
 	// peerLost is when one of them last went down.
 	peerLost time.Time
 	// reachedAlike is when the site's keepers last all reached the same machines.
@@ -67,6 +68,8 @@ type Listeners struct {
 	Concluded func()
 	// SharedOut is told among how many keepers the site's streams are now shared.
 	SharedOut func(keepers int)
+	// MapChanged is told of each new map that the view goes by.
+	MapChanged func(*cluster.Config)
 	// PermitKey is what the site's stores are to check workers' permits with.
 	PermitKey func() permit.Key
 }
@@ -75,13 +78,14 @@ type Listeners struct {
 func New(life context.Context, n *node.Node) *Watcher {
 	now := time.Now()
 	w := &Watcher{
-		Node: n, Life: life, Placement: n.Config.Now().Placement(), paging: make(chan struct{}, maxPaging),
+		Node: n, Life: life, paging: make(chan struct{}, maxPaging),
 		View: catalog.NewView(n.Config.Now(), n.Self.Location), founding: catalog.NewFounding(n.Config.Now()),
 		news:  news{up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{}},
 		peers: map[*cluster.Node]bool{n.Self: true}, resultChanges: map[uint64]uint64{},
-		division: division(n.Config.Now(), n.Self.Location), dividesApart: map[string]bool{},
+		dividesApart: map[string]bool{},
 		reachedAlike: now, awake: now, ticked: now,
 	}
+	w.setMap(time.Time{}, n.Config.Now())
 	w.keepers.Store(&[]*cluster.Node{n.Self})
 	w.shares.Store(&[]bool{true})
 	w.missed.Store(new([]string))
@@ -102,16 +106,8 @@ func (w *Watcher) ServePeers() {
 
 // Run keeps the view up to date until ctx ends, or the keeper must be restarted.
 func (w *Watcher) Run(ctx context.Context) error {
-	for _, source := range w.View.Sources() {
-		w.Background.Go(func() { w.watch(ctx, source) })
-	}
-	for _, peer := range w.Config.Select(w.Self.Location, cluster.Keeper) {
-		if peer != w.Self {
-			w.Background.Go(func() {
-				protocol.Follow(ctx, w.Client, peer, func(boot uint64) { w.peerIs(peer, boot != 0) })
-			})
-		}
-	}
+	w.Change(func() { w.View.OwnFile = w.Maps.OwnDigest() })
+	w.Background.Go(func() { w.followMap(ctx) })
 	w.Background.Go(func() { w.conclude(ctx) })
 	return w.restartIfMistaken(ctx)
 }

@@ -1,4 +1,4 @@
-package revocation
+package gossip
 
 import (
 	"context"
@@ -13,19 +13,22 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/clustermap"
 	"github.com/halcyon-daq/butterfly/internal/statefile"
 )
 
 const (
 	fileName    = "revocations"
 	fileVersion = 2
+	// mapName is the file with the cluster's map, in the same form as the revocations.
+	mapName = "cluster-map"
 )
 
-// OnDisk wraps a function that claims a data directory. The node then learns the revocations
+// OnDisk wraps a function that claims a data directory. The node then learns the revocations and the map
 // that are saved there, and saves them there from then on, until the claim is closed.
 func (s *Service) OnDisk(claim func(*os.Root) (io.Closer, error)) func(*os.Root) (io.Closer, error) {
 	return func(dir *os.Root) (io.Closer, error) {
@@ -40,6 +43,7 @@ func (s *Service) OnDisk(claim func(*os.Root) (io.Closer, error)) func(*os.Root)
 			return nil, err
 		}
 		s.identity.Revocations.Add(saved)
+		s.takeMap(f.loadMap(s.log))
 		ctx, stop := context.WithCancel(context.Background())
 		go s.keepSaved(ctx, f) // never waited for, since its disk may hang
 		s.mu.Lock()
@@ -62,22 +66,25 @@ func (f closerFunc) Close() error { return f() }
 func (s *Service) keepSaved(ctx context.Context, f *file) {
 	for ctx.Err() == nil {
 		known, changed := s.identity.Revocations.List()
-		if err := f.save(known); err != nil {
-			s.log.Warn("cannot save the revocations; after a restart this node must learn them from others", "error", err)
+		held, replaced := s.maps.Current()
+		if err := f.save(known, held); err != nil {
+			s.log.Warn("cannot save the revocations or the map; after a restart this node must learn them from others",
+				"error", err)
 		}
-		clock.SleepUntil(ctx, changed, hold)
+		awaitNews(ctx, changed, replaced, time.After(hold))
 	}
 }
 
-// save returns once one of the node's disks has all the revocations that the node knows.
+// save returns once one of the node's disks has the node's map, and all the revocations that it knows.
 func (s *Service) save(ctx context.Context) error {
 	known, _ := s.identity.Revocations.List()
+	held, _ := s.maps.Current()
 	s.mu.Lock()
 	files := s.files
 	s.mu.Unlock()
 	outcomes := make(chan error, len(files))
 	for _, f := range files {
-		go func() { outcomes <- f.save(known) }()
+		go func() { outcomes <- f.save(known, held) }()
 	}
 	err := errors.New("this node has no disk on which to save revocations")
 	for range files {
@@ -98,8 +105,9 @@ func (s *Service) save(ctx context.Context) error {
 type file struct {
 	dir *os.Root
 
-	mu    sync.Mutex
-	saved auth.Serials
+	mu       sync.Mutex
+	saved    auth.Serials
+	savedMap int64 // its serial
 }
 
 type content struct {
@@ -129,17 +137,42 @@ func (f *file) load(log *slog.Logger) (auth.Serials, error) {
 	return c.Revoked, nil
 }
 
-// save makes a list durable, unless one that covers it already is.
-func (f *file) save(revoked auth.Serials) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.saved.Covers(revoked) {
+// loadMap gives nil for a file that is missing or damaged, since other nodes have the same map.
+func (f *file) loadMap(log *slog.Logger) *clustermap.Map {
+	text, err := f.dir.ReadFile(mapName)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	line := assert.Must(json.Marshal(content{fileVersion, revoked}))
-	if err := statefile.Write(f.dir, fileName, withChecksum(string(line))); err != nil {
-		return err
+	var m clustermap.Map
+	line, _, _ := strings.Cut(string(text), "\n")
+	if withChecksum(line) != string(text) || json.Unmarshal([]byte(line), &m) != nil {
+		log.Warn("the file of the cluster's map is damaged; learning the map from other nodes",
+			"path", filepath.Join(f.dir.Name(), mapName), "error", err)
+		return nil
 	}
-	f.saved = revoked
+	f.savedMap = m.Serial
+	return &m
+}
+
+// save makes a list and a map durable, unless they or newer ones already are.
+func (f *file) save(revoked auth.Serials, m *clustermap.Map) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.saved.Covers(revoked) {
+		if err := f.write(fileName, content{fileVersion, revoked}); err != nil {
+			return err
+		}
+		f.saved = revoked
+	}
+	if m.Serial > f.savedMap {
+		if err := f.write(mapName, m); err != nil {
+			return err
+		}
+		f.savedMap = m.Serial
+	}
 	return nil
+}
+
+func (f *file) write(name string, value any) error {
+	return statefile.Write(f.dir, name, withChecksum(string(assert.Must(json.Marshal(value)))))
 }

@@ -1,11 +1,11 @@
-// Package revocation spreads the list of revoked credentials to every node, keeps
-// it on their disks, and serves `butterfly revoke`.
+// Package gossip spreads the list of revoked credentials and the cluster's map to every node, keeps
+// them on the nodes' disks, and serves `butterfly revoke`.
 //
-// The list only grows, so it needs no agreement and no ledger: two nodes that talk
-// end up with the union of their lists. Each keeper keeps a call open to every node but
-// the workers, and each worker to its site's keepers. A node believes a keeper, and
-// whatever two other machines that it has called agree on. So nobody ever believes a worker.
-package revocation
+// The list only grows, and maps are in order, so spreading them needs no ledger: two nodes that talk end up with the
+// union of their lists, and the newer map. Each keeper keeps a call open to every node but the workers, each worker to
+// its site's keepers, and each buffer to all keepers. A node believes a keeper, and whatever two other machines
+// that it has called agree on. So nobody ever believes a worker.
+package gossip
 
 import (
 	"context"
@@ -16,9 +16,12 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/clustermap"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -36,44 +39,58 @@ const (
 )
 
 var exchange = wire.Method[request, answer]{
-	Name:    "revocations",
-	Callers: []cluster.Role{cluster.Buffer, cluster.Store, cluster.Keeper, cluster.Ledger, cluster.Worker},
+	Name:     "gossip",
+	Unlisted: true,
+	Callers:  []cluster.Role{cluster.Buffer, cluster.Store, cluster.Keeper, cluster.Ledger, cluster.Worker},
 }
 
 type request struct {
 	Known auth.Serials `cbor:"1,keyasint,omitempty"`
 	// Wait holds the answer back until it would have news. Without it,
-	// a keeper's list is on the node's disk by the time of the answer.
+	// a keeper's list and map are on the node's disk by the time of the answer.
 	Wait bool `cbor:"2,keyasint,omitempty"`
 	// About asks a keeper for the newest serial that it knows under a name.
 	About string `cbor:"3,keyasint,omitempty"`
+	// MapSerial is that of the caller's map. A keeper sends the Map itself to a node that has said it has an older one.
+	MapSerial int64           `cbor:"4,keyasint,omitempty"`
+	Map       *clustermap.Map `cbor:"5,keyasint,omitempty"`
 }
 
 type answer struct {
 	Known  auth.Serials `cbor:"1,keyasint,omitempty"`
 	Newest int64        `cbor:"2,keyasint,omitempty"`
+	// MapSerial is that of the node's map. The Map itself comes too if it is newer than the caller's.
+	MapSerial int64           `cbor:"3,keyasint,omitempty"`
+	Map       *clustermap.Map `cbor:"4,keyasint,omitempty"`
 }
 
-// A Service is one node's part in spreading revocations.
+// A Service is one node's part in spreading revocations and maps.
 type Service struct {
-	config   *cluster.Config
+	config   *cluster.Live
+	maps     *clustermap.Holder
 	self     *cluster.Node
 	identity *auth.Identity
 	client   *wire.Client
 	log      *slog.Logger
+	complain rate.Sometimes
 
 	mu          sync.Mutex
-	files       []*file                        // one on each disk that is in service
-	heard       map[*cluster.Node]auth.Serials // the last answer of each node that is no keeper
-	refusers    map[*cluster.Node]bool         // the followed nodes that last turned this one's certificate down
+	files       []*file                           // one on each disk that is in service
+	heard       map[*cluster.Node]auth.Serials    // the last answer of each node that is no keeper
+	heardMaps   map[*cluster.Node]*clustermap.Map // those that are not yet believed
+	refusers    map[*cluster.Node]bool            // the followed nodes that last turned this one's certificate down
 	refused     chan struct{}
 	refusedOnce sync.Once
 }
 
 // New adds its handlers to the node's server.
-func New(config *cluster.Config, self *cluster.Node, identity *auth.Identity, client *wire.Client, server *wire.Server, log *slog.Logger) *Service {
+func New(
+	maps *clustermap.Holder, self *cluster.Node, identity *auth.Identity,
+	client *wire.Client, server *wire.Server, log *slog.Logger,
+) *Service {
 	s := &Service{
-		config: config, self: self, identity: identity, client: client, log: log,
+		config: identity.Cluster, maps: maps, self: self, identity: identity, client: client, log: log,
+		complain: rate.Sometimes{Interval: hold}, heardMaps: map[*cluster.Node]*clustermap.Map{},
 		heard: map[*cluster.Node]auth.Serials{}, refusers: map[*cluster.Node]bool{}, refused: make(chan struct{}),
 	}
 	exchange.Serve(server, s.answer)
@@ -95,10 +112,11 @@ func (s *Service) CatchUp(ctx context.Context, network wire.Network) {
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
 	var reports []report
-	for reply := range ask(ctx, client, s.sample(), request{}) {
+	held, _ := s.maps.Current()
+	for reply := range ask(ctx, client, s.sample(), request{MapSerial: held.Serial}) {
 		if reply.err == nil {
 			sender := auth.Credential{Name: reply.from.Name, Serial: s.identity.Revocations.Newest(reply.from.Name)}
-			reports = append(reports, report{reply.from, sender, reply.Known})
+			reports = append(reports, report{from: reply.from, sender: sender, known: reply.Known, newerMap: reply.Map})
 		}
 		if undisputed(reports) >= enoughAnswers && s.hearAll(credible(reports)) {
 			return
@@ -111,9 +129,13 @@ func (s *Service) CatchUp(ctx context.Context, network wire.Network) {
 func (s *Service) hearAll(reports []report) bool {
 	for _, r := range reports {
 		s.hear(r.from, r.known)
+		s.hearMap(r.from, r.newerMap)
 	}
 	known, _ := s.identity.Revocations.List()
-	return !slices.ContainsFunc(reports, func(r report) bool { return !known.Covers(r.known) })
+	held, _ := s.maps.Current()
+	return !slices.ContainsFunc(reports, func(r report) bool {
+		return !known.Covers(r.known) || r.newerMap != nil && r.newerMap.Serial > held.Serial
+	})
 }
 
 // hear takes in a node's answer. Only keepers revoke. Other nodes pass the list on while keepers are down or have
@@ -140,9 +162,10 @@ func (s *Service) hear(from *cluster.Node, list auth.Serials) {
 // A report is one node's list. The node may be revoked itself, and lie: by leaving
 // itself out, or by listing everybody else, which would spread from here for good.
 type report struct {
-	from   *cluster.Node
-	sender auth.Credential
-	known  auth.Serials
+	from     *cluster.Node
+	sender   auth.Credential
+	known    auth.Serials
+	newerMap *clustermap.Map
 }
 
 // accusers counts the other reports that list a report's sender as revoked.
@@ -198,19 +221,21 @@ func (s *Service) followed() []*cluster.Node {
 	switch s.self.Role {
 	case cluster.Keeper:
 		return s.others("", cluster.Buffer, cluster.Store, cluster.Keeper, cluster.Ledger)
+	case cluster.Buffer: // no keeper calls one that was given up while it was cut off, and it must stop taking frames
+		return s.others("", cluster.Keeper)
 	case cluster.Worker:
 		return s.others(s.self.Location, cluster.Keeper)
 	}
 	return nil
 }
 
-// Run exchanges revocations with other nodes, until ctx ends.
+// Run exchanges revocations and maps with other nodes, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var following sync.WaitGroup
 	defer following.Wait()
-	for _, n := range s.followed() {
-		following.Go(func() { s.follow(ctx, n) })
-	}
+	following.Go(func() {
+		s.config.ForEach(ctx, func(*cluster.Config) []*cluster.Node { return s.followed() }, s.follow)
+	})
 	for ctx.Err() == nil {
 		_, changed := s.identity.Revocations.List()
 		if err := s.identity.Revoked(); err != nil {
@@ -222,21 +247,39 @@ func (s *Service) Run(ctx context.Context) {
 
 // follow keeps a call open to a node, and makes it anew whenever either side has news.
 func (s *Service) follow(ctx context.Context, n *cluster.Node) {
-	for ctx.Err() == nil {
+	for lacksMap := false; ctx.Err() == nil; {
 		known, changed := s.identity.Revocations.List()
+		held, replaced := s.maps.Current()
 		call, hangUp := context.WithCancel(ctx)
 		go func() {
 			defer hangUp()
-			clock.Await(call, changed)
+			awaitNews(call, changed, replaced, nil)
 		}()
-		reply, err := exchange.Call(call, s.client, n, request{Known: known, Wait: true})
+		req := request{Known: known, Wait: true, MapSerial: held.Serial}
+		if lacksMap && s.self.Role == cluster.Keeper {
+			req.Map = held
+		}
+		reply, err := exchange.Call(call, s.client, n, req)
 		s.hear(n, reply.Known)
+		s.hearMap(n, reply.Map)
 		s.noteOutcome(n, err)
-		// A node that lists what is not believed here answers every call at once.
-		if known, _ = s.identity.Revocations.List(); err != nil || !known.Covers(reply.Known) {
+		// A node answers every call at once while either side does not believe what the other has.
+		known, _ = s.identity.Revocations.List()
+		if err != nil || !known.Covers(reply.Known) || reply.Map != nil || lacksMap && reply.MapSerial < held.Serial {
 			clock.Sleep(call, protocol.Redial)
 		}
+		lacksMap = err == nil && reply.MapSerial < held.Serial
 		hangUp()
+	}
+}
+
+// awaitNews returns when there are more revocations or a newer map, at a timeout if there is one, or when ctx ends.
+func awaitNews(ctx context.Context, revoked, replaced <-chan struct{}, timeout <-chan time.Time) {
+	select {
+	case <-revoked:
+	case <-replaced:
+	case <-timeout:
+	case <-ctx.Done():
 	}
 }
 
@@ -260,22 +303,39 @@ func (s *Service) noteOutcome(n *cluster.Node, err error) {
 }
 
 func (s *Service) answer(ctx context.Context, from wire.Peer, req request) (reply answer, err error) {
-	if from.Role == cluster.Keeper {
+	believed := from.Role == cluster.Keeper && s.identity.Listed(from) == nil
+	if believed {
 		s.identity.Revocations.Add(req.Known)
+		s.takeMap(req.Map)
 	}
 	known, changed := s.identity.Revocations.List()
+	held, replaced := s.maps.Current()
+	// A keeper with a newer map is answered at once, so that it sends that map.
+	mapsDiffer := req.MapSerial < held.Serial || believed && req.MapSerial > held.Serial
 	switch {
-	case req.Wait && req.Known.Covers(known):
-		clock.SleepUntil(ctx, changed, hold)
+	case req.Wait && req.Known.Covers(known) && !mapsDiffer:
+		awaitNews(ctx, changed, replaced, time.After(hold))
 		err = ctx.Err() // or a node that is stopping would be called again and again
-	case req.Wait || from.Role != cluster.Keeper:
-	case req.About != "":
-		reply.Newest = s.newestHere(req.About)
-	case len(req.Known) > 0:
-		err = s.save(ctx)
+	case !req.Wait && believed:
+		reply.Newest, err = s.obey(ctx, req)
 	}
 	reply.Known, _ = s.identity.Revocations.List()
+	held, _ = s.maps.Current()
+	if reply.MapSerial = held.Serial; held.Serial > req.MapSerial {
+		reply.Map = held
+	}
 	return reply, err
+}
+
+// obey does what a keeper's call asks for: it finds the newest serial under a name, or saves what the call has brought.
+func (s *Service) obey(ctx context.Context, req request) (newest int64, err error) {
+	if req.About != "" {
+		return s.newestHere(req.About), nil
+	}
+	if len(req.Known) > 0 || req.Map != nil {
+		err = s.save(ctx)
+	}
+	return 0, err
 }
 
 type reply struct {

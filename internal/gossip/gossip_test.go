@@ -1,4 +1,4 @@
-package revocation
+package gossip
 
 import (
 	"context"
@@ -17,6 +17,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/clustermap"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -45,9 +46,10 @@ func newServices(t *testing.T, serving ...string) map[string]*Service {
 	services := map[string]*Service{}
 	for _, n := range config.Nodes {
 		id := must(auth.LoadIdentity(config, n))
-		client, server := wire.NewClient(id, wire.TCP{}), wire.NewServer(config, id, must(auth.NewTokens(id)), quiet)
+		client, server := wire.NewClient(id, wire.TCP{}), wire.NewServer(id, must(auth.NewTokens(id)), quiet)
 		t.Cleanup(client.Close)
-		services[n.Name] = New(config, n, id, client, server, quiet)
+		self := id.Cluster.Node(n.Name)
+		services[n.Name] = New(clustermap.NewHolder(config, self, id, quiet), self, id, client, server, quiet)
 		if l := listeners[n.Name]; l != nil {
 			go server.Serve(t.Context(), l)
 		}
@@ -120,7 +122,7 @@ func TestTheFileIsCheckedBeforeItIsBelieved(t *testing.T) {
 	dir, saved := t.TempDir(), auth.Serials{"store": 1234}
 	path := filepath.Join(dir, fileName)
 	load := func() (auth.Serials, error) { return (&file{dir: must(os.OpenRoot(dir))}).load(quiet) }
-	must(0, (&file{dir: must(os.OpenRoot(dir))}).save(saved))
+	must(0, (&file{dir: must(os.OpenRoot(dir))}).save(saved, &clustermap.Map{}))
 	if got := must(load()); !maps.Equal(got, saved) {
 		t.Errorf("read back %v", got)
 	}
@@ -154,7 +156,7 @@ func TestALateRevocationSparesTheSuccessor(t *testing.T) {
 			t.Fatalf("with %s, the answer is %v, and %v is revoked", again, err, keeper.known())
 		}
 	}
-	must(auth.Init(keeper.config, true, "worker"))
+	must(auth.Init(keeper.config.Now(), true, "worker"))
 	for _, late := range []string{version, client.AskVersion} {
 		if next, err := post(late); err == nil || next == version || fmt.Sprint(keeper.known()["worker"]) != version {
 			t.Errorf("a late request with %s gets %q and %v, and %v is revoked", late, next, err, keeper.known())
@@ -173,8 +175,24 @@ func TestALateRevocationWithoutAVersionSparesTheSuccessor(t *testing.T) {
 	must(0, post())
 	must(0, post())
 	first := keeper.known()["worker"]
-	must(auth.Init(keeper.config, true, "worker"))
+	must(auth.Init(keeper.config.Now(), true, "worker"))
 	if err := post(); wire.Status(err) != http.StatusPreconditionRequired || keeper.known()["worker"] != first {
 		t.Errorf("the late request gets %v, and %v is revoked, where %d was", err, keeper.known(), first)
+	}
+}
+
+func TestAMapIsBelievedOnlyFromAKeeperOrTwoMachines(t *testing.T) {
+	services := newServices(t, "store-0")
+	store, unreadable := services["store-0"], &clustermap.Map{Epoch: 1, Serial: 1}
+	var complaints strings.Builder // only a map that is believed gets as far as being read
+	store.log = slog.New(slog.NewTextHandler(&complaints, nil))
+	for _, caller := range []string{"worker", "store-1"} {
+		must(exchange.Call(t.Context(), services[caller].client, store.self, request{Map: unreadable}))
+	}
+	if store.hearMap(store.config.Node("store-1"), unreadable); complaints.Len() > 0 {
+		t.Error("one machine was believed")
+	}
+	if store.hearMap(store.config.Node("store-2"), unreadable); complaints.Len() == 0 {
+		t.Error("two machines were not believed")
 	}
 }

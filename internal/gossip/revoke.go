@@ -1,4 +1,4 @@
-package revocation
+package gossip
 
 import (
 	"context"

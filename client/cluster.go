@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// A ClusterMap is the cluster file that all nodes go by.
+type ClusterMap struct {
+	// Epoch counts the cluster's maps from 1.
+	Epoch uint64 `json:"epoch"`
+	File  []byte `json:"file"`
+}
+
+// A MapStatus says which map a keeper goes by.
+type MapStatus struct {
+	// Epoch is 0 while the keeper has heard of no map, and goes by its own file.
+	Epoch uint64 `json:"epoch"`
+	// Behind names a machine that may go by a newer map. The keeper records no loss meanwhile.
+	Behind string `json:"behind,omitempty"`
+	// Refusal says why the changes in the keeper's own file are not made.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// An ApplyRequest makes a cluster file the cluster's own.
+type ApplyRequest struct {
+	File []byte `json:"file"`
+	// Signature is the authority's, of File. A change to programs needs it.
+	Signature []byte `json:"signature,omitempty"`
+	// GiveUp names silent machines that File removes, and whose data is to be done without.
+	GiveUp []string `json:"give_up,omitempty"`
+	// DryRun changes nothing.
+	DryRun bool `json:"dry_run,omitempty"`
+	// Replaces is the Epoch with which a dry run has answered. It keeps a late request from undoing a newer one.
+	Replaces *uint64 `json:"replaces,omitempty"`
+}
+
+// Applied is the outcome of an ApplyRequest.
+type Applied struct {
+	// Epoch is the cluster's, after the request.
+	Epoch uint64 `json:"epoch"`
+	// Changes has a line for each difference, for people to read.
+	Changes  []string `json:"changes"`
+	Warnings []string `json:"warnings,omitempty"`
+	// Unreached are the nodes that have not confirmed the new map. They get it when they are back.
+	Unreached []string `json:"unreached,omitempty"`
+}
+
+// ClusterMap is the newest map that a keeper has heard of. It needs the admin token.
+func (c *Client) ClusterMap(ctx context.Context) (m ClusterMap, err error) {
+	err = c.call(ctx, http.MethodGet, "/v1/cluster", nil, &m)
+	return m, err
+}
+
+// Apply changes the cluster's nodes, streams, programs and settings, with no restart. It needs the admin token.
+func (c *Client) Apply(ctx context.Context, req ApplyRequest) (outcome Applied, err error) {
+	err = c.call(ctx, http.MethodPost, "/v1/cluster", req, &outcome)
+	return outcome, err
+}

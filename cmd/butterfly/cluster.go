@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+func init() {
+	// Without a RunE, cobra would answer a mistyped subcommand with help and exit code 0.
+	group := &cobra.Command{
+		Use: "cluster", Short: "Show or change the cluster's nodes, streams, programs and settings", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	group.AddCommand(applyCommand(), showClusterCommand())
+	root.AddCommand(group)
+}
+
+func showClusterCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "show",
+		Short: "Print the cluster file that all nodes go by",
+		Long:  "Print the file that all nodes go by, and its epoch on standard error. It needs the admin token.",
+		Args:  cobra.NoArgs,
+	}
+	return connected(cmd, func(ctx context.Context, s *session, _ []string) error {
+		current, err := s.client.ClusterMap(ctx)
+		if err != nil {
+			return err
+		}
+		if s.json {
+			return s.print(current, nil)
+		}
+		fmt.Fprintf(s.notes, "The cluster's map is at epoch %d.\n", current.Epoch)
+		_, err = s.out.Write(current.File)
+		return err
+	})
+}
+
+func applyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "apply FILE",
+		Short: "Make a cluster file the cluster's own, with no restart",
+		Long: `Make a cluster file the cluster's own, and print what changes. Nodes, streams,
+programs and settings change with no restart, also during a run. It needs the
+admin token and the ledger's majority. On a terminal it asks first.
+
+To add a node, run "butterfly init" and this command, and start the node.
+A store or buffer is removed only once it is drained.
+
+Workers take programs only with the authority's signature. So to change those,
+run it where the file's secrets directory has authority.pem.`,
+		Args: cobra.ExactArgs(1),
+	}
+	// These three have no gain to measure. --give-up is off because frames that only that machine had are then recorded
+	// as lost: use it for one that will never come back. See journal/cluster-map.md.
+	giveUp := cmd.Flags().StringSlice("give-up", nil, "remove this dead `NODE` although it may have data")
+	dryRun := cmd.Flags().Bool("dry-run", false, "print what would change, and change nothing")
+	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
+	return connected(cmd, func(ctx context.Context, s *session, args []string) error {
+		req, err := signedRequest(args[0])
+		if err != nil {
+			return cli.UsageError(err)
+		}
+		req.GiveUp, req.DryRun = *giveUp, true
+		plan, err := s.client.Apply(ctx, req)
+		if err != nil {
+			return err
+		}
+		if *dryRun {
+			return s.print(plan, func(w io.Writer) { fmt.Fprintln(w, changesOf(plan)+"This was a dry run.") })
+		}
+		if !*yes && s.interactive() && !s.confirm(ctx, changesOf(plan)+"Apply it?") {
+			return errors.New("nothing was changed")
+		}
+		req.DryRun, req.Replaces = false, &plan.Epoch
+		outcome, err := s.client.Apply(ctx, req)
+		if err != nil {
+			return err
+		}
+		outcome.Changes = plan.Changes // a request that had to be repeated finds none
+		return s.print(outcome, func(w io.Writer) { printApplied(w, outcome) })
+	})
+}
+
+// signedRequest reads a cluster file, and signs it if its secrets directory has the authority's key.
+func signedRequest(path string) (client.ApplyRequest, error) {
+	config, err := cluster.Load(path)
+	if err != nil {
+		return client.ApplyRequest{}, err
+	}
+	signature, err := auth.SignFile(config.Secrets, config.Text())
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		err = nil
+	}
+	return client.ApplyRequest{File: config.Text(), Signature: signature}, err
+}
+
+func changesOf(outcome client.Applied) string {
+	text := "Nothing changes.\n"
+	if len(outcome.Changes) > 0 {
+		text = strings.Join(outcome.Changes, "\n") + "\n"
+	}
+	for _, warning := range outcome.Warnings {
+		text += "Warning: " + warning + ".\n"
+	}
+	return text
+}
+
+func printApplied(w io.Writer, outcome client.Applied) {
+	fmt.Fprintf(w, "%sThe cluster's map is at epoch %d.\n", changesOf(outcome), outcome.Epoch)
+	if len(outcome.Unreached) > 0 {
+		fmt.Fprintf(w, "These nodes have not confirmed it, and get it when they start or are back: %s.\n",
+			strings.Join(outcome.Unreached, ", "))
+	}
+}

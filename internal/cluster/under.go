@@ -1,0 +1,76 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+)
+
+// An Origin says which map a Config comes from.
+type Origin struct {
+	// Serial puts maps in order. It is 0 for a node's own file, before the node has heard of a map.
+	Serial int64
+	// EverTook lists, for each stream, the buffers that this map or an earlier one has let take it.
+	EverTook map[string][]string
+	// Takes lists the streams that the node which goes by the Config takes. See TakenBy.
+	Takes []string
+}
+
+// Origin says which map the Config comes from.
+func (c *Config) Origin() Origin { return c.origin }
+
+// TakenBy lists the streams that the buffer which goes by the Config takes, in order.
+func (c *Config) TakenBy(self *Node) []string {
+	if c.origin.Serial == 0 {
+		return c.Takers().StreamsOf(self.Name)
+	}
+	return c.origin.Takes
+}
+
+// Written is when the file was last changed, if it was loaded from disk.
+func (c *Config) Written() time.Time { return c.written }
+
+// ParseBeside is Parse for another file's text, whose relative paths start where this file's do.
+func (c *Config) ParseBeside(text []byte) (*Config, error) { return Parse(c.path, text) }
+
+// Lists reports whether the Config has a node with the same name, role and location.
+func (c *Config) Lists(n *Node) bool {
+	listed := c.Node(n.Name)
+	return listed != nil && listed.Role == n.Role && listed.Location == n.Location
+}
+
+// Under is what the node self, whose own file is c, goes by under a map: the map's file, but for the ownKeys and the
+// ledger's members. Those stay in each node's file, so that a lost ledger can be found again.
+// If the map lacks self, the result has it all the same, with no streams.
+func (c *Config) Under(shared *Config, origin Origin, self *Node) *Config {
+	merged := *shared
+	merged.origin, merged.Sites, merged.Nodes = origin, c.Sites, nil
+	merged.Secrets, merged.MountCheck, merged.OIDC = c.Secrets, c.MountCheck, c.OIDC
+	for _, n := range shared.Nodes {
+		if n.Role != Ledger && (n.Name != self.Name || shared.Lists(self)) {
+			merged.Nodes = append(merged.Nodes, new(*n))
+		}
+	}
+	for _, member := range c.Select("", Ledger) {
+		merged.Nodes = append(merged.Nodes, new(*member))
+	}
+	if !merged.Lists(self) {
+		unlisted := *self
+		unlisted.Streams = nil
+		merged.Nodes = append(merged.Nodes, &unlisted)
+	}
+	return &merged
+}
+
+// TakeEdits gives the result of Under those settings of a node's own file which decide nothing for other nodes.
+// Addresses are among them, so that nodes which have all moved can find each other, and agree on a map that says so.
+// So is the removal of a worker, which the node then refuses.
+func (c *Config) TakeEdits(own *Config) {
+	c.MaxFrame, c.PinShare, c.FileShare = own.MaxFrame, own.PinShare, own.FileShare
+	c.ScrubPeriod, c.Limits = own.ScrubPeriod, own.Limits
+	c.Nodes = slices.DeleteFunc(c.Nodes, func(n *Node) bool { return n.Role == Worker && !own.Lists(n) })
+	for _, n := range c.Nodes {
+		if own.Lists(n) {
+			n.Addr = own.Node(n.Name).Addr
+		}
+	}
+}

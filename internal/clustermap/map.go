@@ -1,0 +1,70 @@
+// Package clustermap is the cluster's map: the one cluster file that all nodes go by, with its epoch.
+//
+// Keepers put maps in order in the ledger (package keeper/membership), and hand the newest to every node (package
+// gossip). Each node has a Holder, which keeps the map on the node's disks, and sets the node's cluster.Live from it.
+package clustermap
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// A Map is one epoch of a cluster. It is never changed.
+type Map struct {
+	// Epoch counts the maps from 1.
+	Epoch uint64 `json:"epoch"`
+	// Serial puts maps in order. It is above the one before, and no less than the time in microseconds. So it also
+	// orders two maps with one epoch, which a ledger that has lost its last writes can make.
+	Serial int64 `json:"serial"`
+	// Applied is the Serial of the last map that `butterfly cluster apply` made, or 0.
+	Applied int64 `json:"applied,omitempty"`
+	// File is the text of the cluster file.
+	File []byte `json:"file"`
+
+	// Signature, if set, is the authority's, of the last file that it signed. That is SignedFile, or else File.
+	// Workers take programs from no other, so whoever has a keeper's key cannot have them run a command.
+	Signature  []byte `json:"signature,omitempty"`
+	SignedFile []byte `json:"signed_file,omitempty"`
+
+	// Digests are those of all epochs' files, in order. They tell a file that is out of date from one that is new.
+	Digests []string `json:"digests"`
+	// EverTook lists, for each stream, those of today's buffers that any epoch has let take it.
+	EverTook map[string][]string `json:"ever_took"`
+}
+
+// Next is the map that follows m, which may be the zero Map. The signature is the file's, if it has one.
+func (m *Map) Next(file *cluster.Config, signature []byte, now time.Time) *Map {
+	next := &Map{
+		Epoch: m.Epoch + 1, Serial: max(m.Serial+1, now.UnixMicro()), Applied: m.Applied,
+		File: file.Text(), Signature: signature,
+		Digests: append(slices.Clip(m.Digests), file.Settings().Digest()), EverTook: map[string][]string{},
+	}
+	if signature == nil && m.Signature != nil {
+		next.Signature, next.SignedFile = m.Signature, m.signed()
+	}
+	for stream, takers := range file.Takers() {
+		next.EverTook[stream] = cluster.Names(takers)
+	}
+	for stream, buffers := range m.EverTook {
+		for _, name := range buffers {
+			if file.Node(name) != nil && !slices.Contains(next.EverTook[stream], name) {
+				next.EverTook[stream] = append(next.EverTook[stream], name)
+			}
+		}
+	}
+	return next
+}
+
+func (m *Map) signed() []byte {
+	if m.SignedFile != nil {
+		return m.SignedFile
+	}
+	return m.File
+}
+
+// Has reports whether the map's own file has a digest.
+func (m *Map) Has(digest string) bool {
+	return len(m.Digests) > 0 && m.Digests[len(m.Digests)-1] == digest
+}

@@ -1,0 +1,63 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+// quietBeforeDrained is how long a buffer that is leaving must have been sent no frame. Between two frames from a
+// sender that has not heard of the move, the buffer looks empty.
+const quietBeforeDrained = 10 * time.Second
+
+// SetMap has the view go by another map. A machine that is added has yet to be heard, and one that is removed is
+// forgotten with all its copies.
+func (v *View) SetMap(now time.Time, config *cluster.Config) {
+	v.config = config
+	before := v.byNode
+	v.sources, v.byNode = nil, map[*cluster.Node]*Source{}
+	for _, n := range slices.Concat(config.Select("", cluster.Store), config.Select("", cluster.Buffer)) {
+		source := before[n]
+		if source == nil {
+			// A view that has caught up stays so, and counts the machine as silent.
+			source, v.firstMiss = &Source{Node: n, tried: now, down: now}, cmp.Or(v.firstMiss, v.started)
+		}
+		delete(before, n)
+		v.sources, v.byNode[n] = append(v.sources, source), source
+		if source.leavingFrom = cmp.Or(source.leavingFrom, config.Origin().Serial); !source.Leaving() {
+			source.leavingFrom = 0
+		}
+	}
+	v.listed.Store(new(v.sources))
+	v.setTakers(config.Takers())
+	for _, removed := range before {
+		removed.Up, removed.Gone, removed.boot = false, true, 0
+		v.forgetStale(removed)
+	}
+	if !v.started.IsZero() {
+		v.epoch++
+		v.upheaval()
+		v.ChangeAll()
+	}
+}
+
+// hearMap notes which map a source goes by, and whether senders still use a buffer that is leaving.
+func (s *Source) hearMap(asked time.Time, u inventory.Update) {
+	s.Map = u.Map
+	if s.Role == cluster.Buffer && s.Leaving() && u.Gauges.Live > s.Gauges.Live {
+		s.usedWhileLeaving = asked
+	}
+}
+
+// Drained reports whether a machine may be removed. When last heard, it knew that it was leaving, and had nothing.
+func (v *View) Drained(s *Source) bool {
+	knows := s.Leaving() && !s.Asked.IsZero() && s.Map.Serial >= cmp.Or(s.leavingFrom, v.config.Origin().Serial+1)
+	if !knows || s.Gauges.Used > 0 || len(s.Gauges.Arriving)+s.Gauges.Taking > 0 ||
+		s.Asked.Sub(s.usedWhileLeaving) < quietBeforeDrained {
+		return false
+	}
+	return !slices.ContainsFunc(v.Debtors(), func(run uint64) bool { return v.Debt(run).Left[s.Name] > 0 })
+}

@@ -1,0 +1,12 @@
+package dispatch
+
+// Configure replaces the table's Config, when the cluster's map has changed. Its Name and LeaseKey must stay the same.
+func (t *Table) Configure(config Config) {
+	t.config, t.streams, t.places = config, map[string]int{}, map[string]uint32{}
+	for i, stream := range config.Streams {
+		t.streams[stream] = i
+	}
+	for i, node := range config.Workers {
+		t.places[node] = uint32(i)
+	}
+}

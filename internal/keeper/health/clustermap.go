@@ -1,0 +1,48 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// SetMap has the Monitor judge by another map's settings.
+func (m *Monitor) SetMap(config *cluster.Config) { m.config = config }
+
+// alignReadings gives the earlier readings the machines of a new one, in its order, since trends go by a machine's
+// place. One that has been added was down in them.
+func (m *Monitor) alignReadings(nodes []client.NodeStatus) {
+	sameName := func(a, b client.NodeStatus) bool { return a.Name == b.Name }
+	if len(m.readings) == 0 || slices.EqualFunc(m.readings[0].nodes, nodes, sameName) {
+		return
+	}
+	for i, r := range m.readings {
+		was := map[string]client.NodeStatus{}
+		for _, n := range r.nodes {
+			was[n.Name] = n
+		}
+		m.readings[i].nodes = nil
+		for _, n := range nodes {
+			if n.Up = false; was[n.Name].Name != "" {
+				n = was[n.Name]
+			}
+			m.readings[i].nodes = append(m.readings[i].nodes, n)
+		}
+	}
+}
+
+// checkClusterFiles warns of a cluster file that was edited and not applied, and of a keeper that lacks the newest map.
+func (f *facts) checkClusterFiles(d *draft) {
+	const headline = "The cluster files differ"
+	if m := f.status.Map; m.Refusal != "" {
+		d.raise(client.Warning, headline, filesDiffer, "The changes in that of %s are not made: %s.",
+			f.status.Keeper, m.Refusal)
+	} else if m.Behind != "" {
+		d.raise(client.Warning, headline, filesDiffer,
+			"%s may have a newer one than %s, which records no loss meanwhile.", m.Behind, f.status.Keeper)
+	}
+	for _, n := range first(f.status.Nodes, func(n client.NodeStatus) bool { return n.Edited }) {
+		d.raise(client.Warning, headline, filesDiffer, "That of %s has changes that were never applied.", n.Name)
+	}
+}

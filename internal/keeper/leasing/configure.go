@@ -1,0 +1,32 @@
+package leasing
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// configure tells the table what the cluster's map says, if that has changed. The caller holds mu.
+func (d *Dispatcher) configure() {
+	config := d.node.Config.Now()
+	if config == d.configured {
+		return
+	}
+	d.configured = config
+	c := d.base
+	c.Workers, c.Programs = cluster.Names(config.Select("", cluster.Worker)), slices.Sorted(maps.Keys(config.Programs))
+	c.Streams, c.Deadline = config.Streams(), config.Deadline
+	c.Widths, c.Timeouts, c.Builds = map[string]int{}, map[string]time.Duration{}, map[string]string{}
+	for name, program := range config.Programs {
+		c.Widths[name], c.Timeouts[name], c.Builds[name] = program.Slots, program.Timeout, program.ID
+	}
+	inAll, ofJob := map[string]int{}, map[string]int{}
+	for _, n := range config.Select(d.node.Self.Location, cluster.Worker) {
+		inAll[n.Name], ofJob[n.Name] = n.SlotsInAll(), n.Now().Slots
+	}
+	c.MaxSlots = func(node string) int { return inAll[node] }
+	c.JobSlots = func(node string) int { return ofJob[node] }
+	d.table.Configure(c)
+}

@@ -1,0 +1,93 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+)
+
+// check says why the cluster cannot change to a file. givenUp picks the silent machines that are gone for good.
+func (m *Manager) check(next *cluster.Config, givenUp func(*catalog.Source) bool) error {
+	now := m.Config.Now()
+	if err := m.checkFixed(now, next); err != nil {
+		return err
+	}
+	var problems []error
+	m.watch.Lock()
+	defer m.watch.Unlock()
+	for _, n := range removed(now, next) {
+		if n.Role == cluster.Store || n.Role == cluster.Buffer {
+			source := m.watch.View.Source(n)
+			problems = append(problems, checkRemoval(source, m.watch.View.Drained(source), givenUp(source)))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// checkFixed refuses a change to what no map can change.
+func (m *Manager) checkFixed(now, next *cluster.Config) error {
+	switch {
+	case next.Name != now.Name:
+		return fmt.Errorf("the file is for a cluster named %s, and this is %s: a new name is a wipe",
+			next.Name, now.Name)
+	case next.Sites != now.Sites && next.Sites != [2]string{now.Sites[1], now.Sites[0]}:
+		return fmt.Errorf("the sites are %s and %s, and cannot change: certificates and disks bear their names",
+			now.Sites[0], now.Sites[1])
+	case !m.Maps.OwnSettings().SameMembers(next.Settings()):
+		return errors.New("the file's ledger members are not those that this keeper started with, and they cannot " +
+			"change while it runs: see \"Change the ledger's members\" in docs/operations.md")
+	case !slices.ContainsFunc(now.Select("", cluster.Keeper), next.Lists):
+		return errors.New("the file has none of today's keepers, so nobody could hand it out: add the new ones first")
+	}
+	return nil
+}
+
+// removed lists the nodes that the next file lacks, or gives another role or location.
+func removed(now, next *cluster.Config) []*cluster.Node {
+	return slices.DeleteFunc(slices.Clone(now.Nodes), next.Lists)
+}
+
+// checkRemoval refuses to remove a buffer or a store that may have data.
+func checkRemoval(s *catalog.Source, drained, givenUp bool) error {
+	const wait = "wait until `butterfly status` says that it is drained"
+	switch {
+	case drained && len(s.Gauges.DisksOut) == 0, givenUp && (drained || !s.Up):
+		return nil
+	case drained:
+		return fmt.Errorf("%s cannot be removed: a disk that is out of service may have data. "+
+			"To do without that, run `butterfly cluster apply FILE --give-up %[1]s`", s.Name)
+	case !s.Up:
+		return fmt.Errorf("%s cannot be removed: it does not answer, and may have data. Bring it back and drain it. "+
+			"If it is gone for good, run `butterfly cluster apply FILE --give-up %[1]s`", s.Name)
+	case s.Leaving():
+		return fmt.Errorf("%s cannot be removed: it may still have data, so %s", s.Name, wait)
+	case s.Role == cluster.Buffer:
+		return fmt.Errorf("%s cannot be removed: it is in use, and may have data. First apply a file that gives its "+
+			"streams to other buffers, and %s", s.Name, wait)
+	}
+	return fmt.Errorf("%s cannot be removed: it is in use, and may have data. First apply a file that gives it "+
+		"`draining: true`, and %s", s.Name, wait)
+}
+
+// takesAway names something that the cluster would lose by the next file, or is empty.
+func takesAway(now, next *cluster.Config) string {
+	if nodes := removed(now, next); len(nodes) > 0 {
+		return "removes " + nodes[0].Name
+	}
+	streams := next.Streams()
+	for _, stream := range now.Streams() {
+		if !slices.Contains(streams, stream) {
+			return "removes the stream " + stream
+		}
+	}
+	switch {
+	case now.Archive != nil && now.Archive.Demand() != next.Archive.Demand():
+		return "changes the archive"
+	case next.DeleteGrace < now.DeleteGrace:
+		return "shortens delete_grace"
+	}
+	return ""
+}

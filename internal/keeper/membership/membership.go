@@ -1,0 +1,106 @@
+// Package membership puts the cluster's maps in order in the ledger.
+//
+// A new map comes from `butterfly cluster apply` (apply.go), or from the file with which a keeper has started
+// (ownfile.go). Either must pass the same check (check.go).
+package membership
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/clustermap"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/node"
+)
+
+// ledgerWait bounds the wait for the ledger to take a map.
+const ledgerWait = 10 * time.Second
+
+// A Manager is one keeper's part in changing the cluster's map.
+type Manager struct {
+	*node.Node
+	watch  *watch.Watcher
+	db     *resultdb.DB
+	digest string // of the keeper's own file
+
+	// refusal is nil until the keeper's own file has been compared with the map. It then says why the file's changes
+	// are not made, or is empty.
+	refusal atomic.Pointer[string]
+
+	mu   sync.Mutex
+	last stored
+}
+
+// A stored map is one that was read from the ledger.
+type stored struct {
+	*clustermap.Map
+	value []byte
+}
+
+// New makes a keeper's Manager, and adds its routes to the keeper's server.
+func New(watcher *watch.Watcher, db *resultdb.DB) *Manager {
+	m := &Manager{
+		Node: watcher.Node, watch: watcher, db: db,
+		digest: watcher.Maps.OwnDigest(), last: stored{Map: &clustermap.Map{}},
+	}
+	m.Server.Public("GET /v1/cluster", auth.Admin, m.show)
+	m.Server.Public("POST /v1/cluster", auth.Admin, m.apply)
+	return m
+}
+
+// Run keeps the keeper's map and the ledger's the same, and offers the keeper's own file, until ctx ends.
+func (m *Manager) Run(ctx context.Context) {
+	for pause := watch.Tick; clock.Sleep(ctx, pause); {
+		if !m.db.Loaded() || m.db.Problem() != nil {
+			continue
+		}
+		step, cancel := context.WithTimeout(ctx, ledgerWait)
+		if current, err := m.reconcile(step); err == nil && m.offerOwnFile(step, current) == nil {
+			pause = watch.ChoreEvery // what has failed is tried again
+		}
+		cancel()
+	}
+}
+
+// reconcile returns the ledger's map, once it is the keeper's too. A restored ledger may be the one that is behind.
+func (m *Manager) reconcile(ctx context.Context) (stored, error) {
+	current, err := m.read()
+	if err != nil {
+		return stored{}, err
+	}
+	if held, _ := m.Maps.Current(); held.Serial > current.Serial {
+		return m.commit(ctx, current, held)
+	}
+	return current, m.Maps.Take(current.Map)
+}
+
+func (m *Manager) read() (stored, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if value := m.db.ClusterMap(); !bytes.Equal(value, m.last.value) {
+		read := stored{&clustermap.Map{}, value}
+		if err := json.Unmarshal(value, read.Map); err != nil && len(value) > 0 {
+			return stored{}, fmt.Errorf("the ledger's map cannot be read: %w", err)
+		}
+		m.last = read
+	}
+	return m.last, nil
+}
+
+// commit has the ledger replace one map by another. The keeper then takes that up, and so hands it to every node.
+func (m *Manager) commit(ctx context.Context, old stored, next *clustermap.Map) (stored, error) {
+	value := assert.Must(json.Marshal(next))
+	if err := m.db.SwapClusterMap(ctx, old.value, value); err != nil {
+		return stored{}, err
+	}
+	return stored{next, value}, m.Maps.Take(next)
+}

@@ -1,0 +1,104 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+)
+
+// The first keeper to reach a ledger with no map makes its own file the first. Later, a keeper that starts with another
+// file than it last did proposes that file, so that a cluster can also be changed by editing its file and restarting.
+// The file may be one that a mistake has left on one machine. So a file that takes something away, or that the cluster
+// has had before, must be that of every keeper.
+
+// Compared reports whether the keeper's own file has been compared with the map, and has become the map if it may.
+func (m *Manager) Compared() bool { return m.refusal.Load() != nil }
+
+// Refusal says why the changes in the keeper's own file are not made, or is empty.
+func (m *Manager) Refusal() string {
+	if refusal := m.refusal.Load(); refusal != nil {
+		return *refusal
+	}
+	return ""
+}
+
+// offerOwnFile fails only if the ledger does.
+func (m *Manager) offerOwnFile(ctx context.Context, current stored) error {
+	if err := m.declare(ctx, current); err != nil {
+		return err
+	}
+	var refusal string
+	if current.Epoch == 0 || m.proposes(current) {
+		if err := m.checkOwnFile(current); err != nil {
+			refusal = err.Error()
+		} else if _, err := m.commit(ctx, current, current.Next(m.Maps.Own, nil, clock.Now())); err != nil {
+			return err
+		} else {
+			m.Log.Info("this keeper's file has become the cluster's map", "epoch", current.Epoch+1)
+		}
+	}
+	if refusal != "" && refusal != m.Refusal() {
+		m.Log.Warn("the changes in this keeper's file are not made", "why", refusal)
+	}
+	m.refusal.Store(&refusal)
+	return nil
+}
+
+// declare tells the ledger which file the keeper has, if that is news.
+func (m *Manager) declare(ctx context.Context, current stored) error {
+	if m.db.Guardians()[m.Self.Name].File == m.digest {
+		return nil
+	}
+	g := results.Guardian{File: m.digest}
+	// After an apply, a file of an earlier epoch has only been slow to reach this machine.
+	if !current.Has(m.digest) && (current.Applied == 0 || m.Maps.Edited()) {
+		g.Epoch, g.Archive, g.Grace = max(current.Epoch, 1), m.Maps.Own.Archive.Demand(), m.Maps.Own.DeleteGrace
+	}
+	return m.db.SetGuardian(ctx, g)
+}
+
+// proposes reports whether the keeper proposes its file in place of the current map.
+func (m *Manager) proposes(current stored) bool {
+	g := m.db.Guardians()[m.Self.Name]
+	return g.File == m.digest && g.Epoch == current.Epoch && !current.Has(m.digest)
+}
+
+// checkOwnFile says why the keeper's file may not follow the current map.
+func (m *Manager) checkOwnFile(current stored) error {
+	if current.Epoch == 0 {
+		m.watch.Lock()
+		defer m.watch.Unlock()
+		if s := m.watch.View.Outdated(); s != nil {
+			return errors.New("the ledger has no map, but " + s.Name + " has one, which may be newer than the file")
+		}
+		return nil
+	}
+	loss, earlier := takesAway(m.Config.Now(), m.Maps.Own), slices.Contains(current.Digests, m.digest)
+	switch other := m.dissenter(); {
+	case loss != "" && current.Applied > 0:
+		return fmt.Errorf("the file %s, and may be older than the one that was last applied", loss)
+	case other != "" && loss != "":
+		return fmt.Errorf("the file %s, and %s has not started with it", loss, other)
+	case other != "" && (earlier || current.Applied > 0):
+		return fmt.Errorf("the file may be out of date, and %s has not started with it", other)
+	}
+	// A machine that has answered since the keeper started is not gone for good.
+	return m.check(m.Maps.Own, func(s *catalog.Source) bool { return !earlier && s.Asked.IsZero() })
+}
+
+// dissenter names a keeper that is in both the map and this keeper's file, and has started with another file.
+func (m *Manager) dissenter() string {
+	guardians := m.db.Guardians()
+	for _, keeper := range m.Config.Select("", cluster.Keeper) {
+		if m.Maps.Own.Lists(keeper) && guardians[keeper.Name].File != m.digest {
+			return keeper.Name
+		}
+	}
+	return ""
+}

@@ -1,0 +1,52 @@
+package watch
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+// Placement is that of the map which the view goes by.
+func (w *Watcher) Placement() *cluster.Placement { return w.placement.Load() }
+
+// followMap has the view go by each new map, and watches that map's buffers, stores and keepers, until ctx ends.
+func (w *Watcher) followMap(ctx context.Context) {
+	w.Config.ForEach(ctx, func(config *cluster.Config) []*cluster.Node {
+		if before := w.config; config != before {
+			w.Change(func() {
+				w.setMap(time.Now(), config)
+				w.listeners.MapChanged(config)
+				w.listKeepers()
+			})
+			if !slices.Equal(storesInUse(before), storesInUse(config)) { // backups may now go to a store that has none
+				w.Background.Go(func() { w.db.StoreEmptied(ctx) })
+			}
+		}
+		return slices.Concat(NodesOf(w.View.Sources()), config.Select(w.Self.Location, cluster.Keeper))
+	}, func(ctx context.Context, n *cluster.Node) {
+		if n.Role != cluster.Keeper {
+			w.Lock()
+			source := w.View.Source(n)
+			w.Unlock()
+			w.watch(ctx, source)
+		} else if n != w.Self {
+			protocol.Follow(ctx, w.Client, n, func(boot uint64) { w.peerIs(n, boot != 0) })
+		}
+	})
+}
+
+func storesInUse(c *cluster.Config) []*cluster.Node {
+	return slices.DeleteFunc(c.Select("", cluster.Store), func(n *cluster.Node) bool { return c.Entry(n).Draining })
+}
+
+func (w *Watcher) setMap(now time.Time, config *cluster.Config) {
+	w.config = config
+	w.placement.Store(config.Placement())
+	w.division.Store(division(config, w.Self.Location))
+	w.View.SetMap(now, config)
+	w.TellFounding(func(f *catalog.Founding) { f.SetMachines(NodesOf(w.View.Sources())) })
+}

@@ -1,0 +1,42 @@
+# One cluster map, with an epoch (bugs 821, 826, 915, 945)
+
+## The problem
+
+Each node believed the cluster file that it had started with. Adding one store took a restart of every node. Four mechanisms guessed whose file was the newer:
+the age of a node's start, greetings to machines that a keeper's file lacked, digests of the layout in each run's record, and each keeper's archive and grace in the ledger.
+Scripts showed frames that existed being recorded as lost (821, 826), a new buffer taking a revoked token (915), and a run purged within its grace (945).
+
+## What was chosen
+
+The map is the text of a cluster file, with an epoch. The ledger orders maps by compare-and-swap. The exchange that spreads revocations spreads the map too, by the same rule
+of belief, and every disk keeps it. Each buffer and store says in every answer which map it has, and a keeper that hears of a newer one than its own denies nothing.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How do roles see a change? | One `*Node` for each name, for ever, and `Now()` for what may change. That touched about 100 lines | A Node for each epoch: nodes are keys of maps in some thirty places. Restarting the role inside its process: a restart all the same |
+| What signs? | The authority's key. Only workers demand a signature, and only for programs | The admin token: every keeper is shown it. A signature on every map: an upgraded cluster could then get no first map without a command |
+| What orders maps? | A serial that is above the last, and no less than the time | The epoch alone, handed out after a backup: full stores take no backup, and the map that adds a store is their cure. A keeper writes its map back to a ledger that has an older one |
+| Who must deny a frame? | Every listed buffer that any epoch let take the stream | The epochs of the run: a buffer that is cut off goes on with an epoch from before the run. The price is that a former buffer's silence keeps gaps `unknown` |
+| What of a sender that does not follow a move? | The old buffer takes the stream until it restarts | A redirect: plain HTTP clients do not repeat a PUT with its token at another host |
+| What does a new node trust? | It may ask for the revocations before the map lists it. If it reaches nobody, it doubts tokens that `init` had already replaced | Refusing all tokens until it hears somebody: a buffer with a new disk must take frames alone |
+
+## Editing the file and restarting
+
+That had to go on working. The first idea was that any keeper whose file has changed since its last start makes it the map. But one stale file on one machine would then remove the archive, or a stream.
+The second was that all keepers must agree. Then a raised grace would not count while one keeper had been missed, and no stream could move with a site dark.
+So one keeper is enough to add, and all are needed to take away or to go back. The ledger's list of guardians stayed for this, and now says which file each keeper has.
+
+One case needed a rule of its own. Apply a second file and distribute it, apply a third, and lose power: every keeper starts with a changed file, and all agree on the second.
+So once `apply` has been used, a file counts only if no epoch has had it, and it was written after the last `apply`.
+
+## What went wrong
+
+The health monitor kept its trends by a machine's place in a list. The first store that was added made every keeper panic. The first end-to-end play and the first simulated seeds both showed it.
+
+## Limits
+
+- A keeper learns that it is behind from the machines that it asks, and does not ask the ledger before a denial. It would be wrong if the newest map had reached only machines which that map added.
+- A buffer with an empty disk that reaches nobody goes by its own file. If that file was never applied, it can take a stream that no keeper expects there.
+- A drained buffer may still be a standby. A frame that turns to it in the moment of its removal stays on its disk, and with its sender, which was never told of a second copy.
+- A stolen keeper's key can change all of the map but its programs. It could already revoke every node.
+- `division` stays, since two keepers can have different maps for a moment.

@@ -1,0 +1,161 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+)
+
+// holdBack keeps some of a shape's nodes out of the cluster file, for a test to add. They have ports all the same.
+func holdBack(shape *local.Shape, names ...string) map[string]*cluster.Node {
+	held := map[string]*cluster.Node{}
+	shape.Tune = func(c *cluster.Config) {
+		for _, name := range names {
+			held[name] = c.Node(name)
+			without(name)(c)
+		}
+	}
+	return held
+}
+
+func with(nodes ...*cluster.Node) func(*cluster.Config) {
+	return func(c *cluster.Config) { c.Nodes = append(c.Nodes, nodes...) }
+}
+
+func without(names ...string) func(*cluster.Config) {
+	return func(c *cluster.Config) {
+		c.Nodes = slices.DeleteFunc(c.Nodes, func(n *cluster.Node) bool { return slices.Contains(names, n.Name) })
+	}
+}
+
+// apply edits the cluster file and applies it.
+func (s *shift) apply(change func(*cluster.Config), prints ...string) {
+	s.t.Helper()
+	s.edit(change)
+	s.expect(0, s.applying(""), prints...)
+}
+
+func (s *shift) applying(flags string) string { return "cluster apply " + s.ConfigPath() + " " + flags }
+
+func TestTheClusterChangesDuringARunWithNoRestart(t *testing.T) {
+	shape := shiftShape()
+	shape.Buffers, shape.Sites[1].Stores = 2, 3
+	added := holdBack(&shape, "corbel-store-2", "corbel-keeper-1")
+	s := newShift(t, shape)
+	store, keeper := added["corbel-store-2"], added["corbel-keeper-1"]
+	old, buffers, before := s.Config.Node("corbel-store-0"), s.Config.Select("", cluster.Buffer), s.Info().Nodes
+
+	run := s.during("changing the cluster", func(run uint64) {
+		s.apply(with(store, keeper), "+ corbel-store-2: a store at corbel", "epoch 2")
+		s.start(store, keeper)
+
+		s.edit(without(old.Name))
+		s.expect(exitRefused, s.applying(""), old.Name+" cannot be removed", "draining: true")
+		old.Draining = true
+		s.apply(with(old), "+ corbel-store-0.draining: true")
+		s.eventually(0, "status", old.Name+" is drained")
+		s.apply(without(old.Name), "- corbel-store-0: a store at corbel")
+		s.destroy(old)
+		s.expect(0, "verify 1", s.whole(1))
+		until(t, func() error { return s.hasBytes(store) })
+
+		s.apply(func(c *cluster.Config) {
+			buffers[0].Streams, buffers[1].Streams = nil, c.Streams()
+			c.Programs["count"] = cluster.Program{Command: []string{"wc", "-c"}, Unconfined: true}
+		}, "~ stream s000: readout-buffer-0 -> readout-buffer-1", "+ programs.count.command")
+		s.expect(0, "reprocess 1 sizes --program count")
+		s.expect(0, "wait 1 --pass sizes")
+		size := must(s.client.Get(t.Context(), client.Name{Run: 1, Pass: "sizes", Stream: "s000"}))
+		if string(size) != "20000\n" {
+			t.Errorf("the added program gave %q", size)
+		}
+		s.progress(local.Corbel, run)
+	})
+	s.verify(run)
+	s.eventually(0, "verify 1")
+	s.eventually(0, "status", "corbel 2 of 2 stores", "Both sites are up to date")
+	for _, now := range s.Info().Nodes {
+		if slices.ContainsFunc(before, func(n local.NodeInfo) bool { return n.Name == now.Name && n.PID != now.PID }) {
+			t.Errorf("%s has stopped", now.Name)
+		}
+	}
+}
+
+func TestApplyRefusesWhatIsUnsafeAndItsMapOutlastsTheLedger(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[1].Stores = 2
+	s := &shift{user: newUser(t, shape)}
+	first, buffer := must(os.ReadFile(s.ConfigPath())), s.Config.Select("", cluster.Buffer)[0]
+	dead, member := s.Config.Node("corbel-store-1"), s.Config.Select("", cluster.Ledger)[0]
+
+	s.edit(func(*cluster.Config) { member.Name += "x" })
+	s.expect(exitRefused, s.applying(""), "ledger members")
+	member.Name = member.Name[:len(member.Name)-1]
+
+	s.edit(func(c *cluster.Config) { c.Programs["more"] = c.Programs["prompt"] })
+	authority := filepath.Join(s.Config.Secrets, "authority.pem")
+	must(0, os.Rename(authority, authority+".away"))
+	s.expect(exitRefused, s.applying(""), "authority.pem")
+	must(0, os.Rename(authority+".away", authority))
+
+	s.edit(func(c *cluster.Config) {
+		without(dead.Name)(c)
+		buffer.Streams = append(buffer.Streams, "added")
+	})
+	s.expect(exitRefused, s.applying("--give-up "+dead.Name), "it is in use")
+	s.kill(dead)
+	s.eventually(exitRefused, s.applying("--site corbel"), "does not answer", "--give-up "+dead.Name)
+	s.expect(0, s.applying("--site corbel --dry-run --give-up "+dead.Name), "+ stream added", "dry run")
+	s.expect(0, "cluster show", dead.Name)
+	s.expect(0, s.applying("--site corbel --give-up "+dead.Name), "epoch 2")
+
+	// Bug 826: with no ledger, and the first file, nodes still go by the map on their disks.
+	s.kill(s.Config.Nodes...)
+	must(0, os.WriteFile(s.ConfigPath(), first, 0o600))
+	s.start(buffer)
+	frame := "https://" + buffer.Addr + "/v1/runs/1/streams/added/frames/0"
+	if status, answer := s.outsider().ask(http.MethodPut, frame, []byte("new")); status != http.StatusCreated {
+		t.Fatalf("a frame of the added stream got %d: %s", status, answer)
+	}
+	s.start(slices.Concat(s.Config.Select("", cluster.Store), s.Config.Select("", cluster.Keeper),
+		s.Config.Select("", cluster.Ledger))...)
+	s.eventually(0, "status", "corbel 1 of 1 stores", "Both sites are up to date")
+}
+
+// Bug 915.
+func TestANewBufferTakesNoRevokedToken(t *testing.T) {
+	shape := leanShape()
+	shape.Buffers = 2
+	held := holdBack(&shape, "readout-buffer-1")
+	s := &shift{user: newUser(t, shape)}
+	added, old := held["readout-buffer-1"], slices.Clone(s.Config.Nodes)
+	revoked := must(auth.ReadToken(s.Config, auth.DetectorToken))
+	s.expect(0, "init --renew token:detector --cluster "+s.ConfigPath())
+	s.expect(0, "revoke token:detector --keep "+filepath.Join(s.Config.Secrets, "tokens", "detector"))
+	s.edit(with(added))
+	answers := func(token string, want int) {
+		t.Helper()
+		sender := s.outsider()
+		sender.bearer = token
+		frame := fmt.Sprintf("https://%s/v1/runs/1/streams/%s/frames/0", added.Addr, added.Streams[0])
+		if status, answer := sender.ask(http.MethodPut, frame, []byte("bytes")); status != want {
+			t.Errorf("got %d, not %d: %s", status, want, answer)
+		}
+	}
+	s.start(added) // before any other node knows of it
+	answers(revoked, http.StatusUnauthorized)
+
+	s.destroy(added)
+	s.kill(old...)
+	s.start(added)
+	answers(revoked, http.StatusServiceUnavailable)
+	answers(must(auth.ReadToken(s.Config, auth.DetectorToken)), http.StatusCreated)
+}
