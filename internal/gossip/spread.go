@@ -39,7 +39,7 @@ const (
 )
 
 var exchange = wire.Method[request, answer]{
-	Name:     "gossip",
+	Name:     "revocations",
 	Unlisted: true,
 	Callers:  []cluster.Role{cluster.Buffer, cluster.Store, cluster.Keeper, cluster.Ledger, cluster.Worker},
 }
