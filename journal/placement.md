@@ -57,10 +57,14 @@ Stores get their seats by rendezvous hashing. One of 33 stores, whichever it is,
 
 | Old; new | First three minutes | The worst of extra copies, a store down, and both | Ten hours | Three minutes of the sixth hour |
 |---|---|---|---|---|
-| 24/20 | 1.06; 1.06 | 1.07; 1.08 | 1.01; 1.02 | 1.13; **1.43** |
-| 240/76 | 1.01; 1.03 | 1.12; 1.06 | 1.01; 1.04 | 1.27; 1.27 |
-| 240/16, skew 1 | 1.10; 1.11 | 1.23; 1.20 | 1.09; **1.16** | 3.07; 3.02 |
-| 24/20, skew 1 | 1.21; 1.24 | 1.56; 1.38 | 1.04; **1.11** | 2.32; 2.55 |
-| 4/20 | 1.33; 1.33 | 1.69; 1.69 | 1.02; **1.13** | 1.78; **3.11** |
+| 24/20 | 1.06; 1.07 | 1.07; **1.15** | 1.01; 1.04 | 1.13; **1.35** |
+| 240/76 | 1.01; 1.03 | 1.12; 1.08 | 1.01; 1.02 | 1.27; 1.27 |
+| 240/16, skew 1 | 1.10; 1.11 | 1.23; 1.23 | 1.09; 1.13 | 3.07; 3.46 |
+| 24/20, skew 1 | 1.21; 1.23 | 1.56; 1.23 | 1.04; **1.13** | 2.32; 2.74 |
+| 4/20 | 1.33; 1.33 | 1.69; 1.69 | 1.02; **1.15** | 1.78; 1.89 |
+
+**What we overlooked.** On the ring, a stream moved to the store that another of its buffer's had just left, and so found quick connections. The first rota often put two of a buffer's streams at one store, and left a third store's connections idle.
+Three of the simulation's `Links` stories then failed, with a live p99 of 3.5 to 5.0 s. A buffer's streams now keep apart, which gives 2.1 to 3.2 s on those three stores.
+**On many stores a move still mostly begins on idle connections,** where two moves in three did not before. That has not been measured.
 
 **Costs.** The rota of 240 streams and 80 stores takes 0.2 s to work out. A buffer's streams no longer share stores, so at that size it keeps in touch with up to 42 of a site's stores, where it was 16. A change to the list of streams still moves most homes.

@@ -53,22 +53,24 @@ func (c *Config) Placement() *Placement {
 	p := &Placement{streams: map[string]int{}, rows: map[string]int{}, sites: map[string]seating{}}
 	buffers := c.Select("", Buffer)
 	slices.SortFunc(buffers, func(a, b *Node) int { return compareNames(a.Name, b.Name) })
-	for _, buffer := range buffers {
+	bufferOf := map[string]int{}
+	for b, buffer := range buffers {
 		for _, stream := range slices.SortedFunc(slices.Values(c.Entry(buffer).Streams), compareNames) {
 			if _, numbered := p.streams[stream]; !numbered {
-				p.streams[stream] = len(p.streams)
+				bufferOf[stream], p.streams[stream] = b, len(p.streams)
 			}
 		}
 	}
-	for row, stream := range slices.SortedFunc(maps.Keys(p.streams), compareNames) {
-		p.rows[stream] = row
-	}
 	streams := max(len(p.streams), 1)
+	owners := make([]int, streams)
+	for row, stream := range slices.SortedFunc(maps.Keys(p.streams), compareNames) {
+		p.rows[stream], owners[row] = row, bufferOf[stream]
+	}
 	p.turns = min(max(totalWidth/streams, minWidth), maxWidth)
 	p.spansPerDoubling = min(max(totalSpans/streams, minSpans), maxSpans)
 	for _, site := range c.Sites {
 		stores := seat(slices.DeleteFunc(c.Select(site, Store), func(n *Node) bool { return c.Entry(n).Draining }))
-		rota := sync.OnceValue(func() [][]int { return newRota(streams, p.turns, len(stores)) })
+		rota := sync.OnceValue(func() [][]int { return newRota(owners, p.turns, len(stores)) })
 		p.sites[site] = seating{stores, rota}
 	}
 	return p

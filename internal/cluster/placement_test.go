@@ -192,8 +192,33 @@ func TestASmallClusterIsEvenAtEveryMoment(t *testing.T) {
 	}
 }
 
+// A stream that moves then finds a connection which another has kept quick.
+func TestABuffersStreamsAreAtDifferentStores(t *testing.T) {
+	for _, f := range []farm{{6, 3, 0}, {12, 3, 0}, {24, 3, 0}, {12, 4, 0}} {
+		if !f.keepsStreamsApart() {
+			t.Errorf("%v: two streams of a buffer share a store", f)
+		}
+	}
+}
+
+func (f farm) keepsStreamsApart() bool {
+	p := f.placement()
+	for run := range uint64(maxWidth) {
+		for _, buffer := range f.config().Select("", Buffer) {
+			homes := map[*Node]bool{}
+			for _, stream := range buffer.Streams {
+				homes[p.Homes(site, frame.Key{Run: run, Stream: stream})[0]] = true
+			}
+			if len(homes) < len(buffer.Streams) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 func BenchmarkHalcyonsRota(b *testing.B) {
 	for b.Loop() {
-		newRota(240, minWidth, 80)
+		farm{240, 80, 0}.placement().Homes(site, frame.Key{})
 	}
 }

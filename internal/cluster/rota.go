@@ -7,8 +7,9 @@ import (
 
 // These weigh how much two visits to one seat crowd each other. They were found by a search: see journal/placement.md.
 const (
-	sameTurn, anyStreams, sameStream = 5500, 16, 104
-	nearTurns, nearStreams           = 10, 12
+	sameTurn, anyStreams, sameStream = 6200, 10, 126
+	sameBuffer                       = 5200
+	nearTurns, nearStreams           = 12, 13
 )
 
 // A rota says which of a site's seats each stream visits at each turn. A seat stands for a store.
@@ -16,15 +17,18 @@ const (
 // It is built one seat at a time. Each new seat takes over its share of the visits, and no other visit moves.
 // So the rotas for n seats and for n+1 differ as little as they can.
 type rota struct {
-	seats [][]int // by stream and turn
+	buffers []int   // by stream
+	seats   [][]int // by stream and turn
 	// Visits to one seat crowd each other, the more so the nearer their turns are. So minutes are even, as hours are.
 	crowd [][]int // by seat and turn
 	// Those of one stream, or of neighbouring streams, do so further, since neighbours tend to be hot together.
 	heat [][][]int // by seat, turn and stream
 }
 
-func newRota(streams, turns, seats int) [][]int {
-	r := rota{seats: grid(streams, turns), crowd: grid(seats, turns)}
+// newRota is given the number of each stream's buffer.
+func newRota(buffers []int, turns, seats int) [][]int {
+	streams := len(buffers)
+	r := rota{buffers: buffers, seats: grid(streams, turns), crowd: grid(seats, turns)}
 	for range seats {
 		r.heat = append(r.heat, grid(turns, streams))
 	}
@@ -49,6 +53,12 @@ func grid(rows, columns int) [][]int {
 func (r rota) count(stream, turn, sign int) {
 	seat, turns := r.seats[stream][turn], len(r.seats[stream])
 	r.crowd[seat][turn] += sign * sameTurn
+	// A buffer's streams keep apart. On few stores all its connections then stay in use, and so stay quick.
+	for other, buffer := range r.buffers {
+		if buffer == r.buffers[stream] {
+			r.heat[seat][turn][other] += sign * sameBuffer
+		}
+	}
 	for ahead := range turns {
 		t, nearness := (turn+ahead)%turns, sign*(1+max(nearTurns-min(ahead, turns-ahead), 0))
 		r.crowd[seat][t] += nearness * anyStreams

@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	raw     = frame.Series{Run: 9, Stream: "s"}
+	raw     = frame.Series{Run: 3, Stream: "s"}
 	outputs = raw.InPass(frame.Prompt)
 )
 
