@@ -28,6 +28,10 @@ type Disk struct {
 	Rate    float64 // in bytes a second
 }
 
+// A Network is what the Queue knows of the store's own: the bytes a second that it moves within its site, and how many
+// more it could move.
+type Network struct{ Nearby, Spare float64 }
+
 func (d Disk) fill() int64 { return max(int64(d.Rate*diskTime.Seconds()), leastForADisk) }
 
 // heldUp reports whether so much of a copy waits for its disk that no more should be asked for.
@@ -64,8 +68,8 @@ func (q *Queue[T]) appetite() (bytes int64) {
 	for _, d := range q.Disks {
 		bytes += max(int64(d.Rate*lasts.Seconds()), leastForADisk)
 	}
-	if q.machineUse > busyUse {
-		bytes = min(bytes, max(int64(q.intake*lasts.Seconds()), minWindow))
+	if q.Network != (Network{}) {
+		bytes = min(bytes, max(int64((q.intake+q.Network.Spare)*lasts.Seconds()), leastForADisk))
 	}
 	return cmp.Or(bytes, math.MaxInt32*frame.MiB)
 }
@@ -77,9 +81,6 @@ func (q *Queue[T]) measureUse(took time.Duration, arrived map[string]int64) {
 	for _, s := range q.sources {
 		q.intake += float64(arrived[s.node.Name])
 	}
-	if q.machineUse *= kept; q.MovingNearby {
-		q.machineUse += 1 - kept
-	}
 	var use float64
 	for _, d := range q.Disks {
 		if d.Backlog > 0 {
@@ -89,9 +90,11 @@ func (q *Queue[T]) measureUse(took time.Duration, arrived map[string]int64) {
 	q.diskUse += (use - q.diskUse) * (1 - kept)
 }
 
-// Busy reports whether the store's disks or its own network have little time to spare. Transfers inside a site
-// take whatever the link leaves of that network, so they are under way most of the time only if it is nearly full.
-func (q *Queue[T]) Busy() bool { return max(q.diskUse, q.machineUse) > busyUse }
+// Busy reports whether the store's disks or its own network have little time to spare.
+func (q *Queue[T]) Busy() bool {
+	used := q.intake + q.Network.Nearby
+	return q.diskUse > busyUse || used > busyUse*(used+q.Network.Spare)
+}
 
 // A Nearby is a copy from a store of the same site. It crosses no link, and waits only for the disks.
 type Nearby[T any] struct {

@@ -317,10 +317,19 @@ func TestCopiesThatFreeABufferGoByAgeAndSkippedOnesGiveWay(t *testing.T) {
 	}
 }
 
+func TestAStoreWhoseNetworkTheLinkAloneFillsIsBusy(t *testing.T) {
+	for spare, want := range map[float64]bool{2e7: true, 2e8: false} {
+		if q := (Queue[int]{Network: Network{Nearby: 1e6, Spare: spare}, intake: 1e8}); q.Busy() != want {
+			t.Errorf("with %g bytes a second to spare, busy is %t", spare, !want)
+		}
+	}
+}
+
 func TestAStoreWantsNoMoreOfTheWindowThanItCanUse(t *testing.T) {
 	for name, q := range map[string]*Queue[int]{
 		"a slow disk":    {Disks: []Disk{{Rate: 10 * megabyte}}},
-		"a busy machine": {Disks: []Disk{{Rate: 1000 * megabyte}}, MovingNearby: true, machineUse: 1, intake: 1e7},
+		"a busy machine": {Disks: []Disk{{Rate: 1000 * megabyte}}, Network: Network{Nearby: 1e7}, intake: 1e7},
+		"a slow machine": {Disks: []Disk{{Rate: 1000 * megabyte}}, Network: Network{Spare: 1e7}},
 	} {
 		now := time.Unix(1000, 0)
 		q.Grant(now, Grant{Window: 500 * megabyte})

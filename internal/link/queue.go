@@ -23,9 +23,9 @@ const (
 
 // A Queue is the copies that one store is fetching over the link. The zero Queue is ready for use.
 type Queue[T any] struct {
-	FurtherDisks int    // how many the store has beyond one
-	Disks        []Disk // those in service, which the caller keeps up to date
-	MovingNearby bool   // whether frames are moving between the store and its own site; the same
+	FurtherDisks int     // how many the store has beyond one
+	Disks        []Disk  // those in service, which the caller keeps up to date
+	Network      Network // the same
 
 	transfers []*Transfer[T] // in the link's order
 	// nearby wait for the disks, in the same order, and reading have just begun.
@@ -37,7 +37,6 @@ type Queue[T any] struct {
 	granted         time.Time
 	roomless        time.Time // when the disks last had no room for another piece
 	diskUse         float64   // the share of the last second or so for which they had something to write
-	machineUse      float64   // the same for MovingNearby
 	intake          float64   // the bytes that have arrived in that time
 	early           int64
 	report          Report // what has happened since the last

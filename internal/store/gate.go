@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -38,8 +37,7 @@ type gate struct {
 	line, sliceFreed [link.Classes]chan struct{}
 	intakes          [link.Classes]intake
 	disks            int
-	// nearby counts the prompt pass's reads and the extra copies that are under way.
-	nearby atomic.Int64
+	nearby           nearbyMeter
 
 	mu          sync.Mutex
 	late        [link.Classes]int // transfers
@@ -99,6 +97,7 @@ type flow struct {
 	class    link.Class
 	lane     link.Class // the class whose line, slice and share it uses
 	done     func()
+	nearby   bool  // the gate's nearbyMeter counts it
 	held     bool  // it has had to wait
 	admitted int64 // the bytes that it may still move without asking
 }
@@ -113,10 +112,11 @@ func (g *gate) begin(ctx context.Context, rank link.Rank) *flow {
 
 func (f *flow) countAsNearby() {
 	done := f.done
-	f.gate.nearby.Add(1)
+	f.nearby = true
+	f.gate.nearby.count(1, 0)
 	f.done = sync.OnceFunc(func() {
 		done()
-		f.gate.nearby.Add(-1)
+		f.gate.nearby.count(-1, 0)
 	})
 }
 
@@ -144,7 +144,10 @@ func (f *flow) end() {
 }
 
 // step waits until the flow may move some of the bytes that it wants to, and says how many.
-func (f *flow) step(want int) int {
+func (f *flow) step(want int) (bytes int) {
+	if f.nearby {
+		defer func() { f.gate.nearby.count(0, bytes) }()
+	}
 	if f.admitted > 0 {
 		want = min(want, int(f.admitted))
 		f.admitted -= int64(want)

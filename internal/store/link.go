@@ -88,7 +88,6 @@ func (r *receiver) change(apply func()) {
 	defer r.mu.Unlock()
 	apply()
 	r.promote(time.Now())
-	r.queue.MovingNearby = r.gate != nil && r.gate.nearby.Load() > 0
 	if r.queue.Disks = r.queue.Disks[:0]; r.backlogs != nil {
 		r.backlogs(func(dir string, bytes int64, rate float64) {
 			r.queue.Disks = append(r.queue.Disks, link.Disk{Name: dir, Backlog: bytes, Rate: rate})
@@ -267,6 +266,7 @@ func (r *receiver) count(rank link.Rank, bytes int64) {
 func (r *receiver) run() {
 	for r.life.Err() == nil {
 		r.mu.Lock()
+		r.queue.Network = r.gate.nearby.read()
 		idle, report := r.queue.Idle(), r.queue.Report(time.Now())
 		r.mu.Unlock()
 		if idle {
