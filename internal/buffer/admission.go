@@ -24,6 +24,7 @@ func maxFrames(capacity int64) int { return int(min(max(capacity/(4*frame.KiB), 
 type admission struct {
 	placed int           // uploads that have room, and so count as frames
 	queue  list.List     // of *waiter, in order of arrival
+	wanted int64         // the bytes of those
 	spare  chan struct{} // closed when spare frames are to look for room again; nil if none waits
 }
 
@@ -41,7 +42,7 @@ func (b *buffer) asNewcomer(f func()) {
 type waiter struct {
 	upload  *upload
 	size    int64
-	claim   *custody.Claim
+	freed   int64 // what custody had freed when it came
 	granted chan struct{}
 }
 
@@ -81,15 +82,19 @@ func (b *buffer) reserve(ctx context.Context, u *upload, size int64) error {
 	var queued *list.Element
 	var patience time.Duration
 	b.asNewcomer(func() {
-		w.claim, queued = b.custody.Claim(size), b.admission.queue.PushBack(w)
-		w.claim.Guest = !b.owns(u.key.Stream)
+		w.freed, queued = b.custody.Freed(), b.admission.queue.PushBack(w)
+		b.admission.wanted += size
 		patience = max(u.wait, b.custody.Patience(time.Now()))
 		b.offerRoom()
 	})
 	if u.elsewhere {
 		patience = min(patience, elsewhereWait)
 	}
-	if clock.SleepUntil(ctx, w.granted, patience); !clock.Signalled(w.granted) {
+	clock.SleepUntil(ctx, w.granted, patience)
+	if !clock.Signalled(w.granted) && u.wait == 0 && !u.elsewhere && b.keepsUp(w) {
+		clock.SleepUntil(ctx, w.granted, patience)
+	}
+	if !clock.Signalled(w.granted) {
 		b.asNewcomer(func() { b.lastTry(queued) })
 	}
 	if !clock.Signalled(w.granted) {
@@ -98,10 +103,19 @@ func (b *buffer) reserve(ctx context.Context, u *upload, size int64) error {
 	return nil
 }
 
+// keepsUp reports whether the whole queue would get its room in twice the time that an upload has waited.
+// Room comes in lumps, so that upload has then only been unlucky, and is worth as long again.
+func (b *buffer) keepsUp(w *waiter) (does bool) {
+	b.asNewcomer(func() { does = 2*(b.custody.Freed()-w.freed) > b.admission.wanted })
+	return does
+}
+
 // lastTry ends a wait. The upload takes whatever room there is, whoever is before it. The caller holds mu.
 func (b *buffer) lastTry(queued *list.Element) {
 	if w := queued.Value.(*waiter); !clock.Signalled(w.granted) {
-		b.grant(w, true)
+		if !b.grant(w) {
+			b.custody.NoteRefusal(w.size)
+		}
 		b.dequeue(queued)
 		b.offerRoom() // to those that waited behind it
 	}
@@ -113,7 +127,7 @@ func (b *buffer) reserveSpare(ctx context.Context, u *upload, size int64) error 
 	defer b.mu.Unlock()
 	waiting, cancel := context.WithTimeout(ctx, max(u.wait, b.custody.Patience(time.Now())))
 	defer cancel()
-	for !b.fewFrames(0.5) || !b.custody.ReserveSpare(size) {
+	for b.admission.queue.Len() > 0 || !b.fewFrames(0.5) || !b.custody.ReserveSpare(size) {
 		if waiting.Err() != nil {
 			return cmp.Or(ctx.Err(), errNoRoom)
 		}
@@ -133,7 +147,7 @@ func (b *buffer) reserveSpare(ctx context.Context, u *upload, size int64) error 
 func (b *buffer) offerRoom() {
 	for b.admission.queue.Len() > 0 {
 		front := b.admission.queue.Front()
-		if !b.grant(front.Value.(*waiter), false) {
+		if !b.grant(front.Value.(*waiter)) {
 			return
 		}
 		b.dequeue(front)
@@ -144,8 +158,8 @@ func (b *buffer) offerRoom() {
 	}
 }
 
-func (b *buffer) grant(w *waiter, lastTry bool) bool {
-	if !w.upload.placed && !b.fewFrames(1) || !b.custody.Grant(w.claim, lastTry) {
+func (b *buffer) grant(w *waiter) bool {
+	if !w.upload.placed && !b.fewFrames(1) || !b.custody.Grant(w.size, !b.owns(w.upload.key.Stream)) {
 		return false
 	}
 	b.place(w.upload, w.size)
@@ -154,7 +168,7 @@ func (b *buffer) grant(w *waiter, lastTry bool) bool {
 }
 
 func (b *buffer) dequeue(queued *list.Element) {
-	b.custody.Withdraw(b.admission.queue.Remove(queued).(*waiter).claim)
+	b.admission.wanted -= b.admission.queue.Remove(queued).(*waiter).size
 }
 
 func (b *buffer) place(u *upload, size int64) {

@@ -99,3 +99,48 @@ func TestUploadsGetRoomInTheirOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestASmallFrameOvertakesALargeOneOnlyAtItsLastTry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, began := lonelyBuffer(100), time.Now()
+		b.custody.Reserve(90)
+		large := make(chan error)
+		go func() { large <- b.admit(t.Context(), &upload{size: 20, wait: time.Minute}) }()
+		synctest.Wait()
+		err := b.admit(t.Context(), &upload{size: 5, wait: time.Second})
+		if err != nil || time.Since(began) != time.Second {
+			t.Errorf("the small frame is answered after %v: %v", time.Since(began), err)
+		}
+		if err := <-large; !errors.Is(err, errNoRoom) {
+			t.Errorf("the large frame: %v", err)
+		}
+	})
+}
+
+// Bug 304. The buffer frees a frame of 10 bytes every 1.1 s.
+func TestAFrameWaitsLongerOnlyWhileTheBufferKeepsUp(t *testing.T) {
+	for _, c := range []struct {
+		size           int64
+		wait, answered time.Duration
+		want           error
+	}{
+		{50, 0, 5500 * time.Millisecond, nil},
+		{70, 0, custody.RoomWait, errNoRoom},
+		{50, custody.RoomWait, custody.RoomWait, errNoRoom},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b, began := lonelyBuffer(100), time.Now()
+			for n := range uint32(10) {
+				b.custody.Recover(began, frame.Copy{Key: frame.Key{N: n}, Size: 10})
+				time.AfterFunc(time.Duration(n+1)*1100*time.Millisecond, func() {
+					b.tell(func(c *custody.Custody) { c.Discard(func(f frame.Copy) bool { return f.Key.N == n }) })
+				})
+			}
+			b.custody.Read(began, frame.Key{}, 0, nil)
+			err := b.admit(t.Context(), &upload{size: c.size, wait: c.wait})
+			if !errors.Is(err, c.want) || time.Since(began) != c.answered {
+				t.Errorf("%+v: after %v: %v", c, time.Since(began), err)
+			}
+		})
+	}
+}

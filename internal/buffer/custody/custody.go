@@ -9,7 +9,6 @@ package custody
 import (
 	"container/list"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
@@ -21,7 +20,7 @@ const (
 	// A full buffer is draining if a store has read from it, or taken a copy, within drainingFor. Frames cross a few at a
 	// time and so leave in lumps, and a new one may wait for the next lump for RoomWait.
 	drainingFor = 5 * time.Second
-	// RoomWait is the longest that a frame waits for room, unless its sender asks for more.
+	// RoomWait is how long a frame waits for room, unless its sender asks for more, or the buffer is keeping up.
 	RoomWait = 4 * time.Second
 
 	// modestSpeed is what one connection across a busy link manages, in bytes a second.
@@ -47,8 +46,7 @@ type Custody struct {
 	// each freed pin to the next frame would cut the held frames into many short gaps.
 	pinsOut bool
 
-	claims []*Claim  // in order of arrival
-	frames list.List // of *entry, in the same order
+	frames list.List // of *entry, in order of arrival
 	added  int64     // how many there have ever been
 	byKey  map[frame.Key]*entry
 	// A Step looks only at the frames that have changed. Once in each lookEvery it also looks at those
@@ -64,8 +62,8 @@ type Custody struct {
 	split   split
 	gaps    map[string]gap // by stream
 
-	moved    time.Time // when a store last read a piece of a frame, or acknowledged a copy
-	returned time.Time // when a site last came back
+	moved time.Time // when a store last read a piece of a frame or acknowledged a copy, or a site came back
+	freed int64     // the bytes that have ever been let go
 }
 
 // An entry is a frame that the buffer has.
@@ -146,58 +144,29 @@ const spareShare = 32
 // ReserveSpare makes room for a frame that can wait, such as a restored one, but only in a buffer
 // that is nearly idle. The rest of the room is what lets the detector outlast an outage.
 func (c *Custody) ReserveSpare(size int64) bool {
-	return len(c.claims) == 0 && c.used-c.pinned <= c.capacity/spareShare && c.Reserve(size)
+	return c.used-c.pinned <= c.capacity/spareShare && c.Reserve(size)
 }
 
-// A Claim is a frame's place in the queue for room.
-type Claim struct {
-	size int64
-	// Guest says that the buffer only stands by for the frame's stream. It gets only room that nobody is using.
-	Guest bool
+// Grant is Reserve for a guest, whose stream the buffer only stands by for. Its own streams get room up to Limit.
+func (c *Custody) Grant(size int64, guest bool) bool {
+	if guest || c.used+size > c.Limit() {
+		return c.Reserve(size)
+	}
+	c.used += size
+	return true
 }
 
-// Claim joins the queue for room. The caller must Withdraw the claim in the end.
-func (c *Custody) Claim(size int64) *Claim {
-	claim := &Claim{size: size}
-	c.claims = append(c.claims, claim)
-	return claim
-}
+// NoteRefusal is told of each frame for which no room was found.
+func (c *Custody) NoteRefusal(size int64) { c.split.refused += size }
 
-// Grant reserves a claim's room, if that leaves enough for the claims before it.
-// At its last try, a frame takes whatever room there is, since it is otherwise lost for certain.
-func (c *Custody) Grant(claim *Claim, lastTry bool) bool {
-	needed := claim.size
-	for _, earlier := range c.claims[:slices.Index(c.claims, claim)] {
-		needed += earlier.size
-	}
-	room := c.capacity - c.used
-	if !claim.Guest {
-		room += c.guests
-	}
-	granted := needed <= room || lastTry && claim.size <= room
-	if granted {
-		c.used += claim.size
-	}
-	if lastTry && !granted {
-		c.split.refused += claim.size
-	}
-	return granted
-}
-
-// Withdraw takes a claim out of the queue.
-func (c *Custody) Withdraw(claim *Claim) {
-	c.claims = slices.DeleteFunc(c.claims, func(o *Claim) bool { return o == claim })
-}
+// Freed is how many bytes of frames have ever been let go.
+func (c *Custody) Freed() int64 { return c.freed }
 
 // Patience is how long a frame that finds no room should wait before it is refused. A refusal
 // is for good, so it is worth a moment of the detector's time, but only while room is being made.
 func (c *Custody) Patience(now time.Time) time.Duration {
 	if now.Sub(c.moved) <= drainingFor {
 		return RoomWait
-	}
-	if now.Sub(c.returned) <= drainingFor {
-		// Room is about to be made. A full wait now would leave none to spare for the frames behind.
-		return RoomWait / 2
 	}
 	return 0
 }
@@ -443,7 +412,7 @@ func (c *Custody) crowded() bool { return Crowded(c.used, c.room()) }
 func (c *Custody) room() int64 { return c.capacity - c.short }
 
 func (c *Custody) forget(e *entry, actions *Actions) {
-	c.Unreserve(e.Size)
+	c.used, c.freed = c.used-e.Size, c.freed+e.Size
 	c.guests -= e.guestSize()
 	c.Unpin(e.Mark, e.Size)
 	c.bytesAt[e.sites] -= e.Size

@@ -201,7 +201,7 @@ func TestAFrameWaitsForRoomOnlyWhileRoomIsBeingMade(t *testing.T) {
 	}
 }
 
-func TestAFrameWaitsALittleOnceASiteIsBack(t *testing.T) {
+func TestAFrameWaitsOnceASiteIsBack(t *testing.T) {
 	s := newStory(t)
 	setAll := func(boot uint64) {
 		for n := range s.stores {
@@ -212,20 +212,9 @@ func TestAFrameWaitsALittleOnceASiteIsBack(t *testing.T) {
 	setAll(0)
 	away := s.Patience(s.now)
 	setAll(1)
-	if back, later := s.Patience(s.now), s.Patience(s.now.Add(2*drainingFor)); away != 0 || back != RoomWait/2 || later != 0 {
+	back, later := s.Patience(s.now), s.Patience(s.now.Add(2*drainingFor))
+	if away != 0 || back != RoomWait || later != 0 {
 		t.Fatalf("it waits %v while the sites are away, %v when they are back, and %v if they then take nothing", away, back, later)
-	}
-}
-
-func TestASmallFrameOvertakesALargeOneOnlyAtItsLastTry(t *testing.T) {
-	s := newStory(t)
-	s.Reserve(s.capacity - 10)
-	large, small := s.Claim(20), s.Claim(5)
-	if s.Grant(large, false) || s.Grant(small, false) {
-		t.Fatal("room was granted that the large frame is waiting for")
-	}
-	if s.Grant(large, true) || !s.Grant(small, true) {
-		t.Fatal("a last try did not get exactly the room that there is")
 	}
 }
 

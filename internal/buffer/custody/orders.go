@@ -106,7 +106,8 @@ func (l *lane) lag(now time.Time) time.Duration {
 
 func (c *Custody) full(now time.Time, r *route, why kind) bool {
 	l := &r.lanes[why]
-	enough := ordersForAStream*max(len(c.streams), 2) + int(l.lately(now))
+	// When a site comes back, the first of its stores to answer must not be given all of these.
+	enough := max(ordersForAStream*max(len(c.streams), 2)*r.answering/r.tried, 1) + int(l.lately(now))
 	return l.ordered >= maxOrders || why != spareCopy && l.ordered >= enough
 }
 
@@ -165,7 +166,7 @@ func (c *Custody) fill(now time.Time, site int, actions *Actions) {
 	if r.answering > 0 && !c.full(now, r, extraCopy) {
 		fill(liveCopy)
 	}
-	if r.answering > 0 {
+	if r.answering > 0 && len(r.lanes[liveCopy].waiting) == 0 {
 		fill(spareCopy)
 	}
 }
@@ -242,7 +243,6 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 	if o.sent.After(l.front) {
 		l.front = o.sent
 	}
-	c.routes[s.site].noteStrain(c.busy(now, o.To) || o.kind == extraCopy && c.extraWasSlow(now, o))
 }
 
 // Broke records that an order failed on the way: the store did not answer, or lost its source.

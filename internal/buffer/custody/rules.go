@@ -73,7 +73,7 @@ func (c *Custody) tooFarBehind(now time.Time, mine, other *slot) bool {
 	case c.split.on:
 		return c.crowded() || now.Sub(mine.frame.since) > timing.SecondSite
 	case c.bothStrained(): // the other site has little time to spare either, so only a long lead is worth it
-		return now.Sub(other.taken) > 4*timing.SecondSite || lead > c.room()/2
+		return now.Sub(other.taken) > 4*timing.SecondSite || lead > c.room()/2 && !mine.crossing(now)
 	default:
 		return now.Sub(other.taken) > timing.SecondSite || lead > c.room()/2
 	}

@@ -10,8 +10,6 @@ const (
 	// splitHold is how long a split goes on after a frame was last late at both sites.
 	// It doubles, up to maxSplitHold, each time that frames are soon late again.
 	splitHold, maxSplitHold = 10 * time.Second, 160 * time.Second
-	// An extra copy crosses no link. If it takes longer than slowExtra, its stores are short of time.
-	slowExtra = timing.FrameLate / 2
 	// A backlog has grown once it is one part in marginShare of the buffer above its least. Less may be chance.
 	marginShare = 8
 )
@@ -67,13 +65,7 @@ func (c *Custody) quickerSite(now time.Time, e *entry) int {
 	return first
 }
 
-// extraWasSlow also holds for a small copy that took as long as those that are queueing for the link do.
-func (c *Custody) extraWasSlow(now time.Time, o *Order) bool {
-	r, took := &c.routes[o.slot.site], now.Sub(o.sent)
-	return took > slowExtra || len(r.lanes[liveCopy].waiting) > 0 && took > r.lanes[liveCopy].lag(now)
-}
-
-// noteStrain is told of each copy that a site has made, and whether its store was short of time.
+// noteStrain is told of each word from a site's stores, and whether that store is busy.
 func (r *route) noteStrain(strained bool) {
 	const kept = 7.0 / 8
 	if r.strain *= kept; strained {
@@ -81,7 +73,7 @@ func (r *route) noteStrain(strained bool) {
 	}
 }
 
-// strained reports whether a third of the site's latest copies found their store short of time.
+// strained reports whether a third of the site's stores have lately been busy.
 func (r *route) strained() bool { return r.strain > 1.0/3 }
 
 func (c *Custody) storesSetThePace() bool { return c.routes[0].strained() || c.routes[1].strained() }

@@ -33,7 +33,7 @@ type store struct {
 type route struct {
 	tried, answering int // of its stores
 	returned         time.Time
-	strain           float64 // the share of its latest copies whose store was short of time
+	strain           float64 // the share of its stores that have lately been busy
 	lanes            [kinds]lane
 }
 
@@ -51,6 +51,7 @@ func (c *Custody) StoreIs(n *cluster.Node, boot uint64) {
 func (c *Custody) StoreSays(now time.Time, n *cluster.Node, busy bool) {
 	if known := c.stores[n]; known != nil {
 		known.busy, known.said = busy, now
+		c.routes[c.siteOf(n)].noteStrain(busy)
 	}
 }
 
@@ -81,7 +82,7 @@ func (c *Custody) countStores(now time.Time) (changed bool) {
 	for site := range c.routes {
 		r := &c.routes[site]
 		if r.down() && answering[site] > 0 {
-			r.returned, c.returned, r.strain = now, now, 0
+			r.returned, c.moved, r.strain = now, now, 0
 		}
 		r.tried, r.answering = tried[site], answering[site]
 	}
@@ -128,6 +129,7 @@ func (c *Custody) choose(now time.Time, o *Order, homes []*cluster.Node) (to *cl
 		}
 		return bytes
 	}
+	byLoad := func(a, b *cluster.Node) int { return cmp.Compare(load(a), load(b)) }
 	spreads := len(willing) > 0 && c.busy(now, willing[0])
 	if o.slot.frame.overdue(now) {
 		spreads = o.kind != spareCopy
@@ -136,9 +138,10 @@ func (c *Custody) choose(now time.Time, o *Order, homes []*cluster.Node) (to *cl
 	case len(homes) == 0:
 		return nil, false
 	case len(willing) == 0:
+		slices.SortStableFunc(homes, byLoad)
 		return homes[o.slot.insisted%len(homes)], true
 	case spreads:
-		return slices.MinFunc(willing, func(a, b *cluster.Node) int { return cmp.Compare(load(a), load(b)) }), false
+		return slices.MinFunc(willing, byLoad), false
 	}
 	return willing[0], false
 }
