@@ -96,10 +96,14 @@ func Restarts(seed uint64) Setup {
 	return s
 }
 
-// Any is a schedule of any of these kinds, which the seed picks.
+// Any is a schedule of any of these kinds, which the seed picks. One in four has a limit on the stores' machines.
 func Any(seed uint64) Setup {
 	kinds := []func(uint64) Setup{Random, Operated, BadDisks, Operated, Restarts, Random, Operated, LostLedger}
-	return kinds[seed%uint64(len(kinds))](seed)
+	s := kinds[seed%uint64(len(kinds))](seed)
+	if seed/uint64(len(kinds))%4 == 0 {
+		s.MachineSpeed = pick(rand.New(rand.NewPCG(seed, 12)), []float64{3, 4, 6, 10})
+	}
+	return s
 }
 
 func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }

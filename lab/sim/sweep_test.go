@@ -72,6 +72,9 @@ func (s *Setup) addStory(story string, at, lasts time.Duration) {
 		add(Fault{Kind: Cut, Location: cluster.Readout})
 	case "dark":
 		add(Fault{Kind: Cut, Location: Sites[1]})
+	case "turns": // the second site goes before the first has been repaid
+		add(Fault{Kind: Cut, Location: Sites[0]})
+		s.addStory("dark", at+lasts+35*time.Second, lasts*5/6)
 	case "dead":
 		add(Fault{Kind: PowerLoss, Location: Sites[0], Role: cluster.Store, Index: []int{1}})
 	case "slow":
@@ -106,6 +109,7 @@ func TestNoOverloadOutlastsItsCause(t *testing.T) {
 	for name, p := range map[string]point{
 		"the testbed":              "story=testbed,buffer=15,outage=53,machine=2.75,recovers=30,after=65",
 		"a dark site":              "story=dark,outage=40,machine=2.25,recovers=30,after=65",
+		"hot streams":              "story=dark,skew=1,outage=20,machine=1.8,recovers=15,after=50",
 		"a cut readout":            "story=readout,outage=40,machine=2,recovers=30,after=65",
 		"reads that slow the disk": "story=dark,outage=40,disk=2.25,reads=paced,recovers=30,after=65",
 	} {
