@@ -102,3 +102,22 @@ The last is at its limit: 3 late refusals against the plain sender's 3, and 193 
 
 Four other tests of `custody` no longer expect an extra copy of a pinned frame, or expect a dark site's two seconds later. `BusyDisksTakeCopiesInTheLinksOrder` and the store's `ACopyThatWaitsForItsDiskHoldsUpNoOther` use the new ranks.
 `AFullStoreDoesNotScatterAStream` was expected to fail, and passes. No second reader has checked any of these.
+
+## The links' limits
+
+These are from the simulation, before the present rules for ordering copies, with twelve streams and a link of 1.5 times their rate, while a site catches up after ten dark seconds. Each figure is one play of
+`go test ./lab/sim -v -long -run LinksSweep`, or in the first row of `-full -run Links`. The simulation does not play TCP packet by packet, and its measure of use can be 0.03 too high.
+
+| Frames | Round trip | One connection | A link that shares fairly: use; live p99 | A link that drops packets and shows no delay |
+|---|---|---|---|---|
+| 50 MB | 50 ms | 25 to 80 MB/s | 0.98; 2.1 s | 0.97; 2.8 s |
+| 50 MB | 50 ms | 10 MB/s | 0.97; 2.1 s | 0.95; 2.2 s |
+| 50 MB | 50 ms | 5 MB/s | **0.87**; 2.7 s | **0.88**; 2.7 s |
+| 50 MB | 200 ms | 25 to 80 MB/s | 0.96; 2.9 s | **0.86**; 3.5 s |
+| 50 MB | 300 ms | the same | 0.95; 3.0 s | **0.76; 15 s** |
+| 4 MB | 50 ms | the same | 0.98; 2.4 s | 0.94; **6.6 s** |
+| 4 MB | 300 ms | the same | 0.93; 2.8 s | **0.77; 5.6 s** |
+| 100 kB | 50 ms | the same | 1.03; 2.4 s | 1.01; **10 s** |
+| 100 kB | 300 ms | the same | 0.97; 3.1 s | 0.91; 3.4 s |
+
+So a link with next to no queue should be short, and its frames large. No frame was refused in any of these plays.

@@ -54,4 +54,4 @@ In the bench, three alternating runs of 50 MB frames cost 8.9, 9.5 and 9.1 CPU s
 ## What is left
 
 - When a request fails because its source is cut off, a keeper also avoids the store that it had asked. In one play of six, that sent one stream's owed frames across twice.
-- The window can still shrink when machines need more than 0.6 s for a frame. [The sweep](../docs/links.md#where-it-stops-working) has a mild case, with connections of 5 MB/s.
+- The window can still shrink when machines need more than 0.6 s for a frame. [The sweep](scheduler.md#the-links-limits) has a mild case, with connections of 5 MB/s.
