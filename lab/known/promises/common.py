@@ -1,5 +1,5 @@
 """Small additions to rig.py."""
-import socket, traceback
+import traceback
 
 from rig import *
 
@@ -38,26 +38,6 @@ def summary(c, site="ridgeway"):
 
 def lost(c, site, stream):
     return {n for gap in c.catalog(site).get(stream, {}).get("unsaved", []) if gap["state"] == "lost" for n in range(gap["from"], gap["to"])}
-
-
-def delayed(c, method, path, body=b"", version=None):
-    """A request for run 1 on a route to Corbel that has stalled. The result delivers it, and returns the head of the answer."""
-    host, port = c.pick("corbel", "keeper")[0]["addr"].split(":")
-    headers = {"Host": host, "Authorization": "Bearer " + c.info["token"], "Content-Length": len(body), **({"Butterfly-Version": version} if version else {})}
-    request = f"{method} /v1/runs/1{path} HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in headers.items()) + "\r\n"
-
-    def deliver():
-        with c.tls.wrap_socket(socket.create_connection((host, int(port)), 30), server_hostname=host) as link:
-            link.sendall(request.encode() + body)
-            return link.recv(4096).decode()
-
-    return deliver
-
-
-def version_for(c, method, path, body=b""):
-    """The version that Corbel gives for such a request."""
-    answer = delayed(c, method, path, body, "ask")()
-    return answer.partition("Butterfly-Version: ")[2].partition("\r")[0] or give_up("no version in " + answer)
 
 
 def verdict(bug, words):
