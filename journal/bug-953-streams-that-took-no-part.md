@@ -12,3 +12,7 @@
 | What of runs from f8cda1f? | Withdraw their false losses; leave them | Leave them. Their losses are in their bundles' names, and an archived run must still pass its check |
 
 **Limits.** If a joining stream's very first frames never arrive, nothing shows that they should have. A task over a group counts an absent input in `missing`. A restored run treats every stream that had joined as one that was left out, so it lacks the loss records after that stream's last frame.
+
+**Bug 1383.** Tasks first took the numbers after a left-out stream's latest frame for `not_in_run` too. While that stream went on sending, every task was committed without its inputs. They now wait until the run has settled. The end alone would not do, since it can overtake the news of the last frames.
+
+**Bug 1384 is a limit.** A run settles although the buffer of a stream that it left out is silent, and may have frames. Waiting would keep every run of one subdetector open while the others are switched off. If the buffer returns, its frames join the run.

@@ -82,4 +82,13 @@ func TestARunHasOnlyTheStreamsThatItNames(t *testing.T) {
 	}
 	s.expect(0, restore)
 	s.atBothSites(0, "run list", "3 settled 4 4 0 0 0 - prompt 4/4")
+
+	// Bug 1383. While the run is open, a task waits for the next frame of a stream that has joined.
+	s.expect(0, "run start 4 --streams s000 --span 2")
+	s.awaitAtBothSites(4, "s001", 0, s.send(4, "s001", 0, 1))
+	s.send(4, "s000", 0, 2)
+	s.eventually(0, "results 4", "s000 0 ok")
+	s.send(4, "s001", 1, 1)
+	s.expect(0, "run end 4 --frames 2")
+	s.expect(0, "wait 4 --timeout 1m", "2 results")
 }

@@ -12,5 +12,10 @@ func (j *Judge) Absent(s frame.Series) frame.Set {
 	if p, _ := j.db.Pass(s.Run, s.Pass); p.Gathers() {
 		return nil
 	}
+	// A stream that has joined may go on until the run has settled, and a result cannot be taken back.
+	had := j.watch.View.Record(s.InPass("")).Offered()
+	if run, _ := j.watch.View.Run(s.Run); !run.Settled && !had.Empty() {
+		return absent.Intersect(frame.Span(0, had.End()))
+	}
 	return absent
 }
