@@ -35,3 +35,15 @@ The budget was also meant to give that drill time to spare. Its history shows wh
 
 I first guessed that canaries were the cost. They delay the sound frames, but the bad ones wait for three rounds of failure and proof, whatever those rounds hold. Only memory saves a round.
 Passing on failures that are not yet confirmed gained nothing. Strikes go in the file that [the builds' history](bug-214-wrong-program-or-parameters.md) needed anyway.
+
+The drill itself was played on four cores of a very busy machine, in this order. That is fewer plays of the old rule than a fair comparison needs; [earlier ones](bug-1141-a-crash-cost-a-copy.md) had 23.9 to 27.6 s on five cores.
+
+| | Worst added wait | Attempts for 720 frames |
+|---|---|---|
+| Two strikes travel | 28.5 s | 859 |
+| Remembered | 28.5 s | 812 |
+| Remembered | 23.9 s | 803 |
+| Each keeper counts alone | **30.0 s**, which failed | 912 |
+| Remembered | 22.5 s | 792 |
+
+In the worst play with memory, 18 of the 20 bad frames had their results within 25.1 s. The other two had had at most one attempt before the restart, so there was little to remember. That tail remains.
