@@ -54,11 +54,15 @@ func (h *Holder) Edited() bool { return h.state.Load().edited }
 
 // streams lists those that the node, if it is a buffer, takes under a map. Until it stops or is removed, it goes on
 // taking a stream that has been moved away, so that a sender which knows nothing of the move is refused no frame.
-func (h *Holder) streams(shared *cluster.Config) []string {
+// But one that was restarted for the move takes only what its own file says.
+func (h *Holder) streams(m *Map, shared *cluster.Config) []string {
 	if h.self.Role != cluster.Buffer || !shared.Lists(h.self) {
 		return nil
 	}
-	streams := slices.Concat(shared.Takers().StreamsOf(h.self.Name), h.identity.Cluster.Now().Origin().Takes)
+	streams := shared.Takers().StreamsOf(h.self.Name)
+	if m.Applied == m.Serial || !m.Has(h.OwnDigest()) {
+		streams = append(streams, h.identity.Cluster.Now().Origin().Takes...)
+	}
 	return slices.Compact(slices.Sorted(slices.Values(streams)))
 }
 
@@ -75,7 +79,7 @@ func (h *Holder) Take(m *Map) error {
 		return fmt.Errorf("the map of epoch %d cannot be read: %w", m.Epoch, err)
 	}
 	next := &state{Map: m, edited: h.isEdited(m), replaced: make(chan struct{})}
-	origin := cluster.Origin{Serial: m.Serial, EverTook: m.EverTook, Takes: h.streams(shared)}
+	origin := cluster.Origin{Serial: m.Serial, EverTook: m.EverTook, Takes: h.streams(m, shared)}
 	config := h.Own.Under(shared, origin, h.self)
 	if next.edited {
 		config.TakeEdits(h.Own)

@@ -125,7 +125,8 @@ func (s *Service) CatchUp(ctx context.Context, network wire.Network) {
 	s.hearAll(credible(reports))
 }
 
-// hearAll reports whether all that the reports say is now believed.
+// hearAll reports whether all that the reports say is now believed, and the node has a map. Those that have
+// answered without one may be as new as this node.
 func (s *Service) hearAll(reports []report) bool {
 	for _, r := range reports {
 		s.hear(r.from, r.known)
@@ -133,7 +134,7 @@ func (s *Service) hearAll(reports []report) bool {
 	}
 	known, _ := s.identity.Revocations.List()
 	held, _ := s.maps.Current()
-	return !slices.ContainsFunc(reports, func(r report) bool {
+	return held.Serial > 0 && !slices.ContainsFunc(reports, func(r report) bool {
 		return !known.Covers(r.known) || r.newerMap != nil && r.newerMap.Serial > held.Serial
 	})
 }
