@@ -27,7 +27,7 @@ type ApplyRequest struct {
 	File []byte `json:"file"`
 	// Signature is the authority's, of File. A change to programs needs it.
 	Signature []byte `json:"signature,omitempty"`
-	// GiveUp names silent machines that File removes, and whose data is to be done without.
+	// GiveUp names what File removes although it is in use: silent machines, and open runs' streams and programs.
 	GiveUp []string `json:"give_up,omitempty"`
 	// DryRun changes nothing.
 	DryRun bool `json:"dry_run,omitempty"`

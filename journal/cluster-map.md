@@ -33,6 +33,11 @@ So once `apply` has been used, a file counts only if no epoch has had it, and it
 
 The health monitor kept its trends by a machine's place in a list. The first store that was added made every keeper panic. The first end-to-end play and the first simulated seeds both showed it.
 
+The simulation removed a store just before a copy that it had begun earlier reached its disk. A store now reports the copies that it is taking.
+
+An attack on real processes found three more. A file from before the first map has no digest in it, so one keeper made it the map, and its `max_frame` refused frames (1380): a map now records when its file was written.
+A buffer that was drained, then cut off, then sent frames, was removed on its earlier word (1381): it must now answer again. And a mistyped name removed a stream of the open run (1382).
+
 ## Limits
 
 - A keeper learns that it is behind from the machines that it asks, and does not ask the ledger before a denial. It would be wrong if the newest map had reached only machines which that map added.

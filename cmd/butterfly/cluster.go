@@ -64,7 +64,8 @@ run it where the file's secrets directory has authority.pem.`,
 	}
 	// These three have no gain to measure. --give-up is off because frames that only that machine had are then recorded
 	// as lost: use it for one that will never come back. See journal/cluster-map.md.
-	giveUp := cmd.Flags().StringSlice("give-up", nil, "remove this dead `NODE` although it may have data")
+	giveUp := cmd.Flags().StringSlice("give-up", nil,
+		"remove this `NAME` although it is a dead node that may have data, or a stream or program of an open run")
 	dryRun := cmd.Flags().Bool("dry-run", false, "print what would change, and change nothing")
 	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
 	return connected(cmd, func(ctx context.Context, s *session, args []string) error {

@@ -22,6 +22,8 @@ type Map struct {
 	Applied int64 `json:"applied,omitempty"`
 	// File is the text of the cluster file.
 	File []byte `json:"file"`
+	// Written is when that file was last changed, in microseconds.
+	Written int64 `json:"written"`
 
 	// Signature, if set, is the authority's, of the last file that it signed. That is SignedFile, or else File.
 	// Workers take programs from no other, so whoever has a keeper's key cannot have them run a command.
@@ -38,7 +40,7 @@ type Map struct {
 func (m *Map) Next(file *cluster.Config, signature []byte, now time.Time) *Map {
 	next := &Map{
 		Epoch: m.Epoch + 1, Serial: max(m.Serial+1, now.UnixMicro()), Applied: m.Applied,
-		File: file.Text(), Signature: signature,
+		File: file.Text(), Written: file.Written().UnixMicro(), Signature: signature,
 		Digests: append(slices.Clip(m.Digests), file.Settings().Digest()), EverTook: map[string][]string{},
 	}
 	if signature == nil && m.Signature != nil {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
@@ -128,6 +129,32 @@ func TestApplyRefusesWhatIsUnsafeAndItsMapOutlastsTheLedger(t *testing.T) {
 	s.start(slices.Concat(s.Config.Select("", cluster.Store), s.Config.Select("", cluster.Keeper),
 		s.Config.Select("", cluster.Ledger))...)
 	s.eventually(0, "status", "corbel 1 of 1 stores", "Both sites are up to date")
+}
+
+// Bugs 1380, 1381 and 1382.
+func TestOneSlipTakesNothingFromARun(t *testing.T) {
+	shape := leanShape()
+	shape.Buffers = 2
+	s := newOperator(t, shape)
+	buffers, keeper := s.Config.Select("", cluster.Buffer), s.Config.Node("corbel-keeper-0")
+	s.expect(0, "run start 1")
+	s.send(1, "s001", 0, 1)
+	s.atBothSites(0, "where 1 s001 0", "saved")
+
+	s.edit(func(c *cluster.Config) { c.Deadline *= 2 })
+	must(0, os.Chtimes(s.ConfigPath(), time.Time{}, time.Now().AddDate(0, -3, 0)))
+	s.kill(keeper)
+	s.start(keeper)
+	s.eventually(0, "status --site corbel", "The cluster files differ", "may be out of date")
+
+	s.edit(func(*cluster.Config) { buffers[1].Streams = []string{"s01"} })
+	s.expect(exitRefused, s.applying(""), "the stream s001 cannot be removed")
+
+	s.apply(func(*cluster.Config) { buffers[0].Streams, buffers[1].Streams = nil, []string{"s000", "s001"} })
+	s.atBothSites(0, "status", buffers[0].Name+" is drained")
+	s.kill(buffers[0])
+	s.edit(without(buffers[0].Name))
+	s.expect(exitRefused, s.applying(""), buffers[0].Name+" cannot be removed")
 }
 
 // Bug 915.

@@ -44,11 +44,11 @@ func (v *View) SetMap(now time.Time, config *cluster.Config) {
 	}
 }
 
-// hearMap notes which map a source goes by, and whether senders still use a buffer that is leaving.
+// hearMap notes which map a source goes by, and when a buffer has taken a frame.
 func (s *Source) hearMap(asked time.Time, u inventory.Update) {
 	s.Map = u.Map
-	if s.Role == cluster.Buffer && s.Leaving() && u.Gauges.Live > s.Gauges.Live {
-		s.usedWhileLeaving = asked
+	if s.Role == cluster.Buffer && u.Gauges.Live > s.Gauges.Live {
+		s.lastFrame = asked
 	}
 }
 
@@ -56,7 +56,7 @@ func (s *Source) hearMap(asked time.Time, u inventory.Update) {
 func (v *View) Drained(s *Source) bool {
 	knows := s.Leaving() && !s.Asked.IsZero() && s.Map.Serial >= cmp.Or(s.leavingFrom, v.config.Origin().Serial+1)
 	if !knows || s.Gauges.Used > 0 || len(s.Gauges.Arriving)+s.Gauges.Taking > 0 ||
-		s.Asked.Sub(s.usedWhileLeaving) < quietBeforeDrained {
+		s.Asked.Sub(s.lastFrame) < quietBeforeDrained {
 		return false
 	}
 	return !slices.ContainsFunc(v.Debtors(), func(run uint64) bool { return v.Debt(run).Left[s.Name] > 0 })

@@ -80,8 +80,8 @@ type Source struct {
 	Map inventory.MapInUse
 	// leavingFrom is the serial of a map since which it has been Leaving, or 0.
 	leavingFrom int64
-	// usedWhileLeaving is when a buffer that is Leaving was last heard to have taken a frame.
-	usedWhileLeaving time.Time
+	// lastFrame is when a buffer was last heard to have taken a frame.
+	lastFrame time.Time
 
 	// CaughtUp says that, since the store started, a keeper has made sure that its site has the records of all that it had shown.
 	CaughtUp bool

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ func (m *Manager) apply(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return wire.Errorf(http.StatusServiceUnavailable, "a change needs the ledger's majority: %w", err)
 	}
-	outcome, err := m.plan(current, next, req)
+	outcome, err := m.plan(ctx, current, next, req)
 	if err != nil {
 		return wire.Errorf(http.StatusConflict, "%w", err)
 	}
@@ -85,19 +86,25 @@ func (m *Manager) newest(ctx context.Context) (stored, error) {
 }
 
 // plan says what a request would change, or why it must not.
-func (m *Manager) plan(current stored, next *cluster.Config, req client.ApplyRequest) (client.Applied, error) {
+func (m *Manager) plan(
+	ctx context.Context, current stored, next *cluster.Config, req client.ApplyRequest,
+) (client.Applied, error) {
 	now := m.Config.Now()
 	before, after := now.Settings(), next.Settings()
 	outcome := client.Applied{Epoch: current.Epoch, Changes: append([]string{}, before.Changes(after)...)}
 	for _, problem := range timing.Check(next.Deadline, next.StoreGrace) {
 		outcome.Warnings = append(outcome.Warnings, fmt.Sprint(problem))
 	}
+	if len(next.Select("", cluster.Worker)) == 0 {
+		outcome.Warnings = append(outcome.Warnings, "the file has no worker, so nothing is processed")
+	}
 	for _, name := range req.GiveUp {
 		if n := now.Node(name); n != nil && next.Lists(n) {
 			return outcome, errors.New(name + " cannot be given up, since the file still lists it")
 		}
 	}
-	if err := m.check(next, func(s *catalog.Source) bool { return slices.Contains(req.GiveUp, s.Name) }); err != nil {
+	givenUp := func(s *catalog.Source) bool { return slices.Contains(req.GiveUp, s.Name) }
+	if err := cmp.Or(m.check(ctx, next, givenUp), m.checkOpenRuns(next, req.GiveUp)); err != nil {
 		return outcome, err
 	}
 	if req.Signature == nil && !before.SamePrograms(after) {

@@ -1,27 +1,40 @@
 package membership
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"reflect"
 	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 )
 
 // check says why the cluster cannot change to a file. givenUp picks the silent machines that are gone for good.
-func (m *Manager) check(next *cluster.Config, givenUp func(*catalog.Source) bool) error {
+func (m *Manager) check(ctx context.Context, next *cluster.Config, givenUp func(*catalog.Source) bool) error {
 	now := m.Config.Now()
 	if err := m.checkFixed(now, next); err != nil {
 		return err
 	}
+	began := time.Now()
+	// A refusal may only mean that a buffer has yet to answer again.
+	return watch.Await(ctx, func() error { return m.checkRemovals(removed(now, next), began, givenUp) })
+}
+
+func (m *Manager) checkRemovals(nodes []*cluster.Node, began time.Time, givenUp func(*catalog.Source) bool) error {
 	var problems []error
 	m.watch.Lock()
 	defer m.watch.Unlock()
-	for _, n := range removed(now, next) {
+	for _, n := range nodes {
 		if n.Role == cluster.Store || n.Role == cluster.Buffer {
 			source := m.watch.View.Source(n)
-			problems = append(problems, checkRemoval(source, m.watch.View.Drained(source), givenUp(source)))
+			// A draining store refuses new copies. A buffer goes on taking frames, so its earlier word does not hold.
+			drained := m.watch.View.Drained(source) && (n.Role == cluster.Store || source.Asked.After(began))
+			problems = append(problems, checkRemoval(source, drained, givenUp(source)))
 		}
 	}
 	return errors.Join(problems...)
@@ -47,7 +60,9 @@ func (m *Manager) checkFixed(now, next *cluster.Config) error {
 
 // removed lists the nodes that the next file lacks, or gives another role or location.
 func removed(now, next *cluster.Config) []*cluster.Node {
-	return slices.DeleteFunc(slices.Clone(now.Nodes), next.Lists)
+	return slices.DeleteFunc(slices.Clone(now.Nodes), func(n *cluster.Node) bool {
+		return n.Role == cluster.Ledger || next.Lists(n)
+	})
 }
 
 // checkRemoval refuses to remove a buffer or a store that may have data.
@@ -83,11 +98,36 @@ func takesAway(now, next *cluster.Config) string {
 			return "removes the stream " + stream
 		}
 	}
+	for _, n := range now.Nodes {
+		if n.Role != cluster.Ledger && n.Addr != next.Node(n.Name).Addr {
+			return "changes the address of " + n.Name
+		}
+	}
+	return weakens(now, next)
+}
+
+// weakens is takesAway for the settings.
+func weakens(now, next *cluster.Config) string {
 	switch {
 	case now.Archive != nil && now.Archive.Demand() != next.Archive.Demand():
 		return "changes the archive"
 	case next.DeleteGrace < now.DeleteGrace:
 		return "shortens delete_grace"
+	case next.MaxFrame < now.MaxFrame:
+		return "lowers max_frame"
+	case len(removedPrograms(now, next)) > 0:
+		return "removes a program"
+	}
+	for name, pass := range now.Passes {
+		if !reflect.DeepEqual(pass, next.Passes[name]) {
+			return "changes a pass"
+		}
 	}
 	return ""
+}
+
+func removedPrograms(now, next *cluster.Config) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(now.Programs)), func(name string) bool {
+		return next.Programs[name].Command != nil
+	})
 }

@@ -14,8 +14,8 @@ import (
 
 // The first keeper to reach a ledger with no map makes its own file the first. Later, a keeper that starts with another
 // file than it last did proposes that file, so that a cluster can also be changed by editing its file and restarting.
-// The file may be one that a mistake has left on one machine. So a file that takes something away, or that the cluster
-// has had before, must be that of every keeper.
+// The file may be one that a mistake has left on one machine. So a file that takes something away, or that is older
+// than the map's, must be that of every keeper.
 
 // Compared reports whether the keeper's own file has been compared with the map, and has become the map if it may.
 func (m *Manager) Compared() bool { return m.refusal.Load() != nil }
@@ -35,7 +35,7 @@ func (m *Manager) offerOwnFile(ctx context.Context, current stored) error {
 	}
 	var refusal string
 	if current.Epoch == 0 || m.proposes(current) {
-		if err := m.checkOwnFile(current); err != nil {
+		if err := m.checkOwnFile(ctx, current); err != nil {
 			refusal = err.Error()
 		} else if _, err := m.commit(ctx, current, current.Next(m.Maps.Own, nil, clock.Now())); err != nil {
 			return err
@@ -70,7 +70,7 @@ func (m *Manager) proposes(current stored) bool {
 }
 
 // checkOwnFile says why the keeper's file may not follow the current map.
-func (m *Manager) checkOwnFile(current stored) error {
+func (m *Manager) checkOwnFile(ctx context.Context, current stored) error {
 	if current.Epoch == 0 {
 		m.watch.Lock()
 		defer m.watch.Unlock()
@@ -79,7 +79,21 @@ func (m *Manager) checkOwnFile(current stored) error {
 		}
 		return nil
 	}
-	loss, earlier := takesAway(m.Config.Now(), m.Maps.Own), slices.Contains(current.Digests, m.digest)
+	earlier := slices.Contains(current.Digests, m.digest) || m.Maps.Own.Written().UnixMicro() < current.Written
+	if err := m.checkConsent(current, earlier); err != nil {
+		return err
+	}
+	// A machine that has answered since the keeper started is not gone for good.
+	return m.check(ctx, m.Maps.Own, func(s *catalog.Source) bool { return !earlier && s.Asked.IsZero() })
+}
+
+// checkConsent says why the keepers that have started with this keeper's file are not enough to make it the map.
+func (m *Manager) checkConsent(current stored, earlier bool) error {
+	shared, err := m.Maps.Own.ParseBeside(current.File)
+	if err != nil {
+		return err
+	}
+	loss := takesAway(shared, m.Maps.Own)
 	switch other := m.dissenter(); {
 	case loss != "" && current.Applied > 0:
 		return fmt.Errorf("the file %s, and may be older than the one that was last applied", loss)
@@ -88,8 +102,7 @@ func (m *Manager) checkOwnFile(current stored) error {
 	case other != "" && (earlier || current.Applied > 0):
 		return fmt.Errorf("the file may be out of date, and %s has not started with it", other)
 	}
-	// A machine that has answered since the keeper started is not gone for good.
-	return m.check(m.Maps.Own, func(s *catalog.Source) bool { return !earlier && s.Asked.IsZero() })
+	return nil
 }
 
 // dissenter names a keeper that is in both the map and this keeper's file, and has started with another file.

@@ -450,7 +450,7 @@ components:
       properties:
         file: {type: string, format: byte, description: A cluster file}
         signature: {type: string, format: byte, description: "The authority's, as `butterfly cluster apply` makes it. A change to programs needs it"}
-        give_up: {type: array, items: {type: string}, description: "Silent machines that the file removes, and whose data is to be done without"}
+        give_up: {type: array, items: {type: string}, description: "What the file removes although it is in use: silent machines, and open runs' streams and programs"}
         dry_run: {type: boolean}
         replaces: {type: integer, minimum: 0, description: The epoch with which a dry run has answered. Only a dry run may leave it out}
 
