@@ -42,3 +42,8 @@ Now grep's status 1 is no failure, nor is any end of a process that was seen wit
 To count only orphans that outlive the first process would be a race, which `(printf half; exit 3) &` could win. A helper that fails before it has been seen still fails its task. Two more cases of `TestASecondProcessThatFailsGivesNoOutput` failed first.
 
 **1082.** `$TMPDIR` lay deep in scratch, and Python's `multiprocessing` could not name its socket in 107 bytes. A long one is now reached through a link in `/tmp`. `TestThereIsRoomForASocketsNameInTmpdir` failed first.
+
+**1363.** A tester started a worker in `/`, as systemd does, and gave it `ls -l >&2; cksum`. The last release gave results. After the second mend it gave none: `ls -l` reads every link, and the root's entries were never copied, so each task was handed back.
+Now the root's standard directories stay links, like those above `dir`. Its other entries are copied on demand as elsewhere, which has no test, since that would have to write to `/`.
+A task that has read the link to `/proc` is taken to have listed the root, and stands. If it also gives a large entry to `tar`, that sees a link. To copy all that it listed would copy the machine.
+In any other directory `ls -l` and `tar` leave the same trace, so a listing beside an entry that is too large to copy is still handed back. `TestAProgramWithNoDirMayListAnEntryThatIsTooLargeToCopy` is expected to fail.

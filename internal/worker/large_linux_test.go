@@ -107,3 +107,26 @@ func TestAProgramWithNoDirFindsALargeFileThatItNeverOpens(t *testing.T) {
 		t.Skip("expected to fail: it is a link, and Linux leaves no sign of a look at one")
 	}
 }
+
+// Bug 1363. That is where systemd and most containers start a worker.
+func TestAProgramWithNoDirMayListTheRootAndUseItsDirectories(t *testing.T) {
+	t.Chdir("/")
+	spec := script(`eval "$BUTTERFLY_PARAM_LINE"`)
+	spec.Unconfined = true
+	for _, line := range []string{"ls -l >&2", "test -d proc/self"} {
+		if got := newBench(t, spec, t.TempDir()).shell(t, line+" && echo done"); got != "done\n" {
+			t.Errorf("%s gave %q", line, got)
+		}
+	}
+}
+
+// It is expected to fail: see journal/bug-1080-links-are-not-files.md.
+func TestAProgramWithNoDirMayListAnEntryThatIsTooLargeToCopy(t *testing.T) {
+	b := withoutDir(t)
+	disk := assert.Must(b.programs.scratch.measure())
+	assert.Must(0, os.Truncate("field", disk.blocks*disk.blockSize))
+	report, _ := b.try(t.Context(), "p", "a", protocol.Job{Parameters: map[string]string{"line": "ls -l"}})
+	if report.State != work.Finished {
+		t.Skipf("expected to fail: bug 1363: %s", report.Error)
+	}
+}

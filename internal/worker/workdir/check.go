@@ -23,8 +23,9 @@ func (d *Dir) check(m *mirror) (err error) {
 			if !d.intact(e) {
 				d.source.noteWritten(e.source)
 			}
-		case e.standIn && d.followed(e):
+		case e.standIn && d.followed(e) && !d.linkWillDo(e):
 			err = d.replaceStandIn(d.small.entryOf(e.source))
+		case e.source == "/proc": // it always seems to have changed
 		case d.used(e) && d.changedBehind(e.source):
 			d.source.noteWritten(e.source)
 			err = fmt.Errorf("%s was changed while the program used it, so each task now gets its own", e.source)

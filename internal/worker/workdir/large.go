@@ -23,7 +23,7 @@ func errTooLarge(path string) error {
 // Otherwise that is wherever the worker was started, and only those are copied that a task has used.
 func (s *Source) needs(entry string) bool {
 	_, used := s.used.Load(entry)
-	return (s.path != "" || used) && filepath.Dir(entry) != "/" // the root has /proc and /sys
+	return used && !isSystemEntry(entry) || s.path != "" && filepath.Dir(entry) != "/"
 }
 
 // enlarge adds to a survey of the small entries those large ones that are needed, as far as they fit.
