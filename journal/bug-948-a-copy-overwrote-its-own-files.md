@@ -17,3 +17,5 @@ We had thought that out of reach, but it calls our `expand_path`, and hands thos
 A directory is now refused only if something in it would be left out. And with `recursive=True`, fsspec passes over a listed path that does not exist; that is an error now.
 
 **The tests** are in python/tests/test_copies.py. All failed first.
+
+**1368.** The mend of 1085 also marked the paths that `expand_path` gave to a user. A cache's `get` of those then ignored its list of targets. Only the call that names a `maxdepth`, as `get` always does, is now given marks.

@@ -83,6 +83,12 @@ def test_a_copy_through_a_cache_gives_every_file(fs: Any, tmp_path: Path, cache:
     assert files_in(tmp_path / "out") == {f"{s}/frames/{n}": data_of(RUN, s, n) for s in STREAMS for n in range(3)}
 
 
+def test_a_copy_through_a_cache_goes_to_the_names_that_it_is_given(fs: Any, tmp_path: Path) -> None:
+    cached = fsspec.filesystem("simplecache", fs=fs, cache_storage=f"{tmp_path}/cache")
+    cached.get(fs.expand_path([f"runs/{RUN}/streams/*/frames/0"]), [f"{tmp_path}/out/{s}/0" for s in STREAMS])
+    assert files_in(tmp_path / "out") == {f"{s}/0": data_of(RUN, s, 0) for s in STREAMS}
+
+
 def test_closed_files_hold_no_sockets(client: butterfly.Client, tmp_path: Path) -> None:
     with uproot.recreate(tmp_path / "hits.root") as file:
         file.mktree("hits", {"energy": np.ones(10)})

@@ -255,7 +255,7 @@ class ButterflyFileSystem(AbstractFileSystem):
         """The caches have their own `get`, which flattens a list. It calls only this and `get_file`, which undo that."""
         found: list[str] = [str(each) for each in super().expand_path(path, *arguments, **options)]
         files = [each for each in found if FILE.fullmatch(each)]
-        if isinstance(path, str) or _names_differ(files):
+        if isinstance(path, str) or "maxdepth" not in options or _names_differ(files):  # `get` always names a depth
             return found
         parent, namesakes = os.path.commonpath(files), [_Namesake(each) for each in found]
         for each in namesakes:
