@@ -473,3 +473,22 @@ Tests that only moved, follow a renaming or gained demands are left out.
 | `TestRunControlCannotOpenRunsWithoutABound` went with the bound on open runs (bug 404). The tests of a wrapper's trailer and of the store's gate follow bugs 1083 and 1100 | All were new since `f8cda1f`, so no older demand is given up. The bound on all runs has only a unit test |
 | The probes' reports have three more fields: `Serial`, `Cause` and `Held` | Yes. A report had gained them, and the probes had not followed, so keepers would have thrown out every forgery as malformed. `worker-commits` demands that they are understood, but CI does not play it. Each forged lease has the true serial. The second reader made this change, having missed the need at first |
 | `starved.yaml` and `poison-burst.yaml` play alone, on cores of their own | Their files are unchanged, but their machine is quieter than at `f8cda1f`, where other drills played beside them |
+
+## Standbys, senders, denials, and bugs 209, 703, 1080, 1085 and 1086
+
+| Change | As strict as before? |
+|---|---|
+| The act `sendWrongly` gets its 404 for a stream that nobody has, and not for the other buffer's | **No.** A buffer that took every stream of the cluster would have passed, though keepers would not ask it before a loss record. The second reader put that demand into `TestTheStatusNamesStreamsOnAStandbyAndThoseWithNoBuffer`, which has a third buffer |
+| `lab/upgrade` accepted doubt for every output (bug 209) | **No.** A 409 for a whole output of the last release would have passed. The second reader kept the header to those that the release itself listed as incomplete |
+| The script of bug 822 became `TestBesideASilentStoreOnlyWitnessesCanDenyAFrame` | Reversed for a buffer that ran throughout, and rightly: the frame was never sent, so the record is true. Played again, the script still fails. The successor demands `unknown` in the four cases with no proof, but has no real processes |
+| The scripts of bugs 209, 820, 840 and 866 left `lab/known` | Yes. Played again, all four are sound. The successor of 820 has a buffer that lost its disk, and none that relayed the frame |
+| The simulation's judge lost its excuse for bug 822, counts pins by buffer, and looks at standbys too | Stricter |
+| The tests of bugs 1030, 1085 and 1086 are ordinary | Stricter. That of 1085 now compares names and bytes |
+| Two tests that counted hundreds of files became `TestALargeDirIsRealFilesToEveryProgram` | Stricter. It has 300 files for 600, but the one bound left is 256, and it plays all six kinds of program |
+| `TestATaskThatWroteThroughALinkIsRepeatedByItsOwnWorker` uses a link that `dir` has | Yes. Its large file is no longer a link, and the demand is the same |
+| Two cases of `TestWhichProgramsMayHideAStop` are skipped before Linux 6.15 | Yes on newer kernels. **Given up on older ones,** where such programs' results now come a second later |
+| The handshake's test wants `SameMachine` for 0 | Yes |
+| The C++ sender's restart test kills all buffers, and `test_each_outcome` turns a standby off | Yes. Both needed that to reach their old demands, which are unchanged |
+| `test_openapi.py` fuzzes `askCopies` at the buffer | Stricter |
+| `full_rate.py` has three plays of 10 s, for one of 18 s | Stricter in its faults and its 3 s. But CI does not play it, and its author could not make it pass on three cores |
+| `dead-buffer.yaml` got the shipped sender, and plays alone | It is new, and its limits are the same. Its machine is quieter than when it first failed |

@@ -172,6 +172,13 @@ func TestTheStatusNamesStreamsOnAStandbyAndThoseWithNoBuffer(t *testing.T) {
 	s := newOperator(t, shape)
 	o, next := s.outsider(), frame.Key{Run: 1, Stream: "s000"}
 	own, standby := s.takers()
+	for _, third := range s.Config.Select("", cluster.Buffer) {
+		if third != own && third != standby {
+			o.offerAt(third, next, "", nil, http.StatusNotFound)
+			s.kill(third) // so that the status no longer says that it turns frames away
+			s.start(third)
+		}
+	}
 	s.kill(own)
 	until(t, func() error {
 		o.offerAt(standby, next, "", nil, http.StatusCreated)

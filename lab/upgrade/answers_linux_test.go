@@ -39,9 +39,10 @@ func (c *cluster) expectAnswers(file string) {
 		})
 		return string(must(json.Marshal(a)))
 	}
+	incomplete := incompleteOutputs(recorded)
 	for _, want := range recorded {
 		until(c.t, func() error { // the sites have yet to hear of each other's changes
-			got, err := c.ask(want.Site, want.Path)
+			got, err := c.ask(want.Site, want.Path, incomplete[want.Path])
 			if err == nil && text(got) != text(want) {
 				return fmt.Errorf("the answer was\n%s\nand is now\n%s", text(want), text(got))
 			}
@@ -51,11 +52,25 @@ func (c *cluster) expectAnswers(file string) {
 	c.t.Logf("%s: %d answers are the same", file, len(recorded))
 }
 
-func (c *cluster) ask(site, path string) (answer, error) {
+// incompleteOutputs has the paths of those that the release listed as incomplete. All others are read by a plain GET.
+func incompleteOutputs(recorded []answer) map[string]bool {
+	paths := map[string]bool{}
+	for _, a := range recorded {
+		pass, isListing := strings.CutSuffix(a.Path, "/results")
+		eachObject(a.Values, func(result map[string]any) {
+			if isListing && result["incomplete"] == true {
+				paths[fmt.Sprintf("%s/streams/%v/frames/%v", pass, result["stream"], result["frame"])] = true
+			}
+		})
+	}
+	return paths
+}
+
+func (c *cluster) ask(site, path string, acceptsDoubt bool) (answer, error) {
 	req := must(http.NewRequestWithContext(c.t.Context(), http.MethodGet, c.Sites[site][0]+"/v1/"+path, nil))
 	req.Header.Set("Authorization", "Bearer "+c.Token)
-	if strings.Contains(path, "/passes/") && strings.Contains(path, "/frames/") {
-		req.Header.Set("Butterfly-Accept-Doubt", "true") // some of the outputs are incomplete
+	if acceptsDoubt {
+		req.Header.Set("Butterfly-Accept-Doubt", "true")
 	}
 	resp, err := c.http.Do(req)
 	if err != nil {
