@@ -42,3 +42,13 @@ A sized buffer alone saved `send` about 11% of its CPU on twelve large frames. T
 The first play of cpp/tests/full_rate.py lost no frame, but missed its limit of 3 s, with 6.9 s. Three cores cannot run that cluster at 150 MB/s: with no fault at all,
 the delay grew to 2.4 s within twelve frames with the old sender, and to 2.5 s with the new. docs/readout.md has a play with the workers and one site's stores down.
 The script is unchanged, and has yet to be played on enough cores.
+
+## What an independent tester found
+
+| Bug | Seen | Mend |
+|---|---|---|
+| 1360 | The standby was a slow stream's buffer of 9 MB. While the own buffer restarted, it answered a frame of 10 MB with 413, and the sender gave up a frame that f8cda1f had delivered | It answers 507 if the sender has another buffer. That is one place, where ranking the answers would be three |
+| 1362 | A run was deleted while no store took frames. Its buffer then called them `absent`, so the live sender brought all three back, with an alarm | The buffer remembers the checksums that it has discarded, until it restarts. Going by name would have a sender forget a later frame that was wiped |
+| 1367 | A child of `multiprocessing` ended without a flush, with status 0 and none of its 20 frames sent. Such children skip `atexit` | The sender also has one of that module's finalizers. A child that is terminated, as a `Pool`'s are, must still flush |
+
+What held: 606 frames from the C++, Python and command senders, six of them of 50 MB, were saved and got one result each. Each of three buffers was paused, restarted, wiped, and wiped again while both sites were out.

@@ -61,6 +61,8 @@ type buffer struct {
 	door door
 	// relayedSums has the latest frames that were relayed, of which the disk knows nothing.
 	relayedSums *lru.Cache[frame.Key, frame.Copy]
+	// deletedSums has the latest frames that were deleted while in custody. Their senders may still keep them.
+	deletedSums *lru.Cache[frame.Key, frame.Sum]
 	unsized     *headBudget
 	losses      disk.Group[inventory.SeriesRecord]
 
@@ -95,6 +97,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{}, takings: takings{},
 	}
 	b.relayedSums = assert.Must(lru.New[frame.Key, frame.Copy](relaysRemembered))
+	b.deletedSums = assert.Must(lru.New[frame.Key, frame.Sum](relaysRemembered))
 	b.firstCopies.waiting = map[frame.Key][]chan struct{}{}
 	b.witness.Store(&inventory.Witness{})
 	b.witnessSinceStart.Store(&inventory.Witness{})

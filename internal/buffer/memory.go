@@ -142,7 +142,7 @@ func (b *buffer) tidy(ctx context.Context) {
 		b.tell(func(c *custody.Custody) {
 			c.DiskHas(free)
 			b.followContacts(ctx)
-			b.cancel(c.Discard(func(kept frame.Copy) bool { return b.storage.Run(kept.Key.Run).Deletion.Removes(kept) }))
+			b.cancel(c.Discard(b.noteIfDeleted))
 		})
 		b.noteRetaken()
 		err := b.storage.Purge()

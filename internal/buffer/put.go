@@ -59,7 +59,7 @@ type upload struct {
 
 // put answers the detector.
 func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
-	limit := min(b.Config.Now().MaxFrame, b.Self.Capacity)
+	limit := b.frameLimit(r)
 	if r.ContentLength > int64(limit) {
 		return tooLarge(int64(limit))
 	}
@@ -106,6 +106,9 @@ func (b *buffer) take(ctx context.Context, u *upload) (status int, sum frame.Sum
 	}
 	if u.elsewhere && (b.Self.Now().Draining || b.storage.Disk.Problem() != nil) {
 		return 0, sum, decline(u, errors.New("the buffer is draining, or its disk is out of service"))
+	}
+	if u.size > int64(b.Self.Capacity) { // see frameLimit
+		return 0, sum, decline(u, errors.New("the frame is larger than this standby"))
 	}
 	leave, err := b.door.enter(ctx, u.key)
 	if err != nil {

@@ -63,8 +63,9 @@ func (b *buffer) tellCopies(w http.ResponseWriter, r *http.Request) error {
 			return wire.Errorf(http.StatusBadRequest, "%w", err)
 		}
 		key.N = question.Frame
-		switch copied, here := b.copied(key, sum); {
-		case copied:
+		copied, here := b.copied(key, sum)
+		switch deletedSum, deleted := b.deletedSums.Peek(key); {
+		case copied, deleted && deletedSum == sum:
 			states[i] = client.Copied
 		case here:
 			states[i] = client.OnlyHere
@@ -73,4 +74,22 @@ func (b *buffer) tellCopies(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	return wire.WriteJSON(w, http.StatusOK, states)
+}
+
+// noteIfDeleted reports whether a deletion removes a frame. If so, its sender will be told to forget it.
+func (b *buffer) noteIfDeleted(c frame.Copy) bool {
+	deleted := b.storage.Run(c.Key.Run).Deletion.Removes(c)
+	if deleted {
+		b.deletedSums.Add(c.Key, c.Sum)
+	}
+	return deleted
+}
+
+// frameLimit is the size beyond which an upload gets 413, and its sender gives the frame up. A small standby must not
+// cause that while the stream's own buffer may yet take the frame: it declines it instead.
+func (b *buffer) frameLimit(r *http.Request) cluster.Size {
+	if !b.owns(r.PathValue("stream")) && r.ContentLength >= 0 && r.URL.Query().Get("elsewhere") == "true" {
+		return b.Config.Now().MaxFrame
+	}
+	return min(b.Config.Now().MaxFrame, b.Self.Capacity)
 }

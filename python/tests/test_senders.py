@@ -301,3 +301,10 @@ def test_pythons_sender_is_flushed_when_its_script_ends(buffers):
     script = "import butterfly, sys; butterfly.Client(sys.argv[1]).sender('s000').send(1, 0, b'last')"
     subprocess.run([sys.executable, "-c", script, buffers.file()], check=True)
     assert buffers.own.frames == {0: b"last"}
+
+
+def test_pythons_sender_is_flushed_when_a_child_of_multiprocessing_ends(buffers: Buffers) -> None:
+    readout = "lambda: butterfly.Client(sys.argv[1]).sender('s000').send(1, 0, b'last')"
+    script = f"import butterfly, multiprocessing, sys; multiprocessing.get_context('fork').Process(target={readout}).start()"
+    subprocess.run([sys.executable, "-c", script, buffers.file()], check=True)
+    assert buffers.own.frames == {0: b"last"}

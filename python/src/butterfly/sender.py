@@ -2,6 +2,7 @@
 
 import atexit
 import logging
+import multiprocessing.util
 import operator
 import os
 import queue
@@ -60,6 +61,7 @@ class Sender:
             thread.start()
         self._process = os.getpid()
         atexit.register(self._at_exit)
+        self._at_childs_exit = multiprocessing.util.Finalize(None, self.flush, exitpriority=0)  # its children skip atexit
 
     def _at_exit(self) -> None:
         """A script that just ends must not drop its queue."""
@@ -113,6 +115,7 @@ class Sender:
     def close(self) -> None:
         """Stops, and hands back the frames that no buffer has taken, as `flush` does. Call that first."""
         atexit.unregister(self._at_exit)
+        self._at_childs_exit.cancel()
         with self._changed:
             self._closed.set()
             self._changed.notify_all()
