@@ -10,7 +10,7 @@ var (
 	unaccounted   = advice{"FramesNotSaved", "Bring back the machines that are silent, with their disks."}
 	atOneSite     = advice{"FramesAtOneSite", "Put off any work on the site that has them, and restore the other site or its link."}
 	inOneLocation = advice{"FramesAtOneSite", "Take no disk or machine away until repair has copied them, and bring back any that is silent."}
-	oldDisk       = advice{"DiskFromBeforeAWipe", "Have an operator look at the old data, and then remove it."}
+	oldDisk       = advice{"DiskFromBeforeAWipe", "Keep the disk until you know it was a wipe."}
 	storeDiskOut  = advice{"StoreDiskOutOfService", "Repair is replacing its copies. If the disk does not return by itself, have it replaced."}
 	bufferDiskOut = advice{"BufferDiskOutOfService", "Warn the shift leader, have the disk mended, and keep the old one."}
 
