@@ -177,8 +177,13 @@ func (v *View) Lacking(name frame.Series, stores []*cluster.Node) (lacking []*cl
 			lacking = append(lacking, store)
 		}
 	}
-	if b := v.firstTaker(name.Stream); name.Raw() && b != nil && !s.record.Saved.Minus(s.recordAt(b).Saved).Empty() {
-		lacking = append(lacking, b.Node)
+	// Standbys are told once the run has ended, so that they too turn away a detector that uses its number again.
+	run, _ := v.Run(name.Run)
+	for _, b := range v.Takers(name.Stream) {
+		due := name.Raw() && b.Up && (run.Ended || b == v.firstTaker(name.Stream))
+		if due && !s.record.Saved.Minus(s.recordAt(b).Saved).Empty() {
+			lacking = append(lacking, b.Node)
+		}
 	}
 	return lacking
 }

@@ -20,7 +20,12 @@ import (
 // witnesses, and have never had it. Nothing can be denied unless known is true: some machine may be missing here.
 func (v *View) Deniers(name frame.Series, neverCame bool) (stores, buffers []*Source, known bool) {
 	buffers = v.MayHaveTaken(name)
-	if !neverCame || len(buffers) == 0 {
+	if len(buffers) == 0 { // it is an output, or its stream has been removed, or there never was such a stream
+		run, _ := v.Run(name.Run)
+		neverCame = name.Raw() && len(run.Streams) > 0 && !slices.Contains(run.Streams, name.Stream) &&
+			v.Record(name).Offered().Empty()
+	}
+	if !neverCame {
 		stores = v.stores()
 	}
 	return stores, buffers, v.Outdated() == nil

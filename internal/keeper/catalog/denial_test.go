@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -61,4 +62,26 @@ func TestARefusedFrameIsLostOnlyOnceTheStandbyHasDeniedIt(t *testing.T) {
 	s.boots["standby"] = 0
 	s.records("buffer", inventory.Throttled, 2)
 	s.after(300, "known 3, 0 buffered, 1 lost throttled, 2 unknown")
+}
+
+// Bug 1365.
+func TestAStandbyIsToldTheNamesOfARunThatHasEnded(t *testing.T) {
+	s := withStandby(t)
+	s.has("r0", frame.Primary, 0)
+	s.has("c0", frame.Primary, 0)
+	s.MergeRun(stream.Run, inventory.RunRecord{Ended: true, Frames: 1, Streams: []string{stream.Stream}})
+	s.after(5, "known 1")
+	if told := cluster.Names(s.Lacking(stream, nil)); !slices.Contains(told, "standby") {
+		t.Errorf("only %v are told", told)
+	}
+}
+
+// Bug 1366.
+func TestNoStoreNeedDenyAMistypedStream(t *testing.T) {
+	s := withStandby(t)
+	s.MergeRun(stream.Run, inventory.RunRecord{Streams: []string{stream.Stream}})
+	s.hear()
+	if stores, _, _ := s.Deniers(frame.Series{Run: stream.Run, Stream: "typo"}, true); len(stores) > 0 {
+		t.Errorf("%d stores must answer", len(stores))
+	}
 }
