@@ -25,3 +25,8 @@ A listing fails only if a site's records are out of reach, and this keeper has n
 
 **Tests that changed.** The script for bug 822 called any loss record beside a silent store a failure. Its buffer ran throughout, which is now proof, and is what bug 866 asked for. `TestBesideASilentStoreOnlyWitnessesCanDenyAFrame` has both cases.
 The simulation's judge had an excuse for bug 822, which is gone.
+
+**Bug 1366** is the price, measured from outside. A frame of a deleted run, or beyond a run's end, gets 503 while a standby is dead. So does a deleted frame beside one dead store, if a buffer has restarted since that run. Either may have been sent late, so that stays.
+A stream that the run never had needs no store's denial.
+
+**Not covered.** A buffer stays a witness when a new map gives it back a stream, although it has not asked for that stream's history.

@@ -34,8 +34,14 @@ A sender that first tried its full buffer and then the standby would leave a `th
 `TestFailover` in lab/sim plays random schedules with a detector that never gives a frame up. It demands that a store has had each frame that is called copied, that no such frame dies with one buffer, and that every frame arrives in the end.
 scenarios/dead-buffer.yaml does the same on real processes. Its detector is the shipped Go sender.
 Its first detector was its own, and sent a frame again every second until that was copied. On five cores it lost 280 of 2,160 frames. But the same cluster fell behind there with no fault and no failover, so the file plays alone.
+With the Go sender it was played twice, on nine cores that other work shared. The first play failed, with 22 frames refused: frames took 9 s to reach a buffer before any fault, and the first fault struck 11 s late.
+The second, with about two cores idle throughout, saved all 2,160 frames. None took more than 1.1 s to reach a buffer.
 
 ## Bug 1361: a standby's guests took its own streams' room
 
 With both sites out, a busy stream overflowed into its standby, which then refused 7 of its own stream's 8 frames. Giving guests no room in an outage would leave a dead buffer's streams nowhere, and any share of the capacity shortens the own streams' time.
 So a guest gets room that nobody is using, and the own streams do not count it. A buffer can then hold twice its capacity, which is the disk that it was always told to have. The bound on the number of frames is still shared.
+
+## Bug 1365: an old run number at a standby
+
+A standby knew no names of its guests' runs. So a detector with an old number, whose own buffer paused, turned a settled run's good frames into conflicts. Keepers now tell every standby what is saved once the run has ended. Doing so during the run would cost each standby a write several times a second.

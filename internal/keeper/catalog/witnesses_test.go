@@ -72,7 +72,9 @@ func TestABufferThatMayHaveTakenAStreamMustAnswer(t *testing.T) {
 		"the stream moved there and back": {func(s *scene) { s.mapped(3, "buffer", "other"); s.hear() }, waits},
 		"it goes by its own file":         {func(s *scene) { delete(s.maps, "other"); s.hear() }, waits},
 		"the run is older than the first map": {func(s *scene) {
-			s.MergeRun(1, inventory.RunRecord{Layouts: []uint64{7}})
+			record, _ := s.View.Run(1)
+			record.Layouts = []uint64{7}
+			s.decide(1, record)
 		}, waits},
 		"this keeper has never heard it": {(*scene).restartKeeper, waits},
 	} {
