@@ -7,9 +7,12 @@ import (
 
 // A ClusterMap is the cluster file that all nodes go by.
 type ClusterMap struct {
-	// Epoch counts the cluster's maps from 1.
+	// Epoch counts the cluster's maps from 1. With 0, the keeper has heard of none, and File is its own.
 	Epoch uint64 `json:"epoch"`
 	File  []byte `json:"file"`
+	// Signature, if set, is the authority's, of SignedFile. That is the last file that it signed.
+	Signature  []byte `json:"signature,omitempty"`
+	SignedFile []byte `json:"signed_file,omitempty"`
 }
 
 // A MapStatus says which map a keeper goes by.

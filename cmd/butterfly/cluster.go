@@ -69,9 +69,9 @@ run it where the file's secrets directory has authority.pem.`,
 	dryRun := cmd.Flags().Bool("dry-run", false, "print what would change, and change nothing")
 	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
 	return connected(cmd, func(ctx context.Context, s *session, args []string) error {
-		req, err := signedRequest(args[0])
+		req, err := signedRequest(ctx, s, args[0])
 		if err != nil {
-			return cli.UsageError(err)
+			return err
 		}
 		req.GiveUp, req.DryRun = *giveUp, true
 		plan, err := s.client.Apply(ctx, req)
@@ -95,16 +95,40 @@ run it where the file's secrets directory has authority.pem.`,
 }
 
 // signedRequest reads a cluster file, and signs it if its secrets directory has the authority's key.
-func signedRequest(path string) (client.ApplyRequest, error) {
+func signedRequest(ctx context.Context, s *session, path string) (client.ApplyRequest, error) {
 	config, err := cluster.Load(path)
 	if err != nil {
-		return client.ApplyRequest{}, err
+		return client.ApplyRequest{}, cli.UsageError(err)
 	}
 	signature, err := auth.SignFile(config.Secrets, config.Text())
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
-		err = nil
+		return client.ApplyRequest{File: config.Text()}, nil
+	}
+	if err == nil {
+		err = sayWhatIsSigned(ctx, s, config)
 	}
 	return client.ApplyRequest{File: config.Text(), Signature: signature}, err
+}
+
+// sayWhatIsSigned lists what a file says of programs and the authority has not signed before. A keeper's own file can
+// put a program in the map, so the keeper's list of changes would not show it.
+func sayWhatIsSigned(ctx context.Context, s *session, config *cluster.Config) error {
+	current, err := s.client.ClusterMap(ctx)
+	if err != nil {
+		return err
+	}
+	before := cluster.Settings{}
+	if auth.CheckFileIn(config.Secrets, current.SignedFile, current.Signature) == nil {
+		signed, err := config.ParseBeside(current.SignedFile)
+		if err != nil {
+			return err
+		}
+		before = signed.Settings().Programs()
+	}
+	for _, line := range before.Changes(config.Settings().Programs()) {
+		fmt.Fprintln(s.notes, "To be signed, for workers to run:", line)
+	}
+	return nil
 }
 
 func changesOf(outcome client.Applied) string {

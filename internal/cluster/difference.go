@@ -115,11 +115,16 @@ func (s Settings) sorted() []setting {
 	})
 }
 
+// Programs is the part that is about programs.
+func (s Settings) Programs() Settings {
+	programs := maps.Clone(s)
+	maps.DeleteFunc(programs, func(at setting, _ string) bool { return !strings.HasPrefix(at.key, "programs.") })
+	return programs
+}
+
 // SamePrograms reports whether two files say the same of programs.
 func (s Settings) SamePrograms(other Settings) bool {
-	return !slices.ContainsFunc(s.changed(other), func(at setting) bool {
-		return strings.HasPrefix(at.key, "programs.")
-	})
+	return maps.Equal(s.Programs(), other.Programs())
 }
 
 // SameMembers reports whether two files have the same ledger members, at the same addresses.

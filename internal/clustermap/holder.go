@@ -104,9 +104,9 @@ func (h *Holder) programs(s *state, shared *cluster.Config) map[string]cluster.P
 	if s.Signature == nil || s.edited || h.OwnSettings().SamePrograms(shared.Settings()) {
 		return h.Own.Programs
 	}
-	signed, err := h.Own.ParseBeside(s.signed())
+	signed, err := h.Own.ParseBeside(s.Signed())
 	if err == nil {
-		err = h.identity.CheckFile(s.signed(), s.Signature)
+		err = h.identity.CheckFile(s.Signed(), s.Signature)
 	}
 	if err != nil || signed.Name != h.Own.Name {
 		h.log.Error("the map's programs are not signed for this cluster; running those of this worker's own file",

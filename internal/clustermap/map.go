@@ -44,7 +44,7 @@ func (m *Map) Next(file *cluster.Config, signature []byte, now time.Time) *Map {
 		Digests: append(slices.Clip(m.Digests), file.Settings().Digest()), EverTook: map[string][]string{},
 	}
 	if signature == nil && m.Signature != nil {
-		next.Signature, next.SignedFile = m.Signature, m.signed()
+		next.Signature, next.SignedFile = m.Signature, m.Signed()
 	}
 	for stream, takers := range file.Takers() {
 		next.EverTook[stream] = cluster.Names(takers)
@@ -59,7 +59,8 @@ func (m *Map) Next(file *cluster.Config, signature []byte, now time.Time) *Map {
 	return next
 }
 
-func (m *Map) signed() []byte {
+// Signed is the file that Signature is of.
+func (m *Map) Signed() []byte {
 	if m.SignedFile != nil {
 		return m.SignedFile
 	}

@@ -127,8 +127,7 @@ func (s *store) awaitTurn(ctx context.Context, req protocol.TakeRequest) (*turn,
 			t = &turn{done: make(chan struct{}), first: req.Rank}
 			s.taking[req.Key] = t
 		}
-		from := s.Config.Node(req.From) // nil if it has just been removed
-		if in := t.incoming; in != nil && in.nearby == nil && from != nil && from.Location == s.Self.Location {
+		if in := t.incoming; in != nil && in.nearby == nil && s.isNeighbour(req.From) {
 			s.receiver.stop(in, errNearer)
 		}
 		s.mu.Unlock()
@@ -140,6 +139,11 @@ func (s *store) awaitTurn(ctx context.Context, req protocol.TakeRequest) (*turn,
 		s.countAsker(t, req.Rank, -1)
 	}
 	return nil, ctx.Err()
+}
+
+func (s *store) isNeighbour(name string) bool {
+	n := s.Config.Node(name) // nil if it has just been removed
+	return n != nil && n.Location == s.Self.Location
 }
 
 func (s *store) endTurn(key frame.Key, t *turn) {

@@ -40,12 +40,12 @@ type Client struct {
 	dialer   timedDialer
 
 	mu    sync.Mutex
-	peers map[[2]string]*peer // by name and address
+	peers map[[4]string]*peer // by what a node's certificate must say, and its address
 }
 
 // NewClient makes a client that shows the given identity on a network.
 func NewClient(identity *auth.Identity, network Network) *Client {
-	return &Client{identity: identity, dialer: timedDialer{network}, peers: map[[2]string]*peer{}}
+	return &Client{identity: identity, dialer: timedDialer{network}, peers: map[[4]string]*peer{}}
 }
 
 // Close ends all calls, and closes the connections that no transfer is using.
@@ -81,7 +81,7 @@ func (c *Client) peer(to *cluster.Node) *peer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	addr := to.Now().Addr
-	key := [2]string{to.Name, addr}
+	key := [4]string{to.Name, string(to.Role), to.Location, addr}
 	p := c.peers[key]
 	if p == nil {
 		p = &peer{name: to.Name, addr: addr, node: to, identity: c.identity, calls: c.transport(), bulk: c.transport()}

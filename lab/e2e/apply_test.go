@@ -55,7 +55,10 @@ func TestTheClusterChangesDuringARunWithNoRestart(t *testing.T) {
 	old, buffers, before := s.Config.Node("corbel-store-0"), s.Config.Select("", cluster.Buffer), s.Info().Nodes
 
 	run := s.during("changing the cluster", func(run uint64) {
-		s.apply(with(store, keeper), "+ corbel-store-2: a store at corbel", "epoch 2")
+		store.Location = local.Ridgeway // a slip, which is then corrected (bug 1387)
+		s.apply(with(store, keeper), "+ corbel-store-2: a store at ridgeway", "epoch 2")
+		s.edit(func(*cluster.Config) { store.Location = local.Corbel })
+		s.expect(0, s.applying("--give-up "+store.Name))
 		s.start(store, keeper)
 
 		s.edit(without(old.Name))
@@ -114,7 +117,8 @@ func TestApplyRefusesWhatIsUnsafeAndItsMapOutlastsTheLedger(t *testing.T) {
 	s.expect(exitRefused, s.applying("--give-up "+dead.Name), "it is in use")
 	s.kill(dead)
 	s.eventually(exitRefused, s.applying("--site corbel"), "does not answer", "--give-up "+dead.Name)
-	s.expect(0, s.applying("--site corbel --dry-run --give-up "+dead.Name), "+ stream added", "dry run")
+	s.expect(0, s.applying("--site corbel --dry-run --give-up "+dead.Name), "+ stream added", "dry run",
+		"To be signed, for workers to run: + programs.prompt.command") // bug 1385
 	s.expect(0, "cluster show", dead.Name)
 	s.expect(0, s.applying("--site corbel --give-up "+dead.Name), "epoch 2")
 

@@ -22,10 +22,14 @@ import (
 // show answers GET /v1/cluster. It needs no majority.
 func (m *Manager) show(w http.ResponseWriter, _ *http.Request) error {
 	held, _ := m.Maps.Current()
+	shown := client.ClusterMap{Epoch: held.Epoch, File: held.File}
 	if held.Epoch == 0 {
-		return wire.Errorf(http.StatusServiceUnavailable, "this keeper has not yet heard of a map")
+		shown.File = m.Maps.Own.Text()
 	}
-	return wire.WriteJSON(w, http.StatusOK, client.ClusterMap{Epoch: held.Epoch, File: held.File})
+	if held.Signature != nil {
+		shown.Signature, shown.SignedFile = held.Signature, held.Signed()
+	}
+	return wire.WriteJSON(w, http.StatusOK, shown)
 }
 
 // apply answers POST /v1/cluster.

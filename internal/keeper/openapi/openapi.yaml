@@ -442,6 +442,8 @@ components:
       properties:
         epoch: {type: integer}
         file: {type: string, format: byte, description: The cluster file that all nodes go by}
+        signed_file: {type: string, format: byte, description: The last file that the authority signed}
+        signature: {type: string, format: byte}
 
     ApplyRequest:
       type: object
