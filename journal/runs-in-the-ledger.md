@@ -26,6 +26,10 @@ Two things do not follow the versions. A purge outranks any record without one, 
 
 `lab/upgrade` kills the keepers during the migration, demands the release's answers, and then gives a site its old disks back.
 
+## A wrong guess: bug 1386
+
+We took it that a cluster whose founding is never guessed needs no mark for two runs of one number. But `ledger recover --join` still makes them one, and `wait` then exited 0 with the older run's results. A restore that joins now marks the runs as forked. In such a run a conflict stalls the passes, and so does an opening that was queued on empty disks after its end. A new cluster is never forked, so bug 846 stays mended. The cost is that a restore with a loss also stalls an old run that had a conflict before. `TestAnOldRunsResultsDoNotPassForTodaysAfterAJoin` tests both signs.
+
 ## Costs and limits
 
 - An opening makes two writes to the ledger in place of one, and an end makes one in place of none. The time was not measured.

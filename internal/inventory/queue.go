@@ -23,6 +23,9 @@ type RunRequest struct {
 	Parameters map[string]string `cbor:"8,keyasint,omitempty"`
 	Keys       string            `cbor:"9,keyasint,omitempty"`
 
+	// Unfounded says that an opening's keeper had heard only empty disks, and could not know if the number was taken.
+	Unfounded bool `cbor:"13,keyasint,omitempty"`
+
 	// Frames is an end's length, and After the run's EndVersion as far as its keeper knew.
 	Frames uint32 `cbor:"10,keyasint,omitempty"`
 	After  uint64 `cbor:"11,keyasint,omitempty"`
@@ -109,13 +112,18 @@ func (r RunRecord) answers(q RunRequest) bool {
 		return true
 	case q.Kind == Open:
 		hasStreams := len(Union(r.Streams, q.Streams)) == len(r.Streams)
-		return r.Opened != 0 && hasStreams && (r.Stall != NoStall || r.hasPromptOf(q))
+		return r.Opened != 0 && hasStreams && !r.openedAnewBy(q) && (r.Stall != NoStall || r.hasPromptOf(q))
 	case q.Copied:
 		return r.Lengths[q.Frames] > q.After
 	case q.Kind == End:
 		return r.Dequeued[q.Frames] > q.After
 	}
 	return r.Forked
+}
+
+// openedAnewBy reports whether an opening has yet to mark the run as OpenedAnew.
+func (r RunRecord) openedAnewBy(q RunRequest) bool {
+	return q.Unfounded && r.Ended && r.Opened != q.Opened && !r.OpenedAnew
 }
 
 func (r RunRecord) hasPromptOf(q RunRequest) bool {
@@ -131,6 +139,7 @@ func (r RunRecord) WithOpening(q RunRequest) RunRecord {
 
 // takeOpening decides a queued opening. One that loses still adds its streams, so that no gap in them is hidden.
 func (r RunRecord) takeOpening(q RunRequest) RunRecord {
+	r.OpenedAnew = r.OpenedAnew || r.openedAnewBy(q)
 	if r.Opened == 0 {
 		r.Unconfirmed, r.Settled = true, false
 		return r.WithOpening(q)

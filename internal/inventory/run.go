@@ -33,6 +33,9 @@ type RunRecord struct {
 	Keys string `cbor:"22,keyasint,omitempty"`
 	// Unconfirmed says that the opening was queued, so the ledger may have it after runs that were opened later.
 	Unconfirmed bool `cbor:"36,keyasint,omitempty"`
+	// OpenedAnew says that the run had ended when the ledger heard of an opening on empty disks. In a new cluster that
+	// is the same run, opened at a site that was cut off. After a restore it is another run of the same number.
+	OpenedAnew bool `cbor:"59,keyasint,omitempty"`
 	// Stall is why the run's passes must not go on unasked.
 	Stall Stall `cbor:"52,keyasint,omitempty"`
 
@@ -83,7 +86,7 @@ const (
 	NoStall Stall = iota
 	// OpenedTwice says that a queued opening lost to one with another prompt pass.
 	OpenedTwice
-	// NumberUsedAgain says that buffers have rejected what look like another run's frames under this one's names.
+	// NumberUsedAgain says that another run seems to have been taken under this one's number.
 	NumberUsedAgain
 )
 

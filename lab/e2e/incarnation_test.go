@@ -247,6 +247,35 @@ func TestADisastersSurvivorIsJoinedOnRequest(t *testing.T) {
 	w.eventually(0, "verify 3", "4 frames and 4 outputs")
 }
 
+// Bugs 215 and 1386. The empty machines are given the number of a run that the survivor has finished.
+func TestAnOldRunsResultsDoNotPassForTodaysAfterAJoin(t *testing.T) {
+	t.Parallel()
+	for name, take := range map[string]func(wipedCluster){
+		"only opened":  func(w wipedCluster) { w.eventually(0, "run start 2 --site ridgeway") },
+		"never opened": func(w wipedCluster) { w.send(2, "s000", 0, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWipedCluster(t, leanShape())
+			store := w.Config.Node("corbel-store-0")
+			w.startAllBut(store)
+			w.eventually(0, "run list --site ridgeway", "No runs yet")
+			take(w)
+			w.take(3, 1)
+			w.eventually(0, "run list --site ridgeway", "3 open 2 2")
+
+			w.putBack(store, store.Dir)
+			must(0, w.StartNode(store.Name))
+			w.atBothSites(0, "status", store.Name+" is out of service")
+			w.eventually(0, "ledger recover --join --accept-loss", "10 results")
+			w.atBothSites(exitUnfinished, "wait 2 --timeout 1s", "an older run")
+			w.eventually(0, "run end 3 --frames 1")
+			w.expect(0, "wait 3 --timeout 1m", "2 results")
+			w.eventually(0, "pass accept-parameters 2 prompt")
+			w.eventually(0, "wait 2 --timeout 1s", "10 results")
+		})
+	}
+}
+
 // The wipe of docs/operations.md. The site that misses it keeps its disks, and at first its cluster file and secrets too.
 func TestANewNameKeepsOutASiteThatMissedTheWipe(t *testing.T) {
 	w := newWipedCluster(t, leanShape())

@@ -39,12 +39,13 @@ func NewRestorer(watcher *watch.Watcher, db *resultdb.DB) *Restorer {
 
 // RestoreLedger fills an empty ledger from the newest backups.
 func (rs *Restorer) RestoreLedger(w http.ResponseWriter, r *http.Request, _ request.Target) error {
+	join := r.URL.Query().Get("join") == "true"
 	restored, err := rs.db.Restore(r.Context(), func() (results.Evidence, error) {
 		e := results.Evidence{
 			Enlisted: map[string]results.Marks{}, Stored: map[string]results.Marks{}, Quorum: quorum(rs.Config),
 			AcceptLoss: r.URL.Query().Get("accept_loss") == "true",
 		}
-		if err := rs.chooseIncarnation(r.Context(), r.URL.Query().Get("join") == "true"); err != nil {
+		if err := rs.chooseIncarnation(r.Context(), join); err != nil {
 			return e, err
 		}
 		err := rs.askKeepers(r.Context(), &e)
@@ -57,7 +58,7 @@ func (rs *Restorer) RestoreLedger(w http.ResponseWriter, r *http.Request, _ requ
 	case err != nil:
 		return wire.Errorf(http.StatusServiceUnavailable, "the ledger's restore did not finish: %v", err)
 	}
-	if len(restored.Doubts) > 0 {
+	if len(restored.Doubts) > 0 || join {
 		rs.watch.Change(rs.watch.View.ForkRuns)
 	}
 	rs.Log.Warn("restored the ledger", "found", restored, "client", r.RemoteAddr)

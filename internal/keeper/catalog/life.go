@@ -126,9 +126,16 @@ func (v *View) unheardStores() (names []string) {
 	return names
 }
 
-// numberUsedAgain reports whether a run's rejected frames are another run's. A detector that uses a number again does
-// so on every stream, and a stray frame must not stop a sound run.
+// numberUsedAgain reports whether two runs seem to have had one number. A detector that uses a number again has frames
+// rejected on every stream, and a stray frame must not stop a sound run. But where history was lost, nothing could
+// reject them, so there one conflict or a new opening is enough.
 func (v *View) numberUsedAgain(id uint64, record inventory.RunRecord) bool {
+	conflicted := func(stream string) bool {
+		return !v.Record(frame.Series{Run: id, Stream: stream}).Lost(inventory.Conflicted).Empty()
+	}
+	if record.Forked && (record.OpenedAnew || slices.ContainsFunc(record.Streams, conflicted)) {
+		return true
+	}
 	return len(record.Streams) > 0 && !slices.ContainsFunc(record.Streams, func(stream string) bool {
 		return v.Record(frame.Series{Run: id, Stream: stream}).Lost(inventory.Rejected).Empty()
 	})

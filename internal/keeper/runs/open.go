@@ -13,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/passes"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
@@ -158,6 +159,7 @@ func (m *Manager) readOpening(w http.ResponseWriter, r *http.Request, t request.
 	}
 	o.prompt, err = m.readPrompt(w, r, t.Run, spec)
 	o.RunRequest = tasks.WithPrompt(asked, o.prompt.PassSpec).OpeningRequest()
+	o.Unfounded = !watch.AskFounding(m.watch, (*catalog.Founding).Own).Founded()
 	return o, err
 }
 

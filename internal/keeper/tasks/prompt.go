@@ -86,7 +86,7 @@ func (b *Board) Conflict(run uint64, pass string, record inventory.RunRecord) st
 		return ""
 	case record.Stall == inventory.NumberUsedAgain:
 		return fmt.Sprintf(
-			"other frames were sent under names that were taken, so "+
+			"the run was opened anew, or other frames were sent under names that were taken, so "+
 				"its frames and results may be from an older run of this number: see `butterfly gaps %d`", run)
 	case pass != frame.Prompt || record.Opened == 0:
 		return ""
