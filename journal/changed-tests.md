@@ -492,3 +492,33 @@ Tests that only moved, follow a renaming or gained demands are left out.
 | `test_openapi.py` fuzzes `askCopies` at the buffer | Stricter |
 | `full_rate.py` has three plays of 10 s, for one of 18 s | Stricter in its faults and its 3 s. But CI does not play it, and its author could not make it pass on three cores |
 | `dead-buffer.yaml` got the shipped sender, and plays alone | It is new, and its limits are the same. Its machine is quieter than when it first failed |
+
+## The founding, suspect failures, backups, runs in the ledger, and the cluster map
+
+These were read, and not played again, unless a row says so.
+
+| Change | As strict as before? |
+|---|---|
+| The simulation's operator accepts the suspect failures of a complete pass that is no chain | **No.** It used to need a program that fails on most frames, or on all. Now a redo that never begins would pass, outside chains. With the old condition, `on-most`, seeds 0 to 59 of `TestCommands` passed. That was not put in, since the other seeds and tests were not played with it |
+| The dispatch tests' `settle` demands plain failures, but for five cases. `FuzzMishaps` accepts failures before it demands that no series is left | Stricter. Only one of the five demands that its failure is suspect |
+| `TestAPoisonFrameAtTheEndOfARunFailsOnThreeWorkers` gathers its attempts from all keepers | Yes. The third is now made at the other site, and there are still exactly three |
+| The scripts of bugs 887 and 408 became tests in Go, and the test of bug 886 is ordinary | Stricter. That of 408 has no real processes, but also tries a second keeper |
+| Two tests of mixed runs in `lab/e2e` went, and `catalog`'s tests of `Mixed`, `Early` and `Reused` | **No.** Nothing demanded a stall after `ledger recover --join`, and there was none (bug 1386). `TestAnOldRunsResultsDoNotPassForTodaysAfterAJoin` now does. **Given up:** that the older run's end is withdrawn |
+| `TestAnOldDeletionSparesTodaysRun` became `TestASiteThatMissedTheWipeIsNotMixedIn` | Yes without `--join`. **No test has an old deletion after a join.** Played by hand, today's frames were kept and served |
+| The two tests of frames on disks from before a wipe use `salvage`. The tests of carrying and of setting aside went | The same bytes must reach both sites, but a person now does it, as designed. In the first, stores are now down too, which makes the disk the only copy |
+| `wiped-cluster` demands unchanged files, and then empties the old disks | Stricter on the files. It reads today's runs only once the old disks are gone; `TestASiteThatMissedTheWipeIsNotMixedIn` asks beside one. Nobody has played it |
+| The census's tests became `TestAKeeperNeverGuessesTheIncarnation` | The election went with its test. The cases were not compared one by one |
+| The simulation's excuse for bug 865 went, and its pattern for bug 867 has the new words | Stricter |
+| `TestARestoreSaysWhatItMayLose` lost the doubt of a keeper with no backup | Rightly: that doubt was bug 865. It has two new ones |
+| `TestARestoreDoesNotMissThePacksOfAPurgedRun` is reversed (bug 1260) | Rightly, since a purged run keeps its packs |
+| The script of bug 810, the two `TestAnOldBackup` tests, and the tests of large backups | Yes, with the same faults. The last are stricter: an unfinished backup must not replace a whole one |
+| The tests of merging runs' records became `inventory/run_test.go` | Yes. The property is the same, and each crossing must also name the end that lost. A correction at each site cannot happen any more |
+| In `TestBothSitesChangeARunWhileApart`, Corbel refuses the second opening | Stricter, since it reaches the ledger. Two different ends are in `TestASiteThatIsAloneQueuesOpeningsAndEnds` |
+| The tests and scripts of bugs 207, 813, 837, 846 and 953 are ordinary tests | Stricter. That of 207 demands a warning, and no refusal |
+| The simulation's detector takes a queued opening or end for recorded. Its judge wants none queued or dropped in calm | Stricter. A dropped end is excused after any damage to a disk, and any overruled end excuses it too |
+| `lab/upgrade` kills the keepers and puts old disks back | Stricter. It does not demand that the kill came before the last run had moved |
+| The scripts of bugs 821 and 826 became tests in `catalog` and `lab/e2e/apply_test.go` | Yes for a machine that has a map. **Given up:** the case "it did so until it restarted", of a buffer that took a stream by its own file. That now needs an empty disk too, and is [a limit](cluster-map.md#limits) |
+| `TestAKeeperThatLacksNewStoresDeniesNoFile` applies its file. Two tests of old files expect other words | Yes. A store that is in no map is given nothing |
+| `TestAKeeperThatWasAddedWithStoresShowsNoRunAsEmpty` waits for `/healthz`, and restarts the keepers too | Yes on its denials. **Given up:** that such a keeper gives a status, and that it serves once only the stores have restarted |
+| `TestAKeeperWithAnOldFileKnowsOfTheArchive` expects `is not safe in the archive` | Each deletion is still refused, but the words no longer show which archive was demanded. `TestARunIsPurgedOnlyIfItMetWhatEveryKeeperDemands` does |
+| The simulation's detector takes a 404 for a stream that has moved, and all maps must agree in calm | Stricter. But a node's saved map is a variable, which an old disk does not put back. So no seed has a node that returns with an older map than it had |
