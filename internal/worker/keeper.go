@@ -51,6 +51,9 @@ func (w *worker) talk(ctx context.Context) error {
 	var last *cluster.Node // the keeper that believes it has this worker
 	var untried []*cluster.Node
 	for ctx.Err() == nil {
+		if keepers = w.keepers(); !slices.Contains(keepers, next) { // it was removed, and may still answer
+			next = keepers[rand.N(len(keepers))]
+		}
 		if err := w.poll(ctx, next); err != nil {
 			next, untried = w.failOver(ctx, next, err, untried, w.keepers())
 			continue

@@ -161,6 +161,22 @@ func TestOneSlipTakesNothingFromARun(t *testing.T) {
 	s.expect(exitRefused, s.applying(""), buffers[0].Name+" cannot be removed")
 }
 
+// Bug 1300. The keeper still answers them, but no store answers it.
+func TestWorkersLeaveAKeeperThatIsRemoved(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[1].Keepers = 2
+	held := holdBack(&shape, "corbel-keeper-1")
+	s := newOperator(t, shape)
+	s.kill(s.Config.Node("ridgeway-worker-0"))
+	s.apply(with(held["corbel-keeper-1"]))
+	s.start(held["corbel-keeper-1"])
+	s.apply(without("corbel-keeper-0"))
+	must(0, s.WriteInfo())
+	s.sendWholeRun(1, 2)
+	s.eventually(0, "run end 1 --frames 2")
+	s.expect(0, "wait 1 --timeout 1m", "4 results")
+}
+
 // Bug 915.
 func TestANewBufferTakesNoRevokedToken(t *testing.T) {
 	shape := leanShape()
