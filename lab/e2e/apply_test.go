@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"os"
@@ -76,13 +77,18 @@ func TestTheClusterChangesDuringARunWithNoRestart(t *testing.T) {
 			c.Programs["count"] = cluster.Program{Command: []string{"wc", "-c"}, Unconfined: true}
 		}, "~ stream s000: readout-buffer-0 -> readout-buffer-1", "+ programs.count.command")
 		s.expect(0, "reprocess 1 sizes --program count")
-		s.expect(0, "wait 1 --pass sizes")
-		size := must(s.client.Get(t.Context(), client.Name{Run: 1, Pass: "sizes", Stream: "s000"}))
-		if string(size) != "20000\n" {
-			t.Errorf("the added program gave %q", size)
-		}
+		until(t, func() error {
+			log := must(os.ReadFile(s.LogPath("corbel-worker-0")))
+			return check(bytes.Contains(log, []byte(`"program":"count","program_id"`)), "the worker lacks the program")
+		})
 		s.progress(local.Corbel, run)
 	})
+	// Only now, since a run that has more frames than the workers can process leaves another pass no slot.
+	s.expect(0, "wait 1 --pass sizes")
+	size := must(s.client.Get(t.Context(), client.Name{Run: 1, Pass: "sizes", Stream: "s000"}))
+	if string(size) != "20000\n" {
+		t.Errorf("the added program gave %q", size)
+	}
 	s.verify(run)
 	s.eventually(0, "verify 1")
 	s.eventually(0, "status", "corbel 2 of 2 stores", "Both sites are up to date")

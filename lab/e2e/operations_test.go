@@ -60,10 +60,13 @@ func TestReplacingAStore(t *testing.T) {
 	draining := s.during("draining a store", func(run uint64) {
 		must(0, s.hasBytes(old))
 		s.edit(func(*cluster.Config) { old.Draining = true })
-		s.restart(cluster.Buffer, cluster.Keeper)
-		s.expect(0, "status", old.Name+" is draining")
-		must(0, s.StopNode(old.Name))
-		s.start(old)
+		// The drain begins with the first keeper's restart, and cannot end while the other site has no store.
+		far := s.Config.Select(local.Ridgeway, cluster.Store)
+		s.kill(far...)
+		must(0, s.StopNode("corbel-keeper-0"))
+		s.start(s.Config.Node("corbel-keeper-0"))
+		s.eventually(0, "status --site corbel", old.Name+" is draining")
+		s.start(far...)
 		s.eventually(0, "status", old.Name+" is drained")
 		// At once, so that nothing can have been fetched again from the other site.
 		s.destroy(old)
