@@ -108,3 +108,16 @@ The scattering is real, and lasts while the store is full: with one of four stor
 A rule that would end it, which has not been tried: only a store that declines because it is slow strains its site.
 
 `TestAFullStoreDoesNotScatterAStream` in internal/buffer/custody shows the scattering, and is expected to fail: 60 frames lie in 55 pieces, against 4 at the other site. It passes if no site is ever strained.
+
+## With the new scheduler
+
+The refusals end: in `TestTheRefusalsOfAFullBufferOnBusyDisksEnd` the last comes 15 s after the return. But eight seconds are allowed. These are five seeds of `TestAFullBufferOnBusyDisks`, and each row includes those above.
+
+| | Refused | Seeds with a late refusal |
+|---|---|---|
+| As it was | 74 | 5 |
+| The first store to answer no longer gets all orders; the buffer insists on the least loaded; no spare orders while live ones wait; frames wait longer | 73 | 4 |
+| Stores' beats count towards a site's strain; two busy sites skip no copy that is crossing; a disk gets at most two seconds' work (the last was not kept) | 76 | 4 |
+
+So none gains anything that five seeds can show. The first did end what a trace had shown, eight frames in a row at one store. What remains in the traces is the split that begins at the return, before any store can say that it is busy.
+When it ends, the sites have different frames half finished, and the copies that were called off are already at the disks.

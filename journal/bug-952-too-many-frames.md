@@ -24,3 +24,16 @@ The door stays shut until half of the uploads have ended, so that the refusals a
 
 **What is left.** While it was filling, either build took about 2,100 a second. A full buffer is far slower at passing frames on, which is the scheduler's matter, so 0.9 of the best rate is not reached here.
 A sender that opens a connection for each waiting frame, with no limit, still collapsed after step 1, and was not tried again: its own core was full of handshakes, and a request cannot be refused before its handshake.
+
+## With the new scheduler
+
+`go test ./lab/load -bench Flood -rate 12000 -connections 6000 -cores 0/1-2` is that measurement, with a sender that opens connections as it needs them. Each row is one play.
+
+| | Outcome |
+|---|---|
+| 12,000 offered a second | At best 3,600 taken a second. From 14 s on none was taken, and next to none answered |
+| 8,000, with `runtime.Gosched` before each accept (not kept) | 1,400 to 3,600 taken and none refused, until the sender's own queue was 10 s old. Then about 50 |
+
+In the first, handshakes took 41% of the buffer's core, and `put` 8%. The sender closes a connection whose request has timed out, and opens another. By reading, a full lobby also closes handshakes half way.
+Slower accepts only move the queue to the sender. The buffer would have to refuse frames as soon as its processors are the limit, before the sender needs more connections.
+We did not build that, since a machine that stalls for a moment must not refuse frames for it.

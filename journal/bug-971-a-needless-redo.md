@@ -8,4 +8,7 @@ So the redo can run only once Corbel is back, when nobody needs it. It takes a `
 
 **Fix.** Silence begins no redo of a task whose frames are out of reach too. Going by the saved and held frames changed nothing, so the rule goes by all that have been seen.
 
-**Test.** `TestOutputsAreNotRedoneWhileTheirFramesAreOutOfReach` had 186 attempts for 96 frames, and now has at most 120. The drill has not been played again.
+**Test.** `TestOutputsAreNotRedoneWhileTheirFramesAreOutOfReach` had 186 attempts for 96 frames, and now has at most 120.
+
+**What is left.** Played again on six cores, the drill took 6,120 attempts, where 6,048 are allowed. About 300 were a redo of the run's first 20 seconds. Ridgeway had those frames when Corbel went dark, but not their outputs,
+since its backfill had got next to none of the link. [The scheduler's trial 17](scheduler.md#a-second-round) is the likely reason.

@@ -77,12 +77,30 @@ The last is at its limit: 3 late refusals against the plain sender's 3, and 193 
 13. **Two busy sites each led at some buffers,** and both made extra copies. The lead must now be 16 s if both are busy. We did not measure that apart from 12.
 14. **Keeping a split whose need is proven,** with a margin of an eighth, took the hot buffer of 12 s from 23 refused to 20, which may be chance.
 
+## A second round
+
+15. **Hot streams on tight machines.** We had blamed the choice of store. The cause was the window: a store that the link alone filled did not call itself busy, and wanted what its disks could write, which was the whole window.
+    A store now measures the speed of its transfers within the site, which is what its network has to spare. The table has machines of 1.8, skew 1, and one play a row.
+
+    | Streams/stores; frames; fault | Intake afterwards, over the data rate | Machines used |
+    |---|---|---|
+    | 24/8; 4 MB; dark, before | 0.67 to 0.86 | 1.16 to 1.77 |
+    | The same, after | **0.68 to 1.08**, still losing a little | 1.18 to 1.80 |
+    | 12/4; 50 MB; dark | 1.04 to 1.18, with no extra copy | 1.71 to 1.80 |
+    | 12/8; 50 MB; the readout cut | 1.04 to 1.20, with no extra copy | 1.79 to 1.80, after ten seconds |
+
+    The rows of 50 MB were not played before the change. With 4 MB, a store took 20 MB/s for up to 3,700, since a socket's buffer takes the whole frame at once.
+16. **A slow extra copy as a sign of strain** was deleted, since that measure includes it.
+17. **On real processes that are short of processors, the window is too small.** Late answers pass for the link's queue, and the window falls to 0.1 s of the link, of which two thirds are in flight.
+    A floor of a round trip plus 0.1 s took link use from 0.77 to 0.87 in one pair of drills. It was not kept: `TestTheWindowFollowsASag` fails with it, and with 0.075 s.
+    A drill with connections of 0.22 MB/s and frames of 4 MB failed on six shared cores, before trial 15, with a median transit of 8.6 s and one refusal.
+
 ## What to try next
 
-1. Play all drills, the whole simulation and 10,000 new seeds on the last build. No random schedule has a limit on machines yet, and no play had 32 stores.
-2. Hot streams on tight machines: a store is chosen by one buffer's orders alone. Have receipts give the store's whole queue.
-3. Machines below 2.75: workers' reads still take about a sixth of the leader's network. They could yield further while a buffer is nearly full.
-4. Bugs 301 and 304 have one stream and little to spare. Only the first was traced, in a relative: small frames are read at once, and queue at one disk before it can say that it is busy.
+1. Play 10,000 new seeds, and sweep 16 and 32 stores with hot streams. A play of 24 streams costs a second of CPU for each of its own.
+2. Count a transfer within the site until its last byte is acknowledged, for frames that fit a socket's buffer.
+3. Machines below 2.75: with one site dark and machines of 1.8, workers' reads took half of the network while frames fell behind. They could yield further while a buffer is nearly full.
+4. Tell a busy machine from a queue on the link by the kernel's round trip.
 5. Size: `owesRoom` and `nearbyShare` in `link` may be needless now, and so may `split.proven` and the keepers' `Recent` fetches.
 
 ## Tests that changed
