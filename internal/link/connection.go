@@ -110,10 +110,12 @@ func (s *source[T]) widen(bytes, lasts float64) {
 }
 
 // choose picks the connection for the next piece, which may be a new one. It returns nil if all that the source should use are full.
-func (s *source[T]) choose() (best *Connection[T]) {
+func (s *source[T]) choose(rank Rank) (best *Connection[T]) {
 	width := min(max(int(math.Ceil(s.width)), 1), maxConnections)
-	// Until one has delivered something, the source may be dead.
-	if n := len(s.connections); n == 0 || n < width && s.connections[0].delivered > 0 {
+	// Until one has delivered something, the source may be dead, unless it has ordered the copy itself.
+	// The width, too, is a guess until some connection has been measured.
+	sure := rank.freesBuffer() && s.quickest.bytes > 0
+	if n := len(s.connections); n == 0 || n < width && (sure || s.connections[0].delivered > 0) {
 		s.connections = append(s.connections, &Connection[T]{From: s.node, source: s, depth: firstDepth})
 		return s.connections[n]
 	}

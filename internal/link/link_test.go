@@ -671,3 +671,13 @@ func TestAFirstCopyThatHasBegunIsFinishedFirst(t *testing.T) {
 		t.Errorf("an older frame at another store takes %d bytes of its window", credit)
 	}
 }
+
+// After an outage, waiting for the first connection before opening the rest cost a live frame three round trips.
+func TestACopyThatABufferOrdersOpensItsConnectionsTogether(t *testing.T) {
+	for rank, together := range map[Rank]bool{Live: true, Backfill: false} {
+		s := &source[int]{node: buffer, quickest: &bestDepth{bytes: megabyte}, width: 4}
+		if first, second := s.choose(rank), s.choose(rank); (first != second) != together {
+			t.Errorf("at rank %d, there are %d connections", rank, len(s.connections))
+		}
+	}
+}

@@ -210,7 +210,7 @@ func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
 		unspent -= allowed
 		t.source.widen(float64(t.size)*float64(allowed)/float64(want), lasts)
 		for q.mayAsk(t) && t.inFlight < allowed && inFlight < limit {
-			c := t.source.choose()
+			c := t.source.choose(t.Rank())
 			if c == nil {
 				break
 			}
@@ -230,7 +230,7 @@ func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
 func (q *Queue[T]) askAgain(now time.Time) (pieces []Piece[T]) {
 	for _, t := range q.transfers {
 		for len(t.again) > 0 {
-			c := t.source.choose()
+			c := t.source.choose(t.Rank())
 			if c == nil {
 				break
 			}
