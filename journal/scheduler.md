@@ -94,6 +94,8 @@ The last is at its limit: 3 late refusals against the plain sender's 3, and 193 
 17. **On real processes that are short of processors, the window is too small.** Late answers pass for the link's queue, and the window falls to 0.1 s of the link, of which two thirds are in flight.
     A floor of a round trip plus 0.1 s took link use from 0.77 to 0.87 in one pair of drills. It was not kept: `TestTheWindowFollowsASag` fails with it, and with 0.075 s.
     A drill with connections of 0.22 MB/s and frames of 4 MB failed on six shared cores, before trial 15, with a median transit of 8.6 s and one refusal.
+18. **A live copy opens all its connections at once,** where it waited for the first to deliver. In `TestLinksWhoseRouteGrowsLonger`, which allows 3.5 s, live p99 was 2.9, 3.2 and 3.6 s in three plays, and is now 2.9 s in each of four.
+19. **A quarter of `AnySchedule`'s seeds limit the machines.** Seeds 7,100,001 and 7,100,006, among the first six, refused a frame late. Each has one stream of 1 MB, which is too much for its home. We count them as trial 15's blindness (bug 1200) by their likeness, and they are expected to fail. Played on with its limit, the first also gives a result 8 s after its deadline.
 
 ## What to try next
 
