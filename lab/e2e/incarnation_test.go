@@ -235,6 +235,7 @@ func TestADisastersSurvivorIsJoinedOnRequest(t *testing.T) {
 	store := w.Config.Node("corbel-store-0")
 	w.startAllBut(store)
 	w.eventually(0, "run list --site ridgeway", "No runs yet")
+	underADeletedNumber := w.take(1, 2)
 	w.take(3, 2)
 	w.eventually(0, "run list --site ridgeway", "3 open 4 4")
 
@@ -245,6 +246,11 @@ func TestADisastersSurvivorIsJoinedOnRequest(t *testing.T) {
 	w.eventually(0, "run end 3 --frames 2")
 	w.eventually(0, "verify 2", "10 frames and 10 outputs")
 	w.eventually(0, "verify 3", "4 frames and 4 outputs")
+	for _, site := range w.Config.Sites {
+		if w.eventually(0, "get 1 s000 0-1 --local --site "+site) != string(underADeletedNumber) {
+			t.Errorf("the old deletion took today's frames from %s", site)
+		}
+	}
 }
 
 // Bugs 215 and 1386. The empty machines are given the number of a run that the survivor has finished.
