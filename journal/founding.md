@@ -29,6 +29,10 @@ To refuse those would stop an emptied buffer from saving while keepers are down,
 
 **Bug 1261,** found by reading. A keeper could give empty machines a survivor's records a moment before its incarnation, and they would then need `--join`. It now stamps them first. Three plays on real processes did not hit that moment.
 
+**Bug 1262,** found by the simulation. A new cluster's keeper heard one stamped machine, and then late answers from unstamped ones in two locations, and restarted. Only a keeper that was cut off when it chose now gives way to those.
+
+**Bug 1263.** A keeper that heard only an old buffer vouched for it, and the buffer's new frames then needed `salvage`. We found it by reading, after `TestFramesTakenOnADiskFromBeforeAWipeAreKept` had failed in one play of twelve. That play's log was not kept, so the cause is not proven.
+
 **Limits.** All need a wipe that kept the name and missed a machine, or the loss of two locations.
 
 - An old site that hears nobody else serves the old cluster's frames.

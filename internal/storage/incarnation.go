@@ -38,7 +38,7 @@ type membership struct {
 	mu       sync.Mutex
 	own      inventory.Incarnation
 	clusters inventory.Incarnation // the cluster's, by the last keeper that was certain of it or shared own
-	// unvouched is the frames that a buffer has taken since its start, until a keeper shares its incarnation.
+	// unvouched is the frames that a buffer has taken since its start, until a keeper is certain of own.
 	unvouched map[frame.Series]frame.Set
 }
 
@@ -97,7 +97,9 @@ func (h *Host) hearOffer(offer inventory.Offer) {
 	}
 	switch {
 	case offer.Incarnation.Founded() && offer.Incarnation == m.own:
-		m.clusters, m.unvouched = m.own, nil
+		if m.clusters = m.own; offer.Certain {
+			m.unvouched = nil
+		}
 	// A keeper may be the last to hear of a founding. That must not make a buffer refuse the detector.
 	case offer.Certain && (offer.Incarnation.Founded() || h.role == cluster.Store):
 		m.clusters = offer.Incarnation

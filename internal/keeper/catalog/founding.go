@@ -18,6 +18,8 @@ type Founding struct {
 	own      inventory.Incarnation // what the view is made of; it may be Unfounded
 	certain  bool
 	mistaken bool
+	// spreading says that the keeper took own while two locations answered, so that their machines are being stamped.
+	spreading bool
 }
 
 // A stamp is a machine's last word on its incarnation.
@@ -70,14 +72,9 @@ func (f *Founding) note(n *cluster.Node, s stamp) {
 // goByDisks takes the only incarnation in sight. But unstamped machines that hold something in two locations have
 // worked as a cluster of their own. Whether that followed a wipe or a disaster, only the operator can say.
 func (f *Founding) goByDisks() {
-	unfounded := map[string]bool{}
-	for n, s := range f.stamps {
-		if s.incarnation == inventory.Unfounded {
-			unfounded[n.Location] = true
-		}
-	}
+	unfounded := f.unfoundedAt()
 	switch found := f.OnDisks(); {
-	case len(found) == 1 && len(unfounded) < 2 && f.atReadout(found[0]):
+	case len(found) == 1 && (f.spreading || len(unfounded) < 2 && f.atReadout(found[0])):
 		f.goBy(found[0])
 	case f.own == inventory.Unfounded, len(unfounded) >= 2, len(unfounded) == 1 && len(found) == 0:
 		f.goBy(inventory.Unfounded)
@@ -88,11 +85,24 @@ func (f *Founding) goByDisks() {
 	}
 }
 
+// unfoundedAt is the locations that have an Unfounded machine.
+func (f *Founding) unfoundedAt() map[string]bool {
+	locations := map[string]bool{}
+	for n, s := range f.stamps {
+		if s.incarnation == inventory.Unfounded {
+			locations[n.Location] = true
+		}
+	}
+	return locations
+}
+
 func (f *Founding) goBy(i inventory.Incarnation) {
-	if f.own.Founded() && f.own != i {
+	switch {
+	case f.own == i:
+	case f.own.Founded():
 		f.mistaken = true
-	} else {
-		f.own = i
+	default:
+		f.own, f.spreading = i, i.Founded() && f.twoLocationsAnswer()
 	}
 }
 
@@ -173,7 +183,11 @@ func (f *Founding) IsNew() bool {
 		}
 	}
 	enough := len(silent) == 0 || len(silent) == 1 && answers[silent[0].Location]
-	return !f.own.Founded() && f.allAsked() && enough && len(f.mostly(func(s stamp) bool { return !s.silent })) >= 2
+	return !f.own.Founded() && f.allAsked() && enough && f.twoLocationsAnswer()
+}
+
+func (f *Founding) twoLocationsAnswer() bool {
+	return len(f.mostly(func(s stamp) bool { return !s.silent })) >= 2
 }
 
 // Own is the incarnation that this keeper goes by, or none.
@@ -193,7 +207,7 @@ func (f *Founding) Offer() inventory.Offer {
 	case f.own == inventory.Unfounded:
 		certain = len(f.mostlyAt(f.own)) >= 2
 	case !certain && f.own.Founded():
-		certain = f.atReadout(f.own)
+		certain = f.atReadout(f.own) && len(f.unfoundedAt()) > 0 // so that an old buffer alone is not vouched for
 	}
 	return inventory.Offer{Incarnation: f.own, Certain: certain}
 }
