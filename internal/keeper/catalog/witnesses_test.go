@@ -26,8 +26,6 @@ func (s *scene) restartKeeper() {
 	s.MergeRun(1, record)
 }
 
-func (s *scene) begin() { s.beginAndSettle() }
-
 func (s *scene) end(frames uint32) {
 	record, _ := s.View.Run(1)
 	s.decide(1, record.WithEnd(frames))
