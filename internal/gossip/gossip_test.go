@@ -196,22 +196,3 @@ func TestAMapIsBelievedOnlyFromAKeeperOrTwoMachines(t *testing.T) {
 		t.Error("two machines were not believed")
 	}
 }
-
-// Bug 1388.
-func TestANodeIsNotReadyUntilAnOldKeeperIsUpgraded(t *testing.T) {
-	services := newServices(t, "keeper", "store-0")
-	starting := services["store-1"]
-	if starting.CatchUp(t.Context(), wire.TCP{}); starting.CheckRelease() != nil {
-		t.Errorf("beside a keeper of its own build: %v", starting.CheckRelease())
-	}
-	store, keeper := services["store-0"], services["keeper"]
-	store.noteRelease("keeper", answer{}.KnowsMaps)
-	must(exchange.Call(t.Context(), keeper.client, store.self, request{}))
-	if store.CheckRelease() == nil {
-		t.Fatal("it is ready beside a keeper of the earlier release")
-	}
-	go keeper.Run(t.Context())
-	for store.CheckRelease() != nil {
-		time.Sleep(time.Millisecond)
-	}
-}

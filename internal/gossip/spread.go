@@ -54,8 +54,6 @@ type request struct {
 	// MapSerial is that of the caller's map. A keeper sends the Map itself to a node that has said it has an older one.
 	MapSerial int64           `cbor:"4,keyasint,omitempty"`
 	Map       *clustermap.Map `cbor:"5,keyasint,omitempty"`
-	// KnowsMaps is set in the calls that a node keeps open, unless it is of an earlier release; see release.go.
-	KnowsMaps bool `cbor:"6,keyasint,omitempty"`
 }
 
 type answer struct {
@@ -64,7 +62,6 @@ type answer struct {
 	// MapSerial is that of the node's map. The Map itself comes too if it is newer than the caller's.
 	MapSerial int64           `cbor:"3,keyasint,omitempty"`
 	Map       *clustermap.Map `cbor:"4,keyasint,omitempty"`
-	KnowsMaps bool            `cbor:"5,keyasint,omitempty"`
 }
 
 // A Service is one node's part in spreading revocations and maps.
@@ -82,7 +79,6 @@ type Service struct {
 	heard       map[*cluster.Node]auth.Serials    // the last answer of each node that is no keeper
 	heardMaps   map[*cluster.Node]*clustermap.Map // those that are not yet believed
 	refusers    map[*cluster.Node]bool            // the followed nodes that last turned this one's certificate down
-	outdated    map[string]bool                   // the keepers of an earlier release
 	refused     chan struct{}
 	refusedOnce sync.Once
 }
@@ -96,7 +92,6 @@ func New(
 		config: identity.Cluster, maps: maps, self: self, identity: identity, client: client, log: log,
 		complain: rate.Sometimes{Interval: hold}, heardMaps: map[*cluster.Node]*clustermap.Map{},
 		heard: map[*cluster.Node]auth.Serials{}, refusers: map[*cluster.Node]bool{}, refused: make(chan struct{}),
-		outdated: map[string]bool{},
 	}
 	exchange.Serve(server, s.answer)
 	if self.Role == cluster.Keeper {
@@ -120,7 +115,6 @@ func (s *Service) CatchUp(ctx context.Context, network wire.Network) {
 	held, _ := s.maps.Current()
 	for reply := range ask(ctx, client, s.sample(), request{MapSerial: held.Serial}) {
 		if reply.err == nil {
-			s.noteRelease(reply.from.Name, reply.KnowsMaps)
 			sender := auth.Credential{Name: reply.from.Name, Serial: s.identity.Revocations.Newest(reply.from.Name)}
 			reports = append(reports, report{from: reply.from, sender: sender, known: reply.Known, newerMap: reply.Map})
 		}
@@ -262,7 +256,7 @@ func (s *Service) follow(ctx context.Context, n *cluster.Node) {
 			defer hangUp()
 			awaitNews(call, changed, replaced, nil)
 		}()
-		req := request{Known: known, Wait: true, MapSerial: held.Serial, KnowsMaps: true}
+		req := request{Known: known, Wait: true, MapSerial: held.Serial}
 		if lacksMap && s.self.Role == cluster.Keeper {
 			req.Map = held
 		}
@@ -314,9 +308,6 @@ func (s *Service) answer(ctx context.Context, from wire.Peer, req request) (repl
 	if believed {
 		s.identity.Revocations.Add(req.Known)
 		s.takeMap(req.Map)
-	}
-	if reply.KnowsMaps = true; believed && req.KnowsMaps {
-		s.noteRelease(from.Name, true)
 	}
 	known, changed := s.identity.Revocations.List()
 	held, replaced := s.maps.Current()
