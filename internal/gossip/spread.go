@@ -9,11 +9,14 @@ package gossip
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -81,6 +84,9 @@ type Service struct {
 	refusers    map[*cluster.Node]bool            // the followed nodes that last turned this one's certificate down
 	refused     chan struct{}
 	refusedOnce sync.Once
+
+	// otherProtocol is the refusal that this node got at its start, until any node understands it.
+	otherProtocol atomic.Pointer[error]
 }
 
 // New adds its handlers to the node's server.
@@ -117,12 +123,23 @@ func (s *Service) CatchUp(ctx context.Context, network wire.Network) {
 		if reply.err == nil {
 			sender := auth.Credential{Name: reply.from.Name, Serial: s.identity.Revocations.Newest(reply.from.Name)}
 			reports = append(reports, report{from: reply.from, sender: sender, known: reply.Known, newerMap: reply.Map})
+			s.otherProtocol.Store(nil)
+		} else if wire.Status(reply.err) == http.StatusUpgradeRequired && len(reports) == 0 {
+			s.otherProtocol.Store(&reply.err)
 		}
 		if undisputed(reports) >= enoughAnswers && s.hearAll(credible(reports)) {
 			return
 		}
 	}
 	s.hearAll(credible(reports))
+}
+
+// Understood returns an error while this node has met only nodes that speak another protocol.
+func (s *Service) Understood() error {
+	if refusal := s.otherProtocol.Load(); refusal != nil {
+		return fmt.Errorf("this build cannot run beside the cluster's, so follow its CHANGELOG.md: %w", *refusal)
+	}
+	return nil
 }
 
 // hearAll reports whether all that the reports say is now believed, and the node has a map. Those that have
@@ -293,6 +310,7 @@ func (s *Service) noteOutcome(n *cluster.Node, err error) {
 	defer s.mu.Unlock()
 	if err == nil {
 		delete(s.refusers, n)
+		s.otherProtocol.Store(nil)
 	}
 	// Package tls gives an alert no type of its own.
 	if err != nil && strings.Contains(err.Error(), "remote error: tls: bad certificate") {
@@ -304,6 +322,7 @@ func (s *Service) noteOutcome(n *cluster.Node, err error) {
 }
 
 func (s *Service) answer(ctx context.Context, from wire.Peer, req request) (reply answer, err error) {
+	s.otherProtocol.Store(nil)
 	believed := from.Role == cluster.Keeper && s.identity.Listed(from) == nil
 	if believed {
 		s.identity.Revocations.Add(req.Known)

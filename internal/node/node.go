@@ -186,7 +186,7 @@ func (n *Node) Serve(ctx context.Context, ready func() error) error {
 		return nil
 	}
 	n.Server.Public("GET /healthz", auth.None, check())
-	n.Server.Public("GET /readyz", auth.None, check(n.Identity.Revoked, ready))
+	n.Server.Public("GET /readyz", auth.None, check(n.Identity.Revoked, n.Gossip.Understood, ready))
 	metrics := plain(promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}).ServeHTTP)
 	n.Server.Public("GET /metrics", auth.Read, func(w http.ResponseWriter, r *http.Request) error {
 		if err := wire.Reserve(r.Context(), metricsMemory); err != nil {

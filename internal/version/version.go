@@ -1,4 +1,4 @@
-// Package version says which build of Butterfly this is, and which versions of
+// Package version says which build of Butterfly this is, and which version of
 // the messages between nodes it speaks. Each file format has a version of its
 // own, beside the code that reads it. docs/versions.md lists them all.
 package version
@@ -9,15 +9,9 @@ import (
 	"sync"
 )
 
-// A release must work beside the one before it, so a change that the older could
-// not read takes two releases. The first raises NewestProtocol and reads both
-// forms. The second raises Protocol. Adding a field to a CBOR map needs neither.
-const (
-	// Protocol is the version of the messages that this build sends.
-	Protocol = 2
-	// It reads the versions from OldestProtocol to NewestProtocol.
-	OldestProtocol, NewestProtocol = 2, 2
-)
+// Protocol is the version of the messages that this build sends and reads. Raise it with any change that the release
+// before could not work beside. Adding a field to a CBOR map is no such change.
+const Protocol = 3
 
 // release is set by the linker, with -X, when a release is built.
 var release string

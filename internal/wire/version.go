@@ -22,11 +22,12 @@ var ownVersion = []string{fmt.Sprint(version.Protocol, " ", version.Build())}
 func checkVersion(peer string, message http.Header) error {
 	number, build, _ := strings.Cut(message.Get(versionHeader), " ")
 	protocol, _ := strconv.Atoi(number) // no build reads version 0
-	if version.OldestProtocol <= protocol && protocol <= version.NewestProtocol {
+	if protocol == version.Protocol {
 		return nil
 	}
-	return Errorf(http.StatusUpgradeRequired, "%s (build %.64q) speaks protocol %d, but build %s reads only versions %d to %d; upgrade one release at a time",
-		peer, build, protocol, version.Build(), version.OldestProtocol, version.NewestProtocol)
+	return Errorf(http.StatusUpgradeRequired,
+		"%s (build %.64q) speaks protocol %d, but build %s speaks %d; upgrade all nodes together, as CHANGELOG.md says",
+		peer, build, protocol, version.Build(), version.Protocol)
 }
 
 // checkAnswer closes an answer that is not to be read, and says why.

@@ -11,7 +11,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/version"
 )
 
-var unknownVersions = []string{"", fmt.Sprint(version.NewestProtocol+1, " v9"), "two v9"}
+var unknownVersions = []string{"", fmt.Sprint(version.Protocol+1, " v9"), "2 v0", "two v9"}
 
 // nodeRequest is a request as another node would begin it.
 func (p *pair) nodeRequest(method, path string, body io.Reader) *http.Request {
