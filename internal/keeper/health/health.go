@@ -62,6 +62,8 @@ type Stream struct {
 	// Unsaved frames are neither saved nor lost. Exposed ones are not on two stores either.
 	Unsaved, Exposed, Unprocessed frame.Set
 	Throttled                     int
+	// Unknown is the Exposed frames that no buffer has either.
+	Unknown frame.Set
 	// Waited is the age of the first Unprocessed frame, if that is known better than by when the keeper heard of it.
 	Waited time.Duration
 	// Unheard says that the stream's buffer does not answer, and that no standby is taking its frames.
@@ -76,11 +78,18 @@ type Monitor struct {
 	history  history
 	next     time.Time // until then a sample takes the place of the last
 
+	overdue   overdue        // in the latest sample
 	lost      map[uint64]int // by run, in the latest sample
 	newLosses []client.Run
 
 	lastLoss, lastRefusal, lastOverrun time.Time
 	streaks                            map[string]streak // by topic
+}
+
+// overdue describes the frames that have been exposed throughout the grace.
+type overdue struct {
+	frames   int
+	inBuffer time.Duration // the age of the oldest that a buffer has, or 0
 }
 
 // A reading is the part of a Sample that trends are drawn from.
@@ -228,7 +237,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 	f := facts{
 		Health: h, status: s.Status, total: m.latest().total, uncompared: s.Debt.Uncompared,
 		losing: now.Sub(m.lastLoss) < lossAlarm, refusing: now.Sub(m.lastRefusal) < rateWindow,
-		overrunning: now.Sub(m.lastOverrun) < lossAlarm,
+		overrunning: now.Sub(m.lastOverrun) < lossAlarm, overdue: m.overdue,
 	}
 	for i, n := range s.Status.Nodes {
 		if n.TurnedAway > m.last(rateWindow)[0].nodes[i].TurnedAway {
@@ -279,6 +288,7 @@ func (m *Monitor) read(now time.Time, s Sample, early bool) {
 // age finds the oldest frames that still wait for something.
 func (m *Monitor) age(now time.Time, streams []Stream, early bool, h *client.Health) {
 	kept := make(map[frame.Series]*memory, len(streams))
+	m.overdue = overdue{}
 	for _, s := range streams {
 		a := m.streams[s.Series]
 		if a == nil {
@@ -290,7 +300,10 @@ func (m *Monitor) age(now time.Time, streams []Stream, early bool, h *client.Hea
 			a.exposed = a.exposed[:len(a.exposed)-1]
 		}
 		h.OldestUnsavedSeconds = max(h.OldestUnsavedSeconds, a.oldest(now, s, s.Unsaved).Seconds())
-		h.OldestExposedSeconds = max(h.OldestExposedSeconds, a.oldest(now, s, a.stillExposed(s.Exposed)).Seconds())
+		exposed := a.stillExposed(s.Exposed)
+		h.OldestExposedSeconds = max(h.OldestExposedSeconds, a.oldest(now, s, exposed).Seconds())
+		m.overdue.frames += exposed.Len()
+		m.overdue.inBuffer = max(m.overdue.inBuffer, a.oldest(now, s, exposed.Minus(s.Unknown)))
 		if waited := max(s.Waited, a.oldest(now, s, s.Unprocessed)); waited.Seconds() > h.OldestUnprocessedSeconds {
 			h.OldestUnprocessedSeconds = waited.Seconds()
 			if waited > timing.UnsavedAlarm {
@@ -339,7 +352,7 @@ func (m *Monitor) buffers(h *client.Health) {
 	// With one site away a buffer fills too, but only until its pins run out. So
 	// filling is a forecast only if frames have nowhere to go, or it is past that point.
 	noSite := h.Sites[0].Silent && h.Sites[1].Silent
-	stuck := noSite || h.OldestExposedSeconds > 0
+	stuck := noSite || m.overdue.inBuffer > 0
 	h.Buffers = []client.BufferHealth{}
 	for i, n := range m.latest().nodes {
 		if n.Role != string(cluster.Buffer) || !n.Up {

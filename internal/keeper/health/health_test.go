@@ -366,3 +366,18 @@ func TestWorkersThatStandOutAreNamedButAreNoTrouble(t *testing.T) {
 	w.says("may be made up. They are from batch/7.")
 	w.says("a, b, c and 2 more.")
 }
+
+// Bug 1400.
+func TestASkippedFrameDoesNotLendItsAgeToFramesOnTheirWay(t *testing.T) {
+	w := newWorld(t)
+	w.pass(5)
+	w.alter = func(s *Sample) {
+		stream, skipped := &s.Streams[0], frame.SetOf(3)
+		stream.Unsaved, stream.Exposed = stream.Unsaved.Union(skipped), stream.Exposed.Union(skipped)
+		stream.Unknown = skipped
+		s.Status.Runs[0].Saved--
+	}
+	w.pass(19)
+	w.troubles("warning: Some frames are unaccounted for")
+	w.says("Nothing shows 1 frame to be safe")
+}

@@ -20,6 +20,7 @@ type facts struct {
 	client.Health
 	status                        client.Status
 	total                         Totals
+	overdue                       overdue
 	uncompared                    int
 	losing, refusing, overrunning bool
 	turningAway                   client.NodeStatus // a buffer that has just done so, if any has
@@ -57,11 +58,13 @@ func (f facts) data() client.Verdict {
 		f.noBuffer(d)
 	}
 	if age := span(f.OldestExposedSeconds); f.OldestExposedSeconds > 0 {
-		if f.total.Buffered > 0 && !f.cutOff() && f.total.Buffered >= f.total.Unknown {
+		if f.overdue.inBuffer > 0 && !f.cutOff() && f.total.Buffered >= f.total.Unknown {
 			d.raise(client.Alarm, "Frames are not being saved", f.orRoom(notSaved),
-				"Only a buffer has %s. The oldest has waited %s.", count(f.total.Buffered, "frame"), age)
+				"Only a buffer has %s. The oldest has waited %s.",
+				count(f.total.Buffered, "frame"), span(f.overdue.inBuffer.Seconds()))
 		} else {
-			d.raise(client.Warning, "Some frames are unaccounted for", unaccounted, "Nothing shows %s to be safe. The oldest closed %s ago.", count(f.total.Unknown+f.total.Buffered, "frame"), age)
+			d.raise(client.Warning, "Some frames are unaccounted for", unaccounted,
+				"Nothing shows %s to be safe. The oldest closed %s ago.", count(f.overdue.frames, "frame"), age)
 		}
 	}
 	if f.neitherSiteAnswers() {
