@@ -33,7 +33,13 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Repair that cannot stall](repair-stalls.md) | A growing backoff, any source, and frames that stay in a buffer | Three stalls, each reproduced |
 | [Versions](versions.md) | An unknown file stops the node; an unknown message is refused | Argued, not measured |
 | [One order at a store](one-order.md) (bugs 941, 1020 and 1100) | Four classes, each with a share, at the link, the disks and the network | No live frame is refused beside a pass, where 119 of 244 were |
-| [The scheduler of copies](scheduler.md) | Not yet decided. A new scheduler is in the history but not in the tree: commits 1c6cdd4 and 71eaa3a, whose copy of that file has its trials | Four stories of overload stick with today's scheduler, and none with the new one |
+| [The scheduler of copies](scheduler.md) | Both sites take every frame in one order, and only a leader holds | Four stories of overload stuck with the old scheduler, and none does now |
+| [Standby buffers](standbys.md) | A hash chooses among the buffers that inherit least | dead-buffer.yaml saves 2,160 of 2,160 frames |
+| [Senders fail over](senders-fail-over.md) | A sender keeps frames, and asks about all of them at once | Kept frames hold no connection open |
+| [One rule for denials](one-rule-for-denials.md) | Every machine that could have had a frame denies it, or its buffers are witnesses | Four places had each decided in their own way |
+| [Runs in the ledger](runs-in-the-ledger.md) | One record, changed by compare-and-swap. It replaces the merging of the entries above | Different histories had left the same merged records |
+| [The founding](founding.md) | The ledger draws it, and a disk of another stays out of service. It replaces setting aside | The installation needs no new command |
+| [The cluster's map](cluster-map.md) | The ledger orders maps, and they spread with revocations | A store is added and another drained with no restart |
 | **Processing them** | | |
 | [Sharing work](sharing-work.md) | Claims pulled as slots come free, not a fixed split | Worst added wait 1.9 to 2.0 s, against 2.6 to 3.1 |
 | [Leases and blame](leases.md) | One heartbeat says everything; a backup starts after twice the longest recent work | 0.14% of attempts wasted, against 6% at three times the mean (simulated) |
@@ -43,12 +49,15 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A task is a group over a span](tasks.md) | Tasks are numbered without gaps; the keeper fixes an attempt's inputs with its lease, and the result keeps them | Slices of 240 streams add 0.2 s at p50 |
 | [Broken programs](broken-programs.md) | The live run goes first; a failure is committed only among successes | 11 of 600 failures committed, where all were (simulated) |
 | [Blame and builds](blame.md) | A frame fails at its third strike, once the program has got past it; most workers choose the build | 0 of 600 failures committed in a breakdown, and a burst needs nobody at 240 streams (simulated) |
+| [Suspect failures](suspect-failures.md) | A doubtful failure is committed in time, marked, and redone | No result changes, and no pack is rewritten |
+| [A retry budget](retry-budget.md) | It lost, so blame stays | It failed a sound frame in 31 of 40 schedules of preemption, against none |
 | [One result](one-result.md) | The first entry in a log, not a key for each frame | 86 kB/s against 120, at 240 results a second; a year is 0.4 MB |
 | [etcd over the WAN](ledger.md) | Embedded, with its leader at the readout | A commit takes 115 ms; a dark site pauses them for under 0.8 s |
 | [A member that has forgotten](ledger-amnesia.md) | A guard filters raft's messages after every start | Plain etcd lost 100 acknowledged writes; the guard none in 5,000 seeds |
 | [A member with damaged files](ledger-damage.md) | A seal on each commit of etcd's database, and pages read with bounds | 0.1 ms a commit; 210 damaged members came back right |
 | [Restoring a lost ledger](ledger-restore.md) | The first design, since replaced: an export of a keeper's mirror; the identity is written last | A full run came back from 4 MB read and 16 kB written |
 | [One way to restore the ledger](ledger-backups.md) | Keepers put each change in the stores before they show it; a majority of blank members waits | 40 second results and 4 changed failures, then none |
+| [A quorum of backups](backup-quorum.md) | A restore counts the stores that may have lost backups | Asking each site's first two stores was no proof |
 | [Records outlive bytes](records-outlive-bytes.md) | A purge keeps passes and results | Three checks against losing a mark had each been passed |
 | [Distrust in the ledger](distrust-in-the-ledger.md) | One record, by worker and serial | Listing a result after many redos takes 1.7 ms, where it took 28 |
 | [The keeper's packages](keeper-packages.md) | Fifteen packages, which the keeper only wires | 145 lines, where there were 8,234 |
@@ -82,7 +91,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [The dashboard](dashboard.md) | One judgement, in Go; the page only draws | The map of a whole run is 21 kB |
 | [WebDAV](webdav.md) | Sixty lines, not the library | davix and gfal2 could list nothing through the library |
 | [The archive](archive.md) | Bundles are worked out, never stored; a deletion names only the frames in those that the archive has | A bundle is laid out in 2.7 ms, with no frame read. Tape was only a stand-in |
-| [Operations](operations.md) | Edit the cluster file and restart | Following the procedures found three faults |
+| [Operations](operations.md) | Edit the cluster file and restart. The map has since replaced that | Following the procedures found three faults |
 | [The layout](layout.md) | Decisions beneath their roles, `lab/` apart; durations in one place; six assertions | The linter holds it. The code did not get smaller |
 | [Pruning](pruning.md) | One way for each thing; eight small features went | 473 lines, where we hoped for 1,000; another 538 only moved to the lab |
 | [Words](words.md) | The field's words replace our metaphors. It has the key to the older entries | Argued, not measured |
@@ -95,6 +104,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Drills](drills.md) | Record first, judge afterwards | Five planted bugs, five caught |
 | [The independent check](verification.md) | Fourteen clusters side by side, judged from what clients saw | Fourteen findings in the first version; five in the check itself in the second |
 | [Tests that were changed](changed-tests.md) | Someone who changed none reads each beside what it replaced, and plants bugs | Most of the looser ones are strict again, which found three small faults, and one of the link that is open. CI still plays fewer seeds |
+| [`verify` after full stores](verify-after-full-stores.md) | No change | The differences were true, and gone after 1.3 s |
 | [Reading the shells](review.md) | Read what the simulation does not run, and ask with no retries | Six bugs; the drills had met one of them |
 | [Operators' mistakes](operators-mistakes.md) | Make each slip on a real cluster | Nine did harm, and each has a test |
 | [A review of tasks and files](review-of-tasks.md) | Files get a share of each store; a pass that takes several slots saves up one worker | Beside a pass that takes one slot, such a pass got 38 to 52% of the slots, where it got none |
@@ -190,7 +200,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [606](bug-606-lost-cases.md): four tests had each lost a case
 - [607](bug-607-benchmark-year.md): `BenchmarkYear` no longer ran
 - [701](bug-701-lost-history.md): what a lost part of the ledger's history leaves behind
-- [702](bug-702-a-ledger-too-large-to-back-up.md): a ledger of over 1 GiB cannot be backed up (open)
+- [702](bug-702-a-ledger-too-large-to-back-up.md): a ledger of over 1 GiB cannot be backed up
 - [703](bug-703-wrong-site-and-unmounted-ledger.md): a store at the wrong site, and a ledger member whose disk is not mounted
 - [704](bug-704-survivors-set-aside.md): a disaster is taken for a wipe, or a wipe for a disaster
 - [705](bug-705-saved-withdrawn.md): `saved` could be withdrawn
@@ -261,9 +271,9 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [862](bug-862-many-silent-keepers.md): many silent keepers stall their site's stores
 - [863](bug-863-opening-fails-in-a-slow-moment.md): an opening failed for good in a slow moment
 - [864](bug-864-a-second-process-was-cut-off.md): the worker cut a program's second process off, and committed what it made
-- [865](bug-865-a-keeper-that-never-ran.md): a restore is refused for a keeper that never ran (open)
+- [865](bug-865-a-keeper-that-never-ran.md): a restore is refused for a keeper that never ran
 - [866](bug-866-wait-passes-over-unknown-frames.md): `wait` passed over frames that nobody had accounted for
-- [867](bug-867-backups-lost-with-the-ledger.md): a restore is refused when a keeper's backups were lost just before the ledger (mended in part)
+- [867](bug-867-backups-lost-with-the-ledger.md): a restore is refused when a keeper's backups were lost just before the ledger (partly mended)
 - [868](bug-868-sites-redo-each-others-redos.md): two sites redid each other's redos without end
 - [869](bug-869-an-exit-passed-for-an-output.md): a function that exited had an empty output committed as ok
 - [870](bug-870-a-file-that-is-open-for-writing.md): `send FILE...` saved half of a file that was still open for writing
@@ -282,8 +292,8 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [883](bug-883-a-silent-name-server-stopped-the-sender.md): a silent name server stopped the C++ sender
 - [884](bug-884-an-extension-for-a-number.md): `send --follow` took `12.uint16_le` for frame 16
 - [885](bug-885-one-host-with-two-spellings.md): two stores on one host passed the cluster file's check
-- [886](bug-886-one-site-fails-sound-frames.md): one site failed sound frames (mended in part)
-- [887](bug-887-a-broken-program-fails-its-frames.md): a program that breaks has more than ten failures committed (open)
+- [886](bug-886-one-site-fails-sound-frames.md): one site failed sound frames
+- [887](bug-887-a-broken-program-fails-its-frames.md): a program that breaks has more than ten failures committed
 - [888](bug-888-unfit-workers-failed-an-only-task.md): one site's unfit workers failed a pass's only task
 - [889](bug-889-no-room-for-a-canary.md): a mended prompt program got no canary
 - [890](bug-890-preemption-after-accept-failures.md): preemption failed a sound task once failures were accepted
@@ -336,7 +346,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [949, 950, 966 and 970](bug-949-tokens-that-outlast.md): work outlasts its token, and its issuer
 - [951](bug-951-checksums-that-were-passed-over.md): a sender's checksums were passed over
 - [952](bug-952-too-many-frames.md): too many frames a second cut the rate at which any were taken
-- [953](bug-953-streams-that-took-no-part.md): streams that took no part in a run are listed as lost (open)
+- [953](bug-953-streams-that-took-no-part.md): streams that took no part in a run were listed as lost
 - [954](bug-954-a-banner-became-output.md): what a library printed before `serve` became part of the output
 - [955](bug-955-anybody-cancels-a-pass.md): a physicist could cancel anybody's pass
 - [964](bug-964-sound-archives-were-refused.md): the check refused sound archives (mended)
@@ -344,9 +354,11 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [967](bug-967-last-only-in-the-command.md): run control could not use `last:`
 - [968](bug-968-a-full-site-floods-its-link.md): a full site flooded its link
 - [969](bug-969-verdicts-that-mislead.md): a healthy cluster warned, and a full one gave the wrong advice
-- [971](bug-971-a-needless-redo.md): work is repeated after two outages in a row (open)
+- [971](bug-971-a-needless-redo.md): work is repeated after two outages in a row
 - [973](bug-973-benchmarks-that-nothing-ran.md): lab/load's workers got no results, and nothing ran it
 - [1080 and 1081](bug-1080-links-are-not-files.md): two mends broke sound programs
 - [1101](bug-1101-a-queue-passes-for-distance.md): a store that is rightly listed was told to correct its location
 - [1140](bug-1140-marks-without-an-identity.md): a keeper that died in a new cluster's first seconds refused a restored ledger (mended)
 - [1141](bug-1141-a-crash-cost-a-copy.md): each crash of a resident program cost a copy of its directory (mended)
+- [1388](bug-1388-a-rolling-upgrade-lost-frames.md): an upgrade of one node at a time made the buffers refuse frames
+- [1400](bug-1400-a-gap-raised-a-false-alarm.md): a skipped frame raised the alarm that frames are not being saved

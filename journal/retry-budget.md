@@ -2,7 +2,7 @@
 
 **The problem.** Five files of `internal/keeper/dispatch`, 780 lines in all, try to tell a bad frame from a bad worker or program. Once a failure could be [suspect](suspect-failures.md), a plain budget looked enough.
 
-**What was built.** The branch `retry-budget` has it. A frame fails at its third failed attempt or death, with the third at the other site. A worker that keeps failing is rested.
+**What was built.** Commit d3b1aff5 has it. A frame fails at its third failed attempt or death, with the third at the other site. A worker that keeps failing is rested.
 While the program has not got past a frame, its failure is held, and after half of `deadline` it is suspect. That is 730 lines shorter.
 
 | In virtual time | Blame | The budget |
