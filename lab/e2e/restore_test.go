@@ -240,9 +240,7 @@ func TestARestoredPromptPassIsAsTheOldOneWas(t *testing.T) {
 	files := strings.Join(u.fetchBundles(7), " ")
 
 	u.Config.Passes = map[string]cluster.Pass{client.Prompt: {Groups: map[string][]string{"first": {"s000"}}}}
-	must(0, os.WriteFile(u.ConfigPath(), must(yaml.Marshal(u.Config)), 0o600))
-	u.each("", cluster.Keeper, u.StopNode)
-	u.each("", cluster.Keeper, u.StartNode)
+	u.restartKeepers("")
 	u.eventually(0, "run restore 8 "+files)
 	u.expect(0, "wait 8", "2 results")
 	u.expect(0, "pass show 8 prompt", "gain=3")
@@ -262,9 +260,7 @@ func TestARestoreLeavesOutThePassesThatDoNotFit(t *testing.T) {
 		"calibration": {Input: client.Prompt, Groups: map[string][]string{"gains": {"first"}}},
 		"monitor":     {Input: client.Prompt},
 	}
-	must(0, os.WriteFile(u.ConfigPath(), must(yaml.Marshal(u.Config)), 0o600))
-	u.each("", cluster.Keeper, u.StopNode)
-	u.each("", cluster.Keeper, u.StartNode)
+	u.restartKeepers("")
 	u.eventually(0, "run restore 8 "+files)
 	u.expect(0, "wait 8", "2 results")
 	u.eventually(0, "wait 8 --pass monitor", "2 results")
