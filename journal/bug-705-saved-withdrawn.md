@@ -34,3 +34,5 @@ A dead keeper beside a dead store is common, and every command would then have f
 The cost is that such a site's catalog waits for one more record, and is a 503 if its stores cannot write one in three seconds.
 
 What is left needs a silent buffer too, or a frame that repair saved, of which its buffer knows nothing.
+
+**Standbys narrow the case.** A keeper that sees a buffer fall silent tells its standby what is saved. So the site must now go before it has noticed, and the script kills it first.

@@ -10,6 +10,7 @@ def case():
         for n in range(3):
             c.send(stream, n, os.urandom(100_000))
         until("Ridgeway calls the frames saved", 60, lambda: c.saved("ridgeway") == set(c.sent))
+        c.kill(c.pick("ridgeway"))  # first, or its keepers would see the buffer die, and tell the standby what is saved
         if sys.argv[1:] != ["control"]:
             c.kill([c.buffer_of(stream)])
         c.wipe(c.pick("ridgeway"))
