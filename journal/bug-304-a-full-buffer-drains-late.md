@@ -48,3 +48,15 @@ That happens under one of 30 seeds, with the last mend of bug 301 and without it
 **An independent tester** killed and paused a store under load, and paused one keeper or all, with buffers of 3 to 10 s and frames of up to 50 MB. No frame was refused.
 But a store waits its 0.75 s for each silent keeper in turn, and again every few seconds. With all keepers silent, copies stalled again and again for about 1.5 s, and with six silent keepers a site a buffer of 4 s stayed half full for most of the time.
 The older build stalled less. That is [bug 862](bug-862-many-silent-keepers.md).
+
+## A longer wait
+
+With the new scheduler, a trace of 1615 showed a frame refused 2 ms before its room came. The link was full, and no byte was wasted. A queue that stands at its limit, and drains with a seventh to spare, overruns that limit by chance.
+
+| Option | Verdict |
+|---|---|
+| Take such frames beyond the capacity | The capacity would no longer be one |
+| Keep room in reserve during the outage | It refuses more frames in all |
+| **Wait four seconds more, if over half of the whole queue's room was freed in the first four** | Chosen. A buffer that is not keeping up answers as soon as before, and so does one that is given `?wait=` |
+
+Five seeds of 1615 refused 78 frames before, one of them late, and 71 after, none late. That is too few to call it mended, so its expected failures stay.

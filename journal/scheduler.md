@@ -96,6 +96,8 @@ The last is at its limit: 3 late refusals against the plain sender's 3, and 193 
     A drill with connections of 0.22 MB/s and frames of 4 MB failed on six shared cores, before trial 15, with a median transit of 8.6 s and one refusal.
 18. **A live copy opens all its connections at once,** where it waited for the first to deliver. In `TestLinksWhoseRouteGrowsLonger`, which allows 3.5 s, live p99 was 2.9, 3.2 and 3.6 s in three plays, and is now 2.9 s in each of four.
 19. **A quarter of `AnySchedule`'s seeds limit the machines.** Seeds 7,100,001 and 7,100,006, among the first six, refused a frame late. Each has one stream of 1 MB, which is too much for its home. We count them as trial 15's blindness (bug 1200) by their likeness, and they are expected to fail. Played on with its limit, the first also gives a result 8 s after its deadline.
+20. **Drills after trial 15, on six cores.** slow-connections, stays-late-after-a-cut and half-links passed, the last with a catch-up of 1.20. crawling-stores left those cores 2% idle, and **failed twice**: with 3,319 refused beside a compiler, and with 125 alone.
+    The old scheduler passed its one play there, with buffers at 74%. Both kept up during the faults, and lost ground once the crawling stores took their part of the processors again.
 
 ## What to try next
 
