@@ -16,6 +16,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -139,6 +140,8 @@ func returned(lease work.Lease, err error) work.Report {
 	report := work.Report{Lease: lease, State: work.Returned, Error: clip(err.Error())}
 	if h, ok := errors.AsType[*handBack](err); ok {
 		report.Cause = h.cause
+	} else if errors.Is(err, workdir.ErrTooLarge) {
+		report.Cause = work.LargeDir
 	}
 	return report
 }

@@ -218,7 +218,7 @@ func (t *Table) whyStalled(p *pass) string {
 		return fmt.Sprintf("program %q hangs, or is very slow: it has finished no frame in over %s", p.program, t.hungAfter(p).Round(time.Second))
 	case t.keepsHandingBack(p, p.crowding, stallAfter):
 		return fmt.Sprintf("its tasks are handed back until there is room; on %s: %s", p.crowding.last.worker.id.Name(), p.crowding.last.Error)
-	case t.keepsHandingBack(p, p.handBacks, max(handBacksLapse, t.config.Deadline/4)):
+	case t.keepsHandingBack(p, p.handBacks, t.patienceWith(p.handBacks)):
 		return fmt.Sprintf("its tasks keep being handed back; on %s: %s", p.handBacks.last.worker.id.Name(), p.handBacks.last.Error)
 	case quiet < stallAfter || slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) }):
 		return ""

@@ -1,6 +1,7 @@
 package workdir
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -14,9 +15,12 @@ import (
 // maxLargePaths bounds a copy of a large dir. Each path costs every task some tens of microseconds.
 const maxLargePaths = 100_000
 
+// ErrTooLarge says that a program's dir cannot be given to it, however often that is tried.
+var ErrTooLarge = errors.New("too large to copy into a working directory")
+
 func errTooLarge(path string) error {
-	return fmt.Errorf("%s is too large to copy into a working directory, and no overlay can show it to this program: "+
-		"give the program a smaller `dir`, and have it name large files by an absolute path", path)
+	return fmt.Errorf("%s is %w, and no overlay can show it to this program: "+
+		"give the program a smaller `dir`, and have it name large files by an absolute path", path, ErrTooLarge)
 }
 
 // needs reports whether a large entry of dir is to be copied. All are, if the program names its dir.
