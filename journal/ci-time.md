@@ -47,6 +47,8 @@ It was at f594744, and it changed the plan above. The Go tests took 14.4 minutes
 - Those two now play in turn on 18 cores, after the other scenarios, which have 28. No limit, seed or load has changed.
 - **big-frames.yaml** was played by hand on 16 cores. It refused 109 frames while ten parts of lab/verification were on the same cores by mistake. Without those it passed in memory, and then on the disk, as did f8cda1f.
 
+**Later, crawling-stores.yaml joined the tight drills,** with the new dead-buffer.yaml. It failed twice on six cores, where f8cda1f just passed. On twelve it passed, and kept eleven of them busy.
+
 ## What we tried and dropped
 
 **Drills in memory.** That was done once, and [taken back](review.md), because a sync that costs nothing makes them easier.
