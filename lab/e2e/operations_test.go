@@ -221,14 +221,17 @@ func TestADeletedRunNeverComesBack(t *testing.T) {
 	s.expect(exitRefused, deleteIt, "is open")
 	s.expect(0, "run end 100 --frames 20")
 
-	old := t.TempDir()
-	s.during("deleting a run while a site is away", func(uint64) {
+	s.during("deleting a run whose pass has no workers", func(uint64) {
 		s.kill(workers...)
 		s.expect(0, "reprocess 100 again --site ridgeway")
 		s.eventually(exitRefused, deleteIt+" --site ridgeway", "pass again", "not complete")
 		s.start(workers...)
-		s.expect(0, "wait 100 --pass again --site ridgeway")
+	})
+	// A later pass gets only the slots that a live run leaves, which on a busy machine may be none.
+	s.expect(0, "wait 100 --pass again --site ridgeway")
 
+	old := t.TempDir()
+	s.during("deleting a run while a site is away", func(uint64) {
 		s.kill(s.at(local.Corbel)...)
 		for _, n := range s.at(local.Corbel) {
 			must(0, os.CopyFS(filepath.Join(old, n.Name), os.DirFS(n.Dir)))
