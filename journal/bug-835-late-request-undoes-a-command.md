@@ -34,3 +34,5 @@ Dating a request by when its connection was opened was weighed, and fails for a 
 
 **What stays.** A late pause, resumption or undeletion without a version, and a DELETE that is held up for longer than a whole grace. Each has the very bytes of a new request, to which the interface promises success.
 Each shows in `status` or `run list`, and can be undone: the DELETE begins a new grace. A late end or reopening without a version stays too.
+
+`TestALateEndWithoutAVersionDoesNotUndoAReopening` in lab/e2e is expected to fail.

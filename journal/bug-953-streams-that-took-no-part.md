@@ -15,4 +15,4 @@
 
 **Bug 1383.** Tasks first took the numbers after a left-out stream's latest frame for `not_in_run` too. While that stream went on sending, every task was committed without its inputs. They now wait until the run has settled. The end alone would not do, since it can overtake the news of the last frames.
 
-**Bug 1384 is a limit.** A run settles although the buffer of a stream that it left out is silent, and may have frames. Waiting would keep every run of one subdetector open while the others are switched off. If the buffer returns, its frames join the run.
+**Bug 1384 is open.** A run settles although the buffer of a stream that it left out is silent, and may have frames. Waiting would keep every run of one subdetector open while the others are switched off. If the buffer returns, its frames join the run. `TestARunDoesNotSettleWithoutTheFramesOfAStreamThatItLeftOut` is expected to fail.

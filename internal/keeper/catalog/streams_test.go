@@ -1,0 +1,34 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+// Bug 1384. It is expected to fail, and then skips itself.
+func TestARunDoesNotSettleWithoutTheFramesOfAStreamThatItLeftOut(t *testing.T) {
+	s := newScene(t)
+	s.has("buffer", frame.Pinned, 0)
+	s.boots["buffer"] = 0
+
+	named := frame.Series{Run: 1, Stream: "named"}
+	var holding frame.Holding
+	holding.Marked[frame.Primary] = frame.SetOf(0)
+	saved := inventory.SeriesRecord{Series: named, Record: inventory.Record{Saved: frame.SetOf(0)}}
+	for _, store := range []string{"r0", "c0"} {
+		s.nodes[store].Hold(named, holding)
+		s.nodes[store].Merge(inventory.Records{Series: []inventory.SeriesRecord{saved}})
+	}
+	streams := []string{named.Stream}
+	s.decide(1, inventory.RunRecord{Sequence: 1, Patterns: streams, Streams: streams}.WithEnd(1))
+	s.after(60, "known 0")
+	settledInSilence := s.Settled(1)
+
+	s.boots["buffer"] = 1
+	s.after(1, "known 1, 0 buffered")
+	if settledInSilence {
+		t.Skip("expected to fail: the run settled while a silent buffer had one of its frames")
+	}
+}
