@@ -51,3 +51,4 @@ It names workers, since their places in the cluster file shift. `TestAReplacedBu
 The builds of earlier passes, which the ledger has, were the other option. They miss a build that was installed and not yet used, and do not say which workers had it, so every rollback during an outage would stall.
 
 **The limit.** A build that no keeper ever saw on most workers, or whose history went with every keeper's disk, cannot be told from a new one.
+`TestAStaleBuildOnMostWorkersIsNotChosen` in internal/keeper/dispatch is expected to fail.

@@ -12,6 +12,9 @@
 
 **An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.
 
-**Still open.** `scripts/known-bugs 821` is expected to fail: three frames that such a buffer had acknowledged were called lost.
+**What stayed open.** In a script, three frames that such a buffer had acknowledged were called lost.
 We tried having every buffer answer before any loss is recorded. `TestABufferThatMayHaveTakenAStreamMustAnswer` then fails: one dead buffer keeps every other stream's gaps open, and no run with a gap settles.
 No keeper can do better, since a buffer that restarted unheard with another file looks just like one that died. The buffer could refuse a new stream until a keeper has heard it, but a refused frame is lost for good, and this record is superseded when the buffer returns.
+
+**With [the cluster's map](cluster-map.md),** that script holds: a buffer goes by the map on its disk, and every buffer that any map let take the stream must answer.
+A buffer with an empty disk that reaches nobody still goes by its own file. `TestAFrameInABufferThatHasNoMapIsNotCalledLost` in internal/keeper/catalog is expected to fail.
