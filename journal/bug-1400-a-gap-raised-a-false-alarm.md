@@ -9,3 +9,4 @@
 **Test.** `TestASkippedFrameDoesNotLendItsAgeToFramesOnTheirWay` failed without the fix.
 
 **What it leaves.** The alert FramesNotSaved still goes by all exposed frames, so it pages for a gap that stays unknown for 30 s.
+`TestASkippedFrameDoesNotPageAsNotSaved` shows that, and is expected to fail.

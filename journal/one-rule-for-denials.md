@@ -30,3 +30,6 @@ The simulation's judge had an excuse for bug 822, which is gone.
 A stream that the run never had needs no store's denial.
 
 **Not covered.** A buffer stays a witness when a new map gives it back a stream, although it has not asked for that stream's history.
+
+**Tests that are expected to fail.** `TestAFrameThatAStoreWasSyncingIsNotCalledLost` shows what is left of bug 822. `TestOneDeadBufferHoldsNothingUp` in lab/e2e shows bug 1366,
+and that a gap holds up its run while its standby is dead (bug 1364), or the next run's calibration while its own buffer is (bug 972).

@@ -45,3 +45,7 @@ So a guest gets room that nobody is using, and the own streams do not count it. 
 ## Bug 1365: an old run number at a standby
 
 A standby knew no names of its guests' runs. So a detector with an old number, whose own buffer paused, turned a settled run's good frames into conflicts. Keepers now tell every standby what is saved once the run has ended. Doing so during the run would cost each standby a write several times a second.
+
+## What is left of bug 1030
+
+`wait` exits 0 although a result has `conflict`. `TestWaitSaysThatAResultRestsOnAConflict` in lab/e2e shows that, and is expected to fail.
