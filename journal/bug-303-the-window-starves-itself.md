@@ -17,3 +17,6 @@ Connections that become many times slower for good are noticed only over minutes
 Having each store go by its own connections. One that began to fetch while another filled the link saw only slow ones. It let in several copies, each of which crawled, and a full buffer
 refused a frame in 2 of 40 seeds of `random-20814.json`. Stores now tell their keeper of their quickest connection, and go by the site's. None of those 40 seeds fails, nor of `random-1259.json`.
 `TestAStoreThatStartsOnAFullLinkGoesByItsSitesQuickestConnection` keeps the cause.
+
+**What is left.** With the new scheduler, a drill with connections of 0.22 MB/s failed on six shared cores: a frame was saved 93 s late, and one was refused. We did not trace it.
+We suspect [trial 17](scheduler.md#a-second-round), in which late answers from busy machines shrink the window. `TestBusyMachinesAreNotTakenForAFullLink` shows that, and is expected to fail.

@@ -37,3 +37,5 @@ A sender that opens a connection for each waiting frame, with no limit, still co
 In the first, handshakes took 41% of the buffer's core, and `put` 8%. The sender closes a connection whose request has timed out, and opens another. By reading, a full lobby also closes handshakes half way.
 Slower accepts only move the queue to the sender. The buffer would have to refuse frames as soon as its processors are the limit, before the sender needs more connections.
 We did not build that, since a machine that stalls for a moment must not refuse frames for it.
+
+`TestASendersHandshakesAreNotClosedHalfWay` shows the closed handshakes, and is expected to fail. Only the benchmark shows the fall in the rate.

@@ -12,3 +12,5 @@ So the redo can run only once Corbel is back, when nobody needs it. It takes a `
 
 **What is left.** Played again on six cores, the drill took 6,120 attempts, where 6,048 are allowed. About 300 were a redo of the run's first 20 seconds. Ridgeway had those frames when Corbel went dark, but not their outputs,
 since its backfill had got next to none of the link. [The scheduler's trial 17](scheduler.md#a-second-round) is the likely reason.
+
+`TestOutputsThatASiteIsOwedAreNotMadeAgain` shows such a redo, and is expected to fail.

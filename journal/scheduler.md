@@ -13,10 +13,22 @@ A Step looks at the frames that have changed, and ten times a second at those un
 
 ## Where it stands
 
+| To reach | Aim | Now |
+|---|---|---|
+| Recovery with a tenth to spare, and hot streams | always | With frames of 50 MB, on 4 and 8 stores. **Not with 4 MB** (bug 1200). More stores were not played |
+| Disks; machines, for 240 dark seconds | 1.26; 1.9 | 1.55; 2.75, in the first round |
+| Frames finished under four times too many | 0.9 | **Next to none,** if the sender opens connections as it needs them ([bug 952](bug-952-too-many-frames.md)) |
+| Two outages in turn, with little to spare | passes; catch-up 1.2 | **Failed** on attempts ([bug 971](bug-971-a-needless-redo.md)); 2.55. That was on six cores, before trial 15 |
+| Lines of `custody` and `link` | under 2,162 | **2,394** |
+
+Bugs 301, 303 and 304 are open too. [The second round](#a-second-round) has the latest plays.
+
+## Where the first round ended
+
 Every figure is one play of one seed. A play such as `story=dark,machine=2.75,after=20` is `go test ./lab/sim -v -run SweepPoint -point ...`.
 The first three rows' old figures are from an earlier study. The disks' row is not like for like, because the simulation's disks changed too (trial 4).
 
-| To reach | Old | Aim | Now |
+| To reach | Old | Aim | Then |
 |---|---|---|---|
 | Recovery with a tenth to spare | sticks | always | **In part**: see the next table |
 | Disks for 240 dark seconds on 16 stores | 751 refused at 1.8 | 1.8, towards 1.26 | **1.55**, with buffers at 95%. An earlier build refused 18 at 1.45 |
@@ -34,7 +46,7 @@ The first three rows' old figures are from an earlier study. The disks' row is n
 | A site dark for 30 s | machines 2.2, 8 stores, hot streams, 4 MB | Holds its ground for 60 s, with some extra copies, and then gains. The old scheduler's buffers fill |
 | The same | machines 1.8 | **Still losing after 75 s**, with machines 70 to 90% used. It lags before the fault too (last build but one) |
 
-| Other stories | Old | Now |
+| Other stories | Old | Then |
 |---|---|---|
 | A sag, links of 1.1: gaps; live p99 | 47; 3.3 s | 33; 2.2 s |
 | The readout's uplink at 1.3: extra copies; seconds lacking at the end; p99 | 1,649; 99; 60 s | 0; 0; 28 s |
@@ -72,7 +84,7 @@ The last is at its limit: 3 late refusals against the plain sender's 3, and 193 
 9. **Spare copies waited 20 s at a weak home.** They now leave a busy store while they are young: 3.7 s. The stores' beat on the order connection had never been started, which we found only then.
 10. **A copy that was wholly read, and waited for a slow disk, was taken for stalled,** moved, and written twice. That failed `FewStreamsOnBusyDisks`.
 11. **Moving an extra copy that others had overtaken** wrote about a sixth of them twice: 72 refused with machines of 2.9. Moving it only from a silent store: none at 2.75.
-12. **Late reads were the sign of a full machine,** but reads of 4 MB are never late, and the split stuck at machines of 1.8. The sign is now the share of time in which transfers inside the site are under way. **No real process has run with this.**
+12. **Late reads were the sign of a full machine,** but reads of 4 MB are never late, and the split stuck at machines of 1.8. The sign then became the share of time in which transfers inside the site are under way. Trial 15 replaced it.
     A worker that reads slowly, or is paused, may make its store look busy.
 13. **Two busy sites each led at some buffers,** and both made extra copies. The lead must now be 16 s if both are busy. We did not measure that apart from 12.
 14. **Keeping a split whose need is proven,** with a margin of an eighth, took the hot buffer of 12 s from 23 refused to 20, which may be chance.
