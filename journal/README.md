@@ -115,6 +115,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Honest measures of links](drill-honest-measures.md) | The WAN lowers TCP's receive window; link use counts each byte once | Slow connections use 0.71 of the link, where plain TCP uses 0.99 |
 | [The benchmark's floor](bench-floor.md) | A bare relay, with TLS records batched | 3.4 CPU s/GB for 50 MB frames |
 | [The cost of a gigabyte](cost-of-a-gigabyte.md) | Batched TLS records; large uploads take turns | 1.23 times the floor's CPU, from 1.55; 0.78 of its rate, short of 0.8 |
+| [What the redesigns cost](cost-of-the-redesigns.md) | No decision: a comparison with f8cda1f | Workers use 74% more CPU in steady.yaml, and the other roles the same |
 | [What the control plane costs](control-plane-cost.md) | No change: two savings showed no gain | A keeper uses 0.4 cores at Halcyon's counts; overload still collapses |
 
 ## Bugs
