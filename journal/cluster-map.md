@@ -43,5 +43,6 @@ A buffer that was drained, then cut off, then sent frames, was removed on its ea
 - A keeper learns that it is behind from the machines that it asks, and does not ask the ledger before a denial. It would be wrong if the newest map had reached only machines which that map added.
 - A buffer with an empty disk that reaches nobody goes by its own file. If that file was never applied, it can take a stream that no keeper expects there.
 - A drained buffer may still be a standby. A frame that turns to it in the moment of its removal stays on its disk, and with its sender, which was never told of a second copy.
+- A fresh copy of a file from before the first map looks like an edit. One keeper makes it the map if it takes nothing away (1380). `TestAnOldFileThatIsCopiedToOneKeeperDoesNotUndoADrain` is expected to fail.
 - A stolen keeper's key can change all of the map but its programs. It could already revoke every node.
 - `division` stays, since two keepers can have different maps for a moment.
