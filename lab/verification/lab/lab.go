@@ -40,6 +40,7 @@ type Lab struct {
 	out      string
 	record   *record.Writer
 	nodes    []*node
+	laidOut  []*node // those too that were removed since
 	quiet    quietRun
 	lastRun  int64            // the highest number in use
 	visitors map[string]*node // streams that the load does not know, and their buffers
@@ -47,12 +48,14 @@ type Lab struct {
 
 type node struct {
 	record.Node
-	volume  volume
-	disks   []volume // its volume, and for a store of a heavy part a second
-	cluster string   // the path of its own cluster file, if it has not the common one
-	process *os.Process
-	exited  chan struct{}
-	doomed  atomic.Bool
+	number   int // which gives it its ports
+	draining bool
+	volume   volume
+	disks    []volume // its volume, and for a store of a heavy part a second
+	cluster  string   // the path of its own cluster file, if it has not the common one
+	process  *os.Process
+	exited   chan struct{}
+	doomed   atomic.Bool
 }
 
 // Isolate makes a command that runs in namespaces of its own, which Start needs.
@@ -102,12 +105,14 @@ func (l *Lab) layOut() {
 
 // add lays out more nodes, and numbers them after those of their kind that are there.
 func (l *Lab) add(location, role string, count int) {
-	first := len(slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool { return n.Location != location || n.Role != role }))
+	unlike := func(n *node) bool { return n.Location != location || n.Role != role }
+	first := len(slices.DeleteFunc(slices.Clone(l.laidOut), unlike))
 	for i := range count {
 		name := fmt.Sprintf("%s-%s-%d", location, role, first+i)
-		addr := fmt.Sprintf("%s.2:%d", subnet(location), 7000+len(l.nodes))
+		addr := fmt.Sprintf("%s.2:%d", subnet(location), 7000+len(l.laidOut))
 		n := &node{Node: record.Node{Name: name, Location: location, Role: role, Addr: addr}, volume: volume(filepath.Join(scratch, name))}
-		n.disks = []volume{n.volume}
+		n.number, n.disks = len(l.laidOut), []volume{n.volume}
+		l.laidOut = append(l.laidOut, n)
 		if l.Heavy && role == "store" {
 			n.disks = append(n.disks, n.volume+"-second")
 		}
@@ -138,6 +143,9 @@ func (l *Lab) writeClusterFile() error {
 			fmt.Fprintf(&b, ", dir: %s", n.volume.dir())
 		}
 		fmt.Fprintf(&b, ", machine: %s", n.Name) // a location's nodes share an address
+		if n.draining {
+			b.WriteString(", draining: true")
+		}
 		switch n.Role {
 		case "buffer":
 			streams := fmt.Sprintf("s00%d, s00%d, s00%d", i, i+2, i+4)
@@ -159,7 +167,7 @@ func (l *Lab) writeClusterFile() error {
 }
 
 func (l *Lab) etcdAddresses(member *node) (peer, client string) {
-	host, i := subnet(member.Location)+".2", slices.Index(l.nodes, member)
+	host, i := subnet(member.Location)+".2", member.number
 	return fmt.Sprintf("%s:%d", host, 7100+i), fmt.Sprintf("%s:%d", host, 7200+i)
 }
 

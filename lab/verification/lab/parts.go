@@ -59,6 +59,7 @@ var Parts = []Part{
 		{"a forgetful buffer takes other bytes under saved frames' names, and their stream goes on", reuseNames},
 	}},
 	{Name: "links", stores: 4, settings: light, acts: linkActs},
+	{Name: "map", stores: 4, settings: light, acts: mapActs},
 	{Name: "workers", stores: 4, settings: light, acts: workerActs, idle: []act{
 		{"a full buffer keeps frames waiting", fillBuffer},
 		{"the ledger goes backwards", setLedgerBack},
