@@ -493,6 +493,28 @@ Tests that only moved, follow a renaming or gained demands are left out.
 | `full_rate.py` has three plays of 10 s, for one of 18 s | Stricter in its faults and its 3 s. But CI does not play it, and its author could not make it pass on three cores |
 | `dead-buffer.yaml` got the shipped sender, and plays alone | It is new, and its limits are the same. Its machine is quieter than when it first failed |
 
+## The scheduler, and the last changes for slow machines
+
+All of these were only read, by someone who wrote none of them. No bug was planted.
+
+| Change | As strict as before? |
+|---|---|
+| A late refusal of frames under 4 MiB on limited machines is an expected failure (bug 1200) | No older demand is lost, since the seed must then pass without the limit, as it had to before. **But the excuse is wide.** It takes two thirds of the limited seeds, any number of refusals, and machines of 3 to 10 times the data rate, where trial 15 had 1.8. The replay also hides the late result that seed 7,100,001 then gave |
+| The judge of promise 6 reckons a limited site at its machines' speed over 4.15 (`holdingRate`) | **No.** That is right for a site that is alone. It is also used when both are up, so machines that carry usual running at 1.63 count as unable below about 2.4. `TestNoOverloadOutlastsItsCause` and the tests of large outputs forbid every refusal themselves, so they lose nothing |
+| A frame without `?wait=` may wait 8 s for room | **No,** though no test's text changed. Every test that counts refusals gains up to 4 s, and the uneven contest is more uneven. `TestLinksInAnEvenContest` names its wait, and is as it was |
+| The simulated disk's chunk stands for 8 MiB, and not for a whole frame | Easier, and rightly: a real chunk has 1 MiB. Figures for disks from before it cannot be compared with today's |
+| A block that was read in the last second is free | **Easier than a real disk.** It is meant for a block's further pieces, but a second reader gets it free too, and each read renews the second. So `reads that slow the disk` may not pay for both a worker's read and an extra copy's. That story was an expected failure before, and the journal has no play of the old scheduler in the new model |
+| Three tests that were expected to fail are ordinary, and there is a story of hot streams | Stricter |
+| The tests of `custody` and `link` in [the scheduler's table](scheduler.md#tests-that-changed) | Each successor is exact about its own rule. **Reversed by design:** a pinned frame gets no extra copy beside a dark site, and a crowded buffer leaves second copies to the other site. **No successor** for the bound on the bytes of second copies that one buffer sends itself, which went with `maxDirect`. No test sets `Uplink` |
+| Four tests of `custody` expect no extra copy of a pinned frame, or a later one | Yes. What is saved and what is released, and when, is as it was |
+| `TestASmallFrameOvertakesALargeOneOnlyAtItsLastTry` moved, and `TestAFrameWaitsOnceASiteIsBack` demands 4 s | Yes. The first now goes through the real admission |
+| Two tests use the new ranks, repair's story has another run, and two planted bugs follow their lines | Yes |
+| `TestTheClusterChangesDuringARunWithNoRestart` and `TestADeletedRunNeverComesBack` wait for their later pass between runs | **No.** Neither shows any more that a later pass finishes beside a live run. No promise says that it must while the workers are full, and the tests' own subjects are demanded as before |
+| `TestReplacingAStore` kills the other site's stores as its drain begins | Stricter in that fault, but **the draining store, the buffers and the other keepers no longer restart.** The independent check's part `map` cuts a draining store's power |
+| Two tests of restoring wait until the restarted keepers are ready | Yes. It is the documented step |
+| The script of bug 705 kills the site first | Yes. It keeps an open bug visible, which standbys had narrowed |
+| crawling-stores.yaml plays on cores of its own | **Easier, and it followed a failure.** No limit, seed or load changed. But the last release passed on the six cores on which this one failed twice, so CI no longer shows that difference |
+
 ## The founding, suspect failures, backups, runs in the ledger, and the cluster map
 
 These were read, and not played again, unless a row says so.
