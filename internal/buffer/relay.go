@@ -26,6 +26,7 @@ type relayed struct {
 	data     []byte
 	released chan struct{}
 	read     bool // by a store, which may therefore have it
+	onDisk   bool // after all, so it was released although no store need have it
 }
 
 // relay takes a frame without the disk, unless it differs from the earlier copies. Some of it may have been read already.
@@ -54,7 +55,9 @@ func (b *buffer) relay(ctx context.Context, u *upload, head *head, earlier []fra
 	u.await(func() { released = b.awaitRelease(ctx, r, u.wait) })
 	if released {
 		b.rememberSeen(u.key.Series(), frame.SetOf(u.key.N))
-		b.relayedSums.Add(u.key, r.copy)
+		if !r.onDisk {
+			b.relayedSums.Add(u.key, r.copy)
+		}
 		b.metrics.relayed.Inc()
 		return r.copy.Sum, nil
 	}
@@ -130,6 +133,7 @@ func (b *buffer) endRelays(released []frame.Copy) (onDisk []frame.Copy) {
 func (b *buffer) foundOnDisk(c frame.Copy) {
 	if r := b.relaying[c.Key]; r != nil && r.copy.Sum == c.Sum && r.copy.Closed == c.Closed {
 		b.cancel(b.custody.EndRelay(c.Key))
+		r.onDisk = true
 		b.acknowledge(r)
 	}
 }
