@@ -30,6 +30,8 @@ Two things do not follow the versions. A purge outranks any record without one, 
 
 We took it that a cluster whose founding is never guessed needs no mark for two runs of one number. But `ledger recover --join` still makes them one, and `wait` then exited 0 with the older run's results. A restore that joins now marks the runs as forked. In such a run a conflict stalls the passes, and so does an opening that was queued on empty disks after its end. A new cluster is never forked, so bug 846 stays mended. The cost is that a restore with a loss also stalls an old run that had a conflict before. `TestAnOldRunsResultsDoNotPassForTodaysAfterAJoin` tests both signs.
 
+**Bug 1401 is what is left, and is open.** `wait` exited 0 with the older run's results 0.2 s after the join, while `gaps` and `verify` exited 3. The restore only queues the mark, and the stall takes further commits. By the code, a keeper that dies before it has spread the mark loses it. The test waits for the stall, and so misses this. The mend to try is to mark the runs inside the restore. No test shows the bug yet.
+
 ## Costs and limits
 
 - An opening makes two writes to the ledger in place of one, and an end makes one in place of none. The time was not measured.
