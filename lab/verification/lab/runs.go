@@ -224,10 +224,16 @@ func returnFromBeforeTheWipe(s *stage, a, _ string) {
 	s.hold(0, s.rollBack(old))
 	before := old[0].volume.dataSums()
 	api.Sleep(s.ctx, deleteGrace*5/4)
+	s.requireUnmixed(check, runs)
 	kept := len(before) > 0 && maps.Equal(old[0].volume.dataSums(), before)
 	s.require(check, kept, "the %d old data files of %s are as they were", len(before), old[0].Name)
 	s.hold(0, s.wipe(old))
 	s.awaitReady()
+	s.requireUnmixed(check, runs)
+}
+
+// requireUnmixed requires that both sites have the runs' frames and results, and list no other bytes.
+func (s *stage) requireUnmixed(check string, runs map[quietRun][]sample) {
 	for run, frames := range runs {
 		s.quiet = run
 		s.awaitAtBothSites(check, frames)

@@ -26,7 +26,7 @@ var (
 	stores  = []string{"store"}
 	keepers = []string{"keeper"}
 	calls   = []call{
-		{"take", stores, []string{"buffer", "keeper"}},
+		{"take", stores, keepers},
 		{"credit", keepers, stores},
 		{"watch", holders, keepers},
 		{"note", holders, keepers},
@@ -150,6 +150,11 @@ func (p prober) roles() {
 	}
 	for _, n := range p.with("store") {
 		p.expect("an admin's token", p.admin, get(copyURL(n, p.copyOf("", p.stream, 0, nil, 0))), http.StatusUnauthorized)
+		orders := get(n.url() + "/bulk/orders")
+		p.expect("an admin's token", p.admin, orders, http.StatusUnauthorized)
+		for _, role := range []string{"store", "keeper", "ledger", "worker"} {
+			p.expect("a "+role, clients[role], orders, http.StatusForbidden)
+		}
 	}
 }
 
