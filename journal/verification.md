@@ -2,9 +2,24 @@
 
 [docs/verification.md](../docs/verification.md) describes the check as it is. This file has every run, what each found, and each change that was made to the check after it had failed.
 
+## The runs at `710fb4c` and `5dfb076`
+
+[The table](../docs/verification.md#the-last-run) has them. They were played by a checker who wrote none of the product. The parts had 18 cores for twelve minutes. Five at once filled those, so allow nearly four cores a part.
+The parts without a verdict are the first thing to play next.
+
+**Bug 1401.** Two locations are emptied, and take a new run 1. The third returns with the old run 1, and the ledger is restored with `--accept-loss --join`. A `wait` that follows at once exits 0, and all 20 outputs are the old run's. `gaps` and `verify` exit 3.
+The second play asked eight more times, from 2 s later, and `wait` exited 3 each time. By reading, the restore answers before its runs are marked as forked, and the stall takes a further commit. The restore should write that mark itself. It has no test yet.
+The case as it was written has no `--join`. Its restore was rightly refused and `wait` exited 3, but time ran out before its verdict.
+
+**Bug 1400.** In a rehearsal, one skipped frame raised the alarm that frames are not being saved, while the record showed each saved within a second. The gap's age was given to the frames in flight.
+
+**Rehearsals.** `new-members` held at `f3e8e9e`. The first play of `map` was stopped in its first act, where it waited in vain: we had looked for the map's text in an answer that has it in base64.
+
+**Changes to the check.** `wiped-cluster` had come to read today's runs only after the old disks were emptied, and now does so before that too. Buffers no longer call `take`, so the probes demand that they are refused there, and that all others are at `/bulk/orders`.
+
 ## The runs at `acc93b4`
 
-[The table](../docs/verification.md#the-last-run) has them. They were played by a checker who wrote none of the product. There was no time for the whole check, so it is the first thing to play next.
+The recorded check of the commands (seed 1120531) held its 27 rules, and 25 of the 26 cases for bugs 941 to 970 held. They were played by a checker who wrote none of the product. There was no time for the whole check, so it is the first thing to play next.
 
 **A first play was our mistake.** Ten parts (seed 1120417), the check of the commands (seed 1120431) and some cases began on cores that CI was still using. We stopped them after three minutes, at a load average of 776, and judged no record.
 Five cases had held, and nothing had reported a failure. CI's `big-frames.yaml` failed meanwhile, and we infer that this was why.
