@@ -73,3 +73,8 @@ A first trial, which did not alternate, had shown a gain of a fifth for the last
 
 - A shell without job control starts background commands with SIGINT ignored, and their children inherit that. So the lanes use job control.
 - Given a list of packages, `go test` holds a package's output until it ends. In the package's own directory it prints at once.
+
+## The second whole run
+
+At 72b2ae31 the whole took 64 minutes: 16 for the Go tests, 18 for the scenarios, 13 for the tight drills, 15 for the rest of the simulation, and 2.5 for big-frames. The simulation took 40,700 CPU seconds, and found [bug 1420](bug-1420-a-relayed-frame-passed-for-copied.md).
+It names a failed seed only when that seed's whole test has ended, which was in its last minutes.
