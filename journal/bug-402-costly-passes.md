@@ -26,3 +26,6 @@ with 94 redos of one pass that each distrust a worker, each of their results cos
 
 A later try did not show it either, on a machine that was too busy to give a keeper a whole core. A chain of inputs is refused with 413 at its 46th pass. With a chain of 93 passes, each with a file from the one before, a keeper took a tenth of a core while no frames came,
 and a quarter while those passes had work. With no chain, and frames coming, it took 7%.
+
+**Chains are now bounded.** Redos of redos may be 8 deep, and a run's passes may form a chain of 32 by inputs and files. `TestChainsOfPassesAreBounded` failed first.
+Eight would have been enough for real chains too, but bug 850's test shows that 24 are affordable. Chains across runs stay unbounded, since a calibration rests on the last run's, and a settled run's verdict is kept.

@@ -20,11 +20,14 @@ func Refusal(mistake error) error {
 	return wire.Errorf(http.StatusBadRequest, "%w", mistake)
 }
 
-// checkBudget refuses a costly pass if those of its run, or of all runs, would cost too much together.
-// An admin's redo is let through like a keeper's, since it mends results.
+// checkBudget refuses a costly pass if those of its run, or of all runs, would cost too much together, and one
+// that ends too long a chain. An admin's redo is let through like a keeper's, since it mends results.
 func (m *Manager) checkBudget(identity string, p results.Pass) error {
 	if p.Redoes != "" && identity == auth.TokenPrefix+auth.AdminToken {
 		return nil
+	}
+	if err := checkDepth(p, m.db.Passes(p.Run)); err != nil {
+		return Refusal(err)
 	}
 	own := m.excess(p.Run, p)
 	if own == 0 {
