@@ -46,3 +46,4 @@ Pacing (bug 963) makes downloads last longer, so 85 at a time for a shared token
 - **A worker has at most 2,048 places at a store**, whatever its `max_slots`. 9,000 unfinished calls then grew a store by 349 MiB. My first guess was 4,096, with which it still passed 512. Keeping unfinished calls in the lobby was considered. It would have stopped the one script, and not the same key with slow transfers.
 
 **What is left.** At a keeper, a worker's places still follow its `max_slots`. Each honest job waits there on a connection of its own, and the key can sign jobs that look the same.
+`TestAWorkersPlacesAtAKeeperDoNotGrowWithItsSlots` is expected to fail.

@@ -21,3 +21,4 @@ An independent tester played it with seven jobs and tasks of 1,600 inputs. The k
 
 An answer of up to 1 MiB, which lists about 2,700 inputs, now turns to a spare budget of 24 MiB when others have filled the main one. `TestJobsThatReadNoAnswersHoldUpNoOtherWorker` failed before that, and is now an ordinary test
 in which the answer may not wait at all. Larger answers still take turns. So do all, if some 24 more jobs fill the spare budget too, each of which loses its connection within 3 s.
+`TestJobsThatReadNoAnswersHoldUpNoLongAnswer` is expected to fail.

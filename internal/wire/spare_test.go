@@ -32,6 +32,30 @@ func TestTwoReadersCannotKeepAThirdOut(t *testing.T) {
 }
 
 func TestJobsThatReadNoAnswersHoldUpNoOtherWorker(t *testing.T) {
+	if err := answerBesideUnreadOnes(t, 2*petty); err != nil {
+		t.Errorf("an answer of 64 KiB had to wait for the jobs: %v", err)
+	}
+}
+
+// What is left of bug 853.
+func TestJobsThatReadNoAnswersHoldUpNoLongAnswer(t *testing.T) {
+	if err := answerBesideUnreadOnes(t, 2*spareShare); err != nil {
+		t.Skipf("expected to fail: an answer of 2 MiB had to wait for the jobs: %v", err)
+	}
+}
+
+// What is left of bug 405. Honest jobs need these places, and the worker's key can sign jobs that look the same.
+func TestAWorkersPlacesAtAKeeperDoNotGrowWithItsSlots(t *testing.T) {
+	p := newPair(t)
+	p.server.identity = p.identity("keeper")
+	p.server.config.Node("worker").MaxSlots = 10_000
+	if most := p.server.quotasOf(Peer{Name: "worker", Location: "ridgeway"}, 1)[0].most; most > storePlaces {
+		t.Skipf("expected to fail: one key may hold %d places", most)
+	}
+}
+
+// answerBesideUnreadOnes fails if an answer of some size has to wait for five jobs that do not read theirs.
+func answerBesideUnreadOnes(t *testing.T, size int64) error {
 	p := newPair(t)
 	long, made := Method[bool, []byte]{Name: "long", Callers: []cluster.Role{cluster.Worker}}, make(chan context.Context, 5)
 	answer := make([]byte, answersShare-1024)
@@ -43,7 +67,7 @@ func TestJobsThatReadNoAnswersHoldUpNoOtherWorker(t *testing.T) {
 	modest.Serve(p.server, func(ctx context.Context, _ Peer, _ bool) (bool, error) {
 		ctx, cancel := context.WithCancel(ctx)
 		cancel() // so that it fails if it has to wait
-		return true, Reserve(ctx, 2*petty)
+		return true, Reserve(ctx, size)
 	})
 	p.serve()
 
@@ -65,7 +89,6 @@ func TestJobsThatReadNoAnswersHoldUpNoOtherWorker(t *testing.T) {
 			t.Fatal("the jobs' requests did not all arrive")
 		}
 	}
-	if _, err := modest.Call(t.Context(), p.clientOf("worker"), p.store, true); err != nil {
-		t.Errorf("an answer of 64 KiB had to wait for the jobs: %v", err)
-	}
+	_, err := modest.Call(t.Context(), p.clientOf("worker"), p.store, true)
+	return err
 }
