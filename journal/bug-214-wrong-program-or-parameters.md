@@ -42,3 +42,12 @@ The argument above forgot that a keeper has seen the absent workers before. A vo
 One case of `TestWhenAVoteIsFirm` asserted the bug, that two workers of eight win in 5 s, and now asserts the opposite.
 
 **Left.** The memory is a keeper's own, and ends with it. After a restart, stale workers win if they are half of all, or if the others stay down for a third of `deadline`.
+
+## The memory outlasts its keeper
+
+Each keeper now writes that history to `farm-seen`, and keepers pass it on in their census, so one with an empty or old disk learns it. The history with more changes of the winner is the later one.
+It names workers, since their places in the cluster file shift. `TestAReplacedBuildIsKnownAfterARestartAndToKeepersThatMissedIt` covers both.
+
+The builds of earlier passes, which the ledger has, were the other option. They miss a build that was installed and not yet used, and do not say which workers had it, so every rollback during an outage would stall.
+
+**The limit.** A build that no keeper ever saw on most workers, or whose history went with every keeper's disk, cannot be told from a new one.

@@ -12,6 +12,5 @@
 
 **An independent tester** reran the script, which passes, and read the change. No other attack was played.
 
-**Still open.** `scripts/known-bugs 408` is expected to fail: one job begins the wait again at one keeper, and its frame's result takes 28 s in place of 16 s.
-
-The review's case writes a worker's report by hand. A report has since gained `Serial`, `Cause` and `Held`, so the case would hold without trying anything. We play a copy that has those fields, keeps the demand, and checks that a report was understood.
+**The rest, mended later.** One job could still begin the wait again at one keeper, and its frame's result took 28 s in place of 16 s. Every keeper sees a frame being claimed, so an adopted attempt is now overdue by the age of the first claim.
+Counting from the frame's close was the other option, but then every adopted attempt of a backlog would get a rival. `TestALeaseThatIsBroughtBackDoesNotBeginTheWaitAgain` failed first.

@@ -110,7 +110,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 
 	for _, loop := range []func(context.Context){
 		upkeeper.Run, purger.Follow, purger.Declare, tracker.FindUrgent, passManager.RedoOutputs,
-		passManager.RetrySuspects, workers.Run, monitoring.Run,
+		passManager.RetrySuspects, workers.Run, workers.Remember, monitoring.Run,
 	} {
 		watcher.Background.Go(func() { loop(ctx) })
 	}

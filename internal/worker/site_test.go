@@ -204,7 +204,7 @@ func (s *site) Votes() map[string]dispatch.Vote {
 	for _, d := range dispatchers {
 		all.Merge(d.Census())
 	}
-	return map[string]dispatch.Vote{frame.Prompt: all.Vote(time.Now(), frame.Prompt, dispatch.Vote{}, 0)}
+	return map[string]dispatch.Vote{frame.Prompt: all.Vote(time.Now(), frame.Prompt, dispatch.Vote{}, nil)}
 }
 
 func (s *site) CopyOutput(_ context.Context, output frame.Copy, _ *cluster.Node) (frame.Copy, error) {

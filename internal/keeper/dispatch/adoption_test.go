@@ -53,3 +53,24 @@ func TestAWorkerCannotPutOffAFrameByBringingItsLeaseBack(t *testing.T) {
 		})
 	}
 }
+
+// Bug 408. An attempt is overdue after 15 s. Shortly before, its worker ends it and brings the lease back.
+func TestALeaseThatIsBroughtBackDoesNotBeginTheWaitAgain(t *testing.T) {
+	for _, to := range []int{0, 1} {
+		w := newWorld(t, 1, 2, 0)
+		sitter := w.hire(w.keepers[0], 1)
+		w.hangWhen(func(p *process, _ frame.Key) bool { return p == sitter })
+		w.emit(1)
+		w.wait(12 * time.Second)
+		w.hire(w.keepers[0], 1)
+		w.hire(w.keepers[1], 1)
+		empty := sitter.heartbeat()
+		empty.Reports, empty.Slots = nil, 0
+		sitter.keeper.Hear(w.now, sitter.id, empty)
+		if sitter.keeper = w.keepers[to]; to == 1 {
+			w.keepers[0].giveBack(w.keepers[0].findItem(prompt("s000", 0)))
+		}
+		w.poll(sitter)
+		w.settle(8 * time.Second)
+	}
+}

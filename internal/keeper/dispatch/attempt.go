@@ -125,6 +125,7 @@ func (t *Table) adopt(w *worker, r work.Report) *attempt {
 	}
 	a := t.begin(w, it.pass, work.Report{Lease: r.Lease, State: work.Running})
 	a.item, a.adopted, it.attempts = it, true, append(it.attempts, a)
+	it.pass.adopted = append(it.pass.adopted, a)
 	if a.extra = t.now.Before(t.adoptions[r.Key]); !a.extra {
 		it.pausedUntil = time.Time{}
 	}

@@ -23,6 +23,7 @@ type series struct {
 	listed     bool      // in its pass's backlog
 	strays     frame.Set // claimed here by accident, and already being given back
 	headStarts []headStart
+	claimAges  []claimAge // see adopted.go
 }
 
 // A headStart keeps some keepers from claiming some frames for a moment, so that they do not all race for them.
@@ -82,6 +83,7 @@ func (t *Table) refresh(id frame.Series) *series {
 	}
 	s.announce(t.now, open.Minus(s.open), before.Others)
 	s.open = open
+	s.noteClaims(t.now, before)
 	if p := t.findPass(PassID{id.Run, id.Pass}); p != nil {
 		t.updatePass(p, s, before)
 	}

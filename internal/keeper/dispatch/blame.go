@@ -41,6 +41,7 @@ const (
 // evidence is what one keeper has against a frame.
 type evidence struct {
 	strikes       int
+	borrowed      int       // those of them that are other keepers'; see sites.go
 	unconfirmed   int       // failures whose workers have not succeeded since
 	failedAt      time.Time // when the last of either was noted
 	lastErr       string
@@ -88,7 +89,6 @@ func (e *evidence) counts(a *attempt) bool {
 // strike counts an attempt against its frame.
 func (t *Table) strike(a *attempt) {
 	it := a.item
-	it.secondHand = it.secondHand && it.strikes >= strikesToFail-1
 	it.strikes, it.failedAt, it.lastErr = it.strikes+1, t.now, a.Error
 	it.leftFor = 0
 	t.noteFluke(it)
@@ -152,7 +152,7 @@ func (t *Table) weighDeath(a *attempt) {
 	it.deaths, it.diedAt, it.lasted, it.witnesses = it.deaths+1, t.now, max(it.lasted, lasted), 0
 	t.noteOutbreak(it)
 	if !a.trial || !asBefore || t.othersAreDying(it) {
-		it.strikes = 0 // preemption is about, so the trials begin again
+		it.strikes, it.borrowed = 0, 0 // preemption is about, so the trials begin again
 	} else if it.counts(a) {
 		a.State, a.Error = work.Failed, fmt.Sprintf("%d workers died of it, each within %s of starting on it", it.deaths, it.lasted.Round(time.Second))
 		t.strike(a)
@@ -162,7 +162,7 @@ func (t *Table) weighDeath(a *attempt) {
 // acquit has a deadly frame treated like any other frame, until one more worker dies on it.
 func (e *evidence) acquit() {
 	if e.deadly() {
-		e.deaths, e.strikes = deathsToDeadly-1, 0
+		e.deaths, e.strikes, e.borrowed = deathsToDeadly-1, 0, 0
 	}
 }
 

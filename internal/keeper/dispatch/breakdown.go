@@ -130,7 +130,7 @@ func (t *Table) reviewBreakdown(p *pass) {
 			continue
 		}
 		tooLong := len(p.deferred) > 0 || t.since(it.failedAt) > patience
-		sound := v.gotPast(it.key.N) || vouched(it.key.N) || few && (tooLong || it.secondHand)
+		sound := v.gotPast(it.key.N) || vouched(it.key.N) || few && tooLong
 		it.outwaited = !sound && (it.key.N < p.outwaitedTo || tooLong && t.outwaited(it))
 		it.programSound = sound || it.outwaited
 		deferrable := !it.programSound && it.counted() == 0

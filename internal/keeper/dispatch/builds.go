@@ -60,54 +60,86 @@ type Vote struct {
 	// Replaced says that most workers have moved on from it, and so no pass takes it unless it is named.
 	Replaced bool
 	since    time.Time
+	History  BuildHistory
+}
 
-	winners []string  // the last few builds that could not be outvoted
-	backers frame.Set // the workers that had the latest of them
+// A BuildHistory is the builds of a program that could not be outvoted. It tells a stale build from a new one, when
+// most workers are down. Keepers keep it on their disks, and learn it from each other.
+type BuildHistory struct {
+	// Wins counts the times that the winner has changed.
+	Wins    uint64
+	Winners []string // the last few, the latest last
+	Backers []string // the workers that have had the latest, in order
 }
 
 const winnersKept = 16
 
-// Vote counts the offers of a program, given the last count and how many workers the cluster file lists.
-func (c Census) Vote(now time.Time, program string, last Vote, listed int) Vote {
-	ranked := c.Ranked(program)
-	if len(ranked) == 0 {
-		return Vote{winners: last.winners, backers: last.backers}
+// Merge returns the later of two histories, or else what both know.
+func (h BuildHistory) Merge(other BuildHistory) BuildHistory {
+	switch order := cmp.Or(cmp.Compare(h.Wins, other.Wins), slices.Compare(h.Winners, other.Winners)); {
+	case order < 0:
+		return other
+	case order == 0:
+		h.Backers = sortedOnce(slices.Concat(h.Backers, other.Backers))
 	}
-	v := Vote{Build: ranked[0], since: last.since, winners: last.winners, backers: last.backers}
+	return h
+}
+
+// with adds a win.
+func (h BuildHistory) with(build string, backers []string) BuildHistory {
+	if len(h.Winners) == 0 || h.Winners[len(h.Winners)-1] != build {
+		winners := append(without(slices.Clone(h.Winners), build), build)
+		h = BuildHistory{Wins: h.Wins + 1, Winners: winners[max(0, len(winners)-winnersKept):]}
+	}
+	h.Backers = sortedOnce(slices.Concat(h.Backers, backers))
+	return h
+}
+
+func (h BuildHistory) backedBy(worker string) bool {
+	_, found := slices.BinarySearch(h.Backers, worker)
+	return found
+}
+
+// namesAt names the workers at some places of a list.
+func namesAt(places frame.Set, workers []string) (names []string) {
+	for place := range places.Intersect(frame.Span(0, uint32(len(workers)))).All() {
+		names = append(names, workers[place])
+	}
+	return names
+}
+
+// Vote counts the offers of a program, given the last count and the workers that the cluster file lists.
+func (c Census) Vote(now time.Time, program string, last Vote, workers []string) Vote {
+	ranked, listed := c.Ranked(program), len(workers)
+	if len(ranked) == 0 {
+		return Vote{History: last.History}
+	}
+	v := Vote{Build: ranked[0], since: last.since, History: last.History}
 	if v.Build != last.Build {
 		v.since = now
 	}
 	var voters frame.Set
-	for _, workers := range c.Builds[program] {
-		voters = voters.Union(workers)
+	for _, places := range c.Builds[program] {
+		voters = voters.Union(places)
 	}
-	backers := c.Builds[program][v.Build]
-	votes, rival := backers.Len(), 0
+	backers := namesAt(c.Builds[program][v.Build], workers)
+	votes, rival := len(backers), 0
 	if len(ranked) > 1 {
 		rival = c.Builds[program][ranked[1]].Len()
 	}
 	// A worker that lacks the program may be installing it, and so may yet vote, like one that is absent.
 	if unbeatable := votes > rival+listed-voters.Len(); unbeatable {
-		return v.win(backers)
+		v.Firm, v.History = true, v.History.with(v.Build, backers)
+		return v
 	}
 	// A worker that was up to date at the last win is not stale, whatever it has been given since.
-	current := backers.Minus(v.backers).Len() < votes
-	v.Replaced = !current && slices.Contains(v.winners, v.Build)
+	current := slices.ContainsFunc(backers, v.History.backedBy)
+	v.Replaced = !current && slices.Contains(v.History.Winners, v.Build)
 	enough := current || 2*voters.Len() >= listed && !v.Replaced
 	// A site may stay dark for days, and a cluster file may have just one name for each.
 	// But those that are there without the program must be too few to turn the vote.
 	seconded := votes > rival && (votes > 1 || listed <= 2) && votes >= rival+c.Present.Minus(voters).Len()
 	v.Firm = enough && seconded && now.Sub(v.since) >= timing.BuildLead
-	return v
-}
-
-// win remembers a build that cannot be outvoted, for when its workers are down.
-func (v Vote) win(backers frame.Set) Vote {
-	winners := append(without(slices.Clone(v.winners), v.Build), v.Build)
-	if len(v.winners) > 0 && v.winners[len(v.winners)-1] == v.Build {
-		backers = backers.Union(v.backers)
-	}
-	v.Firm, v.winners, v.backers = true, winners[max(0, len(winners)-winnersKept):], backers
 	return v
 }
 

@@ -58,7 +58,7 @@ func TestANameCountsOnceAtAnyNumberOfKeepers(t *testing.T) {
 	for _, k := range w.keepers {
 		all.Merge(k.Census())
 	}
-	if v := all.Vote(w.now, "prompt", Vote{}, 4); v.Build != "v1" || !v.Firm || all.Builds["prompt"]["a"].Len() != 1 {
+	if v := all.Vote(w.now, "prompt", Vote{}, listed(4)); v.Build != "v1" || !v.Firm || all.Builds["prompt"]["a"].Len() != 1 {
 		t.Errorf("%+v from %v", v, all)
 	}
 }
@@ -79,8 +79,8 @@ func TestWhenAVoteIsFirm(t *testing.T) {
 		census, now := Census{}, time.Unix(1e9, 0)
 		census.Add("prompt", "a", frame.Span(0, c.votes), 1)
 		census.Add("prompt", "b", frame.Span(c.votes, c.votes+c.rivals), 1)
-		first := census.Vote(now, "prompt", Vote{}, int(c.listed))
-		later := census.Vote(now.Add(timing.BuildLead), "prompt", first, int(c.listed))
+		first := census.Vote(now, "prompt", Vote{}, listed(int(c.listed)))
+		later := census.Vote(now.Add(timing.BuildLead), "prompt", first, listed(int(c.listed)))
 		if first.Firm != c.atOnce || later.Firm != c.soon {
 			t.Errorf("%s: %+v, and then %+v", name, first, later)
 		}
@@ -114,7 +114,7 @@ func TestAStaleJobInEachPoolDoesNotChooseTheBuild(t *testing.T) {
 		k.places, k.config.Programs = map[string]uint32{"ridgeway": 0, "corbel": 1}, []string{"prompt"}
 		all.Merge(k.Census())
 	}
-	if v := all.Vote(w.now, "prompt", Vote{}, 2); v.Build != "v1" || v.Firm {
+	if v := all.Vote(w.now, "prompt", Vote{}, listed(2)); v.Build != "v1" || v.Firm {
 		t.Errorf("%+v from %v", v, all)
 	}
 }
@@ -197,7 +197,7 @@ func TestAVoteRemembersWhatMostWorkersHad(t *testing.T) {
 			}
 			for range 2 {
 				now = now.Add(timing.BuildLead)
-				v = census.Vote(now, "prompt", v, len(builds))
+				v = census.Vote(now, "prompt", v, listed(len(builds)))
 			}
 		}
 		if v.Build != want.Build || v.Firm != want.Firm || v.Replaced != want.Replaced {

@@ -181,7 +181,7 @@ func (it *item) counted() (count int) {
 
 // othersShouldTry reports whether a frame has just failed on the last of this keeper's workers.
 func (t *Table) othersShouldTry(it *item) bool {
-	justFailed := it.failures() > 0 && !it.offered && it.counted() == 0
+	justFailed := it.failures() > it.borrowed && !it.offered && it.counted() == 0
 	referred := it.failures() == strikesToFail-1 && it.owedToOtherSite() && !it.programSound // it goes with its strikes
 	return justFailed && it.failures() < strikesToFail && !referred && !t.hasNewWorker(it)
 }

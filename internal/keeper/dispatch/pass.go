@@ -38,6 +38,7 @@ type pass struct {
 
 	running     []*attempt // in order of start; some have ended
 	overdue     []*attempt
+	adopted     []*attempt // see adopted.go
 	took        workTimes
 	longestOf   map[shape]time.Duration
 	crowding    handBacks // for lack of room

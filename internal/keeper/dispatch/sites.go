@@ -11,8 +11,8 @@ import (
 //
 //	A frame that has two strikes at one site has its third attempt at the other, if that has workers for the pass.
 //
-// Keepers tell each other of such frames in their Reports. If the other site does not take the frame up in time, the
-// first makes the attempt, and its failure is suspect (suspect.go).
+// Keepers tell each other of strikes in their Reports, and add them up. If the other site does not take a frame up in
+// time, the first makes the attempt, and its failure is suspect (suspect.go).
 const (
 	// reportsSpread is how long a keeper keeps its claim after the second strike, so that the others hear of it first.
 	reportsSpread = time.Second
@@ -32,20 +32,33 @@ type Report struct {
 	Trying []frame.Key
 }
 
-// A Referral is a frame that has two strikes at a keeper.
+// A Referral is a frame that has strikes at a keeper, and waits for another attempt.
 type Referral struct {
-	Key frame.Key
-	// The rest is set if the strikes are deaths of workers; see evidence. Since counts from the first.
-	Deaths        int
-	Lasted, Since time.Duration
+	Key     frame.Key
+	Build   string
+	Strikes int
+	// Since is the time since the last strike, or else since the first of the Deaths.
+	Since time.Duration
+	// Deaths and Lasted are set if the strikes are deaths of workers; see evidence.
+	Deaths int
+	Lasted time.Duration
 }
 
-// A referral is what an item knows of the sites' parts in its strikes.
+// Lasting is the referrals that still hold after a restart. Deaths do not, since they count only beside survivors.
+func (r Report) Lasting() (lasting []Referral) {
+	for _, referral := range r.Referrals {
+		if referral.Since = 0; referral.Deaths == 0 && len(lasting) < maxReferrals {
+			lasting = append(lasting, referral)
+		}
+	}
+	return lasting
+}
+
+// A referral is what an item knows of other keepers' strikes.
 type referral struct {
-	heard      bool          // it has been given another keeper's strikes, which happens once
-	secondHand bool          // it still has them
-	triedThere bool          // the other site has two strikes against the frame
-	leftFor    time.Duration // for how long it has been left to the other site in vain
+	heard      int           // how many it has been given
+	triedThere bool          // one is the other site's
+	leftFor    time.Duration // for how long the frame has been left to the other site in vain
 }
 
 // Report describes this keeper to the others.
@@ -62,8 +75,8 @@ func (t *Table) Report() Report {
 			r.Unfit = append(r.Unfit, p.id)
 		}
 		for _, it := range p.waiting {
-			if !it.closed && it.strikes == strikesToFail-1 && !it.secondHand && len(r.Referrals) < maxReferrals {
-				r.Referrals = append(r.Referrals, t.refer(it))
+			if referral := t.refer(it); referral.Strikes > 0 && len(r.Referrals) < maxReferrals {
+				r.Referrals = append(r.Referrals, referral)
 			}
 			if it.triedThere && p.took.count > 0 && slices.ContainsFunc(it.attempts, (*attempt).atWork) {
 				r.Trying = append(r.Trying, it.key)
@@ -76,11 +89,16 @@ func (t *Table) Report() Report {
 // atWork leaves out extra attempts, which a worker can prolong for ever.
 func (a *attempt) atWork() bool { return a.running() && !a.extra }
 
+// refer has no Strikes if there is nothing to tell. A deadly frame has all but its last trial at one keeper.
 func (t *Table) refer(it *item) Referral {
+	r := Referral{Key: it.key, Build: it.pass.build, Strikes: it.strikes - it.borrowed, Since: t.since(it.failedAt)}
 	if it.deadly() {
-		return Referral{Key: it.key, Deaths: it.deaths, Lasted: it.lasted, Since: t.since(it.firstDeath)}
+		r.Deaths, r.Lasted, r.Since = it.deaths, it.lasted, t.since(it.firstDeath)
 	}
-	return Referral{Key: it.key}
+	if it.closed || it.deadly() && r.Strikes < strikesToFail-1 {
+		return Referral{}
+	}
+	return r
 }
 
 func (t *Table) hasWorkerFor(p *pass) bool {
@@ -89,13 +107,16 @@ func (t *Table) hasWorkerFor(p *pass) bool {
 
 // hearReports takes in what the other keepers have last said.
 func (t *Table) hearReports() {
-	staffed := map[PassID]bool{}
+	builds := map[PassID]string{} // of the passes that have workers here
 	for _, p := range t.passes {
-		staffed[p.id] = t.hasWorkerFor(p)
+		if t.hasWorkerFor(p) {
+			builds[p.id] = p.build
+		}
 		p.staffedThere = slices.ContainsFunc(t.self.Reports, func(r Report) bool {
 			return r.Site != t.self.Site && r.Builds[p.program+" "+p.build] && !slices.Contains(r.Unfit, p.id)
 		})
 	}
+	strikes := map[frame.Key]int{} // of all keepers so far
 	for _, report := range t.self.Reports {
 		for _, key := range report.Trying {
 			if it := t.findItem(key); it != nil {
@@ -103,7 +124,10 @@ func (t *Table) hearReports() {
 			}
 		}
 		for _, r := range report.Referrals {
-			if s := t.series[r.Key.Series()]; s != nil && staffed[PassID{r.Key.Run, r.Key.Pass}] && s.mayTry(r.Key.N) {
+			s := t.series[r.Key.Series()]
+			if s != nil && builds[PassID{r.Key.Run, r.Key.Pass}] == r.Build && s.mayTry(r.Key.N) {
+				strikes[r.Key] += r.Strikes
+				r.Strikes = strikes[r.Key]
 				t.hearReferral(t.item(s, r.Key.N), r, report.Site != t.self.Site)
 			}
 		}
@@ -115,18 +139,23 @@ func (s *series) mayTry(n uint32) bool {
 	return s.facts.active() && s.facts.Due.Has(n) && !s.facts.Done.Has(n) && !s.deferred.Has(n)
 }
 
-// hearReferral gives a frame another keeper's two strikes, unless attempts of this one are still to be judged.
+// hearReferral adds other keepers' strikes to a frame's, up to two in all. An attempt that is under way did not begin
+// as the third, so it keeps its place among those two.
 func (t *Table) hearReferral(it *item, r Referral, fromOtherSite bool) {
 	it.triedThere = it.triedThere || fromOtherSite
-	undecided := it.unconfirmed+it.counted() > 0 || it.deadly() && r.Deaths == 0
-	if it.heard || undecided || it.strikes >= strikesToFail-1 {
+	more := min(r.Strikes-it.heard, strikesToFail-1-it.failures()-it.counted())
+	if more <= 0 || it.deadly() && r.Deaths == 0 {
 		return
 	}
-	it.strikes, it.failedAt, it.heard, it.secondHand = strikesToFail-1, t.now, true, true
+	it.strikes, it.borrowed, it.heard = it.strikes+more, it.borrowed+more, it.heard+more
+	then := t.now.Add(-r.Since)
 	if r.Deaths > 0 {
 		it.deaths, it.lasted = max(it.deaths, r.Deaths), max(it.lasted, r.Lasted)
-		it.firstDeath, it.diedAt, it.othersLost = t.now.Add(-r.Since), t.now, t.lost
+		it.firstDeath, it.diedAt, it.failedAt, it.othersLost = then, t.now, t.now, t.lost
+	} else if then.After(it.failedAt) {
+		it.failedAt = then
 	}
+	it.wake()
 }
 
 // owedToOtherSite reports whether the other site has workers for a frame, and has yet to fail on it.

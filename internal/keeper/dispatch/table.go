@@ -97,7 +97,7 @@ type KeeperState struct {
 	Urgent []uint64
 	// Votes has the commonest build of each program, among the workers of all keepers.
 	Votes map[string]Vote
-	// Reports are the latest of the other keepers that answer.
+	// Reports are the latest of the other keepers that answer, and this keeper's own from before its restart.
 	Reports []Report
 }
 
@@ -232,6 +232,7 @@ func (t *Table) sweep() {
 	maps.DeleteFunc(t.adoptions, func(_ frame.Key, until time.Time) bool { return t.now.After(until) })
 	for _, p := range t.passes {
 		t.findHung(p)
+		t.findHungAdopted(p)
 		t.dropStaleFailures(p)
 		t.reviewProof(p)
 		t.reviewTrusted(p)

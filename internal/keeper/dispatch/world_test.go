@@ -49,7 +49,8 @@ type world struct {
 	copies    func(Commit) bool
 	deaf      bool // claims are made, but their answers are lost
 	starts    []start
-	doubtful  bool // failures may be suspect
+	recalled  []Report // from before a restart
+	doubtful  bool     // failures may be suspect
 }
 
 type entries struct {
@@ -208,8 +209,16 @@ func (w *world) spreadReports() {
 		}
 	}
 	for i, k := range w.keepers {
-		k.self.Reports = slices.Delete(slices.Clone(reports), i, i+1)
+		k.self.Reports = slices.Concat(reports[:i], reports[i+1:], w.recalled)
 	}
+}
+
+// listed names so many workers.
+func listed(count int) (names []string) {
+	for i := range count {
+		names = append(names, fmt.Sprint(i))
+	}
+	return names
 }
 
 // countBuilds tells every keeper what the workers offer, as if the cluster file listed those and the absent ones.
@@ -222,7 +231,7 @@ func (w *world) countBuilds() {
 		}
 	}
 	for program := range census.Builds {
-		votes[program] = census.Vote(w.now, program, w.keepers[0].self.Votes[program], len(w.workers)+w.absent)
+		votes[program] = census.Vote(w.now, program, w.keepers[0].self.Votes[program], listed(len(w.workers)+w.absent))
 	}
 	for _, k := range w.keepers {
 		k.self.Votes = votes

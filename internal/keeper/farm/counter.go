@@ -4,6 +4,7 @@ package farm
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/tasks"
@@ -19,16 +20,24 @@ type Counter struct {
 	db    *resultdb.DB
 	tasks *tasks.Board
 
-	latest atomic.Pointer[Farm]
+	started  time.Time
+	recalled memory
+	latest   atomic.Pointer[Farm]
 }
 
 // New makes a keeper's Counter.
 func New(watcher *watch.Watcher, db *resultdb.DB, board *tasks.Board) *Counter {
 	c := &Counter{
 		Node: watcher.Node, watch: watcher, db: db,
-		tasks: board,
+		tasks: board, started: time.Now(),
 	}
-	c.latest.Store(c.noFarm())
+	var err error
+	if c.recalled, err = recall(c.Self.Dir); err != nil {
+		c.Log.Warn("learning the workers' earlier builds from other keepers", "error", err)
+	}
+	first := c.noFarm()
+	first.add(Farm{Builds: c.recalled.Builds})
+	c.latest.Store(first)
 	census.Serve(c.Server, func(context.Context, wire.Peer, struct{}) (Farm, error) { return c.ownFarm(), nil })
 	return c
 }

@@ -31,6 +31,7 @@ type Farm struct {
 	Workers map[string]client.Workers // by site
 	Stalled map[string]string         // why a pass cannot go on, by stallKey
 	Census  dispatch.Census
+	Builds  map[string]dispatch.BuildHistory // by program
 	Conduct dispatch.Conduct
 	Report  dispatch.Report // of one keeper only
 	watch.Reach
@@ -49,7 +50,7 @@ func (c *Counter) ownFarm() Farm {
 		Workers: map[string]client.Workers{c.Self.Location: c.tasks.Dispatcher.Workers()}, Stalled: map[string]string{},
 		Census: c.tasks.Dispatcher.Census(),
 	}
-	own.Conduct, own.Report = c.tasks.Dispatcher.Conduct(), c.tasks.Dispatcher.Report()
+	own.Conduct, own.Report, own.Builds = c.tasks.Dispatcher.Conduct(), c.ownReport(), c.latest.Load().Builds
 	own.Reach = c.watch.OwnReach()
 	for _, run := range slices.Backward(c.db.Runs()) {
 		for _, pass := range c.db.Passes(run) {
@@ -65,7 +66,10 @@ func (c *Counter) ownFarm() Farm {
 // noFarm is a farm without workers.
 func (c *Counter) noFarm() *Farm {
 	sites := map[string]client.Workers{c.Config.Sites[0]: {}, c.Config.Sites[1]: {}}
-	return &Farm{Workers: sites, Stalled: map[string]string{}, votes: map[string]dispatch.Vote{}}
+	return &Farm{
+		Workers: sites, Stalled: map[string]string{},
+		Builds: map[string]dispatch.BuildHistory{}, votes: map[string]dispatch.Vote{},
+	}
 }
 
 func (f *Farm) add(other Farm) {
@@ -80,6 +84,9 @@ func (f *Farm) add(other Farm) {
 	for pass, why := range other.Stalled {
 		f.Stalled[pass] = max(f.Stalled[pass], why)
 	}
+	for program, history := range other.Builds {
+		f.Builds[program] = f.Builds[program].Merge(history)
+	}
 	f.Census.Merge(other.Census)
 	f.Conduct.Merge(other.Conduct)
 }
@@ -87,7 +94,6 @@ func (f *Farm) add(other Farm) {
 // Run keeps the sum of all keepers' farms up to date.
 func (c *Counter) Run(ctx context.Context) {
 	others := slices.DeleteFunc(c.Config.Select("", cluster.Keeper), func(n *cluster.Node) bool { return n == c.Self })
-	listed := len(c.Config.Select("", cluster.Worker))
 	for clock.Sleep(ctx, watch.ChoreEvery) {
 		last, all := c.latest.Load(), c.noFarm()
 		asking, cancel := context.WithTimeout(ctx, censusWait)
@@ -98,19 +104,49 @@ func (c *Counter) Run(ctx context.Context) {
 			all.add(answer.Value)
 		}
 		cancel()
-		var reports []dispatch.Report
-		for _, answer := range answers {
-			reports = append(reports, answer.Value.Report)
-		}
-		c.tasks.SetReports(reports)
-		for program := range c.Config.Now().Programs {
-			all.votes[program] = all.Census.Vote(time.Now(), program, last.votes[program], listed)
-		}
+		c.tasks.SetReports(c.reportsOf(answers))
+		c.vote(all, last)
 		all.quick, all.sitting = all.Conduct.Named()
 		c.latest.Store(all)
 		c.tasks.SetVotes(all.votes)
 		c.watch.CompareReaches(reaches)
 	}
+}
+
+// vote finds the commonest build of each program.
+func (c *Counter) vote(all, last *Farm) {
+	workers := cluster.Names(c.Config.Select("", cluster.Worker))
+	for program := range c.Config.Now().Programs {
+		v := last.votes[program]
+		v.History = all.Builds[program]
+		v = all.Census.Vote(time.Now(), program, v, workers)
+		all.votes[program], all.Builds[program] = v, v.History
+	}
+}
+
+// recalledReport has the strikes from before this keeper's start, until their frames have had time for a result.
+func (c *Counter) recalledReport() dispatch.Report {
+	r := dispatch.Report{Site: slices.Index(c.Config.Sites[:], c.Self.Location)}
+	if time.Since(c.started) < c.Config.Now().Deadline {
+		r.Referrals = c.recalled.Referrals
+	}
+	return r
+}
+
+func (c *Counter) ownReport() dispatch.Report {
+	r := c.tasks.Dispatcher.Report()
+	recalled := c.recalledReport()
+	r.Site, r.Referrals = recalled.Site, append(r.Referrals, recalled.Referrals...)
+	return r
+}
+
+// reportsOf is all that the dispatcher does not know by itself.
+func (c *Counter) reportsOf(others []watch.Answer[Farm]) []dispatch.Report {
+	reports := []dispatch.Report{c.recalledReport()}
+	for _, answer := range others {
+		reports = append(reports, answer.Value.Report)
+	}
+	return reports
 }
 
 // Stalled is some keeper's reason why a pass cannot go on, or empty.

@@ -1,0 +1,66 @@
+package farm
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/statefile"
+)
+
+const memoryFile = "farm-seen"
+
+// A memory is what a keeper has learnt of workers, and keeps across its restarts.
+type memory struct {
+	Builds    map[string]dispatch.BuildHistory `json:",omitempty"` // by program
+	Referrals []dispatch.Referral              `json:",omitempty"`
+}
+
+func (m memory) text() string {
+	return statefile.WithChecksum(string(assert.Must(json.Marshal(m))) + "\n")
+}
+
+// recall reads the memory in a directory. It is empty if there is none.
+func recall(dir string) (m memory, _ error) {
+	text, err := os.ReadFile(filepath.Join(dir, memoryFile))
+	if dir == "" || errors.Is(err, fs.ErrNotExist) {
+		return m, nil
+	}
+	line, _, _ := strings.Cut(string(text), "\n")
+	if statefile.WithChecksum(line+"\n") != string(text) {
+		return m, errors.Join(err, errors.New(memoryFile+" is damaged"))
+	}
+	return m, json.Unmarshal([]byte(line), &m)
+}
+
+// Remember keeps the memory's file up to date. It runs apart from the census, which a hung disk must not stop.
+func (c *Counter) Remember(ctx context.Context) {
+	written := c.recalled.text()
+	for c.Self.Dir != "" && clock.Sleep(ctx, watch.ChoreEvery) {
+		text := memory{c.latest.Load().Builds, c.ownReport().Lasting()}.text()
+		if text == written {
+			continue
+		}
+		written = text // a disk that fails is tried again at the next change
+		if err := write(c.Self.Dir, text); err != nil {
+			c.Log.Warn("cannot note the workers' builds and failures", "error", err)
+		}
+	}
+}
+
+func write(dir, text string) error {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return statefile.Write(root, memoryFile, text)
+}
