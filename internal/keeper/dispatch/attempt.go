@@ -39,10 +39,7 @@ type attempt struct {
 	ended   bool
 	vacated time.Time // when it freed its slots
 
-	third     bool // it began after two strikes
 	outOfTurn bool // it began while the other site was owed an attempt
-	trial     bool // it began while its frame was deadly
-	check     bool // it is a canary on a suspect failure, so to fail says nothing of its worker
 	suspect   bool // see Commit
 
 	committing   bool
@@ -60,14 +57,11 @@ func (a *attempt) promising() bool { return !a.overdue && !a.extra }
 
 func (a *attempt) stopped() bool { return !a.running() }
 
-func (a *attempt) onTrial() bool { return a.running() && a.trial }
-
 // grant leases a frame to a worker that has a free slot.
 func (t *Table) grant(w *worker, it *item) {
 	a := t.offer(w, it.pass, it.series.facts.lease(it.key))
 	a.item, it.attempts = it, append(it.attempts, a)
 	it.starved = time.Time{}
-	a.third, a.trial = it.strikes == strikesToFail-1, it.deadly()
 	a.outOfTurn = it.owedToOtherSite()
 	t.counts.Attempts++
 	if len(it.attempts) > 1 {
@@ -130,7 +124,6 @@ func (t *Table) adopt(w *worker, r work.Report) *attempt {
 		it.pausedUntil = time.Time{}
 	}
 	t.adoptions[r.Key] = t.now.Add(t.overdueAfter(it.pass) + t.config.Deadline)
-	it.acquit() // this may be the worker that was thought dead
 	it.wake()
 	t.counts.Adopted++
 	return a
@@ -184,14 +177,12 @@ func (t *Table) finish(a *attempt, r work.Report) {
 		if shape, differs := a.shape(); differs && a.Scope.Without == "" {
 			a.pass.longestOf[shape] = max(a.pass.longestOf[shape], t.since(a.started))
 		}
-		a.worker.succeededIn, a.worker.succeededAt = a.pass, a.started
 	}
 	t.notePace(a)
 	a.worker.returns, a.worker.overdue = 0, 0
 	if a.pass.priority == background {
 		a.worker.laterReturns = 0
 	}
-	a.pass.outbreak = outbreak{clearedAt: t.now}
 	if a.Canary {
 		t.end(a, r)
 	} else {
@@ -202,7 +193,7 @@ func (t *Table) finish(a *attempt, r work.Report) {
 		a.pass.uncommitted++
 		a.item.wake()
 	}
-	t.recordSuccess(a)
+	delete(a.worker.rests, a.pass)
 }
 
 // recordReturn handles an attempt that could not fetch its frame or store its output. The cause may lie with the

@@ -18,8 +18,7 @@ type series struct {
 	open       frame.Set // due or coming, without a result, and claimed by no other keeper
 	taken      frame.Set // the frames that have an item
 	items      map[uint32]*item
-	deferred   frame.Set // see breakdown.go
-	wanted     frame.Set // open, less taken and deferred
+	wanted     frame.Set // open, less taken
 	listed     bool      // in its pass's backlog
 	strays     frame.Set // claimed here by accident, and already being given back
 	headStarts []headStart
@@ -124,7 +123,7 @@ func (s *series) barred(now time.Time, n uint32, r rank) bool {
 
 // relist brings the backlog up to date with a series' open and taken frames.
 func (t *Table) relist(s *series) {
-	s.wanted = s.open.Minus(s.taken).Minus(s.deferred)
+	s.wanted = s.open.Minus(s.taken)
 	if !s.listed && !s.wanted.Empty() {
 		p := t.pass(s)
 		p.backlog, s.listed = append(p.backlog, s), true
@@ -133,7 +132,7 @@ func (t *Table) relist(s *series) {
 
 // release forgets a series that has nothing left to do or to watch.
 func (t *Table) release(s *series) {
-	idle := !s.listed && len(s.items) == 0 && s.deferred.Empty() && s.strays.Empty()
+	idle := !s.listed && len(s.items) == 0 && s.strays.Empty()
 	if idle && s.facts.Suspect.Empty() && s.facts.Others.Minus(s.facts.Done).Empty() {
 		delete(t.series, s.id)
 	}

@@ -184,7 +184,7 @@ func TestAFrameThatKillsItsWorkerAfterAMinuteHasItsResultInTime(t *testing.T) {
 		w.detect(10)
 		w.finish(trueDeadline-5*time.Second, deadly)
 		t.Logf("%d workers were killed", *killed)
-		if len(slices.Compact(w.triedBy(deadly))) < deathsToDeadly+strikesToFail {
+		if len(slices.Compact(w.triedBy(deadly))) < strikesToFail {
 			t.Error("it failed on too few")
 		}
 	}

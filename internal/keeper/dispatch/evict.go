@@ -15,13 +15,7 @@ func (t *Table) evictFor(p *pass) {
 		return
 	}
 	limit := t.config.Deadline / 10
-	works := !p.contained && t.hasWorkerFor(p)
-	if works || !p.busy() {
-		p.canaryWanted = t.now
-	} else if t.since(p.canaryWanted) >= limit {
-		t.evictForCanary(p)
-	}
-	if !works {
+	if !t.hasWorkerFor(p) {
 		return
 	}
 	if !p.starved.IsZero() && t.since(p.starved) >= limit {
@@ -30,12 +24,12 @@ func (t *Table) evictFor(p *pass) {
 		for _, s := range p.backlog {
 			wanted += s.wanted.Len()
 		}
-		t.evict(p, wanted, func(w *worker) bool { return w.suits(p) || t.awaitsCanary(w, p) })
+		t.evict(p, wanted, func(w *worker) bool { return w.suits(p) })
 	}
 	// A frame that has been tried is in no backlog, and not every worker will do for it.
 	for _, it := range p.waiting {
 		switch {
-		case !t.self.Ledger || !it.series.open.Has(it.key.N) || !it.needsAttempt() || it.deadly() ||
+		case !t.self.Ledger || !it.series.open.Has(it.key.N) || !it.needsAttempt() ||
 			t.leftToOtherSite(it) ||
 			it.counted() >= maxAttempts:
 			it.starved = time.Time{}
@@ -47,28 +41,6 @@ func (t *Table) evictFor(p *pass) {
 			t.evict(p, 1, func(w *worker) bool { return w.suits(p) && (anyWillDo || !it.knows(w)) })
 		}
 	}
-}
-
-// evictForCanary makes room for one canary of a pass that no worker will do for. Nothing else can show that its program has been mended.
-// The canary is sent in the same Step, before any later pass has its turn.
-func (t *Table) evictForCanary(p *pass) {
-	awaits := func(w *worker) bool { return t.awaitsCanary(w, p) }
-	fits := func(w *worker) bool { return awaits(w) && w.busy+p.width <= w.slots }
-	if slices.ContainsFunc(t.roster, awaits) && !slices.ContainsFunc(t.roster, fits) {
-		p.canaryWanted = t.now
-		t.evict(p, 1, awaits)
-		t.reviewOutbreak(p) // which chooses the worker
-	}
-}
-
-// awaitsCanary reports whether a worker is kept from a pass's frames, and may now have a canary.
-func (t *Table) awaitsCanary(w *worker, p *pass) bool {
-	d := w.probations[p]
-	due := d != nil && d.quarantined()
-	if p.contained {
-		due = t.probeIsDue(p)
-	}
-	return due && w.runs(p) && (d == nil || !d.hasCanary() && !t.now.Before(d.canaryAt))
 }
 
 // evict frees slots for up to count attempts of a pass, on workers that will do.

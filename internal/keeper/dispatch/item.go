@@ -85,8 +85,6 @@ func (t *Table) review(it *item) {
 	it.exists = it.exists || facts.Due.Has(n)
 	switch {
 	case !facts.active() || facts.Done.Has(n):
-		it.succeeded = facts.Done.Has(n) && !facts.Failed.Has(n)
-		t.noteFluke(it)
 		t.close(it)
 		return
 	case it.claim == won && facts.Mine.Has(n):
@@ -156,7 +154,7 @@ func (t *Table) serve(it *item, slots *budget) (settled bool) {
 		return false
 	}
 	it.needySince = time.Time{}
-	return !committing && !it.awaitsProgram()
+	return !committing
 }
 
 // hasInputs reports whether an attempt can be given its inputs. Which those are is known only while the task is due.
@@ -181,9 +179,9 @@ func (it *item) counted() (count int) {
 
 // othersShouldTry reports whether a frame has just failed on the last of this keeper's workers.
 func (t *Table) othersShouldTry(it *item) bool {
-	justFailed := it.failures() > it.borrowed && !it.offered && it.counted() == 0
-	referred := it.failures() == strikesToFail-1 && it.owedToOtherSite() && !it.programSound // it goes with its strikes
-	return justFailed && it.failures() < strikesToFail && !referred && !t.hasNewWorker(it)
+	justFailed := it.strikes > it.borrowed && !it.offered && it.counted() == 0
+	referred := it.strikes == strikesToFail-1 && it.owedToOtherSite() // it goes with its strikes
+	return justFailed && it.strikes < strikesToFail && !referred && !t.hasNewWorker(it)
 }
 
 // awaitFrame keeps a slot free for a frame that was claimed in transit, or lets other keepers have one that
@@ -208,7 +206,7 @@ func (t *Table) place(it *item, slots *budget) {
 		it.needySince = time.Time{}
 	} else if it.needySince.IsZero() {
 		it.needySince = t.now
-	} else if t.since(it.needySince) >= giveBackAfter && !t.triesHere(it) {
+	} else if t.since(it.needySince) >= giveBackAfter {
 		t.giveBack(it)
 	}
 }
@@ -224,7 +222,7 @@ func (t *Table) reclaim(it *item, needy bool, slots *budget) {
 		it.claim = claimed
 		return
 	}
-	worthKeeping := len(it.attempts) > 0 || it.failures() > 0 || it.deaths+it.signals > 0 && facts.Due.Has(n)
+	worthKeeping := len(it.attempts) > 0 || it.strikes > 0 || it.signals > 0 && facts.Due.Has(n)
 	if !worthKeeping {
 		t.abandon(it)
 		return

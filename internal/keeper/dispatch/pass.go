@@ -44,8 +44,6 @@ type pass struct {
 	crowding    handBacks // for lack of room
 	handBacks   handBacks // for any reason
 	uncommitted int       // its outputs that wait for their commit
-	// flukeAt is when a frame last succeeded in spite of a strike.
-	flukeAt time.Time
 	// hung says that attempts are overdue, and that no keeper has had a result since long before.
 	hung bool
 	// yields says that it is hung, and that another pass could use the slots.
@@ -53,24 +51,15 @@ type pass struct {
 	// cutShort counts the times that its attempts were stopped before any had ever finished.
 	cutShort int
 
-	probations []*probation
-	onTrust    bool      // its failures need no proof; see accept.go
-	trusted    []failure // those of them that may yet turn out to be preemption
-	// proven and unprovable are kept up to date only while workers die in it; see outbreak.go.
-	proven     bool // it has a good frame to try workers on
-	unprovable bool // it has none, and deaths count all the same
-	canaries   uint64
-	starved    time.Time // since when frames have wanted a slot, if they do
-	// canaryWanted is since when no worker has suited it, and it has had no canary; see evictForCanary.
-	canaryWanted time.Time
-	stalled      string
+	tripped     bool // see reviewFailures
+	lastFailure string
+	starved     time.Time // since when frames have wanted a slot, if they do
+	stalled     string
 	// retries is Facts.Retries.
 	retries string
 	// staffedThere says that the other site has workers for it.
 	staffedThere bool
 	suspicion
-	breakdown
-	outbreak
 }
 
 func (p *pass) prompt() bool { return p.id.Name == frame.Prompt }
@@ -80,7 +69,7 @@ func (p *pass) series(stream string) frame.Series {
 }
 
 // busy reports whether the pass has frames without a result that this keeper might process.
-func (p *pass) busy() bool { return p.items > 0 || len(p.backlog) > 0 || len(p.deferred) > 0 }
+func (p *pass) busy() bool { return p.items > 0 || len(p.backlog) > 0 }
 
 // takes reports whether the pass would take a result from a build of its program.
 func (p *pass) takes(build string) bool { return p.build != "" && p.build == build }
@@ -98,7 +87,7 @@ func (t *Table) pass(s *series) *pass {
 	id := PassID{s.id.Run, s.id.Pass}
 	i, found := slices.BinarySearchFunc(t.passes, id, comparePass)
 	if !found {
-		p := &pass{id: id, program: s.facts.Program, streams: slices.Clip(t.config.Streams), began: t.now, touched: t.now, moved: t.now, canaryWanted: t.now}
+		p := &pass{id: id, program: s.facts.Program, streams: slices.Clip(t.config.Streams), began: t.now, touched: t.now, moved: t.now}
 		p.build, p.fixedBuild = s.facts.ProgramID, s.facts.ProgramID
 		p.retries = s.facts.Retries
 		p.width, p.longestOf = max(t.config.Widths[p.program], 1), map[shape]time.Duration{}
@@ -124,25 +113,19 @@ func (t *Table) updatePass(p *pass, s *series, before Facts) {
 	if before.Program != "" && s.facts.Done.Len() > before.Done.Len() {
 		p.moved, p.hung, p.crowding, p.handBacks = t.now, false, handBacks{}, handBacks{}
 	}
-	if before.Program != "" && s.facts.Done.Len()-s.facts.Failed.Len() > before.Done.Len()-before.Failed.Len() {
-		p.outbreak = outbreak{clearedAt: t.now}
-	}
 	if !s.facts.active() {
 		t.startAfresh(p)
 	}
 	p.fixedBuild = s.facts.ProgramID
-	t.updateDeferred(p, s)
 }
 
 // startAfresh forgets what is known against a pass's program, which has been stopped or replaced.
 func (t *Table) startAfresh(p *pass) {
-	t.endProbations(p)
 	if p.check != nil && p.check.running() {
 		t.revoke(p.check)
 	}
-	p.onTrust, p.hung, p.moved = false, false, t.now
-	p.outwaitedTo, p.suspectFrom, p.outbreak = 0, t.now, outbreak{clearedAt: t.now}
-	t.endBreakdown(p)
+	p.hung, p.moved = false, t.now
+	p.suspectFrom = t.now
 }
 
 // A priority says which passes get a free slot first, and whose attempts they may stop to get one.
@@ -209,11 +192,9 @@ func (t *Table) whyStalled(p *pass) string {
 	switch quiet := t.since(p.moved); {
 	case t.counts.Workers == 0:
 		return "" // this keeper cannot tell
-	case p.contained:
-		return fmt.Sprintf("workers keep dying on program %q, and none succeeds, so it is tried only now and then%s", p.program, t.cureWithoutProof(p))
-	case len(p.deferred) > 0 || p.foreseen:
-		return fmt.Sprintf("program %q fails on most frames; mend it, pause the pass, or run `butterfly pass accept-failures`; "+
-			"for at most %s, its failures are deferred; the last was: %s", p.program, t.longestDeferral(), p.lastFailure)
+	case p.tripped:
+		return fmt.Sprintf("program %q fails on most frames, or fails on every worker, or workers keep dying; "+
+			"its failures are deferred; the last was: %s", p.program, p.lastFailure)
 	case p.hung:
 		return fmt.Sprintf("program %q hangs, or is very slow: it has finished no frame in over %s", p.program, t.hungAfter(p).Round(time.Second))
 	case t.keepsHandingBack(p, p.crowding, stallAfter):
@@ -222,10 +203,6 @@ func (t *Table) whyStalled(p *pass) string {
 		return fmt.Sprintf("its tasks keep being handed back; on %s: %s", p.handBacks.last.worker.id.Name(), p.handBacks.last.Error)
 	case quiet < stallAfter || slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) }):
 		return ""
-	}
-	if i := slices.IndexFunc(p.probations, func(d *probation) bool { return d.quarantined() && d.worker.runs(p) }); i >= 0 {
-		d := p.probations[i]
-		return fmt.Sprintf("program %q fails on every worker%s; on %s: %s", p.program, t.cureWithoutProof(p), d.worker.id.Name(), d.lastErr)
 	}
 	if t.claimedElsewhere(p) {
 		return "" // another keeper has a worker for it
@@ -242,13 +219,6 @@ func (t *Table) whyStalled(p *pass) string {
 		}
 	}
 	return fmt.Sprintf("no worker has program %q", p.program)
-}
-
-func (t *Table) cureWithoutProof(p *pass) string {
-	if t.hasGoodFrame(p) {
-		return ""
-	}
-	return ", and has succeeded on no frame that is here, so mend it or, if the frames are bad, run `butterfly pass accept-failures`"
 }
 
 func (t *Table) claimedElsewhere(p *pass) bool {

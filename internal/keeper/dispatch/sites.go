@@ -92,10 +92,7 @@ func (a *attempt) atWork() bool { return a.running() && !a.extra }
 // refer has no Strikes if there is nothing to tell. A deadly frame has all but its last trial at one keeper.
 func (t *Table) refer(it *item) Referral {
 	r := Referral{Key: it.key, Build: it.pass.build, Strikes: it.strikes - it.borrowed, Since: t.since(it.failedAt)}
-	if it.deadly() {
-		r.Deaths, r.Lasted, r.Since = it.deaths, it.lasted, t.since(it.firstDeath)
-	}
-	if it.closed || it.deadly() && r.Strikes < strikesToFail-1 {
+	if it.closed || it.provenFailure != nil {
 		return Referral{}
 	}
 	return r
@@ -136,23 +133,20 @@ func (t *Table) hearReports() {
 
 // mayTry reports whether this keeper could have a frame tried, once no other has claimed it.
 func (s *series) mayTry(n uint32) bool {
-	return s.facts.active() && s.facts.Due.Has(n) && !s.facts.Done.Has(n) && !s.deferred.Has(n)
+	return s.facts.active() && s.facts.Due.Has(n) && !s.facts.Done.Has(n)
 }
 
 // hearReferral adds other keepers' strikes to a frame's, up to two in all. An attempt that is under way did not begin
 // as the third, so it keeps its place among those two.
 func (t *Table) hearReferral(it *item, r Referral, fromOtherSite bool) {
 	it.triedThere = it.triedThere || fromOtherSite
-	more := min(r.Strikes-it.heard, strikesToFail-1-it.failures()-it.counted())
-	if more <= 0 || it.deadly() && r.Deaths == 0 {
+	more := min(r.Strikes-it.heard, strikesToFail-1-it.strikes-it.counted())
+	if more <= 0 {
 		return
 	}
 	it.strikes, it.borrowed, it.heard = it.strikes+more, it.borrowed+more, it.heard+more
 	then := t.now.Add(-r.Since)
-	if r.Deaths > 0 {
-		it.deaths, it.lasted = max(it.deaths, r.Deaths), max(it.lasted, r.Lasted)
-		it.firstDeath, it.diedAt, it.failedAt, it.othersLost = then, t.now, t.now, t.lost
-	} else if then.After(it.failedAt) {
+	if then.After(it.failedAt) {
 		it.failedAt = then
 	}
 	it.wake()
@@ -165,32 +159,20 @@ func (it *item) owedToOtherSite() bool { return it.pass.staffedThere && !it.trie
 // no deadline, and must not end in doubt again, so it waits for as long as it takes.
 func (t *Table) leftToOtherSite(it *item) bool {
 	third := it.strikes == strikesToFail-1 && it.needsAttempt()
-	if !third || it.outwaited || !it.owedToOtherSite() {
+	if !third || !it.owedToOtherSite() {
 		return false
 	}
 	endless := it.pass.retries != "" && !it.series.facts.AcceptFailures
-	return endless || it.leftFor < t.config.Deadline/4+it.cooldown()
+	return endless || it.leftFor < t.config.Deadline/4
 }
 
 // countWaits adds a sweep's time to the frames that nobody has taken up. A deadly frame has to wait for its trial at
 // either site, so that time does not count.
 func (t *Table) countWaits(p *pass) {
 	for _, it := range p.waiting {
-		if t.leftToOtherSite(it) && it.series.open.Has(it.key.N) && (!it.deadly() || t.workerFor(it) != nil) {
+		if t.leftToOtherSite(it) && it.series.open.Has(it.key.N) {
 			it.leftFor += sweepEvery
 		}
-	}
-}
-
-// timeProgram has a canary sent if a frame that has failed elsewhere hangs here, where nothing of its pass has been
-// timed. Without a time there is no limit, and so no failure.
-func (t *Table) timeProgram(p *pass) {
-	failedElsewhere := func(a *attempt) bool { return a.item != nil && (a.item.triedThere || p.retries != "") }
-	if p.took.count > 0 || len(p.probations) > 0 || !slices.ContainsFunc(p.overdue, failedElsewhere) {
-		return
-	}
-	if i := slices.IndexFunc(t.roster, func(w *worker) bool { return t.readyFor(w, p) }); i >= 0 {
-		t.beginProbation(t.roster[i], p)
 	}
 }
 

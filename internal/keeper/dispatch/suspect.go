@@ -64,7 +64,7 @@ func (t *Table) reviewSuspects(p *pass) {
 // checkSuspects tries one suspect failure at a time as a canary. Each waits for an eighth of the time for which the
 // pass has had any, up to the deadline.
 func (t *Table) checkSuspects(p *pass, slots *budget) {
-	if len(p.suspects) == 0 || p.mended || p.contained || slots.spare(t)+slots.reserve <= 0 {
+	if len(p.suspects) == 0 || p.mended || slots.spare(t)+slots.reserve <= 0 {
 		return
 	}
 	if last := p.check; last != nil {
@@ -80,7 +80,6 @@ func (t *Table) checkSuspects(p *pass, slots *budget) {
 			lease, found := s.facts.canary(s.id, s.facts.Suspect, p.checks)
 			if found {
 				p.check = t.offer(w, p, lease)
-				p.check.check = true
 				t.counts.Canaries++
 			}
 			return

@@ -133,8 +133,6 @@ type Table struct {
 	// adoptions says until when a further adoption of a frame is extra. It outlasts the frame's item, which a worker can have closed.
 	adoptions map[frame.Key]time.Time
 
-	lost int // workers that died on no deadly frame; see blame.go
-
 	counts  Counts
 	conduct Conduct       // but for Sitting
 	history []pastAttempt // the latest, oldest first
@@ -191,7 +189,6 @@ func (t *Table) Step(now time.Time, self KeeperState) Actions {
 		} else {
 			p.claiming, later = slots.own, append(later, p)
 		}
-		t.sendCanaries(p, &slots)
 		if p.priority < background {
 			t.keepFor(p)
 		}
@@ -233,15 +230,9 @@ func (t *Table) sweep() {
 	for _, p := range t.passes {
 		t.findHung(p)
 		t.findHungAdopted(p)
-		t.dropStaleFailures(p)
-		t.reviewProof(p)
-		t.reviewTrusted(p)
-		t.reviewOutbreak(p)
-		t.reviewDeadly(p)
 		t.evictFor(p)
-		t.reviewBreakdown(p)
+		t.reviewFailures(p)
 		t.countWaits(p)
-		t.timeProgram(p)
 		t.reviewSuspects(p)
 		p.stalled = t.whyStalled(p)
 	}

@@ -101,14 +101,10 @@ func (t *Table) whyWaiting(key frame.Key, it *item) string {
 		return "this site has no readable copy, or the pass does not select it"
 	case p != nil && p.stalled != "":
 		return "the pass is stalled: " + p.stalled
-	case it != nil && it.awaitsProgram():
-		return "it has failed, and waits until the program has succeeded on later frames"
 	case it != nil && t.leftToOtherSite(it):
 		return "it has failed twice at this site, and is left to the other"
-	case it != nil && it.deadly():
-		return "workers have died while on it, and it waits to see whether they also die without it"
-	case it != nil && it.failures() > 0:
-		return fmt.Sprintf("it has failed %d times, and its workers are being tried on other frames", it.failures())
+	case it != nil && it.strikes > 0:
+		return fmt.Sprintf("it has failed %d times, and its workers are being tried on other frames", it.strikes)
 	}
 	return "it is waiting for a free worker"
 }

@@ -37,10 +37,7 @@ type worker struct {
 	// laterReturns and laterPausedUntil are the same for background passes alone.
 	laterReturns     int
 	laterPausedUntil time.Time
-	probations       map[*pass]*probation
-	// succeededAt is when it began the attempt that last succeeded, and succeededIn in which pass.
-	succeededAt time.Time
-	succeededIn *pass
+	rests            map[*pass]rest
 }
 
 // maxForged bounds the made-up attempts that a keeper remembers of one process. A key can pose as any number of processes.
@@ -52,7 +49,7 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat work.Heartbeat) bool {
 	t.now = now
 	w := t.workers[id]
 	if w == nil {
-		w = &worker{id: id, joined: now, byName: map[string]*attempt{}, revoked: map[string]bool{}, probations: map[*pass]*probation{}}
+		w = &worker{id: id, joined: now, byName: map[string]*attempt{}, revoked: map[string]bool{}, rests: map[*pass]rest{}}
 		t.workers[id], t.roster = w, append(t.roster, w)
 	} else if beat.Seq <= w.seq {
 		return false
@@ -206,10 +203,10 @@ func (t *Table) count(w *worker) {
 	}
 	t.counts.Workers++
 	quarantined := false
-	for p, d := range w.probations {
+	for p := range w.rests {
 		if t.findPass(p.id) != p {
-			delete(w.probations, p)
-		} else if d.quarantined() {
+			delete(w.rests, p)
+		} else if w.rested(p) {
 			quarantined = true
 		}
 	}
@@ -225,17 +222,15 @@ func (t *Table) available(w *worker) bool {
 
 // suits reports whether a worker may be given a pass's frames.
 func (w *worker) suits(p *pass) bool {
-	d := w.probations[p]
-	return w.slots >= p.width && (d == nil || !d.quarantined()) && w.runs(p)
+	return w.slots >= p.width && w.runs(p)
 }
 
 // readyFor reports whether a worker can be given one of a pass's frames now.
 func (t *Table) readyFor(w *worker, p *pass) bool {
-	d := w.probations[p]
 	if p.priority == background && t.now.Before(w.laterPausedUntil) {
 		return false
 	}
-	return t.available(w) && t.free(w) >= p.width && w.runs(p) && (d == nil || !d.onlyCanaries()) && !t.savedFrom(w, p)
+	return t.available(w) && t.free(w) >= p.width && w.runs(p) && !t.now.Before(w.rests[p].until) && !t.savedFrom(w, p)
 }
 
 // runs reports whether a worker has a build of a pass's program that the pass takes.
@@ -246,7 +241,7 @@ func (w *worker) runs(p *pass) bool {
 
 // freeFor counts the attempts of a pass that would fit the free slots, up to a limit.
 func (t *Table) freeFor(p *pass, limit int) int {
-	if p.restrained() || p.contained {
+	if p.restrained() {
 		return 0
 	}
 	free := 0
@@ -261,13 +256,13 @@ func (t *Table) freeFor(p *pass, limit int) int {
 // workerFor finds a free worker for an item, or nil. A worker gets the same frame
 // again only if there is no other here, and other keepers have had their turn.
 func (t *Table) workerFor(it *item) *worker {
-	if it.counted() >= maxAttempts || it.pass.restrained() || it.pass.contained {
+	if it.counted() >= maxAttempts || it.pass.restrained() {
 		return nil
 	}
 	var again *worker
 	for e := t.ready.Front(); e != nil; e = e.Next() {
 		w := e.Value.(*worker)
-		if !t.readyFor(w, it.pass) || it.deadly() && !t.fitForTrial(w, it) {
+		if !t.readyFor(w, it.pass) {
 			continue
 		}
 		if !it.knows(w) {
