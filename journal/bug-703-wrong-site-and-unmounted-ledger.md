@@ -32,3 +32,15 @@ Until then its copies count for the wrong site. To count none from an unchecked 
 **The limit.** Sites under 2 ms apart cannot be told apart, and nor can anything on one machine. Which room a machine stands in then shows in no packet.
 The only source is a person, whom the cluster file has asked already. A list of each site's networks would ask again, but sites that near often share their networks.
 The refusal has not been tried over a real distance: the kernel that we had cannot delay packets.
+
+## A new store waits, and near sites name their networks
+
+**The window is closed.** We had said that an unchecked store must count, or a site could not restart beside a dark one. That was wrong twice.
+A store whose own site answers from nearby needs nothing from the other. And only a new store can be listed wrongly, since a data directory names its location.
+So a store with no claimed disk now takes nothing until half of its site's sampled machines are near, or the other site is far, or the other site is silent and one of its own is near.
+The half keeps several new stores, all listed wrongly, from vouching for each other. A prompt refusal of a connection counts as an answer, so stores that start together do not wait for each other.
+A store that hears nobody at all loses little by waiting, since one machine alone cannot free a buffer. `TestANewStoreTakesNothingUntilItsPlaceIsKnown` replaces a test that asserted that such a store runs.
+
+**Sites under 2 ms apart** can now have `site_networks`. `init` and `cluster apply` then refuse a store whose address is outside them, and a store with a host name refuses itself. That also ends what was left of bug 1101 for them.
+
+**What remains.** Sites that are that near, and name no networks, are taken on trust, as every rehearsal on one machine must be. lab/known/frames/store_listed_at_the_wrong_site.py is such a case, and still fails.

@@ -25,7 +25,8 @@ func init() {
 // runStore makes sure of a store's location before the store claims its disks for it.
 func runStore(ctx context.Context, n *node.Node) error {
 	run := func(ctx context.Context) error { return store.Run(ctx, n) }
-	return store.InItsPlace(ctx, n.Config.Now(), n.Self, wire.RoundTrip, run)
+	locator := store.Locator{Config: n.Config.Now(), Self: n.Self, Measure: wire.RoundTrip, Used: n.Used, Log: n.Log}
+	return locator.Run(ctx, run)
 }
 
 // addRole adds the command that runs a node of one role.

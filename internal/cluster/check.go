@@ -47,6 +47,7 @@ func check(f *strictyaml.File, config *Config) {
 		c.shape()
 		c.passes()
 		c.standbys()
+		c.networks()
 	}
 }
 

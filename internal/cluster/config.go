@@ -35,6 +35,10 @@ type Config struct {
 	Secrets string `yaml:"secrets,omitempty"`
 	// Sites names the two host sites.
 	Sites [2]string `yaml:"sites,flow"`
+	// SiteNetworks lists the networks of each site's stores, which shows a store that is listed at the wrong one.
+	// Round trips show that unasked, so set it if the sites are under 2 ms apart.
+	// See journal/bug-703-wrong-site-and-unmounted-ledger.md.
+	SiteNetworks map[string][]string `yaml:"site_networks,omitempty"`
 
 	// MaxFrame bounds a frame and an output.
 	MaxFrame Size `yaml:"max_frame,omitempty"`

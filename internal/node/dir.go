@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -151,3 +152,6 @@ func parseOwner(text string) (o owner, intact bool) {
 	_, err := fmt.Sscanf(text, ownerLines, &o.format, &o.cluster, &o.node, &o.location)
 	return o, err == nil || o.format != dirFormat
 }
+
+// Used says whether the node has ever claimed one of its data directories.
+func (n *Node) Used() bool { return slices.ContainsFunc(n.Self.DataDirs(), claimed) }

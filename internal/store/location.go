@@ -1,12 +1,15 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -29,76 +32,104 @@ const (
 // A RoundTrip measures the network's round trip to an address. It gives 0 if it cannot, or wire.SameMachine.
 type RoundTrip func(ctx context.Context, addr string) time.Duration
 
-// InItsPlace runs a store, unless it stands at another site than the cluster file says: its copies would make frames
-// pass for saved that are in one place only. While that cannot be told, the store runs, and is checked again and again.
-func InItsPlace(
-	ctx context.Context, config *cluster.Config, self *cluster.Node, measure RoundTrip, run func(context.Context) error,
-) error {
-	settled, err := checkLocation(ctx, config, self, measure)
+// A Locator finds out whether a store stands at the site that the cluster file says. If it does not, its copies would
+// make frames pass for saved that are in one place only.
+type Locator struct {
+	Config  *cluster.Config
+	Self    *cluster.Node
+	Measure RoundTrip
+	// Used says whether the store has claimed a disk, and so has been found in its place before.
+	Used func() bool
+	Log  *slog.Logger
+}
+
+// Run runs a store, unless it is misplaced. While that cannot be told, a new store waits. A used one runs, so that a
+// lone survivor gives out its frames, and stops if it turns out to have been moved.
+func (l Locator) Run(ctx context.Context, run func(context.Context) error) error {
+	placed, err := l.check(ctx)
 	if err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	var checking sync.WaitGroup
-	var misplaced error
-	checking.Go(func() {
-		for !settled && clock.Sleep(ctx, recheckEvery) {
-			if settled, misplaced = checkLocation(ctx, config, self, measure); misplaced != nil {
-				stop()
-			}
+	if !placed && !l.Used() {
+		l.Log.Warn("this new store waits for more machines of its site to answer, to make sure that it stands there")
+		if err := l.await(ctx, sampleWait); err != nil || ctx.Err() != nil {
+			return err
 		}
-	})
-	err = run(ctx)
-	stop()
-	checking.Wait()
-	return cmp.Or(misplaced, err)
+		placed = true
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	ctx, stop := context.WithCancel(ctx)
+	group.Go(func() error { defer stop(); return run(ctx) })
+	if !placed {
+		group.Go(func() error { return l.await(ctx, recheckEvery) })
+	}
+	return group.Wait()
 }
 
-// checkLocation fails for a store that is misplaced. Unless it is settled, a later check may find out more.
-func checkLocation(
-	ctx context.Context, config *cluster.Config, self *cluster.Node, measure RoundTrip,
-) (settled bool, _ error) {
-	otherSite := config.OtherSite(self.Location)
-	var own, other time.Duration
-	for range 3 { // a queue can lengthen one measurement
-		if own = distance(ctx, config, self, self.Location, measure); own < farAway {
-			return own != 0, nil
-		}
-		if other = distance(ctx, config, self, otherSite, measure); other <= 0 || own < farFactor*other {
-			return other != 0, nil
-		}
-		if other >= farAway { // a queue lengthens one of the two
-			return false, nil
+// await checks again and again, until the store is found in its place or out of it.
+func (l Locator) await(ctx context.Context, pause time.Duration) (err error) {
+	for placed := false; !placed && err == nil && clock.Sleep(ctx, pause); {
+		placed, err = l.check(ctx)
+	}
+	return err
+}
+
+// check fails for a store that is misplaced. If it is not placed either, a later check may find out more.
+func (l Locator) check(ctx context.Context) (placed bool, _ error) {
+	if l.Config.SiteNetworks != nil {
+		host, _, _ := net.SplitHostPort(l.Self.Addr)
+		addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+		if placed, err := l.Config.InItsNetworks(l.Self, addresses); placed || err != nil {
+			return placed, err
 		}
 	}
-	return true, fmt.Errorf("the cluster file puts %s at %s, but that site's machines are %v away and %s's only %v: "+
+	otherSite := l.Config.OtherSite(l.Self.Location)
+	var own, other time.Duration
+	for range 3 { // a queue can lengthen one measurement
+		var most bool
+		own, most = l.distance(ctx, l.Self.Location)
+		ownNear := own != 0 && own < farAway
+		if ownNear && most {
+			return true, nil
+		}
+		switch other, _ = l.distance(ctx, otherSite); {
+		case other == 0:
+			return ownNear, nil
+		case other >= farAway || other == wire.SameMachine:
+			return true, nil
+		case own < farAway: // the few that answer, if any, may be misplaced with it
+			return false, nil
+		case own < farFactor*other:
+			return true, nil
+		}
+	}
+	return false, fmt.Errorf("the cluster file puts %s at %s, but that site's machines are %v away and %s's only %v: "+
 		"if that is not where it stands, correct its location and run init again; "+
 		"otherwise start it again once its site's network is less congested",
-		self.Name, self.Location, own, otherSite, other)
+		l.Self.Name, l.Self.Location, own, otherSite, other)
 }
 
-// distance is the median round trip to a site's other machines, or 0 if none answers.
+// distance is the median round trip to a site's other machines, or 0 if none answers. most says that at least half do.
 // It takes those that are listed first, since they are the least likely to be new.
-func distance(
-	ctx context.Context, config *cluster.Config, self *cluster.Node, site string, measure RoundTrip,
-) time.Duration {
+func (l Locator) distance(ctx context.Context, site string) (_ time.Duration, most bool) {
 	ctx, cancel := context.WithTimeout(ctx, sampleWait)
 	defer cancel()
-	peers := slices.Concat(config.Select(site, cluster.Keeper), config.Select(site, cluster.Store))
-	peers = slices.DeleteFunc(peers, func(n *cluster.Node) bool { return n == self })
+	peers := slices.Concat(l.Config.Select(site, cluster.Keeper), l.Config.Select(site, cluster.Store))
+	peers = slices.DeleteFunc(peers, func(n *cluster.Node) bool { return n == l.Self })
 	trips := make([]time.Duration, min(len(peers), sampleSize))
 	var measuring sync.WaitGroup
 	for i := range trips {
-		measuring.Go(func() { trips[i] = measure(ctx, peers[i].Addr) })
+		measuring.Go(func() { trips[i] = l.Measure(ctx, peers[i].Addr) })
 	}
 	measuring.Wait()
-	if !slices.ContainsFunc(trips, func(d time.Duration) bool { return d != wire.SameMachine }) {
-		return wire.SameMachine // the site has no other
+	trips = slices.DeleteFunc(trips, func(d time.Duration) bool { return d == wire.SameMachine })
+	asked := len(trips)
+	if asked == 0 {
+		return wire.SameMachine, true // the site has no other
 	}
-	if trips = slices.DeleteFunc(trips, func(d time.Duration) bool { return d <= 0 }); len(trips) == 0 {
-		return 0
+	if trips = slices.DeleteFunc(trips, func(d time.Duration) bool { return d == 0 }); len(trips) == 0 {
+		return 0, false
 	}
 	slices.Sort(trips)
-	return trips[(len(trips)-1)/2]
+	return trips[(len(trips)-1)/2], 2*len(trips) >= asked
 }

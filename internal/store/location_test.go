@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -18,17 +19,19 @@ func TestAStoreThatStandsAtTheOtherSiteIsFoundOut(t *testing.T) {
 	for _, c := range []struct {
 		what       string
 		own, other trips
-		refused    bool
+		want       string
 	}{
-		{"it is where it is listed", trips{near, near}, trips{far, far}, false},
-		{"it is at the other site", trips{far, silent}, trips{near, near}, true},
-		{"it is there with another", trips{far, far, near}, trips{near, near}, true},
-		{"others are misplaced", trips{near, far}, trips{near, far}, false},
-		{"both sites are in one room", trips{10 * near}, trips{near / 10}, false},
-		{"its own link is slow", trips{far}, trips{far}, false},
-		{"its own site has a long queue", trips{20 * far}, trips{far}, false}, // bug 1101
-		{"the other site is dark", trips{far}, trips{silent}, false},
-		{"it is the first to start", trips{silent}, trips{near}, false},
+		{"it is where it is listed", trips{near, near}, trips{far, far}, "placed"},
+		{"it is at the other site", trips{far, silent}, trips{near, near}, "refused"},
+		{"it is there with another", trips{far, far, near}, trips{near, near}, "refused"},
+		{"others are misplaced", trips{near, far}, trips{near, far}, "placed"},
+		{"both sites are in one room", trips{10 * near}, trips{near / 10}, "placed"},
+		{"its own link is slow", trips{far}, trips{far}, "placed"},
+		{"its own site has a long queue", trips{20 * far}, trips{far}, "placed"}, // bug 1101
+		{"the other site is dark", trips{far}, trips{silent}, "unknown"},
+		{"it is the first to start", trips{silent}, trips{near}, "unknown"},
+		{"it is the first of a distant site", trips{silent}, trips{far}, "placed"},
+		{"its site is dark but for another misplaced store", trips{silent, silent, near}, trips{near}, "unknown"},
 	} {
 		self := &cluster.Node{Name: "new", Role: cluster.Store, Location: "a"}
 		config := &cluster.Config{Sites: [2]string{"a", "b"}, Nodes: []*cluster.Node{self}}
@@ -40,25 +43,29 @@ func TestAStoreThatStandsAtTheOtherSiteIsFoundOut(t *testing.T) {
 			}
 		}
 		measure := func(_ context.Context, addr string) time.Duration { return measured[addr] }
-		if _, err := checkLocation(t.Context(), config, self, measure); (err != nil) != c.refused {
-			t.Errorf("if %s: %v", c.what, err)
-		} else if c.refused && !strings.Contains(err.Error(), "congested") { // bug 1101
+		placed, err := Locator{Config: config, Self: self, Measure: measure}.check(t.Context())
+		if (err != nil) != (c.want == "refused") || placed != (c.want == "placed") {
+			t.Errorf("if %s, it is not %s: %v, %v", c.what, c.want, placed, err)
+		} else if err != nil && !strings.Contains(err.Error(), "congested") { // bug 1101
 			t.Errorf("a queue gives the same times as if %s, but the advice is only: %v", c.what, err)
 		}
 	}
 }
 
-// Bug 703.
-func TestAStoreThatStartsWhileASiteIsDarkIsCheckedWhenThatReturns(t *testing.T) {
+// Bug 703. The site at which it is listed is dark for an hour.
+func TestANewStoreTakesNothingUntilItsPlaceIsKnown(t *testing.T) {
 	self := &cluster.Node{Name: "new", Role: cluster.Store, Location: "a"}
 	config := &cluster.Config{Sites: [2]string{"a", "b"}, Nodes: []*cluster.Node{
 		self, {Role: cluster.Store, Location: "a", Addr: "a"}, {Role: cluster.Store, Location: "b", Addr: "b"},
 	}}
-	for _, standsAt := range config.Sites {
+	for _, c := range []struct {
+		standsAt   string
+		used, runs bool
+	}{{"a", false, true}, {"a", true, true}, {"b", false, false}, {"b", true, true}} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
 			measure := func(_ context.Context, addr string) time.Duration {
-				if addr == standsAt {
+				if addr == c.standsAt {
 					return 100 * time.Microsecond
 				} else if time.Since(began) < time.Hour {
 					return 0
@@ -67,10 +74,27 @@ func TestAStoreThatStartsWhileASiteIsDarkIsCheckedWhenThatReturns(t *testing.T) 
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
 			defer cancel()
-			err := InItsPlace(ctx, config, self, measure, func(ctx context.Context) error { <-ctx.Done(); return nil })
-			if (err != nil) != (standsAt == "b") || time.Since(began) < time.Hour {
-				t.Errorf("at %s, it ran for %v: %v", standsAt, time.Since(began), err)
+			ran := false
+			err := Locator{config, self, measure, func() bool { return c.used }, slog.New(slog.DiscardHandler)}.
+				Run(ctx, func(ctx context.Context) error { ran = true; <-ctx.Done(); return nil })
+			if ran != c.runs || (err != nil) != (c.standsAt == "b") || time.Since(began) < time.Hour {
+				t.Errorf("%+v: it ran (%v), and ended after %v: %v", c, ran, time.Since(began), err)
 			}
 		})
+	}
+}
+
+// Bug 703.
+func TestTheNetworksOfItsSitePlaceAStoreWithNoMeasurement(t *testing.T) {
+	config := &cluster.Config{
+		Sites:        [2]string{"a", "b"},
+		SiteNetworks: map[string][]string{"a": {"127.0.0.0/8", "::1/128"}, "b": {"192.0.2.0/24"}},
+	}
+	for _, site := range []string{"a", "b"} {
+		self := &cluster.Node{Name: "new", Role: cluster.Store, Location: site, Addr: "localhost:7000"}
+		placed, err := Locator{Config: config, Self: self}.check(t.Context())
+		if placed != (site == "a") || (err == nil) != placed {
+			t.Errorf("listed at %s: %v, %v", site, placed, err)
+		}
 	}
 }

@@ -2,24 +2,42 @@ package wire
 
 import (
 	"context"
+	"errors"
 	"net"
+	"net/netip"
+	"syscall"
 	"time"
 )
 
 // SameMachine is the RoundTrip to an address of this machine's own.
 const SameMachine time.Duration = -1
 
+// promptRefusal bounds the refusals that count. The kernel does not time them, so a slow one may be a busy process.
+const promptRefusal = time.Millisecond
+
 // RoundTrip is how long the kernel found a TCP handshake with an address to take. A busy process at either end does
-// not lengthen that. It is 0 if nothing answers, or if the system does not say.
+// not lengthen that. A near machine on which nothing listens yet counts too.
+// It is 0 if nothing answers, or if the system does not say.
 func RoundTrip(ctx context.Context, addr string) time.Duration {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-	if err != nil {
-		return 0
+	var local bool
+	var began time.Time
+	dialer := net.Dialer{FallbackDelay: -1, Control: func(_, resolved string, _ syscall.RawConn) error {
+		peer, _ := netip.ParseAddrPort(resolved)
+		local, began = peer.Addr().IsLoopback(), time.Now()
+		return nil
+	}}
+	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	if err == nil {
+		defer conn.Close()
+		local = local || conn.RemoteAddr().(*net.TCPAddr).IP.Equal(conn.LocalAddr().(*net.TCPAddr).IP)
 	}
-	defer conn.Close()
-	peer := conn.RemoteAddr().(*net.TCPAddr).IP
-	if peer.IsLoopback() || peer.Equal(conn.LocalAddr().(*net.TCPAddr).IP) {
+	switch took := time.Since(began); {
+	case local:
 		return SameMachine
+	case err == nil:
+		return kernelRoundTrip(conn.(*net.TCPConn))
+	case errors.Is(err, syscall.ECONNREFUSED) && took < promptRefusal:
+		return took
 	}
-	return kernelRoundTrip(conn.(*net.TCPConn))
+	return 0
 }

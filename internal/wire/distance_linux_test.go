@@ -22,4 +22,8 @@ func TestTheKernelTimesAHandshakeButThisMachineHasNoDistance(t *testing.T) {
 	if trip := RoundTrip(t.Context(), l.Addr().String()); trip != SameMachine {
 		t.Errorf("this machine is %v away", trip)
 	}
+	l.Close()
+	if trip := RoundTrip(t.Context(), l.Addr().String()); trip != SameMachine {
+		t.Errorf("while nothing listens, this machine is %v away", trip)
+	}
 }
