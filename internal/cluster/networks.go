@@ -12,12 +12,12 @@ import (
 func (c *Config) InItsNetworks(store *Node, addresses []netip.Addr) (bool, error) {
 	var outside error
 	for _, address := range addresses {
-		address = address.Unmap()
-		if slices.ContainsFunc(c.networksOf(store.Location), func(p netip.Prefix) bool { return p.Contains(address) }) {
+		has := func(p netip.Prefix) bool { return p.Contains(address.Unmap()) }
+		if slices.ContainsFunc(c.networksOf(store.Location), has) {
 			return true, nil
 		}
 		elsewhere := c.networksOf(c.OtherSite(store.Location))
-		if !address.IsLoopback() || slices.ContainsFunc(elsewhere, func(p netip.Prefix) bool { return p.Contains(address) }) {
+		if !address.IsLoopback() || slices.ContainsFunc(elsewhere, has) {
 			outside = fmt.Errorf("%s is listed at %s, but its address %s is not in that site's site_networks",
 				store.Name, store.Location, address)
 		}
