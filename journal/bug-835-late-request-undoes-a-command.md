@@ -32,7 +32,19 @@ Dating a request by when its connection was opened was weighed, and fails for a 
 **A third case.** A late `switch-build` or `accept-failures` has results committed for good. Without a version they now get 428, once a switch has overruled an earlier switch or an acceptance.
 `TestARequestWithoutAVersionDoesNotUndoASwitchOfBuild` failed before.
 
-**What stays.** A late pause, resumption or undeletion without a version, and a DELETE that is held up for longer than a whole grace. Each has the very bytes of a new request, to which the interface promises success.
-Each shows in `status` or `run list`, and can be undone: the DELETE begins a new grace. A late end or reopening without a version stays too.
+**The rest is dated by its connection.** The argument that a late request cannot be told from a new one looked only at its bytes. A client sends nothing before the TLS handshake ends, and on a used connection nothing before the last answer.
+So a request without a version is given the one that the keeper knew at that moment (`request/version.go`, `watch/commands.go`). Only the keeper's own monotonic clock is read.
 
-`TestALateEndWithoutAVersionDoesNotUndoAReopening` in lab/e2e is expected to fail.
+| Option | Verdict |
+|---|---|
+| Demand a version everywhere | Breaks every plain HTTP program |
+| Send `100 Continue`, and wait for its TCP acknowledgement | Refuses nobody wrongly. But a TCP relay, such as an SSH tunnel, acknowledges for a client that has gone |
+| Accept what arrives within a second of the handshake | A new timer, with a hole of that size |
+| Answer every doubtful request with 307 | curl without `--location` exits 0, with nothing done |
+| Answer every one with 503 | A program with a pooled connection fails whenever somebody else gave the last command |
+| 307 on a used connection, and 503 on a new one | Kept. A new connection meets it only if another command comes at that very moment |
+
+A proxy that ends TLS, and sends a request anew after its client has gone, is a client who gives the command again. The three cases of 428 still guard against that.
+
+The expected failure sent its request on a connection that it opened after the reopening, which is a new command. `TestALateRequestWithoutAVersionUndoesNoLaterCommand` replaces it.
+That holds up five commands, at both sites, on new and used connections, and hides the hang-up. It failed before. `TestPlainRequestsInTurnAtBothSitesAreAllCarriedOut` checks the other side.

@@ -1,12 +1,14 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 )
@@ -16,6 +18,16 @@ import (
 type Connection struct {
 	closed atomic.Bool
 	caller atomic.Pointer[tls.ConnectionState]
+
+	accepted time.Time
+	answered time.Time // when the last answer was begun; kept only for HTTP/1, whose requests take turns
+}
+
+// SentAfter is a time before which a request cannot have been sent: a client awaits the TLS handshake, and then each
+// answer. reused says that there has been such an answer.
+func SentAfter(r *http.Request) (_ time.Time, reused bool) {
+	c := ConnectionOf(r.Context())
+	return cmp.Or(c.answered, c.accepted), !c.answered.IsZero()
 }
 
 // Credentials is what a node that called on this connection showed, also once it has closed.
@@ -38,7 +50,7 @@ func ConnectionOf(ctx context.Context) *Connection {
 type connections struct{ byConn sync.Map }
 
 func (s *connections) begin(ctx context.Context, conn net.Conn) context.Context {
-	c := new(Connection)
+	c := &Connection{accepted: time.Now()}
 	s.byConn.Store(conn, c)
 	ctx = context.WithValue(visitorUnder(conn).context(ctx), connKey{}, conn)
 	return context.WithValue(ctx, connectionKey{}, c)

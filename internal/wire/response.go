@@ -102,15 +102,22 @@ func (r *response) refuse(req *http.Request, err error) {
 	}
 }
 
+// begin notes that the status is about to be sent.
+func (r *response) begin() {
+	if !r.begun.Swap(true) && r.http1 {
+		ConnectionOf(r.request.Context()).answered = time.Now()
+	}
+}
+
 func (r *response) WriteHeader(status int) {
 	if status >= http.StatusOK {
-		r.begun.Store(true)
+		r.begin()
 	}
 	r.ResponseWriter.WriteHeader(status)
 }
 
 func (r *response) Write(p []byte) (written int, err error) {
-	r.begun.Store(true)
+	r.begin()
 	r.conn.Hold()
 	for written < len(p) && err == nil {
 		n, wait := r.meter.take(min(len(p)-written, writeStep))
@@ -144,7 +151,7 @@ func (r *response) pause(wait time.Duration) error {
 
 // FlushError serves http.ResponseController.
 func (r *response) FlushError() error {
-	r.begun.Store(true)
+	r.begin()
 	r.dog.add(1)
 	defer r.dog.add(-1)
 	return r.control.Flush()

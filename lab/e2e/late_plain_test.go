@@ -1,24 +1,85 @@
 package e2e
 
 import (
+	"bufio"
+	"crypto/tls"
 	"net/http"
+	"strings"
 	"testing"
+
+	"github.com/halcyon-daq/butterfly/client"
 )
 
-// Bug 835. It is expected to fail, and then skips itself.
-func TestALateEndWithoutAVersionDoesNotUndoAReopening(t *testing.T) {
+// holdUp connects to a keeper, and is answered some times. Its next request is held up until deliver is called.
+func (o outsider) holdUp(keeper string, answers int, method, path, body string) (deliver func() (status int)) {
+	config := o.http.Transport.(*http.Transport).TLSClientConfig.Clone()
+	config.NextProtos = nil
+	conn := must(tls.Dial("tcp", strings.TrimPrefix(keeper, "https://"), config))
+	o.t.Cleanup(func() { conn.Close() })
+	from := bufio.NewReader(conn)
+	ask := func(method, path, body string) int {
+		req := must(http.NewRequest(method, keeper+"/v1/runs/1"+path, strings.NewReader(body)))
+		req.Header.Set("Authorization", "Bearer "+o.bearer)
+		must(0, req.Write(conn))
+		resp := must(http.ReadResponse(from, req))
+		defer resp.Body.Close()
+		return resp.StatusCode
+	}
+	for range answers {
+		ask(http.MethodGet, "", "")
+	}
+	return func() int { return ask(method, path, body) }
+}
+
+// Bug 835. The keeper does not see the client hang up.
+func TestALateRequestWithoutAVersionUndoesNoLaterCommand(t *testing.T) {
 	s := newOperator(t, leanShape())
 	o := s.outsider()
 	s.take(1, 2)
-	s.plainEnd(1, 2, http.StatusOK)
-	s.expect(0, "run reopen 1")
+	s.atBothSites(0, "gaps 1", "all 4 frames")
+	run := func() client.Run { return must(s.client.Run(t.Context(), 1)) }
+	paused := func() bool { return run().Passes[0].State == client.Paused }
 
-	// An earlier attempt at that end was held up on its way.
-	status, answer := o.ask(http.MethodPost, o.keepers()[0]+"/v1/runs/1/end", []byte(`{"frames": 2}`))
-	if must(s.client.Run(t.Context(), 1)).Ended {
-		t.Skipf("expected to fail: the late end got %d, and undid the reopening", status)
+	for _, c := range []struct {
+		path, body, twin, later string
+		stands                  func() bool
+	}{
+		{"/passes/prompt/resume", "", "pass resume 1 prompt", "pass pause 1 prompt", paused},
+		{"/passes/prompt/pause", "", "pass pause 1 prompt", "pass resume 1 prompt", func() bool { return !paused() }},
+		{"/end", `{"frames": 2}`, "run end 1 --frames 2", "run reopen 1", func() bool { return !run().Ended }},
+		{"/reopen", "", "run reopen 1", "run end 1 --frames 2", func() bool { return run().Ended }},
+		{"/undelete", "", "run undelete 1", "run delete 1 --force", func() bool { return !run().Deleted.IsZero() }},
+	} {
+		var late []func() int
+		for _, keeper := range o.keepers() {
+			for answers := range 2 {
+				late = append(late, o.holdUp(keeper, answers, http.MethodPost, c.path, c.body))
+			}
+		}
+		s.expect(0, c.twin)
+		s.expect(0, c.later)
+		for _, deliver := range late {
+			if status := deliver(); status/100 == 2 || !c.stands() {
+				t.Errorf("a late %s got %d after `%s`", c.path, status, c.later)
+			}
+		}
 	}
-	if status/100 != 4 {
-		t.Errorf("the late end got %d: %s", status, answer)
+}
+
+// One client keeps its connections, and the other makes a new one for each request, as curl does.
+func TestPlainRequestsInTurnAtBothSitesAreAllCarriedOut(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.take(1, 2)
+	s.atBothSites(0, "gaps 1", "all 4 frames")
+	for _, likeCurl := range []bool{false, true} {
+		o := s.outsider()
+		o.http.Transport.(*http.Transport).DisableKeepAlives = likeCurl
+		for i := range 20 {
+			path := []string{"passes/prompt/pause", "passes/prompt/resume", "end", "reopen"}[i%4]
+			url := o.keepers()[i%2] + "/v1/runs/1/" + path
+			if status, answer := o.ask(http.MethodPost, url, []byte(`{"frames": 2}`)); status != http.StatusOK {
+				t.Errorf("%s got %d: %s", path, status, answer)
+			}
+		}
 	}
 }

@@ -27,6 +27,9 @@ type View struct {
 	// Agreed, if it is set, picks those of some frames that the two sites are known to have with the same bytes. Inventories have only their names.
 	Agreed func(frame.Series, frame.Set) frame.Set
 
+	// RecordChanged, if it is set, is shown each later copy of a run's record.
+	RecordChanged func(run uint64, record inventory.RunRecord)
+
 	// OwnFile is the digest of the keeper's own cluster file.
 	OwnFile string
 
@@ -208,6 +211,9 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	latest := r.latest.Merge(record)
 	if latest.Equal(r.latest) {
 		return
+	}
+	if v.RecordChanged != nil {
+		v.RecordChanged(id, latest)
 	}
 	merged := latest.Expected()
 	forked := merged.Forked != r.record.Forked

@@ -78,7 +78,7 @@ func (a *API) serve(pattern string, scope auth.Scope, on watch.Basis, behind che
 		if err := cmp.Or(err, checkFlags(r.URL.Query())); err != nil {
 			return wire.Errorf(http.StatusBadRequest, "%w", err)
 		}
-		if _, err := request.PremiseOf(r); err != nil {
+		if _, err := request.ParsePremise(r); err != nil {
 			return err
 		}
 		if err := a.watch.AwaitHeard(r.Context(), on); err != nil {

@@ -138,7 +138,7 @@ func (m *Manager) commandControl(
 	w http.ResponseWriter, r *http.Request, t request.Target, change func(*results.Control),
 ) error {
 	version := func() uint64 { return m.db.Control(t.Run, t.Pass).Commands }
-	p, err := request.LedgerPremise(w, r, m.db, version)
+	p, err := request.LedgerPremise(w, r, m.watch, watch.ControlOf(t.Run, t.Pass), m.db, version)
 	if err != nil {
 		return err
 	}
@@ -146,14 +146,14 @@ func (m *Manager) commandControl(
 	err = m.changeControl(r.Context(), t, func(c *results.Control) {
 		next := *c
 		change(&next)
-		holds := p.HoldsAt(c.Commands) && (p != request.Unconditional || !mayBeLateTwin(*c, next))
+		holds := p.HoldsAt(c.Commands) && (!p.Implied || !mayBeLateTwin(*c, next))
 		if overtaken = !holds && next != *c; holds {
 			*c = next
 			c.Commands++
 		}
 	})
 	if err == nil && overtaken {
-		return p.Refuse(w, version())
+		return p.Refuse(w, r, version())
 	}
 	return err
 }

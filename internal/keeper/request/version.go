@@ -1,12 +1,12 @@
 package request
 
 import (
-	"math"
 	"net/http"
 	"strconv"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -14,22 +14,33 @@ import (
 // somebody has given the opposite command. So a request that can undo another names the version of what it changes: a
 // run's end, its deletion or a pass's control. If that has a later version by now, the request changes nothing. It
 // succeeds if it had nothing to change.
+//
+// A request that names no version is given the one that the keeper knew when it last spoke on that connection, since
+// the request was sent after that. If that is out of date, a client who is still there is told to repeat the request.
 
-// A Premise is the version that a request names in client.VersionHeader.
+// A Premise is the version that a request means to change.
 type Premise struct {
 	Asks    bool // it names none yet, and asks for one
+	Implied bool // it has no client.VersionHeader
 	version uint64
 }
 
-// Unconditional is the premise of a request without the header.
-var Unconditional = Premise{version: math.MaxUint64}
+// PremiseOf is the premise of a request that changes a subject.
+func PremiseOf(r *http.Request, heard *watch.Watcher, subject watch.Subject) (Premise, error) {
+	p, err := ParsePremise(r)
+	if p.Implied {
+		sent, _ := wire.SentAfter(r)
+		p.version = heard.VersionAt(subject, sent)
+	}
+	return p, err
+}
 
-// PremiseOf reads a request's premise.
-func PremiseOf(r *http.Request) (Premise, error) {
+// ParsePremise reads a request's client.VersionHeader.
+func ParsePremise(r *http.Request) (Premise, error) {
 	const maxDigits = 19
 	switch text := r.Header.Get(client.VersionHeader); {
 	case r.Header.Values(client.VersionHeader) == nil:
-		return Unconditional, nil
+		return Premise{Implied: true}, nil
 	case text == client.AskVersion:
 		return Premise{Asks: true}, nil
 	default:
@@ -46,9 +57,12 @@ func PremiseOf(r *http.Request) (Premise, error) {
 func (p Premise) HoldsAt(version uint64) bool { return !p.Asks && version <= p.version }
 
 // Refuse answers a request whose premise does not hold, and tells it the version.
-func (p Premise) Refuse(w http.ResponseWriter, version uint64) error {
+func (p Premise) Refuse(w http.ResponseWriter, r *http.Request, version uint64) error {
 	w.Header().Set(client.VersionHeader, strconv.FormatUint(version, 10))
-	if p == Unconditional {
+	if p.Implied && !p.HoldsAt(version) {
+		return askToRepeat(w, r)
+	}
+	if p.Implied {
 		return wire.Errorf(http.StatusPreconditionRequired, "this would undo a recent command, and may be older than "+
 			"it: if it is still wanted, repeat the request with %s: %d", client.VersionHeader, version)
 	}
@@ -61,15 +75,31 @@ func (p Premise) Refuse(w http.ResponseWriter, version uint64) error {
 			"again if it is still wanted")
 }
 
-// LedgerPremise is premiseOf for a change to the ledger. It answers a request that asks, with a version that is up to
+// askToRepeat answers a request that may be older than the last command. On a connection that lay idle it is most
+// likely new, and HTTP libraries follow a redirect unasked. On a new one it is refused, since curl would take a
+// redirect for a success.
+func askToRepeat(w http.ResponseWriter, r *http.Request) error {
+	status := http.StatusServiceUnavailable
+	if _, reused := wire.SentAfter(r); reused {
+		status = http.StatusTemporaryRedirect
+		w.Header().Set("Location", r.URL.RequestURI())
+	}
+	return wire.Errorf(status, "nothing was changed, since this request may be older than a command that it would "+
+		"undo: repeat it if it is still wanted")
+}
+
+// LedgerPremise is PremiseOf for a change to the ledger. It answers a request that asks, with a version that is up to
 // date.
-func LedgerPremise(w http.ResponseWriter, r *http.Request, db *resultdb.DB, version func() uint64) (Premise, error) {
-	p, err := PremiseOf(r)
+func LedgerPremise(
+	w http.ResponseWriter, r *http.Request, heard *watch.Watcher, subject watch.Subject,
+	db *resultdb.DB, version func() uint64,
+) (Premise, error) {
+	p, err := PremiseOf(r, heard, subject)
 	if err != nil || !p.Asks {
 		return p, err
 	}
 	if err := db.CatchUp(r.Context()); err != nil {
 		return p, wire.Errorf(http.StatusServiceUnavailable, "this request needs the ledger's majority: %v", err)
 	}
-	return p, p.Refuse(w, version())
+	return p, p.Refuse(w, r, version())
 }

@@ -27,7 +27,7 @@ func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Ta
 	if err != nil {
 		return err
 	}
-	p, err := request.LedgerPremise(w, r, m.db, func() uint64 { return m.purger.Version(t.Run) })
+	p, err := m.deletionPremise(w, r, t.Run)
 	if err != nil {
 		return err
 	}
@@ -201,7 +201,7 @@ func (m *Manager) UndeleteRun(w http.ResponseWriter, r *http.Request, t request.
 	if _, err := m.progress.Summary(t.Run); err != nil {
 		return err
 	}
-	p, err := request.LedgerPremise(w, r, m.db, func() uint64 { return m.purger.Version(t.Run) })
+	p, err := m.deletionPremise(w, r, t.Run)
 	if err != nil {
 		return err
 	}
@@ -218,6 +218,11 @@ func (m *Manager) UndeleteRun(w http.ResponseWriter, r *http.Request, t request.
 	return m.GetRun(w, r, t)
 }
 
+func (m *Manager) deletionPremise(w http.ResponseWriter, r *http.Request, run uint64) (request.Premise, error) {
+	version := func() uint64 { return m.purger.Version(run) }
+	return request.LedgerPremise(w, r, m.watch, watch.DeletionOf(run), m.db, version)
+}
+
 // commandDeletion is changeDeletion for a client's request. One that is out of date takes an empty step, as a repeat
 // does.
 func (m *Manager) commandDeletion(
@@ -228,7 +233,7 @@ func (m *Manager) commandDeletion(
 	checked := func(d *inventory.Deletion, guardians results.Guardians) {
 		next, holds := *d, p.HoldsAt(uint64(d.Step))
 		// Without a version, this may be the late twin of the very request that was undone.
-		if p == request.Unconditional && d.UndoneWithinGrace(clock.Now()) {
+		if p.Implied && d.UndoneWithinGrace(clock.Now()) {
 			holds = false
 		}
 		step(&next, guardians)
@@ -238,7 +243,7 @@ func (m *Manager) commandDeletion(
 	}
 	err := m.purger.Change(r.Context(), run, sender(r), r.Method != http.MethodDelete, checked)
 	if err == nil && overtaken {
-		return p.Refuse(w, m.purger.Version(run))
+		return p.Refuse(w, r, m.purger.Version(run))
 	}
 	return err
 }

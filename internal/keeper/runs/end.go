@@ -86,15 +86,15 @@ func (m *Manager) answer(w http.ResponseWriter, r *http.Request, id uint64, queu
 func (m *Manager) changeEnd(
 	w http.ResponseWriter, r *http.Request, run uint64, record, next inventory.RunRecord,
 ) (inventory.RunRecord, error) {
-	p, err := request.PremiseOf(r)
+	p, err := request.PremiseOf(r, m.watch, watch.EndOf(run))
 	holds, changes := p.HoldsAt(record.EndVersion), next.Ended != record.Ended || next.Frames != record.Frames
 	switch {
 	case err != nil:
 		return record, err
-	case r.Context().Err() != nil: // this is all that guards a request with no version
+	case r.Context().Err() != nil:
 		return record, wire.Errorf(http.StatusServiceUnavailable, "the client has hung up")
-	case p.Asks, changes && (!holds || p == request.Unconditional && m.repeatsAMistake(run, record, next)):
-		return record, p.Refuse(w, record.EndVersion)
+	case p.Asks, changes && (!holds || p.Implied && m.repeatsAMistake(run, record, next)):
+		return record, p.Refuse(w, r, record.EndVersion)
 	case !holds:
 		return record, nil
 	case m.lossesWouldReturn(run, next):

@@ -34,7 +34,10 @@ func (w *Watcher) Change(apply func()) {
 }
 
 // ResultsChanged notes that a series' results, claims or pass have changed. It does not wait for the view's lock.
-func (w *Watcher) ResultsChanged(name frame.Series) { w.news.postResults(name) }
+func (w *Watcher) ResultsChanged(name frame.Series) {
+	w.hearCommands(name)
+	w.news.postResults(name)
+}
 
 // HearResults tells the view of runs' records, and which outputs to expect. The caller holds the view's lock.
 func (w *Watcher) HearResults() {

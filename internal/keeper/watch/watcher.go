@@ -27,6 +27,7 @@ type Watcher struct {
 	db        *resultdb.DB
 	listeners Listeners
 	news      news
+	commands  commands
 	paging    chan struct{} // a semaphore; see maxPaging
 
 	// These are changed under the view's lock, and read without it.
@@ -85,6 +86,7 @@ func New(life context.Context, n *node.Node) *Watcher {
 		dividesApart: map[string]bool{},
 		reachedAlike: now, awake: now, ticked: now,
 	}
+	w.commands.latest, w.View.RecordChanged = map[Subject]heardVersion{}, w.commands.hearRun
 	w.setMap(time.Time{}, n.Config.Now())
 	w.keepers.Store(&[]*cluster.Node{n.Self})
 	w.shares.Store(&[]bool{true})
