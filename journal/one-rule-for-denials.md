@@ -11,7 +11,7 @@ A 404 and a listing believed a buffer that had lost its disk (840). `TestABuffer
 |---|---|
 | It started before the run was opened, by the clocks | Clocks may be wrong, and frames may come before the opening |
 | The keeper has heard every store since the buffer started | Right, but a keeper that restarts beside a dark site forgets it |
-| The run's number is above all that both sites knew of when the buffer started | Kept. Alone, it makes a buffer that restarts during a run no witness to it for good |
+| The run's number is above all that both sites knew of when the buffer started | Kept at first, and then removed: see [bug 822](bug-822-loss-beside-a-silent-store.md) |
 | The buffer asks for the history again, from a keeper that has heard every store since the buffer started | Kept. It then knows of all that its earlier lives passed on, and any keeper can rely on it |
 
 A deleted run has no records to tell. There a buffer goes by its own count of takings, and only for runs that began after it did.
@@ -21,8 +21,6 @@ A listing fails only if a site's records are out of reach, and this keeper has n
 
 **What it costs.** While a standby is silent, its streams' gaps stay `unknown`, and a frame that was never sent gets 503. Frames that exist, and their results, wait for nobody. A destroyed frame gets 503 in place of 404 while any store is silent.
 
-**What it leaves.** A store may be syncing a frame from a buffer's earlier life just as it answers. If it falls silent within that second, and the buffer has lost its disk, the frame can be called `never_received` until the store returns.
-
 **Tests that changed.** The script for bug 822 called any loss record beside a silent store a failure. Its buffer ran throughout, which is now proof, and is what bug 866 asked for. `TestBesideASilentStoreOnlyWitnessesCanDenyAFrame` has both cases.
 The simulation's judge had an excuse for bug 822, which is gone.
 
@@ -31,5 +29,5 @@ A stream that the run never had needs no store's denial.
 
 **Not covered.** A buffer stays a witness when a new map gives it back a stream, although it has not asked for that stream's history.
 
-**Tests that are expected to fail.** `TestAFrameThatAStoreWasSyncingIsNotCalledLost` shows what is left of bug 822. `TestOneDeadBufferHoldsNothingUp` in lab/e2e shows bug 1366,
+**Tests that are expected to fail.** `TestOneDeadBufferHoldsNothingUp` in lab/e2e shows bug 1366,
 and that a gap holds up its run while its standby is dead (bug 1364), or the next run's calibration while its own buffer is (bug 972).

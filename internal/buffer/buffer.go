@@ -54,9 +54,9 @@ type buffer struct {
 
 	// recalled is closed once a keeper has said what became of earlier frames, or has had its chance.
 	recalled chan struct{}
-	// witness says for which runs the buffer knows of all that has passed through it, and witnessSinceStart
-	// for which it knows that with no records, because they began after it did. See recall.
-	witness, witnessSinceStart atomic.Pointer[inventory.Witness]
+	witness  atomic.Pointer[inventory.Witness]
+	// newRuns is above every run that an earlier life took frames of. It is set before the witness KnowsAll.
+	newRuns atomic.Uint64
 
 	door door
 	// relayedSums has the latest frames that were relayed, of which the disk knows nothing.
@@ -100,7 +100,6 @@ func Run(ctx context.Context, n *node.Node) error {
 	b.deletedSums = assert.Must(lru.New[frame.Key, frame.Sum](relaysRemembered))
 	b.firstCopies.waiting = map[frame.Key][]chan struct{}{}
 	b.witness.Store(&inventory.Witness{})
-	b.witnessSinceStart.Store(&inventory.Witness{})
 	b.stoodIn = map[string]time.Time{}
 	b.metrics = newMetrics(b)
 	_, diskChanged := h.Hello()

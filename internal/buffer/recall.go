@@ -16,22 +16,22 @@ import (
 )
 
 // recall asks the keepers what became of the earlier frames of this buffer's streams. The disk cannot say: it may be
-// empty or old, and look no different. That makes the buffer a witness, first to the runs to come and then to all.
+// empty or old, and look no different. That makes the buffer a witness.
 func (b *buffer) recall(ctx context.Context) {
 	started, done := time.Now(), sync.OnceFunc(func() { close(b.recalled) })
 	defer time.AfterFunc(askFor, done).Stop()
 	var sites sync.WaitGroup
-	var newRuns [2]uint64
-	for i, site := range b.Config.Sites {
-		sites.Go(func() { newRuns[i] = b.recallFrom(ctx, b.Config.Select(site, cluster.Keeper), time.Time{}) })
+	for _, site := range b.Config.Sites {
+		sites.Go(func() { b.recallFrom(ctx, b.Config.Select(site, cluster.Keeper), time.Time{}) })
 	}
 	sites.Wait()
-	b.witness.Store(&inventory.Witness{Informed: ctx.Err() == nil, FromRun: max(newRuns[0], newRuns[1])})
-	b.witnessSinceStart.Store(b.witness.Load())
+	b.witness.Store(&inventory.Witness{Informed: ctx.Err() == nil})
 	done()
 
-	b.recallFrom(ctx, b.Config.Select("", cluster.Keeper), started)
-	b.witness.Store(&inventory.Witness{Informed: ctx.Err() == nil})
+	b.newRuns.Store(b.recallFrom(ctx, b.Config.Select("", cluster.Keeper), started))
+	if ctx.Err() == nil {
+		b.witness.Store(&inventory.Witness{Informed: true, KnowsAll: true})
+	}
 }
 
 // recallFrom learns the history from any of some keepers, and returns a number above all of its runs.
@@ -63,11 +63,12 @@ func (b *buffer) recallFrom(ctx context.Context, keepers []*cluster.Node, since 
 // neverCame reports whether the buffer can prove that no store has had a frame from it. In a deleted run, that
 // leaves out what the deletion saw.
 func (b *buffer) neverCame(key frame.Key) bool {
-	run, record, witness := b.storage.Run(key.Run), b.storage.Record(key.Series()), b.witness.Load()
+	witness := b.witness.Load().KnowsAll // read first, since the records come before it
+	run, record := b.storage.Run(key.Run), b.storage.Record(key.Series())
 	if run.Deleted() { // it has no records, so only what this process remembers counts
-		witness, record = b.witnessSinceStart.Load(), inventory.Record{}
+		witness, record = witness && key.Run >= b.newRuns.Load(), inventory.Record{}
 	}
-	if !witness.Covers(key.Run) || !slices.Contains(*b.streams.Load(), key.Stream) ||
+	if !witness || !slices.Contains(*b.streams.Load(), key.Stream) ||
 		record.Seen.Has(key.N) || record.Lost(inventory.BufferFailed).Has(key.N) {
 		return false
 	}

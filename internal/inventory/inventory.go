@@ -11,6 +11,7 @@ import (
 	"container/list"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -73,7 +74,9 @@ type Gauges struct {
 	// Arriving is the frames that the detector is sending now. They are not gaps.
 	Arriving []frame.Key
 	// Taking counts the copies that a store has been asked for, and has not yet finished.
-	Taking int
+	// TakingFor is how long it has been busy with the oldest.
+	Taking    int
+	TakingFor time.Duration
 	// Disks counts the machine's disks. DisksOut are those out of service: Used and Capacity
 	// leave them out, and the inventory calls their frames Offline.
 	Disks    int

@@ -276,11 +276,15 @@ func (s *store) digests(_ context.Context, _ wire.Peer, req protocol.Selections)
 func (s *store) gauges() inventory.Gauges {
 	s.mu.Lock()
 	taking := len(s.taking) + int(s.writing.Load()) // first, so that a copy which ends meanwhile is in either figure
+	var takingFor time.Duration
+	for _, t := range s.taking {
+		takingFor = max(takingFor, time.Since(t.began))
+	}
 	s.mu.Unlock()
 	used, free := s.storage.Disk.Usage()
 	return inventory.Gauges{
 		Used: used, Capacity: used + free, Live: s.receiver.live.Load(), Backfill: s.receiver.backfill.Load(),
-		Unenlisted: s.enlisted() == nil, Taking: taking,
+		Unenlisted: s.enlisted() == nil, Taking: taking, TakingFor: takingFor,
 	}
 }
 

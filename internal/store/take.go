@@ -85,6 +85,7 @@ func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequ
 // A turn is the right to fetch a key.
 type turn struct {
 	done  chan struct{}
+	began time.Time
 	first link.Rank // that of the request which fetches
 	// The rest is guarded by store.mu.
 	askers   [link.Ranks]int // how many are waiting for the copy, by the rank that they asked for
@@ -124,7 +125,7 @@ func (s *store) awaitTurn(ctx context.Context, req protocol.TakeRequest) (*turn,
 		s.mu.Lock()
 		t, busy := s.taking[req.Key]
 		if !busy {
-			t = &turn{done: make(chan struct{}), first: req.Rank}
+			t = &turn{done: make(chan struct{}), began: time.Now(), first: req.Rank}
 			s.taking[req.Key] = t
 		}
 		if in := t.incoming; in != nil && in.nearby == nil && s.isNeighbour(req.From) {

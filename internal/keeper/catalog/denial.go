@@ -14,7 +14,7 @@ import (
 // have it has said that it does not. Silence is no answer, however long it lasts.
 //
 // Those machines are the buffers that may have taken it, and every store. But every frame enters through a buffer.
-// So if those buffers are witnesses to its run, and none has ever had it, the stores need not be asked.
+// So if those buffers are witnesses, and none has ever had it, the stores need not be asked.
 
 // Deniers lists the stores and the buffers that must deny a frame or an output. neverCame says that its buffers are
 // witnesses, and have never had it. Nothing can be denied unless known is true: some machine may be missing here.
@@ -48,7 +48,7 @@ func (v *View) neverCame(s *series, frames frame.Set) frame.Set {
 	}
 	for _, b := range v.MayHaveTaken(s.name) {
 		// A buffer is told the history only of the streams that it takes now.
-		if !b.Gauges.Witness.Covers(s.name.Run) || !slices.Contains(v.Takers(s.name.Stream), b) {
+		if !b.Gauges.Witness.KnowsAll || !slices.Contains(v.Takers(s.name.Stream), b) {
 			return nil
 		}
 	}
@@ -67,9 +67,10 @@ func answeredBy(now time.Time, machines []*Source) time.Time {
 	return now
 }
 
-// HeardStoresSince reports whether every store has listed all that it has, in answer to a question sent since a time.
+// HeardStoresSince reports whether every store has listed all that it had, or had begun to take, by a time.
 func (v *View) HeardStoresSince(since time.Time) bool {
-	return v.Outdated() == nil && answeredBy(since, v.stores()).Equal(since)
+	unheard := func(s *Source) bool { return s.listedUpTo.Before(since) }
+	return v.Outdated() == nil && !slices.ContainsFunc(v.stores(), unheard)
 }
 
 // refusedForGood is the frames that a buffer has refused, and that no other can have taken. Where there is a standby,

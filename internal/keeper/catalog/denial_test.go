@@ -3,13 +3,14 @@ package catalog
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
-var witnessToAll = inventory.Gauges{Witness: inventory.Witness{Informed: true}}
+var witnessToAll = inventory.Gauges{Witness: inventory.Witness{Informed: true, KnowsAll: true}}
 
 // withStandby is a scene in which the stream has a standby, and both buffers are witnesses.
 func withStandby(t *testing.T) *scene {
@@ -30,7 +31,7 @@ func (s *scene) records(node string, reason inventory.Reason, frames ...uint32) 
 // Bugs 822 and 866. The store is silent for longer than its grace.
 func TestBesideASilentStoreOnlyWitnessesCanDenyAFrame(t *testing.T) {
 	const lost, unknown = "known 2, 0 lost never_received, 1 buffered", "known 2, 0 unknown, 1 buffered"
-	restarted := inventory.Gauges{Witness: inventory.Witness{Informed: true, FromRun: stream.Run + 1}}
+	restarted := inventory.Gauges{Witness: inventory.Witness{Informed: true}}
 	for name, test := range map[string]struct {
 		change func(*scene)
 		want   string
@@ -83,5 +84,29 @@ func TestNoStoreNeedDenyAMistypedStream(t *testing.T) {
 	s.hear()
 	if stores, _, _ := s.Deniers(frame.Series{Run: stream.Run, Stream: "typo"}, true); len(stores) > 0 {
 		t.Errorf("%d stores must answer", len(stores))
+	}
+}
+
+// Bug 822. The store has read frame 0 from the buffer's earlier life, and answers before its sync ends.
+func TestAFrameThatAStoreWasSyncingIsNotCalledLost(t *testing.T) {
+	s := newScene(t)
+	s.hear()
+	s.wipe("buffer")
+	restarted := s.now
+	s.gauges = map[string]inventory.Gauges{"c0": {Taking: 1, TakingFor: 1100 * time.Millisecond}}
+	s.hear()
+	s.gauges["buffer"] = inventory.Gauges{
+		Witness: inventory.Witness{Informed: true, KnowsAll: s.HeardStoresSince(restarted)},
+	}
+	s.has("c0", frame.Primary, 0)
+	s.boots["c0"] = 0
+	s.has("buffer", frame.Pinned, 1)
+	s.after(30, "known 2, 0 unknown, 1 buffered")
+
+	s.boots["c0"], s.gauges["c0"] = 1, inventory.Gauges{Taking: 1, TakingFor: time.Second}
+	s.has("r0", frame.Primary, 0)
+	s.after(5, "known 2, 1 buffered")
+	if !s.HeardStoresSince(restarted) {
+		t.Error("a copy that began later keeps the buffer from becoming a witness")
 	}
 }

@@ -87,7 +87,7 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 	from.hearMap(asked, u)
 	from.Asked, from.tried, from.Gauges = asked, asked, u.Gauges
 	if !u.Gauges.Unread {
-		from.askedInFull = asked
+		from.askedInFull, from.listedUpTo = asked, asked.Add(-u.Gauges.TakingFor)
 	}
 	if u.Gauges.Witness.Informed {
 		from.askedInformed = asked

@@ -76,6 +76,8 @@ type Source struct {
 	Asked time.Time
 	// askedInFull is as Asked, for its last answer with no disk unread.
 	askedInFull time.Time
+	// listedUpTo is as askedInFull, but no later than the start of any copy that the store had not finished.
+	listedUpTo time.Time
 	// askedInformed is as Asked, for a buffer's last answer, in any life, as one that both sites had informed.
 	askedInformed time.Time
 
