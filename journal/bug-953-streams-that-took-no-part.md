@@ -15,4 +15,14 @@
 
 **Bug 1383.** Tasks first took the numbers after a left-out stream's latest frame for `not_in_run` too. While that stream went on sending, every task was committed without its inputs. They now wait until the run has settled. The end alone would not do, since it can overtake the news of the last frames.
 
-**Bug 1384 is open.** A run settles although the buffer of a stream that it left out is silent, and may have frames. Waiting would keep every run of one subdetector open while the others are switched off. If the buffer returns, its frames join the run. `TestARunDoesNotSettleWithoutTheFramesOfAStreamThatItLeftOut` is expected to fail.
+**Bug 1384.** A run settled although the buffer of a stream that it left out was silent, and had frames.
+
+| Option | Verdict |
+|---|---|
+| Buffers refuse a stream that was left out | A slip in `--streams` would lose raw data, and a cut-off buffer would not know |
+| Such frames are kept, but are no part of the run | The same slip would leave them unprocessed for good |
+| Pass over a buffer that was silent before the run began | It may be cut off, and taking frames |
+| Wait until those buffers answer with the end in their records | Kept (`catalog/rollcall.go`). It is [the one rule for denials](one-rule-for-denials.md), and needs no clock |
+
+The cost is that a run of one subdetector does not settle while another's buffer is switched off. Its results are not delayed, and `wait` names the machine. A run of all streams asks nobody.
+`TestARunDoesNotSettleWithoutTheFramesOfAStreamThatItLeftOut` failed before.

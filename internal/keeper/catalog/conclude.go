@@ -51,6 +51,7 @@ func earlier(a, b time.Time) time.Time {
 func (v *View) Conclude(now, wall time.Time) {
 	v.review()
 	v.passTime(now)
+	v.continueRollCalls()
 	answered := v.upStoresAnswered(now)
 	catchingUp := slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.Up && !s.CaughtUp })
 	v.recorded = catchingUp && len(v.queue) == 0

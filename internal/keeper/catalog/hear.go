@@ -74,7 +74,7 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 	for _, entry := range u.Entries {
 		v.hearEntry(asked, from, entry)
 	}
-	if u.More {
+	if from.paging = u.More; u.More {
 		return
 	}
 	if from.stale > 0 {

@@ -7,7 +7,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
-// Bug 1384. It is expected to fail, and then skips itself.
+// Bug 1384.
 func TestARunDoesNotSettleWithoutTheFramesOfAStreamThatItLeftOut(t *testing.T) {
 	s := newScene(t)
 	s.has("buffer", frame.Pinned, 0)
@@ -29,6 +29,15 @@ func TestARunDoesNotSettleWithoutTheFramesOfAStreamThatItLeftOut(t *testing.T) {
 	s.boots["buffer"] = 1
 	s.after(1, "known 1, 0 buffered")
 	if settledInSilence {
-		t.Skip("expected to fail: the run settled while a silent buffer had one of its frames")
+		t.Error("the run settled while a silent buffer had one of its frames")
+	}
+
+	s.has("r0", frame.Primary, 0)
+	s.has("c0", frame.Primary, 0)
+	for _, machine := range s.nodes {
+		machine.Merge(inventory.Records{Runs: map[uint64]inventory.RunRecord{1: s.RunCopy(1)}})
+	}
+	if s.after(4, "known 1"); !s.Settled(1) {
+		t.Errorf("the run still waits for %q", s.Awaited(1))
 	}
 }

@@ -200,7 +200,8 @@ func (s *Summary) settledPrefix() uint32 { return s.Saved.Union(s.Lost).Union(s.
 // Settled reports whether a run has ended, with every frame saved or lost.
 func (v *View) Settled(run uint64) bool {
 	record, _ := v.Run(run)
-	return record.Ended && !slices.ContainsFunc(v.Series(run, ""), func(s frame.Series) bool { return !v.Summary(s).Settled() })
+	unsettled := func(s frame.Series) bool { return !v.Summary(s).Settled() }
+	return record.Ended && v.Awaited(run) == "" && !slices.ContainsFunc(v.Series(run, ""), unsettled)
 }
 
 // Heard is when the buffer that has been silent longest was last asked and

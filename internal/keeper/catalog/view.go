@@ -95,6 +95,9 @@ type Source struct {
 
 	unreadable []inventory.SeriesFrames
 
+	// paging says that only a part of its last answer has been heard.
+	paging bool
+
 	boot  uint64    // of the life that it last spoke in
 	tried time.Time // as Asked, answered or not
 	down  time.Time // since when it has not answered
@@ -127,7 +130,8 @@ type run struct {
 	// undated is when a frame was last heard of in a machine's first answer, which does not say when it came.
 	undated time.Time
 	// filled is when a frame that had a loss record was last heard of for the first time, after the run's end.
-	filled time.Time
+	filled   time.Time
+	rollCall rollCall
 	// debt is as it was last worked out; see Debt.
 	debt        Debt
 	debtVersion uint64
@@ -219,6 +223,7 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	}
 	merged := latest.Expected()
 	forked := merged.Forked != r.record.Forked
+	endChanged := merged.Ended != r.record.Ended || merged.EndTag != r.record.EndTag
 	if r.record.Ended && (!merged.Ended || merged.Frames != r.record.Frames) {
 		v.corrected = append(v.corrected, id)
 	}
@@ -226,6 +231,7 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	r.latest, r.record, v.lastSequence = latest, merged, max(v.lastSequence, merged.Sequence)
 	r.recordVersion++
 	r.version++
+	v.beginRollCall(id, r, endChanged)
 	if merged.Settled {
 		v.enqueue(r)
 	}

@@ -57,7 +57,7 @@ func (tr *Tracker) Count(p results.Pass) client.Pass {
 	pass.Stalled = tr.tasks.Conflict(p.Run, p.Name, record)
 	pass.Conflict = pass.Stalled != "" && !control.Cancelled
 	pass.Stalled = cmp.Or(pass.Stalled, tr.conflictAbove(p, record))
-	pass.Incomplete = whyIncomplete(pass, control, record, unaccounted)
+	pass.Incomplete = cmp.Or(whyIncomplete(pass, control, record, unaccounted), tr.whyRunMayGrow(p.Run))
 	switch {
 	case pass.Incomplete == "":
 		pass.State, pass.Complete = client.Complete, true
@@ -188,6 +188,14 @@ func whyIncomplete(pass client.Pass, control results.Control, run inventory.RunR
 				"gaps %d` lists them", unaccounted, pass.Run)
 	case pass.OutputsUnreadable > 0:
 		return fmt.Sprintf("%d outputs cannot be read, and have not yet been made again", pass.OutputsUnreadable)
+	}
+	return ""
+}
+
+func (tr *Tracker) whyRunMayGrow(run uint64) string {
+	if machine := tr.watch.View.Awaited(run); machine != "" {
+		return fmt.Sprintf("%s has yet to say if it has frames of a stream that the run left out. If it is down, "+
+			"start it, or give it up with `butterfly cluster apply FILE --give-up %[1]s`", machine)
 	}
 	return ""
 }
