@@ -24,5 +24,5 @@
 | Pass over a buffer that was silent before the run began | It may be cut off, and taking frames |
 | Wait until those buffers answer with the end in their records | Kept (`catalog/rollcall.go`). It is [the one rule for denials](one-rule-for-denials.md), and needs no clock |
 
-The cost is that a run of one subdetector does not settle while another's buffer is switched off. Its results are not delayed, and `wait` names the machine. A run of all streams asks nobody.
+The cost is that a run of one subdetector does not settle while another's buffer is switched off. Its results are not delayed, and the pass's `incomplete` names the machine. A run of all streams asks nobody.
 `TestARunDoesNotSettleWithoutTheFramesOfAStreamThatItLeftOut` failed before.

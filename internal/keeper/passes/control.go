@@ -142,20 +142,24 @@ func (m *Manager) commandControl(
 	if err != nil {
 		return err
 	}
-	overtaken := false
+	var overtaken, twin bool
 	err = m.changeControl(r.Context(), t, func(c *results.Control) {
 		next := *c
 		change(&next)
-		holds := p.HoldsAt(c.Commands) && (!p.Implied || !mayBeLateTwin(*c, next))
+		twin = p.Implied && mayBeLateTwin(*c, next)
+		holds := p.HoldsAt(c.Commands) && !twin
 		if overtaken = !holds && next != *c; holds {
 			*c = next
 			c.Commands++
 		}
 	})
-	if err == nil && overtaken {
-		return p.Refuse(w, r, version())
+	switch {
+	case err != nil || !overtaken:
+		return err
+	case twin:
+		return request.DemandVersion(w, version())
 	}
-	return err
+	return p.Refuse(w, r, version())
 }
 
 // mayBeLateTwin reports whether a change could repeat a command that was overruled, and so commit unwanted results.

@@ -59,12 +59,8 @@ func (p Premise) HoldsAt(version uint64) bool { return !p.Asks && version <= p.v
 // Refuse answers a request whose premise does not hold, and tells it the version.
 func (p Premise) Refuse(w http.ResponseWriter, r *http.Request, version uint64) error {
 	w.Header().Set(client.VersionHeader, strconv.FormatUint(version, 10))
-	if p.Implied && !p.HoldsAt(version) {
-		return askToRepeat(w, r)
-	}
 	if p.Implied {
-		return wire.Errorf(http.StatusPreconditionRequired, "this would undo a recent command, and may be older than "+
-			"it: if it is still wanted, repeat the request with %s: %d", client.VersionHeader, version)
+		return askToRepeat(w, r)
 	}
 	if p.Asks {
 		return wire.Errorf(http.StatusConflict, "nothing was changed: repeat the request with %s: %d",
@@ -73,6 +69,13 @@ func (p Premise) Refuse(w http.ResponseWriter, r *http.Request, version uint64) 
 	return wire.Errorf(http.StatusConflict,
 		"another command was carried out after this one was given, and stands: look at the run, and give this one "+
 			"again if it is still wanted")
+}
+
+// DemandVersion answers a request that is too harmful to take without one.
+func DemandVersion(w http.ResponseWriter, version uint64) error {
+	w.Header().Set(client.VersionHeader, strconv.FormatUint(version, 10))
+	return wire.Errorf(http.StatusPreconditionRequired, "this would undo a recent command, and may be older than "+
+		"it: if it is still wanted, repeat the request with %s: %d", client.VersionHeader, version)
 }
 
 // askToRepeat answers a request that may be older than the last command. On a connection that lay idle it is most

@@ -229,23 +229,24 @@ func (m *Manager) commandDeletion(
 	w http.ResponseWriter, r *http.Request, run uint64, p request.Premise,
 	step func(*inventory.Deletion, results.Guardians),
 ) error {
-	overtaken := false
+	var overtaken, twin bool
 	checked := func(d *inventory.Deletion, guardians results.Guardians) {
-		next, holds := *d, p.HoldsAt(uint64(d.Step))
 		// Without a version, this may be the late twin of the very request that was undone.
-		if p.Implied && d.UndoneWithinGrace(clock.Now()) {
-			holds = false
-		}
+		twin = p.Implied && d.UndoneWithinGrace(clock.Now())
+		next, holds := *d, p.HoldsAt(uint64(d.Step)) && !twin
 		step(&next, guardians)
 		if overtaken = !holds && (next.InGrace != d.InGrace || next.Met != d.Met); holds {
 			*d = next
 		}
 	}
 	err := m.purger.Change(r.Context(), run, sender(r), r.Method != http.MethodDelete, checked)
-	if err == nil && overtaken {
-		return p.Refuse(w, r, m.purger.Version(run))
+	switch {
+	case err != nil || !overtaken:
+		return err
+	case twin:
+		return request.DemandVersion(w, m.purger.Version(run))
 	}
-	return err
+	return p.Refuse(w, r, m.purger.Version(run))
 }
 
 // sender says who made a request, for the record.

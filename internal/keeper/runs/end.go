@@ -93,7 +93,9 @@ func (m *Manager) changeEnd(
 		return record, err
 	case r.Context().Err() != nil:
 		return record, wire.Errorf(http.StatusServiceUnavailable, "the client has hung up")
-	case p.Asks, changes && (!holds || p.Implied && m.repeatsAMistake(run, record, next)):
+	case changes && p.Implied && m.repeatsAMistake(run, record, next):
+		return record, request.DemandVersion(w, record.EndVersion)
+	case p.Asks, changes && !holds:
 		return record, p.Refuse(w, r, record.EndVersion)
 	case !holds:
 		return record, nil

@@ -31,31 +31,33 @@ type commands struct {
 }
 
 type heardVersion struct {
+	ledger  int // versions may fall when that is restored
 	version uint64
 	at      time.Time
 }
 
-func (c *commands) hear(subject Subject, version uint64) {
+func (c *commands) hear(subject Subject, ledger int, version uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.latest[subject].version != version {
-		c.latest[subject] = heardVersion{version, time.Now()}
+	if was := c.latest[subject]; ledger > was.ledger || ledger == was.ledger && version > was.version {
+		c.latest[subject] = heardVersion{ledger, version, time.Now()}
 	}
 }
 
 func (c *commands) hearRun(run uint64, record inventory.RunRecord) {
-	c.hear(EndOf(run), record.EndVersion)
-	c.hear(DeletionOf(run), uint64(record.Deletion.Step))
+	c.hear(EndOf(run), record.Version.Ledger, record.EndVersion)
+	c.hear(DeletionOf(run), record.Version.Ledger, uint64(record.Deletion.Step))
 }
 
 // hearCommands notes the versions of a run or a pass that has changed in the mirror.
 func (w *Watcher) hearCommands(name frame.Series) {
-	switch {
-	case name.Stream != "":
-	case name.Pass != "":
-		w.commands.hear(ControlOf(name.Run, name.Pass), w.db.Control(name.Run, name.Pass).Commands)
-	default:
-		w.commands.hearRun(name.Run, w.db.StoredRun(name.Run).RunRecord)
+	if name.Stream != "" {
+		return
+	}
+	record := w.db.StoredRun(name.Run).RunRecord
+	if w.commands.hearRun(name.Run, record); name.Pass != "" {
+		control := w.db.Control(name.Run, name.Pass)
+		w.commands.hear(ControlOf(name.Run, name.Pass), record.Version.Ledger, control.Commands)
 	}
 }
 
