@@ -164,3 +164,35 @@ func TestAnOpeningThatNobodyElseHasHeardOfIsRepeated(t *testing.T) {
 		t.Errorf("at a site that stays cut off: %v", err)
 	}
 }
+
+// Bug 114. A site that is cut off may have missed a wipe, and have an older run's frame under the name.
+func TestASiteThatIsCutOffIsReadOnlyIfTheOtherCannotBe(t *testing.T) {
+	alone := func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("connected") == "true" {
+			w.WriteHeader(http.StatusPreconditionFailed)
+			return
+		}
+		answer(http.StatusOK, "old")(w, r)
+	}
+	for situation, s := range map[string]struct {
+		far  http.HandlerFunc
+		size int64
+	}{
+		"the other site has the frame": {answer(http.StatusOK, "today's"), 7},
+		"it has no such frame":         {answer(http.StatusNotFound, ""), 0},
+		"it cannot tell":               {answer(http.StatusServiceUnavailable, ""), 0},
+		"it is dark":                   {hangUp, 3},
+		"it is cut off too":            {alone, 3},
+	} {
+		c := twoSites(t, alone, s.far)
+		c.anySite, c.Patience = true, 300*time.Millisecond
+		var size int64
+		if r, err := c.Open(t.Context(), name); err == nil {
+			size = r.Size
+			r.Close()
+		}
+		if size != s.size {
+			t.Errorf("%s: got a frame of %d bytes, not %d", situation, size, s.size)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -121,8 +122,11 @@ func (r *Reader) connect() error {
 		req.header = http.Header{"Range": {fmt.Sprintf("bytes=%d-", r.offset)}}
 	}
 	return r.client.ask(r.ctx, &r.backoff, func(k *keeper) error {
-		req.url = k.url + r.path
+		req.url = k.url + r.path + r.client.connectedUnlessAlone(k)
 		resp, err := r.client.do(r.ctx, req)
+		if status := StatusOf(err); r.ctx.Err() == nil {
+			k.apart.Store(err != nil && (status == 0 || status == http.StatusPreconditionFailed))
+		}
 		if err != nil {
 			return err
 		}
@@ -132,6 +136,16 @@ func (r *Reader) connect() error {
 		r.body = resp.Body
 		return nil
 	})
+}
+
+// connectedUnlessAlone is the query by which a keeper that is cut off leaves a read to the other site, unless all the
+// keepers there are silent or cut off too. Such a keeper may have missed a wipe, and have an older run's frames.
+func (c *Client) connectedUnlessAlone(k *keeper) string {
+	mayAnswer := func(other *keeper) bool { return other.site != k.site && !other.apart.Load() }
+	if c.anySite && slices.ContainsFunc(c.keepers, mayAnswer) {
+		return "?connected=true"
+	}
+	return ""
 }
 
 func (r *Reader) Read(p []byte) (int, error) {

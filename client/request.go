@@ -34,6 +34,8 @@ const DoubtHeader = "Butterfly-Accept-Doubt"
 type keeper struct {
 	site, url string
 	failed    atomic.Pointer[time.Time]
+	// apart says that it was silent or cut off when it was last asked for a frame's bytes.
+	apart atomic.Bool
 	// lastResort says that its answer is taken although it may be behind.
 	lastResort bool
 }
@@ -106,6 +108,9 @@ func (b *backoff) wait(ctx context.Context, patience time.Duration, err error) e
 func (c *Client) ask(ctx context.Context, b *backoff, try func(*keeper) error) error {
 	for {
 		err := c.round(ctx, try)
+		if StatusOf(err) == http.StatusPreconditionFailed { // see connectedUnlessAlone; this costs no patience
+			err = c.round(ctx, try)
+		}
 		if err == nil {
 			return nil
 		}
@@ -132,6 +137,8 @@ func (c *Client) round(ctx context.Context, try func(*keeper) error) error {
 		switch err = try(k); {
 		case ctx.Err() != nil:
 			return err
+		case StatusOf(err) == http.StatusPreconditionFailed: // it is cut off, but may be all that there is
+			silent = transient{err}
 		case errors.Is(err, errAbsentBehind):
 			k.failed.Store(new(time.Now()))
 			absentBehind = err

@@ -17,4 +17,20 @@ We tried having every buffer answer before any loss is recorded. `TestABufferTha
 No keeper can do better, since a buffer that restarted unheard with another file looks just like one that died. The buffer could refuse a new stream until a keeper has heard it, but a refused frame is lost for good, and this record is superseded when the buffer returns.
 
 **With [the cluster's map](cluster-map.md),** that script holds: a buffer goes by the map on its disk, and every buffer that any map let take the stream must answer.
-A buffer with an empty disk that reaches nobody still goes by its own file. `TestAFrameInABufferThatHasNoMapIsNotCalledLost` in internal/keeper/catalog is expected to fail.
+
+**What was left** was a buffer with an empty disk that reaches nobody, and goes by a file that was never applied.
+
+| Option | Verdict |
+|---|---|
+| Every silent buffer holds up every gap | One dead buffer of 80 would hold up all runs. Nor does it help with a buffer that the map does not list |
+| Such a buffer takes nothing | A disk swap during an outage would then cost frames, with no mistake made |
+| It keeps a copy of the map outside its data directory | A new machine has none, and the units make all else read-only |
+| Its secrets list the streams that the cluster is known to give it | Kept |
+
+The first `init` writes that list, a later one only shortens it, and `cluster apply` renews it. Any other stream gets 503 with `Retry-After` until the buffer has a map, or is called by a keeper that has none.
+The first file may itself have been changed before the first start. A buffer whose list then has more than any map gave it says so, and must deny every stream's frames.
+The price: an emptied buffer that reaches nobody puts off a stream that it was given after its secrets were last copied. Senders turn to the standby meanwhile.
+
+**Bug 1560,** found on the way. The 503 for a token that a new buffer cannot yet check had no `Retry-After`, so senders took it for a refusal and dropped the frame, with no loss record.
+
+**Tests.** internal/clustermap/alone_test.go replaces the catalog's expected failure, which gave the buffer the frame by hand. `TestANewBufferTakesNoRevokedToken` expected 201 from a lone buffer whose file was never applied, which is this bug. It now expects 503 there, and 201 once the file is applied.

@@ -38,11 +38,13 @@ The simulation removed a store just before a copy that it had begun earlier reac
 An attack on real processes found three more. A file from before the first map has no digest in it, so one keeper made it the map, and its `max_frame` refused frames (1380): a map now records when its file was written.
 A buffer that was drained, then cut off, then sent frames, was removed on its earlier word (1381): it must now answer again. And a mistyped name removed a stream of the open run (1382).
 
+A fresh copy of such a file still looked like an edit, and "adding" was not harmless: it could undo a drain, or bring back a stream that then got loss records. No date or digest can tell the two, so a keeper at each site must now have started with the file.
+Two keepers anywhere would not do, since one site may return with all its machines as they once were. The price is that a change beside a dark site needs `cluster apply`. One keeper is still enough to add an archive or raise the grace, which can only keep data.
+A relative: a buffer with such a file went by its own lower `max_frame`. An edit can now only raise that.
+
 ## Limits
 
 - A keeper learns that it is behind from the machines that it asks, and does not ask the ledger before a denial. It would be wrong if the newest map had reached only machines which that map added.
-- A buffer with an empty disk that reaches nobody goes by its own file. If that file was never applied, it can take a stream that no keeper expects there.
 - A drained buffer may still be a standby. A frame that turns to it in the moment of its removal stays on its disk, and with its sender, which was never told of a second copy.
-- A fresh copy of a file from before the first map looks like an edit. One keeper makes it the map if it takes nothing away (1380). `TestAnOldFileThatIsCopiedToOneKeeperDoesNotUndoADrain` is expected to fail.
 - A stolen keeper's key can change all of the map but its programs. It could already revoke every node.
 - `division` stays, since two keepers can have different maps for a moment.

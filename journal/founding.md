@@ -33,11 +33,13 @@ To refuse those would stop an emptied buffer from saving while keepers are down,
 
 **Bug 1263.** A keeper that heard only an old buffer vouched for it, and the buffer's new frames then needed `salvage`. We found it by reading, after `TestFramesTakenOnADiskFromBeforeAWipeAreKept` had failed in one play of twelve. That play's log was not kept, so the cause is not proven.
 
-**Limits.** All need a wipe that kept the name and missed a machine, or the loss of two locations.
+**The rest of bug 114.** Both parts need a wipe that kept the name and missed a machine.
 
-- An old site that hears nobody else serves the old cluster's frames.
-- An old buffer that no keeper has told can deliver its last old frames to stores that hold something and are not stamped yet.
-- Frames that an old buffer took before its last restart, and had not passed on, need `salvage`.
+- An old buffer could give its last frames to a store that held something and was not stamped yet. Such a store now takes no stamped copy until a keeper has stamped it. That costs a moment at a founding. With all keepers down, it costs the use of a store that was emptied, and first served a restarted buffer.
+- An old site that heard nobody served its frames. Nothing tells it from a site that is cut off, which must go on serving. So a site that has heard no other location *since it restarted* now answers 503, as it already did for its catalog, unless it is asked for its own disks with `local`. A wipe stops every node, so that covers it.
+  For a site that ran on, cut off, through the wipe, the clients ask with `connected=true` until the other site's keepers have proved silent or cut off too. A reader who can reach only that site, or names it, is answered by the one cluster that it can reach.
+
+**Limit.** Frames that an old buffer took before its last restart, and had not passed on, need `salvage`.
 
 **Upgrading.** The stamps are unchanged. A `set-aside-N` stays where it is, and status no longer names it. Frames that f8cda1f had not yet carried out of it need `salvage`.
 

@@ -69,7 +69,11 @@ run it where the file's secrets directory has authority.pem.`,
 	dryRun := cmd.Flags().Bool("dry-run", false, "print what would change, and change nothing")
 	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
 	return connected(cmd, func(ctx context.Context, s *session, args []string) error {
-		req, err := signedRequest(ctx, s, args[0])
+		config, err := cluster.Load(args[0])
+		if err != nil {
+			return cli.UsageError(err)
+		}
+		req, err := signedRequest(ctx, s, config)
 		if err != nil {
 			return err
 		}
@@ -84,22 +88,28 @@ run it where the file's secrets directory has authority.pem.`,
 		if !*yes && s.interactive() && !s.confirm(ctx, changesOf(plan)+"Apply it?") {
 			return errors.New("nothing was changed")
 		}
-		req.DryRun, req.Replaces = false, &plan.Epoch
-		outcome, err := s.client.Apply(ctx, req)
-		if err != nil {
-			return err
-		}
-		outcome.Changes = plan.Changes // a request that had to be repeated finds none
-		return s.print(outcome, func(w io.Writer) { printApplied(w, outcome) })
+		return enact(ctx, s, config, req, plan)
 	})
 }
 
-// signedRequest reads a cluster file, and signs it if its secrets directory has the authority's key.
-func signedRequest(ctx context.Context, s *session, path string) (client.ApplyRequest, error) {
-	config, err := cluster.Load(path)
+// enact makes the change that a dry run has planned.
+func enact(
+	ctx context.Context, s *session, config *cluster.Config, req client.ApplyRequest, plan client.Applied,
+) error {
+	req.DryRun, req.Replaces = false, &plan.Epoch
+	outcome, err := s.client.Apply(ctx, req)
 	if err != nil {
-		return client.ApplyRequest{}, cli.UsageError(err)
+		return err
 	}
+	outcome.Changes = plan.Changes // a request that had to be repeated finds none
+	if err := auth.RecordApplied(config); err != nil {
+		outcome.Warnings = append(outcome.Warnings, "the buffers' secrets still list their old streams: "+err.Error())
+	}
+	return s.print(outcome, func(w io.Writer) { printApplied(w, outcome) })
+}
+
+// signedRequest signs a cluster file, if its secrets directory has the authority's key.
+func signedRequest(ctx context.Context, s *session, config *cluster.Config) (client.ApplyRequest, error) {
 	signature, err := auth.SignFile(config.Secrets, config.Text())
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return client.ApplyRequest{File: config.Text()}, nil

@@ -12,6 +12,7 @@ package auth
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -229,13 +230,16 @@ func CredentialIn(text string) (_ Credential, ok bool) {
 // Issued reads the serial of each credential that Init last issued. Only keepers have the list.
 func (id *Identity) Issued() (Serials, error) { return readIssued(filepath.Join(id.dir, issuedFile)) }
 
+// ErrUnheard puts a request off until the node has heard from the cluster.
+var ErrUnheard = errors.New("this node has not yet heard from the cluster")
+
 // Doubt fails for a token that had been replaced when the node's secrets were made, until the node has heard from the
 // cluster. Only then does it know whether the token was revoked too. The tokens that can write are never revoked
 // without being replaced, so a new node that reaches nobody can still take frames, and takes no forged one.
 func (id *Identity) Doubt(c Credential) error {
 	if c.Serial < id.issuedAtStart[c.Name] && id.Cluster.Now().Origin().Serial == 0 && id.Revocations.Check(c) == nil {
-		return fmt.Errorf("the token cannot be checked: %s has been renewed, and this node has not yet heard "+
-			"from the cluster whether the old one was revoked", c.Name)
+		return fmt.Errorf("the token cannot be checked: %s has been renewed, and %w whether the old one was revoked",
+			c.Name, ErrUnheard)
 	}
 	return nil
 }

@@ -37,6 +37,7 @@ import (
 //	nodes/KEEPER/issued.json  a copy, by which a keeper knows what `revoke` means by a name
 //	nodes/NODE/issued.json    for a buffer or a store, a copy as old as its certificate; see Identity.Doubt
 //	nodes/KEEPER/lease.key    the key of leases' MACs, which a site's keepers share
+//	nodes/BUFFER/streams      those that it may take before it has heard from the cluster; see streams.go
 const (
 	caFile        = "ca.pem"
 	authorityFile = "authority.pem"
@@ -44,6 +45,7 @@ const (
 	pairFile      = "node.pem"
 	issuedFile    = "issued.json"
 	leaseKeyFile  = "lease.key"
+	streamsFile   = "streams"
 )
 
 // CAPath is the file by which clients recognise the cluster's nodes.
@@ -85,6 +87,9 @@ func Init(c *cluster.Config, renew bool, names ...string) (written []string, err
 		if err := s.issueToken(name, renew && slices.Contains(names, TokenPrefix+name)); err != nil {
 			return s.written, fmt.Errorf("token %s: %w", name, err)
 		}
+	}
+	if err := s.initStreams(); err != nil {
+		return s.written, err
 	}
 	for _, n := range c.Nodes {
 		if err := s.issueNodeSecrets(n, renew && (len(names) == 0 || slices.Contains(names, n.Name))); err != nil {
@@ -245,12 +250,8 @@ func (s *secrets) issueNodeSecrets(n *cluster.Node, renew bool) error {
 			return err
 		}
 	}
-	path := filepath.Join(dir, pairFile)
-	roots := x509.NewCertPool()
-	roots.AddCert(s.authority.Leaf)
-	old, err := tls.LoadX509KeyPair(path, path)
-	if !renew && err == nil && checkFit(old.Leaf, s.config, n, roots) == nil && s.now.Before(old.Leaf.NotAfter) {
-		s.keep(Credential{n.Name, old.Leaf.SerialNumber.Int64()})
+	if old := s.fittingCertificate(n); !renew && old != nil && s.now.Before(old.NotAfter) {
+		s.keep(Credential{n.Name, old.SerialNumber.Int64()})
 		return nil
 	}
 	pair, err := sign(nodeTemplate(s.config, n, s.nextSerial(n.Name), s.now), &s.authority)
@@ -262,7 +263,18 @@ func (s *secrets) issueNodeSecrets(n *cluster.Node, renew bool) error {
 			return err
 		}
 	}
-	return s.write(path, pair, 0o600)
+	return s.write(filepath.Join(dir, pairFile), pair, 0o600)
+}
+
+// fittingCertificate is the one that a node has been issued, if that fits the cluster file, or nil.
+func (s *secrets) fittingCertificate(n *cluster.Node) *x509.Certificate {
+	path, roots := filepath.Join(nodeDir(s.config, n.Name), pairFile), x509.NewCertPool()
+	roots.AddCert(s.authority.Leaf)
+	old, err := tls.LoadX509KeyPair(path, path)
+	if err != nil || checkFit(old.Leaf, s.config, n, roots) != nil {
+		return nil
+	}
+	return old.Leaf
 }
 
 // writeLeaseKey derives a site's key from the authority's, so a keeper that is added later gets the same.

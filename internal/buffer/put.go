@@ -77,6 +77,9 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	if !slices.Contains(*b.streams.Load(), u.key.Stream) {
 		return wire.Errorf(http.StatusNotFound, "%s does not take stream %s", b.Self.Name, u.key.Stream)
 	}
+	if err := b.Maps.Doubt(u.key.Stream); err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "%w", err)
+	}
 	var status int
 	var sum frame.Sum
 	work := func() (err error) {

@@ -132,6 +132,13 @@ func (s Settings) SameMembers(other Settings) bool {
 	return s[setting{key: ledgerMembers}] == other[setting{key: ledgerMembers}]
 }
 
+// SameButForDeletion reports whether two files differ at most in what a deletion must meet: the archive and the grace.
+func (s Settings) SameButForDeletion(other Settings) bool {
+	return !slices.ContainsFunc(s.changed(other), func(at setting) bool {
+		return at.key != "delete_grace" && !strings.HasPrefix(at.key, "archive.")
+	})
+}
+
 func (s Settings) changed(next Settings) []setting {
 	either := maps.Clone(s)
 	maps.Copy(either, next)

@@ -25,6 +25,9 @@ type Holder struct {
 	identity *auth.Identity
 	log      *slog.Logger
 
+	takesAlone     []string // see alone.go
+	clusterHasNone atomic.Bool
+
 	taking sync.Mutex
 	state  atomic.Pointer[state]
 }
@@ -39,6 +42,9 @@ type state struct {
 func NewHolder(own *cluster.Config, self *cluster.Node, identity *auth.Identity, log *slog.Logger) *Holder {
 	h := &Holder{Own: own, OwnSettings: sync.OnceValue(own.Settings), self: self, identity: identity, log: log}
 	h.OwnDigest = sync.OnceValue(func() string { return h.OwnSettings().Digest() })
+	if self.Role == cluster.Buffer {
+		h.takesAlone = identity.Streams()
+	}
 	h.state.Store(&state{Map: &Map{}, edited: true, replaced: make(chan struct{})})
 	return h
 }

@@ -325,8 +325,7 @@ func (s *Service) answer(ctx context.Context, from wire.Peer, req request) (repl
 	s.otherProtocol.Store(nil)
 	believed := from.Role == cluster.Keeper && s.identity.Listed(from) == nil
 	if believed {
-		s.identity.Revocations.Add(req.Known)
-		s.takeMap(req.Map)
+		s.hearKeeper(req)
 	}
 	known, changed := s.identity.Revocations.List()
 	held, replaced := s.maps.Current()
@@ -345,6 +344,14 @@ func (s *Service) answer(ctx context.Context, from wire.Peer, req request) (repl
 		reply.Map = held
 	}
 	return reply, err
+}
+
+func (s *Service) hearKeeper(req request) {
+	s.identity.Revocations.Add(req.Known)
+	s.takeMap(req.Map)
+	if req.MapSerial == 0 && req.Wait { // a keeper that is only starting does not wait, and may yet learn of a map
+		s.maps.HearKeeperWithoutMap()
+	}
 }
 
 // obey does what a keeper's call asks for: it finds the newest serial under a name, or saves what the call has brought.

@@ -56,6 +56,8 @@ type MapInUse struct {
 	Serial int64 `cbor:"1,keyasint,omitempty"`
 	// Edited is the digest of its own file, if that has changes which no map has had.
 	Edited string `cbor:"2,keyasint,omitempty"`
+	// MayStray says that a buffer, once it has lost its disk, may take streams that no map has given it.
+	MayStray bool `cbor:"3,keyasint,omitempty"`
 }
 
 // SeriesFrames is some frames of one series.

@@ -31,6 +31,9 @@ const (
 var ErrForeign = wire.Errorf(http.StatusServiceUnavailable,
 	"a disk is of another incarnation of the cluster, so its node is out of service; see `butterfly status`")
 
+var errUnstamped = wire.Errorf(http.StatusServiceUnavailable,
+	"no keeper has yet told this store whether what it holds is of the copy's incarnation of the cluster")
+
 // membership is which incarnation of the cluster a node belongs to.
 type membership struct {
 	news chan struct{} // own has changed
@@ -131,12 +134,16 @@ func (h *Host) foreignDisks() (dirs []string) {
 }
 
 // Admit checks that a store may take a copy of an incarnation. A store that holds nothing joins that incarnation.
+// One that holds something unstamped must wait for a keeper: the copy may be from before a wipe, and its own today's.
 func (h *Host) Admit(of inventory.Incarnation) error {
 	if h.Incarnation() == inventory.NoIncarnation {
 		h.hearOffer(inventory.Offer{Incarnation: of})
 	}
-	if of.Conflicts(h.Incarnation()) {
+	switch own := h.Incarnation(); {
+	case of.Conflicts(own):
 		return ErrForeign
+	case of.Founded() && own == inventory.NoIncarnation:
+		return errUnstamped
 	}
 	return h.Foreign()
 }

@@ -33,6 +33,6 @@ func TestAStoreOfAnUnfoundedClusterRefusesAnOldBuffer(t *testing.T) {
 		t.Fatalf("the store is not founded, or takes old frames even then: %v", err)
 	}
 	if beforeTheFounding == nil {
-		t.Skipf("expected to fail: before its founding, the store takes frames of incarnation %d", old)
+		t.Errorf("before its founding, the store takes frames of incarnation %d", old)
 	}
 }

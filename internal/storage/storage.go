@@ -150,7 +150,7 @@ func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 			h.await(ctx, req.Version)
 		}
 		update := h.since(req, gauges())
-		update.Map.Serial = h.node.Config.Now().Origin().Serial
+		update.Map.Serial, update.Map.MayStray = h.node.Config.Now().Origin().Serial, h.node.Maps.MayStray()
 		if h.node.Maps.Edited() {
 			update.Map.Edited = h.node.Maps.OwnDigest()
 		}

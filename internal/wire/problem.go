@@ -60,7 +60,7 @@ func writeProblem(w http.ResponseWriter, err error) {
 	if status == http.StatusUnauthorized {
 		h.Set("WWW-Authenticate", "Bearer")
 	}
-	if errors.Is(err, auth.ErrIssuerAway) {
+	if errors.Is(err, auth.ErrIssuerAway) || errors.Is(err, auth.ErrUnheard) {
 		h.Set("Retry-After", "1") // by this, a sender tells it from the 503 that refuses a frame for good
 	}
 	w.WriteHeader(status)

@@ -210,5 +210,20 @@ func TestANewBufferTakesNoRevokedToken(t *testing.T) {
 	s.kill(old...)
 	s.start(added)
 	answers(revoked, http.StatusServiceUnavailable)
-	answers(must(auth.ReadToken(s.Config, auth.DetectorToken)), http.StatusCreated)
+
+	// Bug 821. No keeper would ask it for a frame, until its file is applied.
+	today := must(auth.ReadToken(s.Config, auth.DetectorToken))
+	answers(today, http.StatusServiceUnavailable)
+	must(0, s.WriteInfo())
+	o := s.pipe(noise(frameSize), "send 1 "+added.Streams[0]+" --short-last --patience 0s")
+	if !o.says("was applied") || o.code != exitUnreachable {
+		t.Errorf("the sender must keep the frame, and be told why: %s", o) // bug 1560
+	}
+	s.kill(added)
+	s.start(old...)
+	s.eventually(0, s.applying(""))
+	s.kill(old...)
+	s.start(added)
+	answers(revoked, http.StatusServiceUnavailable)
+	answers(today, http.StatusCreated)
 }

@@ -373,3 +373,15 @@ func TestMachinesThatHoldNothingJoinASurvivorUnasked(t *testing.T) {
 	w.eventually(0, "ledger recover --accept-loss", "10 results")
 	w.eventually(0, "verify 2", "10 frames and 10 outputs")
 }
+
+// Bug 114. Corbel has missed the wipe, and comes back while it hears nobody else.
+func TestAnOldSiteThatHearsNobodyElseIsNotBelieved(t *testing.T) {
+	w := newWipedCluster(t, leanShape())
+	for _, name := range []string{"corbel-store-0", "corbel-keeper-0"} {
+		w.putBack(w.Config.Node(name), w.Config.Node(name).Dir)
+		must(0, w.StartNode(name))
+	}
+	w.eventually(0, "get 2 s000 4 --local --site corbel")
+	w.expect(exitUnreachable, "get 2 s000 4 --patience 1s --site corbel", "its disks may be old")
+	w.expect(exitUnreachable, "get 2 s000 4 --patience 1s")
+}

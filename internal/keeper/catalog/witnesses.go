@@ -32,7 +32,8 @@ func (v *View) MayHaveTaken(name frame.Series) (buffers []*Source) {
 	run, _ := v.Run(name.Run)
 	takers, beforeMaps := v.config.Origin().EverTook[name.Stream], len(run.Layouts) > 0
 	for _, s := range v.sources {
-		if s.Role == cluster.Buffer && (beforeMaps || s.Map.Serial == 0 || slices.Contains(takers, s.Name)) {
+		unbound := beforeMaps || s.Map.Serial == 0 || s.Map.MayStray
+		if s.Role == cluster.Buffer && (unbound || slices.Contains(takers, s.Name)) {
 			buffers = append(buffers, s)
 		}
 	}

@@ -69,6 +69,10 @@ func TestABufferThatMayHaveTakenAStreamMustAnswer(t *testing.T) {
 		"it never did":                    {func(*scene) {}, lost},
 		"the stream moved there and back": {func(s *scene) { s.mapped(3, "buffer", "other"); s.hear() }, waits},
 		"it goes by its own file":         {func(s *scene) { delete(s.maps, "other"); s.hear() }, waits},
+		"its secrets are from a file that was never the map": {func(s *scene) {
+			s.maps["other"] = inventory.MapInUse{Serial: 1, MayStray: true}
+			s.hear()
+		}, waits},
 		"the run is older than the first map": {func(s *scene) {
 			record, _ := s.View.Run(1)
 			record.Layouts = []uint64{7}

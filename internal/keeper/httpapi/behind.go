@@ -74,6 +74,25 @@ func (a *API) markIfBehind(w http.ResponseWriter, r *http.Request, t request.Tar
 	return wire.Errorf(http.StatusServiceUnavailable, "this keeper may be behind, so ask another: %v", err)
 }
 
+// refuseAlone guards the bytes of a run. A site that hears no other location cannot tell whether the cluster has been
+// wiped, and the run's number used again. It serves them only if it has heard one since it restarted, and only to a
+// reader who has nobody else to ask: clients send `connected` until then. With `local` it speaks of its disks alone.
+func (a *API) refuseAlone(r *http.Request) error {
+	if r.PathValue("run") == "" || r.URL.Query().Get("local") == "true" {
+		return nil
+	}
+	if r.URL.Query().Get("connected") == "true" {
+		if err := a.watch.UpToDate(r.Context(), watch.InTouch(watch.OnFrames)); err != nil {
+			return wire.Errorf(http.StatusPreconditionFailed, "this keeper is not connected: %v", err)
+		}
+	}
+	if !a.watch.Informed() {
+		return wire.Errorf(http.StatusServiceUnavailable, "%s has heard from no other location since it restarted, "+
+			"so its disks may be old; ask the other site, or read them as they are with `local`", a.Self.Location)
+	}
+	return nil
+}
+
 // denies reports whether an answer says that the cluster lacks something. With `local`, a 404 speaks of this site's
 // disks alone.
 func denies(r *http.Request, answer error) bool {

@@ -18,6 +18,9 @@ import (
 
 // redirect sends a client to a store with a copy of a frame or an output.
 func (a *API) redirect(w http.ResponseWriter, r *http.Request, key request.Target) error {
+	if err := a.refuseAlone(r); err != nil {
+		return err
+	}
 	c, err := a.Locator.Locate(r, key)
 	for began := time.Now(); errors.Is(err, locate.ErrUnderWay) && time.Since(began) < watch.CatchUpWait &&
 		clock.Sleep(r.Context(), watch.Tick/2); {

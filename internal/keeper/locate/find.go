@@ -205,12 +205,8 @@ func (l *Locator) explainAbsence(r *http.Request, key frame.Key) error {
 	local := r.URL.Query().Get("local") == "true"
 	l.watch.Lock()
 	seen, lost := l.watch.View.Record(key.Series()).Seen.Has(key.N), l.watch.View.Summary(key.Series()).Lost.Has(key.N)
-	informed := l.watch.View.Informed()
 	l.watch.Unlock()
 	switch {
-	case !informed && !local:
-		return wire.Errorf(http.StatusServiceUnavailable,
-			"%s is not at %s, which has heard from no other location since it restarted", key, l.Self.Location)
 	case key.Pass == "" && !local && (lost || !seen) && l.mayHaveMissed(r.Context(), key, seen):
 		return wire.Errorf(http.StatusServiceUnavailable, "%s may exist, but %w", key, ErrUnderWay)
 	}

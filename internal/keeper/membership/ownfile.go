@@ -14,8 +14,9 @@ import (
 
 // The first keeper to reach a ledger with no map makes its own file the first. Later, a keeper that starts with another
 // file than it last did proposes that file, so that a cluster can also be changed by editing its file and restarting.
-// The file may be one that a mistake has left on one machine. So a file that takes something away, or that is older
-// than the map's, must be that of every keeper.
+// Nothing in a file tells an edit from an old copy, which a mistake may have left on one machine, or at one site. So a
+// keeper at each site must have started with it, unless all that it does is to guard runs against deletion. A file
+// that takes something away, or that is older than the map's, must be that of every keeper.
 
 // Compared reports whether the keeper's own file has been compared with the map, and has become the map if it may.
 func (m *Manager) Compared() bool { return m.refusal.Load() != nil }
@@ -102,7 +103,19 @@ func (m *Manager) checkConsent(current stored, earlier bool) error {
 	case other != "" && (earlier || current.Applied > 0):
 		return fmt.Errorf("the file may be out of date, and %s has not started with it", other)
 	}
+	otherSite := m.Config.OtherSite(m.Self.Location)
+	if !m.startedAt(otherSite) && !shared.Settings().SameButForDeletion(m.Maps.OwnSettings()) {
+		return fmt.Errorf("the file may be out of date, and no keeper at %s has started with it", otherSite)
+	}
 	return nil
+}
+
+// startedAt reports whether one of a site's keepers has started with this keeper's file.
+func (m *Manager) startedAt(site string) bool {
+	guardians := m.db.Guardians()
+	return slices.ContainsFunc(m.Config.Select(site, cluster.Keeper), func(keeper *cluster.Node) bool {
+		return guardians[keeper.Name].File == m.digest
+	})
 }
 
 // dissenter names a keeper that is in both the map and this keeper's file, and has started with another file.

@@ -48,7 +48,7 @@ func TestAnOldFileThatIsCopiedToOneKeeperDoesNotUndoADrain(t *testing.T) {
 		t.Fatal("the file becomes the map although it shows its age")
 	}
 	if check(now) == nil {
-		t.Skipf("expected to fail: a fresh copy of the file becomes the map, on the word of one keeper of %d",
+		t.Errorf("a fresh copy of the file becomes the map, on the word of one keeper of %d",
 			len(shared.Select("", cluster.Keeper)))
 	}
 }

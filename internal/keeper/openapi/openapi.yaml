@@ -30,7 +30,7 @@ components:
     frame: {name: frame, in: path, required: true, schema: {$ref: "#/components/schemas/FrameNumber"}, example: 0}
     local: {name: local, in: query, schema: {type: boolean}, description: "Serve this site's own copy, or answer 404"}
     passes: {name: passes, in: query, schema: {type: boolean, default: true}, description: "If false the passes are left out, and the answer does not need the ledger"}
-    connected: {name: connected, in: query, schema: {type: boolean}, description: "Change nothing, and answer 503, if this keeper is cut off from the other locations"}
+    connected: {name: connected, in: query, schema: {type: boolean}, description: "If this keeper is cut off from the other locations, refuse: a change with 503, and a read with 412"}
     version:
       name: Butterfly-Version
       in: header
@@ -84,6 +84,7 @@ components:
     - &ofPassChange {<<: *ofChange, "200": {$ref: "#/components/responses/Pass"}}
     - &ofRead
       <<: *ofRun
+      "412": {description: "The keeper is cut off, and the request has `connected`", content: *problem}
       "307": &toStore
         description: Go to a store. Its address is good for a minute, and needs no token. The answers 200, 206 and 416 are the store's
         headers: {Location: {required: true, schema: {type: string}}}
@@ -633,6 +634,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/local"}
         - {$ref: "#/components/parameters/range"}
+        - {$ref: "#/components/parameters/connected"}
         - {name: checksum, in: query, schema: {type: string, pattern: "^[0-9a-fA-F]{32}$"}, description: "Of different bytes that were sent under this name, those to serve"}
       responses:
         <<: *ofRead
@@ -749,7 +751,7 @@ paths:
       - {$ref: "#/components/parameters/pass"}
       - {$ref: "#/components/parameters/stream"}
       - {$ref: "#/components/parameters/frame"}
-    get: {operationId: getOutput, summary: The bytes of a committed output, security: *read, parameters: &ofBytes [{$ref: "#/components/parameters/local"}, {$ref: "#/components/parameters/range"}], responses: {<<: *ofRead, "409": {description: "The output is incomplete, and the request lacks Butterfly-Accept-Doubt: true", content: *problem}}}
+    get: {operationId: getOutput, summary: The bytes of a committed output, security: *read, parameters: &ofBytes [{$ref: "#/components/parameters/connected"}, {$ref: "#/components/parameters/local"}, {$ref: "#/components/parameters/range"}], responses: {<<: *ofRead, "409": {description: "The output is incomplete, and the request lacks Butterfly-Accept-Doubt: true", content: *problem}}}
 
   /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}/result:
     parameters: *output

@@ -106,7 +106,7 @@ func (w *Watcher) checkInTouch(b Basis) error {
 	if !slices.ContainsFunc(up, func(s *catalog.Source) bool { return s.Location != up[0].Location }) {
 		return ErrCutOff
 	}
-	if !w.informed() {
+	if !w.Informed() {
 		return errUninformed
 	}
 	if b == OnFrames {
@@ -134,9 +134,9 @@ func (w *Watcher) AwaitHeard(ctx context.Context, b Basis) error {
 	return Await(ctx, func() error { return w.checkHeard(b) })
 }
 
-// informed reports whether the keeper has been able to learn what the cluster holds. Until then, those who answer it
+// Informed reports whether the keeper has been able to learn what the cluster holds. Until then, those who answer it
 // confirm nothing.
-func (w *Watcher) informed() bool {
+func (w *Watcher) Informed() bool {
 	w.Lock()
 	defer w.Unlock()
 	return w.View.Informed()

@@ -147,7 +147,7 @@ func (w *Watcher) readRunFrom(ctx context.Context, run uint64, sources []*catalo
 		}
 		return err
 	})
-	if !w.informed() {
+	if !w.Informed() {
 		return min(locations, 1)
 	}
 	return locations

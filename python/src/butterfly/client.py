@@ -305,7 +305,7 @@ class Client:
         """The size and the checksum of the bytes at a path below /v1/."""
 
         def head(keeper: str) -> tuple[int, str]:
-            answer = self._connection.request("HEAD", f"{keeper}/v1/{path}")
+            answer = self._connection.request_bytes("HEAD", keeper, path, {})
             answer.drain_conn()
             return int(answer.headers["Content-Length"]), answer.headers[CHECKSUM_HEADER]
 
@@ -346,7 +346,7 @@ class Client:
         def read_rest(keeper: str) -> None:
             nonlocal start, checksum
             headers = {"Range": f"bytes={start}-{'' if stop is None else stop - 1}"} if start or stop else {}
-            answer = self._connection.request("GET", f"{keeper}/v1/{path}", headers=headers)
+            answer = self._connection.request_bytes("GET", keeper, path, headers)
             checksum = checksum or answer.headers[CHECKSUM_HEADER]
             if answer.headers[CHECKSUM_HEADER] != checksum:
                 raise ChecksumError(f"{path} had the checksum {checksum}, and now has {answer.headers[CHECKSUM_HEADER]}")

@@ -49,6 +49,10 @@ class AbsentBehind(Behind):
     """Such a keeper's 404."""
 
 
+class CutOff(Transient):
+    """A keeper that hears no other location has left a read to the other site."""
+
+
 class Denied(StatusError):
     """A node's 401 for the token."""
 
@@ -134,6 +138,7 @@ class Connection:
         self._random = random.SystemRandom()
         self._site_of = {url: name for name in self.sites for url in self._random.sample(keepers[name], len(keepers[name]))}
         self._shunned_until: dict[str, float] = {}
+        self._apart: set[str] = set()  # the keepers that were silent or cut off when they were last asked for bytes
         self._lookouts: dict[int, Lookout] = {}
         self._routes: dict[str, Route] = {}
 
@@ -189,11 +194,16 @@ class Connection:
         behind: Error | None = None  # it may know of a run that was opened at its site alone
         failure: Error = Error(f"the connection file names no keeper at {site}")
         now = time.monotonic()
-        for keeper in sorted(self._site_of, key=lambda url: self._shunned_until.get(url, 0) > now):
+        order = sorted(self._site_of, key=lambda url: self._shunned_until.get(url, 0) > now)
+        for keeper in order:
             if site not in (None, self._site_of[keeper]):
                 continue
             try:
                 return attempt(keeper)
+            except CutOff as error:  # it may be all that there is, so it is asked again after the others
+                silent = silent or error
+                if order.count(keeper) == 1:
+                    order.append(keeper)
             except Transient as error:
                 self.shun(keeper)
                 silent = error
@@ -212,6 +222,21 @@ class Connection:
 
     def shun(self, keeper: str) -> None:
         self._shunned_until[keeper] = time.monotonic() + SHUN_FOR
+
+    def request_bytes(self, method: str, keeper: str, path: str, headers: Mapping[str, str]) -> BaseHTTPResponse:
+        """A keeper that is cut off may have missed a wipe. It is believed only if the other site's are no better."""
+        others = {url for url, site in self._site_of.items() if site != self._site_of[keeper]}
+        query = "?connected=true" if self.any_site and others - self._apart else ""
+        answers: list[Mapping[str, str]] = []
+        try:
+            return self.request(method, f"{keeper}/v1/{path}{query}", headers=headers, heard=answers.append)
+        except StatusError as error:
+            if error.status != 412:
+                raise
+            answers.clear()
+            raise CutOff(str(error)) from error
+        finally:
+            (self._apart.discard if answers else self._apart.add)(keeper)
 
     def request(
         self,
