@@ -135,7 +135,7 @@ func (s Settings) SameMembers(other Settings) bool {
 // SameButForDeletion reports whether two files differ at most in what a deletion must meet: the archive and the grace.
 func (s Settings) SameButForDeletion(other Settings) bool {
 	return !slices.ContainsFunc(s.changed(other), func(at setting) bool {
-		return at.key != "delete_grace" && !strings.HasPrefix(at.key, "archive.")
+		return at.key != "delete_grace" && !strings.HasPrefix(at.key, "archive.") && !slices.Contains(ownKeys, at.key)
 	})
 }
 
