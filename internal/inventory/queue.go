@@ -42,6 +42,9 @@ const (
 	End
 	// Fork marks the run as Forked.
 	Fork
+	// Join says that machines on empty disks took frames of the run, from the number Frames on, before a restore
+	// joined them to the cluster. Its After tells it from other joins.
+	Join
 )
 
 // OpeningRequest asks for the record's opening.
@@ -98,9 +101,14 @@ func (r RunRecord) Expected() RunRecord {
 			r = r.takeOpening(q)
 		case q.Kind == End:
 			r = r.takeEnd(q)
+		case q.Kind == Join:
+			r = r.takeJoin(q)
 		default:
 			r.Forked = true
 		}
+	}
+	if r.Forked && r.OpenedAnew {
+		r.Stall = NumberUsedAgain
 	}
 	return r
 }
@@ -113,6 +121,8 @@ func (r RunRecord) answers(q RunRequest) bool {
 	case q.Kind == Open:
 		hasStreams := len(Union(r.Streams, q.Streams)) == len(r.Streams)
 		return r.Opened != 0 && hasStreams && !r.openedAnewBy(q) && (r.Stall != NoStall || r.hasPromptOf(q))
+	case q.Kind == Join:
+		return slices.Contains(r.Joined, q.After)
 	case q.Copied:
 		return r.Lengths[q.Frames] > q.After
 	case q.Kind == End:
@@ -149,6 +159,15 @@ func (r RunRecord) takeOpening(q RunRequest) RunRecord {
 	}
 	if !r.hasPromptOf(q) {
 		r.Stall = max(r.Stall, OpenedTwice)
+	}
+	return r
+}
+
+// takeJoin needs no bytes compared, since the older run's may be gone while its results are not.
+func (r RunRecord) takeJoin(q RunRequest) RunRecord {
+	r.Forked, r.Joined = true, Union(r.Joined, []uint64{q.After})
+	if q.Frames < r.Restored {
+		r.Stall = NumberUsedAgain
 	}
 	return r
 }

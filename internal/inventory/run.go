@@ -63,6 +63,11 @@ type RunRecord struct {
 	// Forked says that the ledger was restored with a loss while the run existed.
 	// An output or a pack may then have a namesake from before.
 	Forked bool `cbor:"42,keyasint,omitempty"`
+	// Restored is above the number of every frame that had a result at that restore. It is frame.MaxN if the run had
+	// ended by then.
+	Restored uint32 `cbor:"70,keyasint,omitempty"`
+	// Joined has the After of each Join that was taken, in order.
+	Joined []uint64 `cbor:"71,keyasint,omitempty"`
 
 	Deletion Deletion `cbor:"15,keyasint,omitzero"`
 

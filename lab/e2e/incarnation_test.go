@@ -273,6 +273,13 @@ func TestAnOldRunsResultsDoNotPassForTodaysAfterAJoin(t *testing.T) {
 			must(0, w.StartNode(store.Name))
 			w.atBothSites(0, "status", store.Name+" is out of service")
 			w.eventually(0, "ledger recover --join --accept-loss", "10 results")
+			// Bug 1401. The restore's answer is the last thing that its keeper does.
+			keepers := w.Config.Select("", cluster.Keeper)
+			w.kill(keepers...)
+			w.start(keepers...)
+			for _, site := range w.Config.Sites {
+				w.expect(exitUnfinished, "wait 2 --timeout 1s --site "+site)
+			}
 			w.atBothSites(exitUnfinished, "wait 2 --timeout 1s", "an older run")
 			w.eventually(0, "run end 3 --frames 1")
 			w.expect(0, "wait 3 --timeout 1m", "2 results")

@@ -87,6 +87,9 @@ func (rs *Restorer) chooseIncarnation(ctx context.Context, join bool) error {
 			"is kept apart. After a disaster, --join makes them one cluster, and runs of one number one run. After a "+
 			"wipe, empty the old disks instead", results.ErrRefused, apart[0].Name)
 	}
+	if err := rs.noteJoin(ctx); err != nil {
+		return err
+	}
 	rs.watch.TellFounding(func(f *catalog.Founding) { f.Confirm(found[0]) })
 	ctx, cancel := context.WithTimeout(ctx, timing.LedgerSession)
 	defer cancel()

@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
@@ -43,13 +44,14 @@ func (rs *Restorer) RestoreLedger(w http.ResponseWriter, r *http.Request, _ requ
 	restored, err := rs.db.Restore(r.Context(), func() (results.Evidence, error) {
 		e := results.Evidence{
 			Enlisted: map[string]results.Marks{}, Stored: map[string]results.Marks{}, Quorum: quorum(rs.Config),
-			AcceptLoss: r.URL.Query().Get("accept_loss") == "true",
+			AcceptLoss: r.URL.Query().Get("accept_loss") == "true", Join: join,
 		}
 		if err := rs.chooseIncarnation(r.Context(), join); err != nil {
 			return e, err
 		}
 		err := rs.askKeepers(r.Context(), &e)
 		rs.fetchBackups(r.Context(), &e)
+		e.Runs = rs.runCopies()
 		return e, err
 	})
 	switch {
@@ -58,11 +60,18 @@ func (rs *Restorer) RestoreLedger(w http.ResponseWriter, r *http.Request, _ requ
 	case err != nil:
 		return wire.Errorf(http.StatusServiceUnavailable, "the ledger's restore did not finish: %v", err)
 	}
-	if len(restored.Doubts) > 0 || join {
-		rs.watch.Change(rs.watch.View.ForkRuns)
-	}
 	rs.Log.Warn("restored the ledger", "found", restored, "client", r.RemoteAddr)
 	return wire.WriteJSON(w, http.StatusOK, restored)
+}
+
+func (rs *Restorer) runCopies() map[uint64]inventory.RunRecord {
+	rs.watch.Lock()
+	defer rs.watch.Unlock()
+	copies := map[uint64]inventory.RunRecord{}
+	for _, run := range rs.watch.View.Runs() {
+		copies[run] = rs.watch.View.RunCopy(run)
+	}
+	return copies
 }
 
 // askKeepers makes sure that no keeper still uses the old ledger, or will show more of it than its backups hold by now.

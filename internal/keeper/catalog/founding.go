@@ -96,6 +96,13 @@ func (f *Founding) unfoundedAt() map[string]bool {
 	return locations
 }
 
+// Unfounded lists the machines that hold something, and have no stamp.
+func (f *Founding) Unfounded() []*cluster.Node {
+	return slices.DeleteFunc(slices.Clone(f.sources), func(n *cluster.Node) bool {
+		return f.stamps[n].incarnation != inventory.Unfounded
+	})
+}
+
 func (f *Founding) goBy(i inventory.Incarnation) {
 	switch {
 	case f.own == i:

@@ -128,12 +128,12 @@ func (v *View) unheardStores() (names []string) {
 
 // numberUsedAgain reports whether two runs seem to have had one number. A detector that uses a number again has frames
 // rejected on every stream, and a stray frame must not stop a sound run. But where history was lost, nothing could
-// reject them, so there one conflict or a new opening is enough.
+// reject them, so there one conflict is enough.
 func (v *View) numberUsedAgain(id uint64, record inventory.RunRecord) bool {
 	conflicted := func(stream string) bool {
 		return !v.Record(frame.Series{Run: id, Stream: stream}).Lost(inventory.Conflicted).Empty()
 	}
-	if record.Forked && (record.OpenedAnew || slices.ContainsFunc(record.Streams, conflicted)) {
+	if record.Forked && slices.ContainsFunc(record.Streams, conflicted) {
 		return true
 	}
 	return len(record.Streams) > 0 && !slices.ContainsFunc(record.Streams, func(stream string) bool {
@@ -170,13 +170,6 @@ func (v *View) LossesWouldReturn(id uint64, next inventory.RunRecord) bool {
 		passed := frame.Span(0, max(stream.Offered().End(), stream.Saved.End()))
 		return !stream.Lost(inventory.NeverReceived).Minus(passed).Intersect(added).Empty()
 	})
-}
-
-// ForkRuns asks for every run to be marked as Forked.
-func (v *View) ForkRuns() {
-	for _, id := range v.Runs() {
-		v.MergeRun(id, v.RunCopy(id).Queue(inventory.RunRequest{Kind: inventory.Fork}))
-	}
 }
 
 // Late is, by stream, the frames of a deleted run that its deletion does not name.

@@ -233,7 +233,9 @@ func TestOutputsOfARunThatOnlySilentMachinesKnewAreCompared(t *testing.T) {
 			s.view.MergeRun(taken.Run, inventory.RunRecord{Opened: 1})
 		}
 		s.view.Miss(s.now, s.source("c0"))
-		s.view.ForkRuns()
+		for _, run := range s.view.Runs() { // as a restore does
+			s.view.MergeRun(run, s.view.RunCopy(run).Queue(inventory.RunRequest{Kind: inventory.Fork}))
+		}
 		s.view.MergeRun(taken.Run, inventory.RunRecord{Opened: 1})
 		s.has("c0", made, frame.Primary, 0)
 		s.has("r0", made, frame.Primary, 0)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 // ErrRefused is returned for a restore that must not be made as it was asked for. It has changed nothing that keepers use.
@@ -33,6 +34,10 @@ type Evidence struct {
 	Doubts []string
 	// AcceptLoss lets the restore go on despite any doubt.
 	AcceptLoss bool
+	// Join says that machines have worked on empty disks, and are being joined to the cluster.
+	Join bool
+	// Runs has the latest copy of each run's record that buffers and stores have.
+	Runs map[uint64]inventory.RunRecord
 }
 
 // A RestorePlan is what a restore will write.
@@ -68,6 +73,7 @@ func PlanRestore(e Evidence, incarnation uint64) (*RestorePlan, error) {
 		return nil, fmt.Errorf("%w, because results may be missing, or frames may get a second result: %s. Mend that, or accept the loss", ErrRefused, strings.Join(p.Doubts, "; "))
 	}
 	p.copyKeys(m, records)
+	p.forkRuns(m, e)
 	return p, nil
 }
 

@@ -34,19 +34,26 @@ func (c *Core) InGrace() map[uint64]inventory.Deletion {
 // A purge keeps the run's passes and results, since other runs' may rest on them. It writes the gone key, after which
 // no pass of the run begins, changes or gets a result.
 func (c *Core) SwapRun(run uint64, was StoredRun, next inventory.RunRecord) *Txn {
+	return c.guarded(Txn{
+		If:   []Condition{writtenAt(runKey(kindRecord, run), was.revision)},
+		Then: replaceRun(run, was.RunRecord, next, c.origin, c.revision),
+	})
+}
+
+// replaceRun writes a run's next record to a ledger that has reached the given revision.
+func replaceRun(run uint64, was, next inventory.RunRecord, ledger origin, revision int64) []Op {
 	next.Version = inventory.RunVersion{
-		Ledger:   max(next.Version.Ledger, len(c.origin.Replaces)+1),
-		Revision: max(next.Version.Revision, c.revision) + 1,
+		Ledger:   max(next.Version.Ledger, len(ledger.Replaces)+1),
+		Revision: max(next.Version.Revision, revision) + 1,
 	}
-	key := runKey(kindRecord, run)
-	t := Txn{If: []Condition{writtenAt(key, was.revision)}, Then: []Op{{Key: key, Value: deflate(next)}}}
+	ops := []Op{{Key: runKey(kindRecord, run), Value: deflate(next)}}
 	if !was.FromLedger() && was.Deletion.Step > 0 {
-		t.Then = append(t.Then, Op{Key: runKey(kindDeletion, run), Delete: true})
+		ops = append(ops, Op{Key: runKey(kindDeletion, run), Delete: true})
 	}
 	if next.Purged() {
-		t.Then = append(t.Then, Op{Key: goneKey(run)})
+		ops = append(ops, Op{Key: goneKey(run)})
 	}
-	return c.guarded(t)
+	return ops
 }
 
 // putRun takes in a run's record, or the deletion that an earlier release wrote in its place.
