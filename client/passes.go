@@ -79,6 +79,11 @@ func (c *Client) AcceptParameters(ctx context.Context, run uint64, pass string) 
 	return c.callPass(ctx, http.MethodPost, run, pass, "/accept-parameters", nil)
 }
 
+// AcceptDoubt lets a pass's results, and all that is made of them, count as whole despite each Doubt that it has now.
+func (c *Client) AcceptDoubt(ctx context.Context, run uint64, pass string) (Pass, error) {
+	return c.callPass(ctx, http.MethodPost, run, pass, "/accept-doubt", nil)
+}
+
 // SwitchBuild has the rest of a pass processed by another of its Builds.
 func (c *Client) SwitchBuild(ctx context.Context, run uint64, pass, programID string) (Pass, error) {
 	return c.callPass(ctx, http.MethodPost, run, pass, "/switch-build", BuildSwitch{programID})

@@ -259,6 +259,8 @@ type Pass struct {
 	// share a ProgramID. Only Client.Pass says either.
 	UnknownFiles    []string `json:"unknown_files,omitempty"`
 	BuildUnverified bool     `json:"build_unverified,omitempty"`
+	// Doubt, if set, says why its results may be wrong, and how to accept that. Only Client.Pass says it.
+	Doubt string `json:"doubt,omitempty"`
 	// Stalled, if set, says why the pass cannot go on.
 	Stalled string `json:"stalled,omitempty"`
 	// Conflict says that the pass is stalled because it began otherwise than its run was opened, or because two runs share its number.

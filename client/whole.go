@@ -9,7 +9,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// Whole returns nil if a pass is complete and none of its results awaits a redo. Otherwise the
+// Whole returns nil if a pass is complete, not in doubt, and none of its results awaits a redo. Otherwise the
 // error is an ErrIncomplete that says what to do, unless the results could not be listed.
 func (c *Client) Whole(ctx context.Context, pass Pass) error {
 	return c.whole(ctx, pass, func(Result) error { return nil })
@@ -19,7 +19,7 @@ func (c *Client) Whole(ctx context.Context, pass Pass) error {
 func (c *Client) whole(ctx context.Context, pass Pass, check func(Result) error) error {
 	mayBeMarked := pass.Gathers() || pass.Distrusted || pass.FileIncomplete || pass.Recovered > 0
 	if err := cmp.Or(pass.Check(), pass.CheckSuspect()); err != nil || !mayBeMarked {
-		return err
+		return cmp.Or(err, pass.CheckDoubt())
 	}
 	// One command redoes many tasks of a group, so the first is given the frames of all that differ from it only in those.
 	const flag = " --frames "
@@ -43,7 +43,7 @@ func (c *Client) whole(ctx context.Context, pass Pass, check func(Result) error)
 	if !frames.Empty() {
 		first.Redo = command + flag + frames.String()
 	}
-	return cmp.Or(first.Check(pass.Name), objection)
+	return cmp.Or(first.Check(pass.Name), objection, pass.CheckDoubt())
 }
 
 // CheckSuspect returns an ErrIncomplete that says what to do, if the pass has suspect failures.
@@ -55,6 +55,14 @@ func (p Pass) CheckSuspect() error {
 		"and are redone once it works; if mending it makes a new build, run `butterfly pass switch-build`, "+
 		"and if the frames are bad, `butterfly pass accept-failures %[2]d %[1]s`",
 		p.Name, p.Run, ErrIncomplete, p.Suspect)
+}
+
+// CheckDoubt returns an ErrIncomplete that says what to do, if the pass has a Doubt.
+func (p Pass) CheckDoubt() error {
+	if p.Doubt == "" {
+		return nil
+	}
+	return fmt.Errorf("pass %s of run %d is %w, since results may be wrong: %s", p.Name, p.Run, ErrIncomplete, p.Doubt)
 }
 
 // replacements has the results that a follower was given with a ReplacedIn.

@@ -35,5 +35,5 @@ A conflict that an older build ordered by the time alone now gets 409. The mark 
 
 Without a vouched content, both sites must answer, since each may have seen another order.
 
-**Open: bug 1030.** Only a GET is told. A pass's result may be of either content, and a listing, a bundle's order and so a restore still go by the time. `gaps` and `verify` name the conflict.
+**Bug 1030,** which [has been mended](doubt.md) since. Only a GET is told. A pass's result may be of either content, and a listing, a bundle's order and so a restore still go by the time. `gaps` and `verify` name the conflict.
 Failing those would leave the frame with no result for ever, unless an operator can choose a content, and that choice belongs in the ledger. The last part of the test above is expected to fail.

@@ -18,6 +18,4 @@ Keeping each file's ancestry in its pass would mend it, and has not been tried.
 
 **An independent tester** reran the first script, which passes, and tried partial redos, deletions, other spellings of a path, and chains of files in a live run. That found bugs [848](bug-848-padded-run-in-a-files-path.md), [849](bug-849-redo-keeps-a-purged-runs-file.md) and [850](bug-850-files-of-files.md), which are mended.
 
-**What an earlier release purged.** A purge now keeps results, so the mark passes through it. But what the last release erased cannot be judged. A pass with such a file now names it in `unknown_files`, and `wait` and `pass show` say that it is unknown (`TestAFileWhoseResultWasErasedIsNamedAsUnknown`).
-`wait` still exits 0, so `TestWaitDoesNotVouchForAnUnknownFile` is expected to fail. To mark it incomplete would, at the upgrade, demand a redo of every later run, whose calibrations all rest on the first. And that release refused to delete a run on which a mark rested, unless it was forced.
-Passes further down a chain of files do not repeat the note.
+**What an earlier release purged.** A purge now keeps results, so the mark passes through it. But what f8cda1f erased cannot be judged. At first such a file was only named in `unknown_files`, and `wait` still exited 0. It now puts the pass [in doubt](doubt.md).

@@ -30,7 +30,14 @@ Two things do not follow the versions. A purge outranks any record without one, 
 
 We took it that a cluster whose founding is never guessed needs no mark for two runs of one number. But `ledger recover --join` still makes them one, and `wait` then exited 0 with the older run's results. A restore that joins now marks the runs as forked. In such a run a conflict stalls the passes, and so does an opening that was queued on empty disks after its end. A new cluster is never forked, so bug 846 stays mended. The cost is that a restore with a loss also stalls an old run that had a conflict before. `TestAnOldRunsResultsDoNotPassForTodaysAfterAJoin` tests both signs.
 
-**Bug 1401 is what is left, and is open.** `wait` exited 0 with the older run's results 0.2 s after the join, while `gaps` and `verify` exited 3. The restore only queues the mark, and the stall takes further commits. By the code, a keeper that dies before it has spread the mark loses it. The test waits for the stall, and so misses this. The mend to try is to mark the runs inside the restore. No test shows the bug yet.
+## Bug 1401: the mark came after the restore
+
+`wait` exited 0 with the older run's results 0.2 s after the join. The restore only queued the mark in one keeper's memory, and the stall took further commits. The test had waited for the stall. It now kills the keepers as soon as the restore has answered, and failed in both its cases.
+
+The restore now writes each run's marked record before it gives the ledger its identity (`results/fork.go`). That was not enough for a run that nobody opened, since its conflict shows only when stores have compared checksums. We considered waiting for that comparison, in the restore or in `wait`. Both miss a new frame that is only in a buffer, and an old frame that the disaster destroyed while its result survived.
+
+So no bytes are compared. Before the machines are stamped, the keeper reads their inventories, and queues on their disks a `Join` with the lowest number that they took of each run. The run stalls if the restored ledger had ended it, or has a result at that number or above. A keeper that dies halfway loses nothing, since the next restore finds the request.
+A run that merely went on through the disaster does not stall, unless its detector sent a processed frame again or its streams are out of step. That costs one `pass accept-parameters`.
 
 ## Costs and limits
 

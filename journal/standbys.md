@@ -25,7 +25,7 @@ A sender that first tried its full buffer and then the standby would leave a `th
 - Keepers tell buffers a stream's history, which had the other buffer's refusals. The standby would then have answered 410. Refusals are now left out of what such buffers are told.
 - **Which bytes came first** went by which copy its buffer had vouched for, or by the order at a store. Neither holds across two buffers: a paused buffer delivers the earlier bytes later. Having the standby never vouch would still serve the own buffer's bytes if those came second.
   So an origin has a 33rd bit for a standby, and any conflict with that bit is left to the reader. No lower bit was free: old origins are random there.
-- **Bug 1030.** A result or a listing cannot choose rightly either, and a result may be committed before the conflict is known. Both now carry `conflict`, which is worked out when they are shown. It follows chains of passes, but not a file that another run takes from such an output.
+- **Bug 1030.** A result or a listing cannot choose rightly either, and a result may be committed before the conflict is known. Both now carry `conflict`, which is worked out when they are shown. It follows chains of passes and files, and puts the pass [in doubt](doubt.md).
 - **Bundles' names** never depended on origins or times. **A deletion** names every origin that it sees. One that goes by the archive, or misses a silent buffer, does not see that buffer's memory of the frame. That memory would have answered 409 to the name's next use, so it now goes by name.
   Bytes that a silent buffer still had return as late frames, since nothing shows that they were the same.
 
@@ -45,7 +45,3 @@ So a guest gets room that nobody is using, and the own streams do not count it. 
 ## Bug 1365: an old run number at a standby
 
 A standby knew no names of its guests' runs. So a detector with an old number, whose own buffer paused, turned a settled run's good frames into conflicts. Keepers now tell every standby what is saved once the run has ended. Doing so during the run would cost each standby a write several times a second.
-
-## What is left of bug 1030
-
-`wait` exits 0 although a result has `conflict`. `TestWaitSaysThatAResultRestsOnAConflict` in lab/e2e shows that, and is expected to fail.

@@ -216,6 +216,9 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 		return fmt.Errorf("run %d is %w: it is open, or has frames that are neither saved nor lost", number, client.ErrIncomplete)
 	case len(states) == 0 && stream != "":
 		return cli.Exit(exitNotFound, fmt.Errorf("run %d has nothing of stream %s", number, stream))
+	case pass != "":
+		state, err := g.client.Pass(ctx, number, pass)
+		return cmp.Or(err, state.CheckDoubt())
 	}
 	return nil
 }

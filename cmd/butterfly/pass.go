@@ -41,6 +41,9 @@ func init() {
 		passCommand("accept-parameters", "Let a pass go on although its run was opened with other parameters, or its number was used twice",
 			"The pass keeps the program and parameters that it began with. To use the others, reprocess the run.",
 			(*client.Client).AcceptParameters),
+		passCommand("accept-doubt", "Let a pass's results count as whole although they may be wrong",
+			"It accepts the doubts that the pass has now, also for all that is made of its outputs.",
+			(*client.Client).AcceptDoubt),
 		switchBuildCommand(),
 	)
 	root.AddCommand(cmd)

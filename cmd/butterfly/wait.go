@@ -23,8 +23,8 @@ func init() {
 		Short: "Wait until a pass is complete",
 		Long: `Wait until a pass is complete: the run has ended, every frame has a result or a
 loss record, and every output or its replacement can be read. Then exit 0, even if
-some of those results are failures. If the pass is cancelled, or has a suspect
-failure or an incomplete result that has not been redone, exit 3.`,
+some of those results are failures. If the pass is cancelled or in doubt, or has a
+suspect failure or an incomplete result that has not been redone, exit 3.`,
 		Args: cobra.ExactArgs(1),
 	}
 	name := cmd.Flags().String("pass", client.Prompt, "the pass")
@@ -52,7 +52,6 @@ failure or an incomplete result that has not been redone, exit 3.`,
 				fmt.Fprintf(w, "%d suspect failures were recovered. `butterfly results` names their replacements.\n",
 					pass.Recovered)
 			}
-			printUnknownFiles(w, pass)
 			if pass.OutputsLost > 0 {
 				fmt.Fprintf(w, "%d outputs were destroyed. `butterfly results` names the replacement of each whose frame survives.\n", pass.OutputsLost)
 			}

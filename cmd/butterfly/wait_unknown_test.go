@@ -14,6 +14,7 @@ func TestWaitDoesNotVouchForAnUnknownFile(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(client.Pass{ // a failure shows at the client
 			Run: 8, Name: client.Prompt, Complete: true,
 			UnknownFiles: []string{"runs/7/passes/calibration/streams/s000/frames/0"},
+			Doubt:        "they rest on runs/7/passes/calibration/streams/s000/frames/0, whose result is gone",
 		})
 	})
 	pass, err := s.waitFor(t.Context(), 8, client.Prompt)
@@ -21,6 +22,6 @@ func TestWaitDoesNotVouchForAnUnknownFile(t *testing.T) {
 		t.Fatalf("the pass is %+v: %v", pass, err)
 	}
 	if err == nil && s.client.Whole(t.Context(), pass) == nil {
-		t.Skipf("expected to fail: wait exits 0, though %s may have been incomplete", pass.UnknownFiles[0])
+		t.Errorf("wait exits 0, though %s may have been incomplete", pass.UnknownFiles[0])
 	}
 }

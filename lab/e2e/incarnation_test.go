@@ -284,6 +284,10 @@ func TestAnOldRunsResultsDoNotPassForTodaysAfterAJoin(t *testing.T) {
 			w.eventually(0, "run end 3 --frames 1")
 			w.expect(0, "wait 3 --timeout 1m", "2 results")
 			w.eventually(0, "pass accept-parameters 2 prompt")
+			if name == "never opened" { // bug 1030
+				w.atBothSites(exitUnfinished, "wait 2 --timeout 1s", "different bytes")
+				w.eventually(0, "pass accept-doubt 2 prompt")
+			}
 			w.eventually(0, "wait 2 --timeout 1s", "10 results")
 		})
 	}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -8,7 +9,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// What is left of bug 1030.
+// Bug 1030.
 func TestWaitSaysThatAResultRestsOnAConflict(t *testing.T) {
 	s := newOperator(t, standbyShape())
 	o, key, keepers := s.outsider(), frame.Key{Run: 1, Stream: "s000"}, s.Config.Select("", cluster.Keeper)
@@ -21,9 +22,27 @@ func TestWaitSaysThatAResultRestsOnAConflict(t *testing.T) {
 	s.start(keepers...)
 	s.eventually(0, "run end 1 --frames 1")
 	s.eventually(exitUnfinished, "get 1 s000 0 --pass prompt --site corbel", "may be made of either")
-	if s.pipe(nil, "wait 1 --site corbel").code == 0 {
-		t.Skip("expected to fail: wait exits 0; see bug 1030 in journal/standbys.md")
+	s.expect(exitUnfinished, "wait 1 --site corbel", "different bytes", "pass accept-doubt 1 prompt")
+
+	// A calibration has the doubt only if the frame went into it, and keeps it when its run is purged.
+	s.expect(0, "reprocess 1 cal --input prompt --span 0")
+	s.eventually(exitUnfinished, "wait 1 --pass cal", "pass accept-doubt 1 prompt")
+	for i, stream := range []string{"s000", "s001"} {
+		s.eventually(0, fmt.Sprintf("run start %d --file g=runs/1/passes/cal/streams/%s/frames/0", i+2, stream))
+		s.send(i+2, "s000", 0, 1)
+		s.send(i+2, "s001", 0, 1)
+		s.eventually(0, fmt.Sprintf("run end %d --frames 1", i+2))
 	}
+	s.expect(0, "wait 3")
+	s.expect(exitUnfinished, "wait 2", "pass accept-doubt 1 prompt")
+	s.expect(exitUnfinished, "get 2 s001 0 --pass prompt", "may be made of either")
+	s.eventually(0, "run delete 1")
+	s.eventually(0, "run delete 1 --now")
+	s.kill(keepers...)
+	s.start(keepers...)
+	s.expect(exitUnfinished, "wait 2", "pass accept-doubt 2 prompt")
+	s.eventually(0, "pass accept-doubt 2 prompt")
+	s.expect(0, "wait 2")
 }
 
 // The dead buffer is the standby of s000, which has a gap in run 2, and the own buffer of s001, which has one in run 3.

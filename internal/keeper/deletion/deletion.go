@@ -54,6 +54,9 @@ func (p *Purger) Change(
 	err := p.watch.DecideRun(ctx, run, func(record inventory.RunRecord) (inventory.RunRecord, error) {
 		step(&record.Deletion, p.db.Guardians())
 		record.Deletion.Step++
+		p.watch.Lock()
+		record.Deletion.Conflicts = p.watch.View.Conflicts(run)
+		p.watch.Unlock()
 		return p.watch.Begin(record), nil
 	})
 	if err == nil {

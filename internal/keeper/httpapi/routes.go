@@ -11,7 +11,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/openapi"
-	"github.com/halcyon-daq/butterfly/internal/keeper/passes"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/web"
@@ -44,7 +43,7 @@ func (a *API) route() {
 	a.handle("GET "+run+one, auth.Read, watch.OnFrames, a.redirect)
 	a.report("GET "+run+one+"/story", watch.OnFrames, a.confirming(watch.OnResults), a.vouched(a.getStory))
 	a.handle("PUT "+pass, auth.Process, watch.OnResults, a.Passes.BeginPass)
-	for name := range passes.Actions {
+	for name := range a.Passes.Actions() {
 		a.handle("POST "+pass+"/"+name, auth.Process, watch.OnResults, a.Passes.ControlPass(name))
 	}
 	a.handle("POST "+pass+"/discard", auth.Admin, watch.OnResults, a.Passes.DiscardPass)

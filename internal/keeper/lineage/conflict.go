@@ -9,13 +9,18 @@ import (
 func (j *Judge) conflictsIn(run uint64) map[string]frame.Set {
 	j.watch.Lock()
 	defer j.watch.Unlock()
-	conflicts := map[string]frame.Set{}
-	for _, name := range j.watch.View.Series(run, "") {
-		if frames := j.watch.View.Summary(name).Conflicts; !frames.Empty() {
-			conflicts[name.Stream] = frames
+	return j.watch.View.Conflicts(run)
+}
+
+// readsConflict reports whether such a frame goes into any of a pass's tasks, directly or through a chain.
+func (q *Inquiry) readsConflict(plan task.Plan) bool {
+	for stream, frames := range q.conflicts() {
+		inRun := frames.Intersect(frame.Span(0, LengthOf(q.record())(stream)))
+		if read, _ := plan.Reads(stream, inRun); !read.Empty() {
+			return true
 		}
 	}
-	return conflicts
+	return false
 }
 
 // restsOnConflict reports whether such a frame goes into a task, directly or through a chain.

@@ -23,6 +23,7 @@ type fileVerdict struct {
 	Gone        bool   // its result is not known: the ledger lost it, or an earlier release purged its run
 	replacement string // the path of the output that has taken its place, if it is not sound and one has
 	incurable   bool   // it is not sound, and its run is purged, so it will get no replacement that can be read
+	doubts      []Doubt
 	restsOn     map[uint64]watch.RunVersion
 }
 
@@ -140,6 +141,9 @@ func (q *Inquiry) judgeFile(ctx context.Context, public frame.Key, checksum stri
 		return v, err
 	}
 	v.Gone = false
+	if v.doubts, err = q.doubts(ctx, r.Key.Pass, q.restsOnConflict(q.planNow(r.Key.Pass), r.Key)); err != nil {
+		return v, err
+	}
 	if s, err := q.soundnessOf(ctx, r); err != nil || s.Sound {
 		return v, err
 	}

@@ -29,10 +29,12 @@ func (q *Inquiry) Public(ctx context.Context, r results.Result) (client.Result, 
 		result.Status, result.OutputLost = client.OK, q.watch.OutputLost(r.Key)
 		result.Size, result.Checksum, result.Adler32 = r.Size, r.Sum.String(), frame.FormatAdler(r.Adler)
 	}
-	result.Conflict = q.restsOnConflict(plan, r.Key)
 	w, err := q.wholenessOf(ctx, r)
 	if err == nil {
 		result.Redo, err = q.nextRedo(ctx, w.next)
+	}
+	if result.Conflict = q.restsOnConflict(plan, r.Key); err == nil && !result.Conflict {
+		result.Conflict, err = q.inheritsConflict(ctx, r.Key.Pass)
 	}
 	if err != nil {
 		return result, wire.Errorf(http.StatusServiceUnavailable,

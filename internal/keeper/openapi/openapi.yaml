@@ -301,6 +301,7 @@ components:
         unknown_files: {type: array, items: {type: string}, description: "Those of its files whose results are no longer known, so that nothing shows whether they were incomplete. Only the answer about this one pass says it"}
         build_unverified: {type: boolean, description: "The cluster file lists no `build` for its program, so two versions may share a program_id. Only the answer about this one pass says it"}
         file_incomplete: {type: boolean, description: "One of its files is an incomplete output, and so all its results are incomplete. Only the answer about this one pass says it"}
+        doubt: {type: string, description: "Why its results may be wrong, and how to accept that. Only the answer about this one pass says it"}
         stalled: {type: string, description: Why it cannot go on}
         conflict: {type: boolean, description: It is stalled because it began otherwise than its run was opened or because two runs share its number}
         waiting: {type: string, description: Why a prompt pass has not begun}
@@ -716,6 +717,10 @@ paths:
   /v1/runs/{run}/passes/{pass}/accept-parameters:
     parameters: *pass
     post: {operationId: acceptParameters, summary: Let a pass with a conflict go on as it began, security: *process, parameters: *versioned, responses: *ofPassChange}
+
+  /v1/runs/{run}/passes/{pass}/accept-doubt:
+    parameters: *pass
+    post: {operationId: acceptDoubt, summary: Accept the doubts that a pass has now, security: *process, parameters: *versioned, responses: *ofPassChange}
 
   /v1/runs/{run}/passes/{pass}/switch-build:
     parameters: *pass

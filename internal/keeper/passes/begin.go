@@ -36,6 +36,13 @@ func (m *Manager) GetPass(w http.ResponseWriter, r *http.Request, t request.Targ
 			err)
 	}
 	pass.FileIncomplete, pass.UnknownFiles = !files.Sound, inquiry.UnknownFiles()
+	doubts, err := m.doubts(r, t)
+	if err != nil {
+		return err
+	}
+	if len(doubts) > 0 {
+		pass.Doubt = doubts[0].String()
+	}
 	pass.BuildUnverified = len(m.Config.Now().Programs[pass.Program].Build) == 0
 	return wire.WriteJSON(w, http.StatusOK, pass)
 }

@@ -24,13 +24,16 @@ const controlWithin = timing.LedgerSession
 type action func(r *http.Request, pass client.Pass) (func(*results.Control), error)
 
 // Actions are the last words of the paths that control a pass.
-var Actions = map[string]action{
-	"pause":             pause,
-	"cancel":            cancelPass,
-	"accept-failures":   acceptFailures,
-	"resume":            resume,
-	"accept-parameters": acceptParameters,
-	"switch-build":      switchBuild,
+func (m *Manager) Actions() map[string]action {
+	return map[string]action{
+		"pause":             pause,
+		"cancel":            cancelPass,
+		"accept-failures":   acceptFailures,
+		"resume":            resume,
+		"accept-parameters": acceptParameters,
+		"accept-doubt":      m.acceptDoubt,
+		"switch-build":      switchBuild,
+	}
 }
 
 // pause also stops a pass that is complete, since a corrected end, a late frame or a lost output would set it going
@@ -119,7 +122,7 @@ func (m *Manager) ControlPass(name string) request.Handler {
 				return err
 			}
 		}
-		change, err := Actions[name](r, pass)
+		change, err := m.Actions()[name](r, pass)
 		if err != nil {
 			return err
 		}

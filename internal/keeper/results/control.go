@@ -2,6 +2,7 @@ package results
 
 import (
 	"errors"
+	"strings"
 )
 
 var (
@@ -35,6 +36,21 @@ type Control struct {
 	// Overruled says that such a command has undone an earlier one, or an acceptance of failures.
 	Switched  bool `cbor:"8,keyasint,omitempty"`
 	Overruled bool `cbor:"9,keyasint,omitempty"`
+	// AcceptedDoubts has the DoubtIDs that a person has accepted for the pass, each followed by a space.
+	AcceptedDoubts string `cbor:"15,keyasint,omitempty"`
+}
+
+// A DoubtID names one reason why results may be wrong. All are of one length.
+type DoubtID string
+
+// Accepts reports whether a doubt has been accepted.
+func (c Control) Accepts(id DoubtID) bool { return strings.Contains(c.AcceptedDoubts, string(id)) }
+
+// Accept notes that a doubt has been accepted.
+func (c *Control) Accept(id DoubtID) {
+	if !c.Accepts(id) {
+		c.AcceptedDoubts += string(id) + " "
+	}
 }
 
 // Halted says why the pass takes no results at all, or is nil.

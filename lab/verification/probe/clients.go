@@ -95,7 +95,10 @@ func (p prober) physicistsToken() {
 			post(keeper+"/v1/revocations", []byte(`{}`)),
 			post(keeper+"/v1/ledger/restore", nil),
 		}
-		for _, verb := range []string{"pause", "resume", "cancel", "accept-failures", "accept-parameters", "switch-build"} {
+		for _, verb := range []string{
+			"pause", "resume", "cancel", "accept-failures", "accept-parameters",
+			"accept-doubt", "switch-build",
+		} {
 			forbidden = append(forbidden, post(p.at(keeper, "/passes/prompt/"+verb), []byte(`{}`)))
 		}
 		for _, r := range forbidden {

@@ -466,6 +466,8 @@ class Client:
                     raise IncompleteError(_awaits_redo(state.name, result))
                 if result.replaced_in and (result.incomplete or result.status == "failed"):
                     replaced.append(result)
+        if state.doubt:
+            raise IncompleteError(f"results of pass {state.name} of run {state.run} may be wrong: {state.doubt}")
         return replaced
 
     def _follow(self, run: int, name: str, after: str | None) -> Iterator[Result]:

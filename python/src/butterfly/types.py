@@ -148,6 +148,7 @@ class Pass(Struct, frozen=True):
     waiting: str | None = None
     unknown_files: list[str] = []
     build_unverified: bool = False
+    doubt: str | None = None
 
 
 class Run(Struct, frozen=True):
