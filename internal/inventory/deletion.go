@@ -31,7 +31,7 @@ type Deletion struct {
 	Met string `cbor:"8,keyasint,omitempty"`
 	// Grace is for how long the last deletion was promised to stay undoable. It is 0 if an earlier release made that.
 	Grace time.Duration `cbor:"9,keyasint,omitempty"`
-	// Conflicts has, by stream, the frames that had different bytes under one name. Other runs' results may rest on them.
+	// Conflicts has, by stream, the frames that had two contents. Other runs' results may rest on them.
 	Conflicts map[string]frame.Set `cbor:"20,keyasint,omitempty"`
 }
 

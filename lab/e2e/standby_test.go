@@ -118,6 +118,8 @@ func TestTheSameBytesAtTwoBuffersAreOneFrameAndOthersAreAConflict(t *testing.T) 
 	o.offerAt(own, stream.At(1), "", second, http.StatusCreated)
 	s.start(keepers...)
 	s.eventually(0, "run end 1 --frames 2")
+	s.atBothSites(exitUnfinished, "wait 1", "pass accept-doubt 1 prompt")
+	s.eventually(0, "pass accept-doubt 1 prompt")
 	s.eventually(0, "wait 1", "4 results")
 
 	for _, site := range s.Config.Sites {
