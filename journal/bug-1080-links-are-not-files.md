@@ -34,8 +34,8 @@ The worker now learns by one trial whether Linux allows the overlay, and a launc
 **Cost of the second mend.** `BenchmarkStart` in this repository's root, three runs of each build in turn on two cores of a busy machine: 30.9 to 32.2 ms before and 21.0 to 24.1 ms after in namespaces, and 11.2 to 13.9 against 12.7 to 15.5 ms with no sandbox.
 A resident program with 6,001 files and 100 MB in `dir` found them all for frames of 50 MB, confined and not. What a large copy costs each task was not measured.
 
-**Left.** What lies above `dir` is links. So is a large entry where the worker was started, if the program names no `dir`, can have no overlay, and never follows that link (or scratch is `noatime`).
-That directory may be `/` or a home, so it cannot be copied unasked, and to refuse it would refuse every such program, of which most read nothing there. `TestAProgramWithNoDirFindsALargeFileThatItNeverOpens` is expected to fail.
+**Left by the second mend.** What lay above `dir` was links. So was a large entry where the worker was started, if the program names no `dir`, can have no overlay, and never follows that link (or scratch is `noatime`).
+That directory may be `/` or a home, so it cannot be copied unasked, and to refuse it would refuse every such program, of which most read nothing there. `TestAProgramWithNoDirFindsALargeFileThatItNeverOpens` was expected to fail.
 
 **1081.** In `reco 2> >(grep -v Warning >&2)`, grep is an orphan, and exits 1 if it passes no line. That failed every task.
 Now grep's status 1 is no failure, nor is any end of a process that was seen with standard error or `/dev/null` as its standard output.
@@ -46,4 +46,26 @@ To count only orphans that outlive the first process would be a race, which `(pr
 **1363.** A tester started a worker in `/`, as systemd does, and gave it `ls -l >&2; cksum`. The last release gave results. After the second mend it gave none: `ls -l` reads every link, and the root's entries were never copied, so each task was handed back.
 Now the root's standard directories stay links, like those above `dir`. Its other entries are copied on demand as elsewhere, which has no test, since that would have to write to `/`.
 A task that has read the link to `/proc` is taken to have listed the root, and stands. If it also gives a large entry to `tar`, that sees a link. To copy all that it listed would copy the machine.
-In any other directory `ls -l` and `tar` leave the same trace, so a listing beside an entry that is too large to copy is still handed back. `TestAProgramWithNoDirMayListAnEntryThatIsTooLargeToCopy` is expected to fail.
+In any other directory `ls -l` and `tar` leave the same trace, so a listing beside an entry that is too large to copy is still handed back. `TestAProgramWithNoDirMayListAnEntryThatIsTooLargeToCopy` was expected to fail.
+
+## The third mend: the worker learns of every look at a link
+
+A link differs from its file only to a process that lists its directory, or calls `lstat` on it. We had assumed that the second leaves no sign.
+
+| Option | Outcome |
+|---|---|
+| Mount the real root below the workspace, with `dir` on top | Only reasoned about. It is exact, but needs a namespace, and a program's `rm -rf /tmp/*` would reach every disk. Read-only, it breaks `>>../log` |
+| Give no entry that is not copied | `os.walk`, `glob` and `find \| xargs` swallow the error, so it would spoil outputs that links get right |
+| Refuse a program with no `dir` and no overlay | That is every program of a worker that a container starts in `/` |
+| Run in the real directory, one task at a time | It costs all but one slot, and other workers may share that directory |
+| Copy lazily, at every system call that takes a path | A call that waits for seccomp's listener can fail with EINTR, and dash does not try `stat` again after a SIGCHLD |
+| **Hear of `lstat` by seccomp, and of listings by the access time** | Built: `watch`, and workdir/looks.go |
+
+A process that is about to inspect a stand-in is killed, and its task is repeated with a mirror or a copy. At first we let it finish. The new test then showed that `cp -r ../calib .; rm -r calib/*` emptied the user's own directory.
+A large file that was only listed becomes *hollow*: it has the right size and time, and no bytes. inotify tells if it is opened. That ends 1363, and the guess about `/proc` is gone.
+A listing also shows types, with no `lstat`. It sets the directory's access time, or on a `noatime` disk gives an inotify notice. Neither says who listed, and an operator's `du` would have had one more level of the machine copied each time. So once the topmost mirror has been listed, seccomp tells of that program's listings too.
+Mirrors now reach up to `/`, and a relative link of the source is the same link.
+
+**Where seccomp cannot be used** (a Mac, Linux before 5.9, a container with a listener of its own, a setuid helper), a process gets no stand-in. All of `dir` is copied or refused. Above it are copies of what the command names; any other path gives an error, and a listing hands the task back.
+
+The two tests that were expected to fail now pass, as does `TestWhatLiesAboveDirIsRealFiles`.

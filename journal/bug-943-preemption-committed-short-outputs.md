@@ -31,5 +31,18 @@ None was run against the old code: three use new names, and the last is a race t
 `TestAnOutputThatASignalCutShortInAPipelineIsMadeAgain` and `TestAShellThatHidesAChildsDeathIsHeld` failed first. No older kernel was tried.
 We also weighed a sentinel process, which is signalled no sooner than the worker, and starting programs with SIGINT ignored, which would hang a script that stops a helper with it.
 
-**Left.** Each of these needs a worker that hears only after the output has been stored and reported: Python that catches only `KeyboardInterrupt`, and a handler or a killed child that lived only between two looks.
+**Left by that mend.** Each of these needs a worker that hears only after the output has been stored and reported: Python that catches only `KeyboardInterrupt`, and a handler or a killed child that lived only between two looks.
 To hold every success would end them all, by one condition less in `hold`, but programs that catch nothing are not to wait. A signal that never reaches the worker cannot be known of.
+
+## The end of 1086: notices in place of looks
+
+Looks at `/proc` could never be exact, and they were dear. The launcher now installs a seccomp filter, by which the kernel tells the worker of each `sigaction` for one of the six signals, each `sigwait` and the like, each new program, and each `wait`.
+At a `wait` the worker takes a pidfd for the caller's children before any can be reaped. So it knows of every handler and every death, however brief. The table of obstacles above is gone with the looks.
+
+Python and shells catch SIGINT unasked, and no call shows whether a script then catches `KeyboardInterrupt`. So programs start with SIGINT ignored, and neither installs its handler. We had rejected that for the sake of a script that interrupts its helper. The filter now tells of that too, and such a build is started again with the signal as it was, and is held.
+A program that cannot be watched is always held.
+
+`TestAPythonProgramThatCatchesKeyboardInterruptIsHeld` was expected to fail, and passes. `TestAShellThatHidesAChildsDeathIsHeld` has three more cases, with no `sleep`.
+The case "a blocked signal" of `TestWhichProgramsMayHideAStop` now also asks for the signal: a program that only blocks it cannot be cut short by it.
+
+**What it costs a program.** A watched call fails with EINTR if a handler without `SA_RESTART` runs in the microseconds before the worker has taken it, as calls on FUSE do. Go's and bash's handlers restart. The filter leaves out `stat`, `getdents`, `fork` and `exec`, which dash would not try again.

@@ -52,15 +52,15 @@ func (w *worker) turn(ctx context.Context) (end func()) {
 	}
 }
 
-// maxTries bounds the runs of a program in one attempt. Each may find a shared entry one directory further down.
-const maxTries = 6
+// maxTries bounds the runs of a program in one attempt. Each may find a stand-in one directory further down.
+const maxTries = 12
 
 // attempt fetches a task's inputs, runs the program on them, and stores the output. Only
 // the program's own failure, or a task that is too large, is reported as Failed.
 func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.Report {
 	output, report, err := w.produce(ctx, l, job)
 	// If this were handed back, every other worker would have to learn the same before the task came here again.
-	for tries := 1; errors.Is(err, errSharedEntry) && tries < maxTries; tries++ {
+	for tries := 1; teaches(err) && tries < maxTries; tries++ {
 		w.node.Log.Warn("running a task again", "attempt", job.Lease.Attempt, "error", err)
 		output, report, err = w.produce(ctx, l, job)
 	}
@@ -80,6 +80,11 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 		report.Sum, report.Size = described.Sum, described.Size
 	}
 	return report
+}
+
+// teaches reports whether the worker has learned from an error how to run the task better.
+func teaches(err error) bool {
+	return errors.Is(err, errStartedAmiss) || errors.Is(err, errSharedEntry) && !errors.Is(err, workdir.ErrTooLarge)
 }
 
 // produce fetches a task's inputs, and runs the program once. It gives a report with an error too.

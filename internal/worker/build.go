@@ -49,8 +49,7 @@ type build struct {
 	// id is a checksum of the files and the arguments. It is the same on every worker that has them.
 	id     string
 	stamps []stamp
-	// succeeded says that it has made an output here, and catches that it has had a handler for a signal of preemption.
-	succeeded, catches atomic.Bool
+	habits
 }
 
 // A stamp changes whenever its file is written or replaced, and is far cheaper to read than the file.

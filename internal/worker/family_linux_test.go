@@ -63,6 +63,7 @@ func TestADaemonThatFailsIsReapedAndFailsNoOtherTask(t *testing.T) {
 func TestWhichProgramsMayHideAStop(t *testing.T) {
 	t.Parallel()
 	const handler = "signal.signal(signal.SIGTERM, print)"
+	const blocks = "signal.pthread_sigmask(0, [15]); signal.sigtimedwait([15], 0)"
 	resident := func(spec cluster.Program) cluster.Program {
 		spec.Resident = true
 		return spec
@@ -81,7 +82,7 @@ func TestWhichProgramsMayHideAStop(t *testing.T) {
 		"a child's trap":             {script(`sh -c 'trap : TERM; sleep 3'; true`), true},
 		"a handler that Python ends": {served(t, handler+"; time.sleep(3)", "lambda task: task.data"), true},
 		"a resident's handler":       {resident(served(t, handler, "lambda task: task.data")), true},
-		"a blocked signal":           {served(t, "signal.pthread_sigmask(0, [15])", "lambda task: task.data"), true},
+		"a blocked signal":           {served(t, blocks, "lambda task: task.data"), true},
 		"an orphan's death":          {script("setsid -f sh -c 'kill $$'"), true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/preempt"
@@ -38,11 +37,9 @@ func (p *programs) hearSignals() (stop func()) {
 }
 
 // mayHideAStop reports whether a process could seem to succeed after it was told to stop.
-// A look can miss a handler, so one that has been seen counts for all of its build's processes.
-func (p *process) mayHideAStop() bool { return p.build.catches.Load() || p.family.MayHideAStop() }
+func (p *process) mayHideAStop() bool { return !p.watched || p.family.MayHideAStop() }
 
 // toldToStop reports whether none of a process's outputs can be trusted any more.
-// That holds for any process, since a look can miss a handler or a child.
 func (p *programs) toldToStop(proc *process) bool {
 	return p.signals.Load() != proc.signalsBefore
 }
@@ -60,30 +57,4 @@ func (w *worker) hold(ctx context.Context, l *lease, finished work.Report) work.
 		return ended(finished.Lease, "", fmt.Errorf("%w: the worker got it too", errSignalled))
 	}
 	return finished
-}
-
-// watch looks at a process until ctx ends, less often as it gets older.
-// It looks more closely until its build has succeeded once, and so has shown what it does.
-func (p *process) watch(ctx context.Context) {
-	const minPause, maxPause = 5 * time.Millisecond, 2 * time.Second
-	const refreshEvery = time.Second // it costs far more than a look
-	began, refreshed := time.Now(), time.Now()
-	for ; ; p.look() {
-		pause := max(minPause, time.Since(began)/32)
-		if p.build.succeeded.Load() {
-			pause *= 8
-		}
-		if !clock.Sleep(ctx, min(pause, maxPause)) {
-			return
-		}
-		if time.Since(refreshed) >= refreshEvery {
-			_, refreshed = p.refresh(), time.Now() // a program that misses a file will say so
-		}
-	}
-}
-
-func (p *process) look() {
-	if p.family.Look(); p.family.Catches() {
-		p.build.catches.Store(true)
-	}
 }

@@ -3,9 +3,12 @@ package worker
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -29,28 +32,53 @@ func TestAShellThatHidesAChildsDeathIsHeld(t *testing.T) {
 	for _, line := range []string{
 		`sh -c 'sleep 3; kill $$' | cat`, `x=$(sh -c 'sleep 3; kill -USR1 $$'); true`,
 		`trap 'exit 0' INT; (sleep 3; kill -INT 0) & env --default-signal sleep 60`,
+		`sh -c 'kill $$' | cat`, `bash -c 'x=$(kill $BASHPID); true'`, `sh -c 'trap "exit 0" TERM; kill $$'; true`,
 	} {
 		t.Run(line, func(t *testing.T) {
 			t.Parallel()
-			task := frameOf("")
-			_, err := allowing(t, script(line)).run(t.Context(), "p", task)
-			if err != nil || !task.process.mayHideAStop() {
-				t.Errorf("its success is not held: %v", err)
+			if !isHeld(t, script(line)) {
+				t.Error("its success is not held")
 			}
 		})
 	}
 }
 
-// It is expected to fail: see journal/bug-943-preemption-committed-short-outputs.md.
+// isHeld has a program succeed, and reports whether that is held.
+func isHeld(t *testing.T, spec cluster.Program) bool {
+	p, task := allowing(t, spec), frameOf("")
+	_, err := p.run(t.Context(), "p", task)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return task.process.mayHideAStop()
+}
+
+// Bug 1086.
 func TestAPythonProgramThatCatchesKeyboardInterruptIsHeld(t *testing.T) {
 	t.Parallel()
 	const catches = "try: signal.raise_signal(signal.SIGINT)\nexcept KeyboardInterrupt: pass"
-	task := frameOf("")
-	if _, err := allowing(t, served(t, catches, "lambda task: task.data")).run(t.Context(), "p", task); err != nil {
-		t.Fatal(err)
+	if !isHeld(t, served(t, catches, "lambda task: task.data")) {
+		t.Error("its success is not held")
 	}
-	if !task.process.mayHideAStop() {
-		t.Skip("expected to fail: it looks like every other Python program")
+}
+
+// Bug 1086. The worker never hears of this signal.
+func TestAnInterruptFromOutsideCutsNoPythonProgramShort(t *testing.T) {
+	t.Parallel()
+	meet := filepath.Join(t.TempDir(), "meet")
+	assert.Must(0, syscall.Mkfifo(meet, 0o600))
+	const text = `import os, sys
+try:
+    with open(sys.argv[1], "w") as f: f.write(str(os.getpid()))
+    print(open(sys.argv[1]).read())
+except KeyboardInterrupt: pass`
+	go func() {
+		syscall.Kill(assert.Must(strconv.Atoi(string(assert.Must(os.ReadFile(meet))))), syscall.SIGINT)
+		os.WriteFile(meet, []byte("whole"), 0o600)
+	}()
+	p := allowing(t, cluster.Program{Command: []string{"python3", "-c", text, meet}, Dir: t.TempDir()})
+	if output, err := p.run(t.Context(), "p", frameOf("")); string(output) != "whole\n" {
+		t.Errorf("the output is %q: %v", output, err)
 	}
 }
 

@@ -68,3 +68,17 @@ func stateOf(pid int, frames *os.File) processState {
 	}
 	return busy
 }
+
+// wasDeniedPrivileges reports whether a process runs a file that would have given it some, had it not been watched.
+func wasDeniedPrivileges(pid int) bool {
+	if denied, _ := unix.PrctlRetInt(unix.PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0); denied == 1 || os.Geteuid() == 0 {
+		return false
+	}
+	file := fmt.Sprintf("/proc/%d/exe", pid)
+	info, err := os.Stat(file)
+	if err != nil {
+		return errors.Is(err, os.ErrPermission)
+	}
+	_, err = unix.Getxattr(file, "security.capability", nil)
+	return err == nil || info.Mode()&(os.ModeSetuid|os.ModeSetgid) != 0
+}

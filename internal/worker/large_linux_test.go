@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
@@ -101,10 +102,10 @@ func TestATaskThatReadALinkInPlaceOfAFileIsRepeatedWithTheFile(t *testing.T) {
 	}
 }
 
-// It is expected to fail: see journal/bug-1080-links-are-not-files.md.
+// Bug 1080.
 func TestAProgramWithNoDirFindsALargeFileThatItNeverOpens(t *testing.T) {
 	if withoutDir(t).shell(t, "find . -type f") != "./field\n" {
-		t.Skip("expected to fail: it is a link, and Linux leaves no sign of a look at one")
+		t.Error("it took the file for a link")
 	}
 }
 
@@ -120,13 +121,85 @@ func TestAProgramWithNoDirMayListTheRootAndUseItsDirectories(t *testing.T) {
 	}
 }
 
-// It is expected to fail: see journal/bug-1080-links-are-not-files.md.
+// Bug 1363.
 func TestAProgramWithNoDirMayListAnEntryThatIsTooLargeToCopy(t *testing.T) {
 	b := withoutDir(t)
 	disk := assert.Must(b.programs.scratch.measure())
 	assert.Must(0, os.Truncate("field", disk.blocks*disk.blockSize))
 	report, _ := b.try(t.Context(), "p", "a", protocol.Job{Parameters: map[string]string{"line": "ls -l"}})
 	if report.State != work.Finished {
-		t.Skipf("expected to fail: bug 1363: %s", report.Error)
+		t.Errorf("the attempt is %s: %s", report.State, report.Error)
+	}
+}
+
+// above is a program whose dir has calibrations beside it, and further up.
+func above(t *testing.T, spec cluster.Program) cluster.Program {
+	top := t.TempDir()
+	spec.Dir = filepath.Join(top, "a/b/c")
+	for _, path := range []string{"far", "a/b/calib/gains/1", "a/b/c/own"} {
+		write(t, filepath.Join(top, path), "gain\n", 0o600)
+	}
+	write(t, filepath.Join(top, "a/field"), "map", 0o600)
+	assert.Must(0, os.Truncate(filepath.Join(top, "a/field"), 17<<20))
+	return spec
+}
+
+// Bug 1080.
+func TestWhatLiesAboveDirIsRealFiles(t *testing.T) {
+	t.Parallel()
+	for line, want := range map[string]string{
+		"find ../calib/gains -type f | xargs cat":             "gain\n",
+		"ls ${PWD%%/work/*}/work >&2; grep -rh gain ../calib": "gain\n", // as if scratch had been searched
+		"grep -rh gain ..":                             "gain\ngain\n",
+		"stat -c %s $PWD/../../../far":                 "5\n",
+		"tar cS -C ../.. field | tar xO | head -c 3":   "map",
+		"cp -r ../calib .; rm -r calib/*; ls ../calib": "gains\n",
+	} {
+		b := newBench(t, above(t, script(`eval "$BUTTERFLY_PARAM_LINE"`)), t.TempDir())
+		if got := b.shell(t, line); got != want {
+			t.Errorf("%s gave %q", line, got)
+		}
+	}
+	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
+		if got := newBench(t, above(t, spec), t.TempDir()).shell(t, "find ../calib -type f | wc -l"); got != "1\n" {
+			t.Errorf("it found %q", got)
+		}
+	})
+}
+
+func TestAnOperatorWhoSearchesScratchHasNothingCopied(t *testing.T) {
+	t.Parallel()
+	meet := filepath.Join(t.TempDir(), "meet")
+	assert.Must(0, syscall.Mkfifo(meet, 0o600))
+	b := newBench(t, above(t, script("cat "+meet+"; readlink ../calib")), t.TempDir())
+	go func() {
+		for range 2 {
+			waiting := assert.Must(os.OpenFile(meet, os.O_WRONLY, 0))
+			filepath.WalkDir(b.programs.scratch.dir, func(string, os.DirEntry, error) error { return nil })
+			os.Remove(meet)
+			syscall.Mkfifo(meet, 0o600)
+			waiting.Close()
+		}
+	}()
+	if got := b.shell(t, ""); got == "" {
+		t.Error("what only the operator has listed is no longer a link")
+	}
+}
+
+func TestAProgramThatCannotBeWatchedGetsNoLinkAndIsHeld(t *testing.T) {
+	t.Parallel()
+	spec := above(t, script(`find ../calib -type f; eval "$BUTTERFLY_PARAM_LINE"`))
+	b := newBench(t, spec, t.TempDir())
+	b.programs.sandbox.CanWatch = false
+	if got := b.shell(t, "! stat ../../field"); got != "../calib/gains/1\n" {
+		t.Errorf("it found %q", got)
+	}
+	report, _ := b.try(t.Context(), "p", "a", protocol.Job{Parameters: map[string]string{"line": "ls .."}})
+	if report.State != work.Returned || !strings.Contains(report.Error, "absolute path") {
+		t.Errorf("the attempt that listed what it was not given is %s: %s", report.State, report.Error)
+	}
+	task := frameOf("")
+	if _, err := (runner{b.programs}).run(t.Context(), "prompt", task); err != nil || !task.process.mayHideAStop() {
+		t.Errorf("its success is not held: %v", err)
 	}
 }

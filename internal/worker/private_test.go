@@ -143,6 +143,9 @@ func TestAChangeToAFileThatATaskDoesNotUseCostsNothing(t *testing.T) {
 	if _, err := allowing(t, spec).run(t.Context(), "p", frameOf("")); err != nil {
 		t.Error(err)
 	}
+	if log := assert.Must(os.ReadFile(filepath.Join(dir, "slurm-1.out"))); string(log) != "line\n" {
+		t.Errorf("the task was repeated: %q", log)
+	}
 }
 
 // Bug 954.

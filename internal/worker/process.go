@@ -22,6 +22,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/family"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
+	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -47,12 +48,17 @@ type process struct {
 	heard   chan struct{} // closed when standard error ends
 	exited  chan struct{}
 	build   *build // what was installed when it started
+	kill    func() // kills the group; safe to repeat
 	stop    func() // kills the group, waits and closes the pipes; safe to repeat
 	gone    bool   // after stop: none of its family is left
 
+	// How it was started, and whether that has turned out to be wrong. See watched.go.
+	watched, deaf, unconfined bool
+	watcher                   *os.File
+	abandoned                 atomic.Bool
+
 	signalsBefore    uint64     // programs.signals when it started
-	verdict          sync.Mutex // guards the next three, and keeps its workspace while that is judged
-	succeeded        bool
+	verdict          sync.Mutex // guards the next two, and keeps its workspace while that is judged
 	spaceClosed      bool
 	spaceErr         error
 	failedOnFullDisk atomic.Bool
@@ -73,7 +79,7 @@ func (p *programs) command(in *installation, command []string, env ...string) *e
 
 // start starts a process, with pipes to its standard input, output and error. They stay open until stop, since
 // the first process may leave its work to others, which would take a closed pipe for the end of the frame or die of it.
-func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd) (*process, error) {
+func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stopped func(*process)) (*process, error) {
 	// Our own pipes, because Wait would close the package's.
 	theirStdin, stdin, errIn := os.Pipe()
 	stdout, theirStdout, errOut := os.Pipe()
@@ -91,6 +97,8 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd) (*pr
 		cmd: cmd, family: family.New(), space: space, stdin: stdin, stdout: stdout, outlet: outlet,
 		heard: make(chan struct{}), exited: make(chan struct{}), build: in.last.Load(), signalsBefore: p.signals.Load(),
 	}
+	proc.watched, proc.unconfined = p.sandbox.CanWatch && !proc.build.unwatchable.Load(), in.spec.Unconfined
+	proc.deaf = proc.watched && !proc.build.interrupts.Load()
 	if !in.spec.Mentions(cluster.OutputVariable) { // with a path, any process may be writing the output
 		log, _ := stderr.Stat()
 		null, _ := os.Stat(os.DevNull) // nil is the same as no file
@@ -98,10 +106,14 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd) (*pr
 	}
 	if err := p.launch(in, proc); err != nil {
 		hangUp()
+		closeAll(proc.watcher)
 		proc.overlay.Close()
 		return nil, err
 	}
-	proc.follow(stderr, hangUp)
+	proc.follow(stderr, hangUp, func() { stopped(proc) })
+	if proc.watched {
+		go watch.Serve(proc.watcher, proc.note)
+	}
 	return proc, nil
 }
 
@@ -109,6 +121,8 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd) (*pr
 func (p *programs) launch(in *installation, proc *process) (err error) {
 	cmd, space := proc.cmd, proc.space
 	view := sandbox.Task{Scratch: p.scratch.dir, Own: append([]string{space.dir}, space.shown...), Tag: proc.family.Tag}
+	view.Deaf, view.Unconfined = proc.deaf, proc.unconfined
+	view.Listings = space.work.SetWatched(proc.watched)
 	cmd.Dir, err = space.work.Reset(space.workRoot())
 	for _, dir := range view.Own {
 		err = errors.Join(err, os.MkdirAll(dir, 0o700))
@@ -125,11 +139,19 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 			return fmt.Errorf("%w: %w", errEnvironment, err)
 		}
 	}
-	confined := !in.spec.Unconfined && p.sandbox.Kind != sandbox.None
-	if confined {
-		p.sandbox.Confine(cmd, view)
+	return p.launchInto(view, proc)
+}
+
+func (p *programs) launchInto(view sandbox.Task, proc *process) (err error) {
+	if proc.watched {
+		if proc.watcher, view.Watcher, err = sandbox.WatcherPair(); err != nil {
+			return fmt.Errorf("%w: %w", errEnvironment, err)
+		}
+		defer view.Watcher.Close()
 	}
-	err = proc.family.Start(cmd, confined)
+	p.sandbox.Confine(proc.cmd, view)
+	hasLauncher := proc.watched || !proc.unconfined && p.sandbox.Kind != sandbox.None
+	err = proc.family.Start(proc.cmd, hasLauncher)
 	for _, shortage := range []error{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE} {
 		if errors.Is(err, shortage) {
 			return fmt.Errorf("%w: %w", errEnvironment, err)
@@ -139,21 +161,22 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 }
 
 // follow looks after a process that has started, and gives it its stop.
-func (p *process) follow(stderr io.Reader, hangUp func()) {
+func (p *process) follow(stderr io.Reader, hangUp, stopped func()) {
 	var watcher sync.WaitGroup
 	watching, stopWatching := context.WithCancel(context.Background())
-	watcher.Go(func() { p.watch(watching) })
+	watcher.Go(func() { p.keepFresh(watching) })
 	// Once only: when the group is gone, its number may come to mean another.
-	kill := sync.OnceFunc(func() { _ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL) })
+	p.kill = sync.OnceFunc(func() { _ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL) })
 	p.stop = sync.OnceFunc(func() {
 		stopWatching()
-		kill()
+		p.kill()
 		_ = p.cmd.Process.Kill() // in case it left its group
 		<-p.exited
 		hangUp()
 		watcher.Wait()
 		p.overlay.Close()
 		p.gone = p.family.End()
+		stopped()
 	})
 	go func() {
 		_, _ = io.Copy(&p.stderr, stderr) // it ends with the last writer, or with stop
@@ -164,27 +187,25 @@ func (p *process) follow(stderr io.Reader, hangUp func()) {
 		clock.SleepUntil(context.Background(), p.heard, lastWordsWithin)
 		close(p.exited)
 		if !p.cmd.ProcessState.Success() {
-			kill() // its children must not keep the output open
+			p.kill() // its children must not keep the output open
 		}
 	}()
 }
 
 // startServer starts a resident or shared process, whose workspace lasts until it is stopped.
-func (p *programs) startServer(in *installation, cmd *exec.Cmd) (*process, error) {
+func (p *programs) startServer(in *installation, cmd *exec.Cmd, stopped func()) (*process, error) {
 	space, err := in.spaces.take(p.scratch)
 	if err != nil {
 		return nil, err
 	}
 	space.shown = []string{p.scratch.filesDir(), p.scratch.inputsDir(in.name)}
-	proc, err := p.start(in, space, cmd)
+	proc, err := p.start(in, space, cmd, func(proc *process) {
+		stopped()
+		p.closeWorkspace(in, proc)
+	})
 	if err != nil {
 		return nil, errors.Join(err, in.spaces.release(p.scratch, space, false))
 	}
-	stop := proc.stop
-	proc.stop = sync.OnceFunc(func() {
-		stop()
-		p.closeWorkspace(in, proc)
-	})
 	return proc, nil
 }
 

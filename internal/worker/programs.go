@@ -92,6 +92,9 @@ func newSandbox(n *node.Node) *sandbox.Sandbox {
 	if err != nil {
 		n.Log.Warn("programs do not get the best kind of sandbox; docs/security.md says what that means", "sandbox", s.Kind, "error", err)
 	}
+	if !s.CanWatch {
+		n.Log.Warn("this machine does not let a worker watch its programs; docs/programs.md says what that means")
+	}
 	s.KeepUnmountable(localDataDirs(n.Config.Now()))
 	return s
 }

@@ -85,10 +85,13 @@ func script(text string) cluster.Program { return cluster.Program{Command: []str
 // A runner is programs without a worker, and so gives each task its directories itself.
 type runner struct{ *programs }
 
-func (r runner) run(ctx context.Context, name string, t *task) ([]byte, error) {
-	assert.Must(0, r.makeDirs(name, t, false))
-	defer r.removeDirs(name, t)
-	return r.programs.run(ctx, name, t)
+func (r runner) run(ctx context.Context, name string, t *task) (output []byte, err error) {
+	for tries := 0; tries == 0 || teaches(err) && tries < maxTries; tries++ {
+		assert.Must(0, r.makeDirs(name, t, false))
+		output, err = r.programs.run(ctx, name, t)
+		r.removeDirs(name, t)
+	}
+	return output, err
 }
 
 func (r runner) runBuild(ctx context.Context, name, wanted string, t *task) ([]byte, string, error) {

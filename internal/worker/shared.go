@@ -9,7 +9,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"sync"
 	"syscall"
 	"time"
 
@@ -141,14 +140,12 @@ func (p *programs) startShared(in *installation) (*sharedProcess, error) {
 	}
 	cmd := p.command(in, in.spec.Command, "BUTTERFLY_SHARED=1")
 	cmd.ExtraFiles = []*os.File{theirs}
-	proc, err := p.startServer(in, cmd)
+	proc, err := p.startServer(in, cmd, func() { control.Close() })
 	if err != nil {
 		control.Close()
 		return nil, err
 	}
 	go io.Copy(&proc.stderr, proc.stdout) //nolint:errcheck // it carries no answers, and must not fill
-	stop := proc.stop
-	proc.stop = sync.OnceFunc(func() { control.Close(); stop() })
 	return &sharedProcess{process: proc, control: control.(*net.UnixConn), answered: time.Now()}, nil
 }
 

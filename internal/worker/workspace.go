@@ -2,6 +2,7 @@ package worker
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
@@ -117,6 +119,9 @@ var errSharedEntry = &handBack{text: "its files may not have been its own"}
 
 // judge takes what a process's task ended with, and what its workspace shows. It returns the task's error.
 func (p *programs) judge(proc *process, err error) error {
+	if proc.abandoned.Load() {
+		return errStartedAmiss
+	}
 	proc.verdict.Lock()
 	defer proc.verdict.Unlock()
 	if !proc.spaceClosed {
@@ -132,10 +137,6 @@ func (p *programs) inspect(proc *process, failed bool) {
 	proc.spaceErr = cmp.Or(proc.spaceErr, proc.space.work.Check())
 	if failed {
 		p.noteRoom(proc)
-	} else if !proc.succeeded {
-		proc.look() // a resident process may answer before it has been seen with its handlers
-		proc.succeeded = true
-		proc.build.succeeded.Store(true)
 	}
 }
 
@@ -154,7 +155,7 @@ func (p *programs) closeWorkspace(in *installation, proc *process) {
 func (p *programs) fit(in *installation, proc *process) bool {
 	proc.verdict.Lock()
 	defer proc.verdict.Unlock()
-	sound := !proc.spaceClosed && proc.spaceErr == nil && !proc.outdated()
+	sound := !proc.abandoned.Load() && !proc.spaceClosed && proc.spaceErr == nil && !proc.outdated()
 	return sound && proc.alive() && proc.build == in.last.Load() && !p.toldToStop(proc)
 }
 
@@ -164,6 +165,13 @@ func (p *process) refresh() error {
 		return p.overlay.Forget()
 	}
 	return p.space.work.Refresh()
+}
+
+// keepFresh is refresh, now and then until ctx ends.
+func (p *process) keepFresh(ctx context.Context) {
+	for clock.Sleep(ctx, lookEvery) {
+		_ = p.refresh() // a program that misses a file will say so
+	}
 }
 
 // outdated is refresh, and reports whether the process still cannot see its program's dir as that is now.

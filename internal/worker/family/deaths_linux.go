@@ -10,8 +10,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/preempt"
 )
 
-// A shell may ignore the death of a child, as in `reco | gzip`. So the worker keeps a pidfd for each process that it
-// sees, which tells how that ended even after its parent has reaped it.
+// A shell may ignore the death of a child, as in `reco | gzip`. So the worker keeps a pidfd for each process that
+// begins or may be reaped, which tells how that ended even after its parent has reaped it.
 
 // follow keeps a pidfd for a process other than the first. The caller holds mu.
 func (f *Family) follow(pid int) {
@@ -29,13 +29,30 @@ func (f *Family) follow(pid int) {
 // been stopped. The caller holds mu.
 func (f *Family) noteDeaths() {
 	for pid, fd := range f.followed {
-		if unix.PidfdSendSignal(fd, 0, nil, 0) != unix.ESRCH {
-			continue // it has not been reaped
+		if !hasEnded(fd) {
+			continue
 		}
 		status, known := exitStatus(fd)
+		if !known {
+			status, known = zombieStatus(pid)
+		}
+		if !known { // it may have been reaped between the two
+			status, known = exitStatus(fd)
+		}
 		f.stopped = f.stopped || !known || slices.Contains(preempt.Signals, os.Signal(Signal(status)))
-		unix.Close(fd)
-		delete(f.followed, pid)
+		if unix.PidfdSendSignal(fd, 0, nil, 0) == unix.ESRCH {
+			unix.Close(fd)
+			delete(f.followed, pid)
+			delete(f.aside, pid)
+		}
+	}
+}
+
+func hasEnded(pidfd int) bool {
+	for {
+		if n, err := unix.Poll([]unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}, 0); err != unix.EINTR {
+			return n != 0
+		}
 	}
 }
 

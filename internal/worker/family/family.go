@@ -20,20 +20,17 @@ type Family struct {
 
 	mu       sync.Mutex
 	ended    bool
-	catches  bool         // one has had a handler of its own
-	mayCatch map[int]bool // those that seemed to have one when they were last seen
-	outlived map[int]bool // the orphans that the first process left running
-	aside    map[int]bool // those whose standard output was one of Sinks when they were last seen
-	followed map[int]int  // the pidfds of those that have been seen, and not yet seen to end
+	handlers map[handler]bool // those that they have had for a signal of preemption
+	outlived map[int]bool     // the orphans that the first process left running
+	aside    map[int]bool     // those whose standard output was one of Sinks when they were last seen
+	followed map[int]int      // the pidfds of those that have been seen, and not yet seen to end
 	failure  error
 	stopped  bool // one has died of a signal of preemption, or may have
 }
 
-// Catches reports whether one of the processes has been seen with a handler for a signal of preemption.
-func (f *Family) Catches() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.catches
+type handler struct {
+	thread int
+	signal syscall.Signal
 }
 
 // MayHideAStop reports whether the first process could exit with status 0 though preemption had cut the work short.
@@ -41,7 +38,7 @@ func (f *Family) MayHideAStop() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.noteDeaths()
-	return f.catches || f.stopped || len(f.mayCatch) > 0
+	return f.stopped || len(f.handlers) > 0
 }
 
 // Signal is the one that ended a process, or its child if it is a shell. Otherwise it is not above zero.

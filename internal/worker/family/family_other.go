@@ -2,7 +2,11 @@
 
 package family
 
-import "os/exec"
+import (
+	"os/exec"
+
+	"github.com/halcyon-daq/butterfly/internal/worker/watch"
+)
 
 // New returns a family that has yet to Start.
 func New() *Family { return &Family{} }
@@ -13,8 +17,8 @@ func (*Family) Start(cmd *exec.Cmd, _ bool) error { return cmd.Start() }
 // Wait waits for the first process.
 func (*Family) Wait(cmd *exec.Cmd) { _ = cmd.Wait() }
 
-// Look does nothing here.
-func (*Family) Look() {}
+// Note does nothing here.
+func (*Family) Note(watch.Event) {}
 
 // Orphans knows of none here.
 func (*Family) Orphans() (left int, busy bool, failure error) { return 0, false, nil }

@@ -38,7 +38,8 @@ var ownLimit = sync.OnceValue(func() (limit unix.Rlimit) {
 func New() *Family {
 	tag := min(ownLimit().Cur, 1<<62) - made.Add(1)
 	return &Family{
-		Tag: tag, mayCatch: map[int]bool{}, outlived: map[int]bool{}, aside: map[int]bool{}, followed: map[int]int{},
+		Tag: tag, handlers: map[handler]bool{},
+		outlived: map[int]bool{}, aside: map[int]bool{}, followed: map[int]int{},
 	}
 }
 
@@ -65,11 +66,9 @@ func (f *Family) Start(cmd *exec.Cmd, tagsItself bool) error {
 
 // Wait waits for the first process, and sets its ProcessState.
 func (f *Family) Wait(cmd *exec.Cmd) {
-	// Its handlers can be seen until it is reaped, however short its life was.
 	for unix.Waitid(unix.P_PID, f.first, nil, unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR {
 	}
 	f.mu.Lock()
-	f.noteHandlers(f.first, statusOf(f.first))
 	_ = cmd.Wait() // ProcessState says more
 	f.ended = true
 	f.mu.Unlock()
@@ -129,6 +128,8 @@ func (f *Family) Orphans() (left int, busy bool, failure error) {
 	orphans := f.reap()
 	f.noteDeaths()
 	for _, pid := range orphans {
+		f.follow(pid)
+		f.noteOutput(pid)
 		s := statusOf(pid)
 		busy = busy || !s.asleep
 		if !s.pending.has(syscall.SIGKILL) {

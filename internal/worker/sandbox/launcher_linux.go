@@ -4,17 +4,21 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
 
-// A launcher's arguments are: launcherName KIND TAG HOLDER DIR SCRATCH OWN... -- HIDDEN... -- PATH [ARGV...]
+// A launcher's arguments are:
+//
+//	launcherName KIND 'TAG HOLDER WATCHER LISTINGS DEAF' DIR SCRATCH OWN... -- HIDDEN... -- PATH [ARGV...]
 const launcherName = "butterfly-sandbox"
 
 // cannotRun is the status with which a shell says the same.
@@ -26,11 +30,10 @@ func init() {
 	if os.Args[0] != launcherName {
 		return
 	}
-	tag, _ := strconv.ParseUint(os.Args[2], 10, 64) // Confine wrote it
-	holder, _ := strconv.Atoi(os.Args[3])
-	own, rest := cutAtDashes(os.Args[6:])
+	own, rest := cutAtDashes(os.Args[5:])
 	hidden, command := cutAtDashes(rest)
-	t := Task{Tag: tag, Dir: os.Args[4], Scratch: os.Args[5], Own: own, holder: holder}
+	t := Task{Dir: os.Args[3], Scratch: os.Args[4], Own: own}
+	_, _ = fmt.Sscan(os.Args[2], &t.Tag, &t.holder, &t.watcher, &t.Listings, &t.Deaf) // Confine wrote it
 	if err := launch(Kind(os.Args[1]), t, hidden, command[0], command[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(cannotRun)
@@ -48,6 +51,32 @@ func launch(kind Kind, t Task, hidden []string, path string, argv []string) erro
 		limit.Cur = t.Tag
 		_ = unix.Setrlimit(unix.RLIMIT_LOCKS, &limit) // the worker still knows its process group
 	}
+	if kind != None {
+		if err := shutIn(kind, t, hidden); err != nil {
+			return err
+		}
+	}
+	if t.Deaf {
+		signal.Ignore(os.Interrupt)
+	}
+	if t.watcher != 0 {
+		if err := watch.Submit(t.watcher, t.Listings); err != nil {
+			return fmt.Errorf("cannot let the worker watch the program: %w", err)
+		}
+	}
+	if kind != None {
+		if err := errors.Join(dropPowers(), leaveTerminal()); err != nil {
+			return fmt.Errorf("cannot hide the worker's secrets: %w", err)
+		}
+	}
+	if path == "" {
+		_, err := os.Lstat("/") // for canWatch
+		return err
+	}
+	return fmt.Errorf("cannot start %s: %w", path, syscall.Exec(path, argv, os.Environ()))
+}
+
+func shutIn(kind Kind, t Task, hidden []string) error {
 	if kind == Namespaces && t.Scratch != "" {
 		if err := coverScratch(t); err != nil {
 			return fmt.Errorf("cannot hide other tasks' files: %w", err)
@@ -58,17 +87,14 @@ func launch(kind Kind, t Task, hidden []string, path string, argv []string) erro
 		}
 		hidden = append(exposed, hidden...)
 	}
-	shutIn := cover
+	hide := cover
 	if kind == Landlock {
-		shutIn = restrict
+		hide = restrict
 	}
-	if err := errors.Join(shutIn(hidden), dropPowers(), leaveTerminal()); err != nil {
+	if err := hide(hidden); err != nil {
 		return fmt.Errorf("cannot hide the worker's secrets: %w", err)
 	}
-	if path == "" {
-		return nil
-	}
-	return fmt.Errorf("cannot start %s: %w", path, syscall.Exec(path, argv, os.Environ()))
+	return nil
 }
 
 // cover mounts something empty over each path.

@@ -28,9 +28,11 @@ const (
 
 // A Sandbox hides some files and directories from programs.
 type Sandbox struct {
-	Kind   Kind
-	hidden []string
-	data   []string // see KeepUnmountable
+	Kind Kind
+	// CanWatch says that this machine allows a Task to have a Watcher.
+	CanWatch bool
+	hidden   []string
+	data     []string // see KeepUnmountable
 
 	overlays sync.Map // what CanOverlay has found, by directory
 }
@@ -44,8 +46,16 @@ type Task struct {
 	Dir string
 	// Tag, if set, becomes the program's soft RLIMIT_LOCKS, by which the worker knows its processes.
 	Tag uint64
+	// Unconfined says that nothing is hidden from the program.
+	Unconfined bool
+	// Watcher, if set, is the socket through which the program submits to package watch.
+	Watcher *os.File
+	// Listings has the watcher told of those too.
+	Listings bool
+	// Deaf has the program start with SIGINT ignored.
+	Deaf bool
 
-	holder int // the launcher's descriptor for Hold's socket, or 0
+	holder, watcher int // the launcher's descriptors for Hold's socket and for Watcher, or 0
 }
 
 // credentials are the environment variables that hold a credential for Butterfly, or say where one is.

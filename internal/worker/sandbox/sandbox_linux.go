@@ -10,16 +10,52 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
 
 // New finds the best kind of sandbox that works on this machine, by trying each. It hides
 // the given paths, and those at which grid tools and systemd keep credentials.
 // The sandbox is always usable. The error says why it is not of a better kind.
 func New(secrets ...string) (*Sandbox, error) {
-	return newOf([]Kind{Namespaces, Landlock}, append(secrets, credentialPaths()...))
+	s, err := newOf([]Kind{Namespaces, Landlock}, append(secrets, credentialPaths()...))
+	s.CanWatch = canWatch()
+	return s, err
+}
+
+// canWatch makes one trial, in which a launcher inspects a path.
+var canWatch = sync.OnceValue(func() (can bool) {
+	var system unix.Utsname
+	var major, minor int
+	_ = unix.Uname(&system) // it cannot fail
+	_, _ = fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor)
+	if major < 5 || major == 5 && minor < 9 { // it would never say that the last process has gone
+		return false
+	}
+	ours, theirs, err := WatcherPair()
+	if err != nil {
+		return false
+	}
+	var watcher sync.WaitGroup
+	watcher.Go(func() { watch.Serve(ours, func(e watch.Event) { can = can || e.Kind == watch.Inspects }) })
+	trial := &exec.Cmd{}
+	(&Sandbox{Kind: None}).Confine(trial, Task{Watcher: theirs})
+	err = errors.Join(trial.Run(), theirs.Close())
+	watcher.Wait()
+	return can && err == nil
+})
+
+// WatcherPair makes a socket for watch.Serve, and one for Task.Watcher.
+func WatcherPair() (ours, theirs *os.File, _ error) {
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	return os.NewFile(uintptr(ends[0]), "watcher"), os.NewFile(uintptr(ends[1]), "watcher"), nil
 }
 
 func newOf(kinds []Kind, secrets []string) (_ *Sandbox, err error) {
@@ -67,14 +103,20 @@ func (s *Sandbox) KeepUnmountable(dirs []string) {
 
 // Confine changes a command, which has not been started, to run inside the sandbox.
 func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) {
-	if s.Kind == None {
+	kind := s.Kind
+	if t.Unconfined {
+		kind = None
+	}
+	if t.Watcher != nil {
+		t.watcher, cmd.ExtraFiles = 3+len(cmd.ExtraFiles), append(cmd.ExtraFiles, t.Watcher)
+	} else if kind == None {
 		return
 	}
-	kind := s.Kind
 	if kind == Namespaces && t.Dir == "" && s.wouldPinData() { // with a Dir, CanOverlay has just asked
 		kind = Landlock
 	}
-	launcher := []string{launcherName, string(kind), fmt.Sprint(t.Tag), fmt.Sprint(t.holder), t.Dir, t.Scratch}
+	settings := fmt.Sprint(t.Tag, t.holder, t.watcher, t.Listings, t.Deaf)
+	launcher := []string{launcherName, string(kind), settings, t.Dir, t.Scratch}
 	cmd.Args = slices.Concat(launcher, t.Own, []string{"--"}, existing(s.hidden), []string{"--", cmd.Path}, cmd.Args)
 	cmd.Path = "/proc/self/exe"
 	if kind != Namespaces {

@@ -23,7 +23,7 @@ func (d *Dir) check(m *mirror) (err error) {
 			if !d.intact(e) {
 				d.source.noteWritten(e.source)
 			}
-		case e.standIn && d.followed(e) && !d.linkWillDo(e):
+		case e.standIn && d.followed(e) && !isSystemEntry(d.small.entryOf(e.source)):
 			err = d.replaceStandIn(d.small.entryOf(e.source))
 		case e.source == "/proc": // it always seems to have changed
 		case d.used(e) && d.changedBehind(e.source):

@@ -16,11 +16,24 @@ import (
 const maxLargePaths = 100_000
 
 // ErrTooLarge says that a program's dir cannot be given to it, however often that is tried.
-var ErrTooLarge = errors.New("too large to copy into a working directory")
+var ErrTooLarge = errors.New("cannot be copied into a working directory")
 
 func errTooLarge(path string) error {
-	return fmt.Errorf("%s is %w, and no overlay can show it to this program: "+
+	return fmt.Errorf("%s is too large and %w, and no overlay can show it to this program: "+
 		"give the program a smaller `dir`, and have it name large files by an absolute path", path, ErrTooLarge)
+}
+
+func errAbove(dir string) error {
+	return fmt.Errorf("the program listed %s, which is above its dir and %w on this machine: "+
+		"have it use an absolute path", dir, ErrTooLarge)
+}
+
+// worse picks, of two errors, one that no further try can mend.
+func worse(a, b error) error {
+	if a == nil || errors.Is(b, ErrTooLarge) {
+		return b
+	}
+	return a
 }
 
 // needs reports whether a large entry of dir is to be copied. All are, if the program names its dir.
@@ -30,15 +43,22 @@ func (s *Source) needs(entry string) bool {
 	return used && !isSystemEntry(entry) || s.path != "" && filepath.Dir(entry) != "/"
 }
 
-// enlarge adds to a survey of the small entries those large ones that are needed, as far as they fit.
-func (s *Source) enlarge(small *survey, root string) (*survey, error) {
-	needed := slices.DeleteFunc(slices.Sorted(maps.Keys(small.left)), func(e string) bool { return !s.needs(e) })
+// roomAt is how many bytes one process's copies may take, for mirrors at root.
+func (s *Source) roomAt(root string) int64 { return scratchSize(root) / 2 / int64(max(s.Processes, 1)) }
+
+// enlarge adds to a survey of the small entries those large ones that are needed, as far as they fit, or else all.
+func (s *Source) enlarge(small *survey, root string, all bool) (*survey, error) {
+	unneeded := func(entry string) bool { return !all && !s.needs(entry) }
+	needed := slices.DeleteFunc(slices.Sorted(maps.Keys(small.left)), unneeded)
 	if len(needed) == 0 {
 		return small, nil
+	} else if all && small.home == "/" {
+		return nil, errTooLarge(small.home)
 	}
-	room := scratchSize(root) / 2 / int64(max(s.Processes, 1))
+	room := s.roomAt(root)
 	last := s.enlarged.Load()
-	if last != nil && last.base == small && slices.Equal(last.needed, needed) && last.holds(small.home, room) {
+	same := last != nil && last.base == small && slices.Equal(last.needed, needed)
+	if same && (!all || len(last.left) == 0) && last.holds(small.home, room) {
 		return last, nil
 	}
 	v := &survey{
@@ -46,7 +66,7 @@ func (s *Source) enlarge(small *survey, root string) (*survey, error) {
 		bytes: small.bytes, base: small, needed: needed,
 	}
 	for _, entry := range needed {
-		if s.add(v, entry, maxLargePaths, room); v.left[entry] && s.path != "" {
+		if s.add(v, entry, maxLargePaths, room); v.left[entry] && (all || s.path != "") {
 			return nil, errTooLarge(v.home)
 		}
 	}

@@ -18,18 +18,22 @@ type mirror struct {
 	source  string
 	listed  stamp // the source's, when its entries were last read
 	entries map[string]*entry
+	listing *tripwire // nil if a list of its entries gives nothing away
 }
 
 func newMirror(source string) *mirror { return &mirror{source: source, entries: map[string]*entry{}} }
 
 // An entry of a mirror is a link to its source, unless it is private: a further mirror, or a copy.
 type entry struct {
-	source  string
-	private bool
-	standIn bool // it is a link only because its source is large
-	below   *mirror
-	made    stamp // the link's or the copy's
-	copied  stamp // the source's, when it was copied
+	source   string
+	private  bool
+	feigned  bool      // it is a link, and its source is not
+	standIn  bool      // it is so because it is in dir, and large
+	likeness likeness  // what was asked for when it was made
+	opening  *tripwire // nil unless it is hollow
+	below    *mirror
+	made     stamp // the link's or the copy's
+	copied   stamp // the source's, when it was copied
 }
 
 // A stamp changes when its file is written, renamed or replaced. That of a missing file is zero.
@@ -49,9 +53,8 @@ func stampOf(stat func(string, *unix.Stat_t) error, path string) stamp {
 // untouched is the time that links and mirrors are given, in nanoseconds. Any use, however soon, gives them another.
 const untouched = 1e9
 
-func markUntouched(path string) error {
-	long := unix.NsecToTimeval(untouched)
-	return unix.Lutimes(path, []unix.Timeval{long, long})
+func markUntouched(path string, modified int64) error {
+	return unix.Lutimes(path, []unix.Timeval{unix.NsecToTimeval(untouched), unix.NsecToTimeval(modified)})
 }
 
 func (d *Dir) intact(e *entry) bool {
@@ -63,11 +66,23 @@ func (e *entry) isCopy() bool { return e.copied != stamp{} }
 func (e *entry) isOldCopy() bool { return e.isCopy() && e.copied != stampOf(unix.Stat, e.source) }
 
 func (d *Dir) wantsPrivate(source string) bool {
-	return d.leadsHome(source) || d.small.has(source) || d.source.isPrivate(source)
+	if d.leadsHome(source) || d.small.has(source) || d.source.isPrivate(source) {
+		return true
+	}
+	return !d.watched && !within(d.home, source) && !d.source.Apart(source) && linkText(source) == ""
+}
+
+// linkText is empty unless there is a link at the path.
+func linkText(path string) string {
+	text, _ := os.Readlink(path)
+	return text
 }
 
 func (d *Dir) needsRenewal(e *entry) bool {
 	if e.standIn && (!d.small.leaves(e.source) || d.followed(e)) {
+		return true
+	}
+	if e.likeness != d.source.likenessOf(e.source) || e.opening != nil && d.wanted(e, false) == filled {
 		return true
 	}
 	return e.private != d.wantsPrivate(e.source) || e.isCopy() && !d.intact(e) || e.isOldCopy()
@@ -91,7 +106,20 @@ func (d *Dir) reset(m *mirror) error {
 	if err := d.fill(m, d.reset); err != nil {
 		return err
 	}
-	return markUntouched(place)
+	m.listing = nil
+	return errors.Join(d.arm(m), markUntouched(place, untouched))
+}
+
+// arm gives a mirror its tripwire, if it needs one and has none.
+func (d *Dir) arm(m *mirror) (err error) {
+	needed := d.isPartial(m.source)
+	for _, e := range m.entries {
+		needed = needed || e.isImprovable()
+	}
+	if needed && m.listing == nil {
+		m.listing, err = armForListing(d.place(m.source))
+	}
+	return err
 }
 
 // sweep removes from a mirror whatever a process has added or replaced, and makes the mirror if it is not there.
@@ -125,8 +153,11 @@ func (d *Dir) refresh(m *mirror) error {
 		if !e.isOldCopy() || !d.intact(e) {
 			continue
 		}
+		if e.opening != nil && d.wanted(e, false) == filled {
+			continue // Check has yet to see that
+		}
 		d.stale = d.stale || d.used(e) // it may still have the old one open
-		if copied, err := d.copy(e); err != nil {
+		if copied, err := d.imitate(e); err != nil {
 			return err
 		} else if !copied {
 			if err := d.drop(m, name); err != nil {
@@ -149,7 +180,7 @@ func (d *Dir) descend(m *mirror) *mirror {
 // fill brings a mirror up to date with its source, but for what its process has changed. It then visits those below it.
 func (d *Dir) fill(m *mirror, visit func(*mirror) error) (err error) {
 	if now, source := fileClock(), stampOf(unix.Stat, m.source); source != m.listed || source == (stamp{}) {
-		if err := d.list(m); err != nil {
+		if err := errors.Join(d.list(m), d.arm(m)); err != nil {
 			return err
 		}
 		if source.changed < now { // or it may change again, and keep this stamp
@@ -195,22 +226,23 @@ func (d *Dir) namesIn(dir string) (map[string]bool, error) {
 	if d.overlaid && dir == d.home {
 		return names, nil
 	}
-	for path := d.home; path != d.top; path = filepath.Dir(path) {
-		if filepath.Dir(path) == dir {
-			names[filepath.Base(path)] = true
-		}
-	}
-	found, err := os.ReadDir(dir)
-	for _, f := range found {
-		names[f.Name()] = true
-	}
-	if !errors.Is(err, fs.ErrPermission) && !errors.Is(err, fs.ErrNotExist) {
-		return names, err
-	}
-	for name := range d.source.named {
-		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil && filepath.Base(name) == name {
+	onTheWay := func(goal string) {
+		if goal != dir && within(dir, goal) && stampOf(unix.Lstat, goal) != (stamp{}) {
+			name, _, _ := strings.Cut(strings.TrimPrefix(goal[len(dir):], "/"), "/")
 			names[name] = true
 		}
+	}
+	if onTheWay(d.home); !d.isPartial(dir) {
+		found, err := os.ReadDir(dir)
+		for _, f := range found {
+			names[f.Name()] = true
+		}
+		if !errors.Is(err, fs.ErrPermission) && !errors.Is(err, fs.ErrNotExist) {
+			return names, err
+		}
+	}
+	for path := range d.source.named {
+		onTheWay(filepath.Join(d.home, path))
 	}
 	return names, nil
 }
@@ -218,35 +250,61 @@ func (d *Dir) namesIn(dir string) (map[string]bool, error) {
 // make puts an entry in its mirror.
 func (d *Dir) make(e *entry) error {
 	place := d.place(e.source)
-	if e.private = d.wantsPrivate(e.source); e.private {
-		if info, err := os.Stat(e.source); d.leadsHome(e.source) || err == nil && info.IsDir() {
-			err := os.Mkdir(place, 0o700)
-			if err == nil || d.leadsHome(e.source) {
-				e.below = newMirror(e.source)
-			}
-			return err
-		}
-		if stampOf(unix.Lstat, place) != (stamp{}) {
-			return fs.ErrExist
-		}
-		if copied, err := d.copy(e); copied || err != nil {
-			return err
-		}
+	e.private, e.likeness = d.wantsPrivate(e.source), d.source.likenessOf(e.source)
+	if !e.private && (e.likeness == linked || d.source.Apart(e.source) || linkText(e.source) != "") {
+		return d.link(e)
 	}
-	if err := os.Symlink(e.source, place); err != nil {
+	if info, err := os.Stat(e.source); d.leadsHome(e.source) || err == nil && info.IsDir() {
+		err := os.Mkdir(place, 0o700)
+		if err == nil || d.leadsHome(e.source) {
+			e.below = newMirror(e.source)
+		}
 		return err
 	}
-	err := markUntouched(place)
-	e.made, e.standIn = stampOf(unix.Lstat, place), d.small.leaves(e.source)
+	if stampOf(unix.Lstat, place) != (stamp{}) {
+		return fs.ErrExist
+	}
+	if made, err := d.imitate(e); made || err != nil {
+		return err
+	}
+	return d.link(e)
+}
+
+// link makes an entry a link to its source, or the same link as that is.
+func (d *Dir) link(e *entry) error {
+	place, text := d.place(e.source), linkText(e.source)
+	if e.feigned = text == ""; e.feigned || d.leadsToAGap(e.source, text) {
+		text = e.source
+	}
+	if err := os.Symlink(text, place); err != nil {
+		e.feigned = false
+		return err
+	}
+	modified := int64(untouched)
+	if e.isImprovable() {
+		modified = improvable
+	}
+	err := markUntouched(place, modified)
+	e.made, e.standIn = stampOf(unix.Lstat, place), e.feigned && d.small.leaves(e.source)
 	return err
+}
+
+// leadsToAGap reports whether a link with this text could miss its file among the mirrors.
+func (d *Dir) leadsToAGap(link, text string) bool {
+	return !filepath.IsAbs(text) && d.isPartial(filepath.Join(filepath.Dir(link), text))
+}
+
+// imitate makes an entry a file like its source, if that is one.
+func (d *Dir) imitate(e *entry) (made bool, _ error) {
+	if !e.private && e.likeness == shaped {
+		return d.hollow(e)
+	}
+	return d.copy(e)
 }
 
 // copy makes an entry a copy of its source, if that is a plain file which the program could read itself.
 func (d *Dir) copy(e *entry) (copied bool, _ error) {
-	now, before := fileClock(), stampOf(unix.Stat, e.source)
-	if before.changed >= now {
-		before.changed = 0 // it may change again and keep its stamp, so this copy counts as old
-	}
+	before := settledStamp(e.source)
 	from, err := os.OpenFile(e.source, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return false, nil
@@ -261,21 +319,38 @@ func (d *Dir) copy(e *entry) (copied bool, _ error) {
 		syscall.ForkLock.RLock()
 		defer syscall.ForkLock.RUnlock()
 	}
-	place, fresh := d.place(e.source), d.root+".copy" // a running process must not find half of it
-	to, err := os.OpenFile(fresh, os.O_WRONLY|os.O_CREATE|os.O_EXCL, info.Mode().Perm())
-	if err != nil {
-		return false, err
+	err = d.install(e, info, before, func(to *os.File) error {
+		_, err := io.Copy(to, from)
+		return err
+	})
+	return err == nil, err
+}
+
+// settledStamp is that of a file that is about to be read. If the file may change again and keep it, it counts as old.
+func settledStamp(path string) stamp {
+	now, s := fileClock(), stampOf(unix.Stat, path)
+	if s.changed >= now {
+		s.changed = 0
 	}
-	_, err = io.Copy(to, from)
-	err = errors.Join(err, to.Close(), os.Chtimes(fresh, time.Unix(0, untouched), info.ModTime()))
+	return s
+}
+
+// install puts a file in an entry's place, with the mode and time of its source.
+func (d *Dir) install(e *entry, source fs.FileInfo, as stamp, write func(*os.File) error) error {
+	place, fresh := d.place(e.source), d.root+".copy" // a running process must not find half of it
+	to, err := os.OpenFile(fresh, os.O_WRONLY|os.O_CREATE|os.O_EXCL, source.Mode().Perm()|0o400)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(write(to), to.Close(), os.Chtimes(fresh, time.Unix(0, untouched), source.ModTime()))
 	if err == nil {
 		err = os.Rename(fresh, place)
 	}
 	if err != nil {
-		return false, errors.Join(err, os.Remove(fresh))
+		return errors.Join(err, os.Remove(fresh))
 	}
-	e.made, e.copied = stampOf(unix.Lstat, place), before
-	return true, nil
+	e.made, e.copied = stampOf(unix.Lstat, place), as
+	return nil
 }
 
 // RemoveAll is os.RemoveAll, also for a tree with directories that a program has made read-only.

@@ -4,12 +4,14 @@
 // A dir that is not small (small.go) is shown by an overlay where that is possible (large.go).
 // The directories above it are mirrors of symbolic links, so that ".." leads where it should.
 //
-// If the program names no dir, a large entry is a link too, until a task uses it. So is a link that dir has itself.
-// A process can write through such a link. Dir.Check finds that afterwards.
-// Later processes then get a copy of that file, or a mirror of that directory.
+// If the program names no dir, a large entry is a link too, until a task uses it. A process can write through a link
+// (check.go), or see that it is one (looks.go). Dir.Check finds both afterwards, and the task then does not count.
+// Later processes get a copy of that file, or a mirror of that directory.
+// A process that the worker cannot watch is given no link but those that dir has itself.
 package workdir
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -21,8 +23,6 @@ import (
 )
 
 const (
-	// levelsAbove is how many directories above dir are mirrored, unless the program's command climbs higher.
-	levelsAbove = 2
 	// privateFor is how long an entry stays private after it was last found written.
 	// The writer may have been an operator, and a large file should not be copied for ever because of that.
 	privateFor = 30 * time.Minute
@@ -38,23 +38,27 @@ type Source struct {
 	Processes int
 
 	path   string
-	above  int
-	named  map[string]bool     // the paths within it that the command names
+	named  map[string]bool     // the relative paths that the command names
 	secret func(*os.File) bool // see NewSource
 
 	surveyed, enlarged atomic.Pointer[survey]
-	used               sync.Map // has as keys the large entries that a task has used
+	used               sync.Map    // has as keys the large entries that a task has used
+	swept              atomic.Bool // see checkNotSwept
 
-	mu      sync.Mutex
-	written map[string]time.Time // by path
+	mu        sync.Mutex
+	written   map[string]time.Time // by path
+	seen      map[string]likeness  // see improve
+	seenBytes int64
 }
 
 // NewSource takes a program's dir and the words of its command. No file is copied that secret reports.
 func NewSource(dir string, words []string, secret func(*os.File) bool) *Source {
-	s := &Source{path: dir, above: levelsAbove, secret: secret}
+	s := &Source{path: dir, secret: secret, seen: map[string]likeness{}}
 	s.named, s.written = map[string]bool{}, map[string]time.Time{}
 	for _, word := range words {
-		s.above = max(s.above, strings.Count(word+"/", "../"))
+		if value := word[strings.IndexByte(word, '=')+1:]; strings.HasPrefix(filepath.Clean(value)+"/", "../") {
+			s.named[filepath.Clean(value)] = true
+		}
 		for path := filepath.Clean(word); filepath.IsLocal(path) && path != "."; path = filepath.Dir(path) {
 			s.named[path] = true
 		}
@@ -80,19 +84,35 @@ func (s *Source) isPrivate(path string) bool {
 // A Dir is a tree of mirrors. It serves one process at a time, and is far cheaper to Reset than to make.
 type Dir struct {
 	source *Source
+	listed sync.Map // has as keys the fileIDs of the directories that NoteListing was told of
+	looked sync.Map // has as keys the inodes of the links that the process has inspected
 
-	mu        sync.Mutex
-	root      string // where top's mirror is
-	top, home string // the highest directory that is mirrored, and the program's dir
-	tree      *mirror
-	small     *survey // says what is copied
-	overlaid  bool
-	stale     bool  // the process has read a copy whose source has changed since
-	began     int64 // when it was Reset, by fileClock, or zero during that
+	mu             sync.Mutex
+	root           string // where the mirror of "/" is
+	home           string // the program's dir
+	watched        bool   // NoteLook is told of all that the process inspects
+	toldOfListings bool
+	tree           *mirror
+	small          *survey // says what is copied
+	overlaid       bool
+	stale          bool  // the process has read a copy whose source has changed since
+	began          int64 // when it was Reset, by fileClock, or zero during that
 }
 
 // NewDir returns a Dir that has nothing on disk yet.
 func (s *Source) NewDir() *Dir { return &Dir{source: s} }
+
+// SetWatched says whether the next process will be. It is called before Reset.
+// It returns whether NoteListing must then be told too.
+func (d *Dir) SetWatched(watched bool) (listings bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if watched != d.watched {
+		d.watched, d.tree = watched, newMirror("/")
+	}
+	d.toldOfListings = watched && d.source.swept.Load()
+	return d.toldOfListings
+}
 
 // Reset makes the mirrors at root, or renews those that have been moved there. It returns the working directory.
 func (d *Dir) Reset(root string) (string, error) {
@@ -103,12 +123,13 @@ func (d *Dir) Reset(root string) (string, error) {
 		return "", fmt.Errorf("the program's dir: %w", err)
 	}
 	if d.root = root; home != d.home {
-		d.home, d.top = home, filepath.Join(home, strings.Repeat("../", d.source.above))
-		d.tree = newMirror(d.top)
+		d.home, d.tree = home, newMirror("/")
 	}
+	d.looked.Clear()
+	d.listed.Clear()
 	small := d.source.survey(home, root)
 	if overlaid := len(small.left) > 0 && d.source.CanOverlay(home); overlaid != d.overlaid {
-		d.overlaid, d.tree = overlaid, newMirror(d.top)
+		d.overlaid, d.tree = overlaid, newMirror("/")
 	}
 	if d.began, d.stale, d.small = 0, false, small; !d.overlaid {
 		if err := d.enlarge(small); err != nil {
@@ -121,7 +142,7 @@ func (d *Dir) Reset(root string) (string, error) {
 }
 
 func (d *Dir) enlarge(small *survey) error {
-	all, err := d.source.enlarge(small, d.root)
+	all, err := d.source.enlarge(small, d.root, !d.watched)
 	if err == nil {
 		d.small = all
 	}
@@ -141,14 +162,15 @@ func (s *Source) resolve() (string, error) {
 }
 
 // place is where a path's counterpart is among the mirrors.
-func (d *Dir) place(path string) string {
-	return filepath.Join(d.root, strings.TrimPrefix(path, d.top))
-}
+func (d *Dir) place(path string) string { return d.root + strings.TrimSuffix(path, "/") }
 
 // leadsHome reports whether a path is the program's dir, or above it.
-func (d *Dir) leadsHome(path string) bool {
-	rest, found := strings.CutPrefix(d.home, path)
-	return found && (rest == "" || rest[0] == '/' || path == "/")
+func (d *Dir) leadsHome(path string) bool { return within(path, d.home) }
+
+// within reports whether a path is dir, or lies below it.
+func within(dir, path string) bool {
+	rest, found := strings.CutPrefix(path, dir)
+	return found && (rest == "" || rest[0] == '/' || dir == "/")
 }
 
 // Refresh shows a running process what has changed in dir since it started.
@@ -173,9 +195,19 @@ func (d *Dir) Outdated() bool {
 	return gone != nil || err != nil || d.stale
 }
 
-// Check fails if the process has used an entry of dir that has changed since Reset, since another may have written it.
+// Check fails if the process has seen a stand-in for what it is, or has used an entry of dir that has changed since
+// Reset, since another may have written it.
 func (d *Dir) Check() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if err := d.checkNotSwept(); err != nil {
+		return err
+	}
+	if err := d.checkLooks(d.tree); err != nil {
+		return err
+	}
+	for range d.looked.Range {
+		return errors.New("the program looked at a stand-in, which has gone since")
+	}
 	return d.check(d.descend(d.tree)) // a write above dir is as much meant as one by an absolute path
 }

@@ -1,0 +1,76 @@
+package family
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// members lists the processes that are left. The caller holds mu.
+func (f *Family) members() []int {
+	pids := f.reap()
+	if !f.ended {
+		pids = append(pids, f.first)
+	}
+	for i := 0; i < len(pids); i++ {
+		pids = append(pids, childrenOf(pids[i])...)
+	}
+	return pids
+}
+
+// A mask is a set of signals.
+type mask uint64
+
+func (m mask) has(signal syscall.Signal) bool { return m>>(signal-1)&1 == 1 }
+
+// A status is a part of /proc/PID/status.
+type status struct {
+	asleep           bool
+	pending, ignored mask
+}
+
+func statusOf(pid int) status {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // it may have gone
+	field := func(name string) string {
+		_, rest, _ := strings.Cut(string(text), "\n"+name+":\t")
+		value, _, _ := strings.Cut(rest, "\n")
+		return value
+	}
+	signals := func(name string) mask {
+		set, _ := strconv.ParseUint(field(name), 16, 64) // the kernel wrote it
+		return mask(set)
+	}
+	return status{strings.HasPrefix(field("State"), "S"), signals("ShdPnd"), signals("SigIgn")}
+}
+
+// zombieStatus is that of a process which has ended, and has not been reaped.
+func zombieStatus(pid int) (_ syscall.WaitStatus, known bool) {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)) // it may have been since
+	fields := strings.Fields(string(text[strings.LastIndexByte(string(text), ')')+1:]))
+	const exitCode = 52 - 3 // in proc(5), the third field is the first after the name
+	if len(fields) <= exitCode {
+		return 0, false
+	}
+	code, err := strconv.Atoi(fields[exitCode])
+	return syscall.WaitStatus(code), err == nil
+}
+
+func childrenOf(pid int) (children []int) {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid)) // it may have gone
+	for _, thread := range threads {
+		children = append(children, readPIDs(fmt.Sprintf("/proc/%d/task/%s/children", pid, thread.Name()))...)
+	}
+	return children
+}
+
+func readPIDs(path string) (pids []int) {
+	list, _ := os.ReadFile(path) // its process may have gone
+	for word := range strings.FieldsSeq(string(list)) {
+		if pid, err := strconv.Atoi(word); err == nil {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}

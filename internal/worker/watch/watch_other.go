@@ -1,0 +1,14 @@
+//go:build !linux || !(amd64 || arm64)
+
+package watch
+
+import (
+	"errors"
+	"os"
+)
+
+// Submit cannot be done here.
+func Submit(int, bool) error { return errors.ErrUnsupported }
+
+// Serve has nothing to tell here.
+func Serve(*os.File, func(Event)) {}
