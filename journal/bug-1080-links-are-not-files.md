@@ -64,7 +64,7 @@ A link differs from its file only to a process that lists its directory, or call
 A process that is about to inspect a stand-in is killed, and its task is repeated with a mirror or a copy. At first we let it finish. The new test then showed that `cp -r ../calib .; rm -r calib/*` emptied the user's own directory.
 A large file that was only listed becomes *hollow*: it has the right size and time, and no bytes. inotify tells if it is opened. That ends 1363, and the guess about `/proc` is gone.
 A listing also shows types, with no `lstat`. It sets the directory's access time, or on a `noatime` disk gives an inotify notice. Neither says who listed, and an operator's `du` would have had one more level of the machine copied each time. So once the topmost mirror has been listed, seccomp tells of that program's listings too.
-Mirrors now reach up to `/`, and a relative link of the source is the same link.
+Mirrors now reach up to `/`, and a relative link of the source is the same link. On a `noatime` disk seccomp also tells of writes, so that one through a stand-in is found.
 
 **Where seccomp cannot be used** (a Mac, Linux before 5.9, a container with a listener of its own, a setuid helper), a process gets no stand-in. All of `dir` is copied or refused. Above it are copies of what the command names; any other path gives an error, and a listing hands the task back.
 

@@ -203,3 +203,17 @@ func TestAProgramThatCannotBeWatchedGetsNoLinkAndIsHeld(t *testing.T) {
 		t.Errorf("its success is not held: %v", err)
 	}
 }
+
+func TestStandInsAreFoundOutOnADiskWithoutAccessTimes(t *testing.T) {
+	disk := t.TempDir()
+	if err := syscall.Mount("none", disk, "tmpfs", syscall.MS_NOATIME, ""); err != nil {
+		t.Skipf("mounting a tmpfs: %v", err)
+	}
+	t.Cleanup(func() { syscall.Unmount(disk, syscall.MNT_DETACH) })
+	spec := withoutDir(t).programs.allowed()["prompt"].spec
+	for _, line := range []string{"find . -type f -printf x", "echo >>field; readlink field || printf x"} {
+		if got := newBench(t, spec, disk).shell(t, line); got != "x" {
+			t.Errorf("%s gave %q", line, got)
+		}
+	}
+}

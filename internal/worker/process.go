@@ -122,8 +122,9 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 	cmd, space := proc.cmd, proc.space
 	view := sandbox.Task{Scratch: p.scratch.dir, Own: append([]string{space.dir}, space.shown...), Tag: proc.family.Tag}
 	view.Deaf, view.Unconfined = proc.deaf, proc.unconfined
-	view.Listings = space.work.SetWatched(proc.watched)
+	view.Extras.Lists = space.work.SetWatched(proc.watched)
 	cmd.Dir, err = space.work.Reset(space.workRoot())
+	view.Extras.Writes = space.work.NeedsNoteWrite()
 	for _, dir := range view.Own {
 		err = errors.Join(err, os.MkdirAll(dir, 0o700))
 	}

@@ -26,6 +26,8 @@ func (p *process) note(e watch.Event) {
 		p.halt(e.Thread)
 	case e.Kind == watch.Lists:
 		p.space.work.NoteListing(e.Path)
+	case e.Kind == watch.Writes:
+		p.space.work.NoteWrite(e.Path)
 	case e.Kind == watch.Interrupts && p.deaf:
 		p.abandon(e.Thread, &p.build.interrupts)
 	case e.Kind == watch.Unobservable, p.unconfined && e.Kind == watch.Begins && wasDeniedPrivileges(e.Thread):

@@ -18,7 +18,7 @@ import (
 
 // A launcher's arguments are:
 //
-//	launcherName KIND 'TAG HOLDER WATCHER LISTINGS DEAF' DIR SCRATCH OWN... -- HIDDEN... -- PATH [ARGV...]
+//	launcherName KIND 'TAG HOLDER WATCHER LISTS WRITES DEAF' DIR SCRATCH OWN... -- HIDDEN... -- PATH [ARGV...]
 const launcherName = "butterfly-sandbox"
 
 // cannotRun is the status with which a shell says the same.
@@ -33,7 +33,8 @@ func init() {
 	own, rest := cutAtDashes(os.Args[5:])
 	hidden, command := cutAtDashes(rest)
 	t := Task{Dir: os.Args[3], Scratch: os.Args[4], Own: own}
-	_, _ = fmt.Sscan(os.Args[2], &t.Tag, &t.holder, &t.watcher, &t.Listings, &t.Deaf) // Confine wrote it
+	// Confine wrote it.
+	_, _ = fmt.Sscan(os.Args[2], &t.Tag, &t.holder, &t.watcher, &t.Extras.Lists, &t.Extras.Writes, &t.Deaf)
 	if err := launch(Kind(os.Args[1]), t, hidden, command[0], command[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(cannotRun)
@@ -60,7 +61,7 @@ func launch(kind Kind, t Task, hidden []string, path string, argv []string) erro
 		signal.Ignore(os.Interrupt)
 	}
 	if t.watcher != 0 {
-		if err := watch.Submit(t.watcher, t.Listings); err != nil {
+		if err := watch.Submit(t.watcher, t.Extras); err != nil {
 			return fmt.Errorf("cannot let the worker watch the program: %w", err)
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
 
 // A Kind is the kernel feature that keeps a program from the secrets.
@@ -50,8 +52,7 @@ type Task struct {
 	Unconfined bool
 	// Watcher, if set, is the socket through which the program submits to package watch.
 	Watcher *os.File
-	// Listings has the watcher told of those too.
-	Listings bool
+	Extras  watch.Extras
 	// Deaf has the program start with SIGINT ignored.
 	Deaf bool
 

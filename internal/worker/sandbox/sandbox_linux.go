@@ -115,7 +115,7 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) {
 	if kind == Namespaces && t.Dir == "" && s.wouldPinData() { // with a Dir, CanOverlay has just asked
 		kind = Landlock
 	}
-	settings := fmt.Sprint(t.Tag, t.holder, t.watcher, t.Listings, t.Deaf)
+	settings := fmt.Sprint(t.Tag, t.holder, t.watcher, t.Extras.Lists, t.Extras.Writes, t.Deaf)
 	launcher := []string{launcherName, string(kind), settings, t.Dir, t.Scratch}
 	cmd.Args = slices.Concat(launcher, t.Own, []string{"--"}, existing(s.hidden), []string{"--", cmd.Path}, cmd.Args)
 	cmd.Path = "/proc/self/exe"

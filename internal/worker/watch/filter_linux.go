@@ -39,8 +39,8 @@ func ifSignal(argument uint32, signals ...syscall.Signal) check {
 	return append(c, allow)
 }
 
-func ifNotFollowing(flags uint32) check {
-	c := append(check{load(argumentsAt + 8*flags)}, when(unix.BPF_JSET, unix.AT_SYMLINK_NOFOLLOW, tell)...)
+func ifFlag(argument, flags uint32) check {
+	c := append(check{load(argumentsAt + 8*argument)}, when(unix.BPF_JSET, flags, tell)...)
 	return append(c, allow)
 }
 
@@ -48,7 +48,7 @@ func ifNotFollowing(flags uint32) check {
 //
 // A call that is waiting for the worker fails with EINTR if a handler without SA_RESTART runs meanwhile.
 // So unless it must, it names none that a shell makes while its children run and would not try again.
-func filter(listings bool) check {
+func filter(extras Extras) check {
 	var preemption []syscall.Signal
 	for _, s := range preempt.Signals {
 		preemption = append(preemption, s.(syscall.Signal))
@@ -64,9 +64,14 @@ func filter(listings bool) check {
 	add(ifSignal(0, preemption...), unix.SYS_RT_SIGACTION)
 	add(ifSignal(1, unix.SIGINT), unix.SYS_KILL, unix.SYS_TKILL, unix.SYS_PIDFD_SEND_SIGNAL)
 	add(ifSignal(2, unix.SIGINT), unix.SYS_TGKILL)
-	add(ifNotFollowing(2), unix.SYS_STATX)
-	add(ifNotFollowing(3), unix.SYS_NEWFSTATAT)
-	if listings {
+	add(ifFlag(2, unix.AT_SYMLINK_NOFOLLOW), unix.SYS_STATX)
+	add(ifFlag(3, unix.AT_SYMLINK_NOFOLLOW), unix.SYS_NEWFSTATAT)
+	if extras.Writes {
+		add(ifFlag(2, unix.O_WRONLY|unix.O_RDWR), unix.SYS_OPENAT)
+		add(ifFlag(1, unix.O_WRONLY|unix.O_RDWR), sysOpen)
+		add(check{tell}, sysCreat)
+	}
+	if extras.Lists {
 		add(check{tell}, unix.SYS_GETDENTS64)
 	}
 
@@ -77,10 +82,10 @@ func filter(listings bool) check {
 
 // Submit puts the calling thread, and all that it starts or becomes, under the watch of whoever has a socket's other
 // end. It takes CAP_SYS_ADMIN, or else gives up the gain of privileges by setuid programs.
-func Submit(socket int, listings bool) error {
-	listener, err := install(listings)
+func Submit(socket int, extras Extras) error {
+	listener, err := install(extras)
 	if err == unix.EACCES && unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == nil {
-		listener, err = install(listings)
+		listener, err = install(extras)
 	}
 	if err != 0 {
 		return err
@@ -89,8 +94,8 @@ func Submit(socket int, listings bool) error {
 	return unix.Sendmsg(socket, []byte{0}, unix.UnixRights(int(listener)), nil, 0)
 }
 
-func install(listings bool) (listener uintptr, err syscall.Errno) {
-	code := filter(listings)
+func install(extras Extras) (listener uintptr, err syscall.Errno) {
+	code := filter(extras)
 	program := unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]}
 	// Without the second, Linux before 5.16 would slow the program down to guard it against its own speculation.
 	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW

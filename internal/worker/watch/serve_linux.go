@@ -103,10 +103,8 @@ func (n *notice) event() Event {
 		e.Kind, err = n.awaited(n.arguments[1])
 	case unix.SYS_GETDENTS64:
 		e.Kind, e.Path = Lists, "/proc/"+strconv.Itoa(e.Thread)+"/fd/"+strconv.Itoa(int(int32(n.arguments[0])))
-	case sysLstat:
-		e.Kind, e.Path, err = n.inspected(unix.AT_FDCWD, n.arguments[0])
 	default:
-		e.Kind, e.Path, err = n.inspected(int32(n.arguments[0]), n.arguments[1])
+		e.Kind, e.Path, err = n.aboutPath()
 	}
 	// With either of these two, the call comes to nothing.
 	if err != nil && !errors.Is(err, unix.EFAULT) && !errors.Is(err, unix.ESRCH) {
@@ -151,8 +149,17 @@ func (n *notice) awaited(address uint64) (Kind, error) {
 	return 0, err
 }
 
-// inspected reads a path, which may be relative to one of the thread's descriptors.
-func (n *notice) inspected(dir int32, address uint64) (Kind, string, error) {
+// aboutPath reads a call that takes a path, which may be relative to one of the thread's descriptors.
+func (n *notice) aboutPath() (Kind, string, error) {
+	kind, dir, address := Inspects, int32(n.arguments[0]), n.arguments[1]
+	switch n.number {
+	case sysLstat, sysOpen, sysCreat:
+		dir, address = unix.AT_FDCWD, n.arguments[0]
+	}
+	switch n.number {
+	case unix.SYS_OPENAT, sysOpen, sysCreat:
+		kind = Writes
+	}
 	var memory [unix.PathMax]byte
 	err := n.read(address, memory[:])
 	path, _, _ := bytes.Cut(memory[:], []byte{0})
@@ -165,5 +172,5 @@ func (n *notice) inspected(dir int32, address uint64) (Kind, string, error) {
 	case dir == unix.AT_FDCWD:
 		start = "cwd"
 	}
-	return Inspects, "/proc/" + strconv.Itoa(int(n.thread)) + "/" + start + "/" + string(path), nil
+	return kind, "/proc/" + strconv.Itoa(int(n.thread)) + "/" + start + "/" + string(path), nil
 }

@@ -18,9 +18,13 @@ const (
 	Uncatches                    // preempt.Uncatch removes the handler for Signal that Go's runtime has installed
 	Interrupts                   // it sends SIGINT
 	Inspects                     // it asks what is at Path, and will not follow a link there
-	Lists                        // it reads the directory at Path. That is told only if Submit was asked to
+	Lists                        // it reads the directory at Path
+	Writes                       // it opens Path for writing
 	Unobservable                 // it cannot be told what: the thread hides its memory, or has 32-bit calls
 )
+
+// Extras are the kinds that are told only if they are asked for.
+type Extras struct{ Lists, Writes bool }
 
 // An Event is a system call that has yet to be carried out.
 type Event struct {

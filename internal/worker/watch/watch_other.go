@@ -8,7 +8,7 @@ import (
 )
 
 // Submit cannot be done here.
-func Submit(int, bool) error { return errors.ErrUnsupported }
+func Submit(int, Extras) error { return errors.ErrUnsupported }
 
 // Serve has nothing to tell here.
 func Serve(*os.File, func(Event)) {}

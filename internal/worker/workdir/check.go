@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,13 +39,30 @@ func (d *Dir) check(m *mirror) (err error) {
 }
 
 // used reports whether the process may have followed a link. That sets the link's access time, except on a
-// filesystem that is mounted with noatime. There, only the command can say.
+// filesystem that is mounted with noatime. There, only the command and NoteWrite can say.
 func (d *Dir) used(e *entry) bool {
 	if e.made == (stamp{}) {
 		return false // the name was the process's own first
 	}
 	name, _ := filepath.Rel(d.home, e.source) // both are absolute
 	return d.source.named[name] || d.followed(e)
+}
+
+// NeedsNoteWrite reports whether a write through a stand-in would leave no sign by itself.
+func (d *Dir) NeedsNoteWrite() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.small != nil && len(d.small.left) > 0 && !d.overlaid && !keepsAccessTimes(d.root)
+}
+
+// NoteWrite is told of a path that the process is about to write. It marks the stand-ins on the way as followed.
+func (*Dir) NoteWrite(path string) {
+	for ; path != ""; path = path[:strings.LastIndexByte(path, '/')] {
+		if _, is := standInAt(path); is {
+			times := []unix.Timeval{unix.NsecToTimeval(fileClock()), unix.NsecToTimeval(improvable)}
+			_ = unix.Lutimes(path, times) // one that has gone counts as followed too
+		}
+	}
 }
 
 // followed reports whether a link shows that it was followed, read or removed.

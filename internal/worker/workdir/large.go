@@ -16,15 +16,15 @@ import (
 const maxLargePaths = 100_000
 
 // ErrTooLarge says that a program's dir cannot be given to it, however often that is tried.
-var ErrTooLarge = errors.New("cannot be copied into a working directory")
+var ErrTooLarge = errors.New("too large to copy into a working directory")
 
 func errTooLarge(path string) error {
-	return fmt.Errorf("%s is too large and %w, and no overlay can show it to this program: "+
+	return fmt.Errorf("%s is %w, and no overlay can show it to this program: "+
 		"give the program a smaller `dir`, and have it name large files by an absolute path", path, ErrTooLarge)
 }
 
 func errAbove(dir string) error {
-	return fmt.Errorf("the program listed %s, which is above its dir and %w on this machine: "+
+	return fmt.Errorf("the program listed %s, which is above its dir, and so counts as %w here: "+
 		"have it use an absolute path", dir, ErrTooLarge)
 }
 

@@ -28,12 +28,17 @@ const maxFilledUnasked = 4 * maxSmallBytes
 // It reports whether that is a stand-in. The process must then be stopped: if it copied the link, and emptied its copy,
 // it would empty the source.
 func (d *Dir) NoteLook(path string) (standIn bool) {
-	var info unix.Stat_t
-	if unix.Lstat(path, &info) != nil || info.Mode&unix.S_IFMT != unix.S_IFLNK || info.Mtim.Nano() != improvable {
-		return false
+	inode, standIn := standInAt(path)
+	if standIn {
+		d.looked.Store(inode, nil)
 	}
-	d.looked.Store(info.Ino, nil)
-	return true
+	return standIn
+}
+
+func standInAt(path string) (inode uint64, is bool) {
+	var info unix.Stat_t
+	err := unix.Lstat(path, &info)
+	return info.Ino, err == nil && info.Mode&unix.S_IFMT == unix.S_IFLNK && info.Mtim.Nano() == improvable
 }
 
 // improvable is the time of modification by which NoteLook knows a link that could be a better likeness.

@@ -19,7 +19,8 @@ func keepsAccessTimes(dir string) bool {
 	var disk unix.Statfs_t
 	err := unix.Statfs(dir, &disk)
 	switch uint32(disk.Type) { // a network's filesystem may answer from its cache
-	case unix.TMPFS_MAGIC, unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC:
+	case unix.TMPFS_MAGIC, unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC,
+		unix.OVERLAYFS_SUPER_MAGIC:
 		return err == nil && disk.Flags&(unix.ST_NOATIME|unix.ST_NODIRATIME) == 0
 	}
 	return false
