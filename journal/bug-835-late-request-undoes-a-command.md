@@ -44,6 +44,9 @@ So a request without a version is given the one that the keeper knew at that mom
 | Answer every one with 503 | A program with a pooled connection fails whenever somebody else gave the last command |
 | 307 on a used connection, and 503 on a new one | Kept. A new connection meets it only if another command comes at that very moment |
 
+That alone refused 2 of 400 sound commands, given in turn at both sites of a busy machine: the client reached the second keeper before the ledger's news did.
+So a keeper tells the others of a command before it answers.
+
 A proxy that ends TLS, and sends a request anew after its client has gone, is a client who gives the command again. The three cases of 428 still guard against that.
 
 The expected failure sent its request on a connection that it opened after the reopening, which is a new command. `TestALateRequestWithoutAVersionUndoesNoLaterCommand` replaces it.

@@ -130,6 +130,7 @@ func (m *Manager) ControlPass(name string) request.Handler {
 			if err := m.commandControl(w, r, t, change); err != nil {
 				return err
 			}
+			m.watch.AnnounceCommand(r.Context(), watch.ControlOf(t.Run, t.Pass))
 			m.Log.Info("a pass was changed", "run", t.Run, "pass", t.Pass, "action", name, "client", r.RemoteAddr)
 		}
 		return m.GetPass(w, r, t)

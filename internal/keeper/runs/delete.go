@@ -241,8 +241,11 @@ func (m *Manager) commandDeletion(
 	}
 	err := m.purger.Change(r.Context(), run, sender(r), r.Method != http.MethodDelete, checked)
 	switch {
-	case err != nil || !overtaken:
+	case err != nil:
 		return err
+	case !overtaken:
+		m.watch.AnnounceCommand(r.Context(), watch.DeletionOf(run))
+		return nil
 	case twin:
 		return request.DemandVersion(w, m.purger.Version(run))
 	}

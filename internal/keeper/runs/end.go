@@ -41,6 +41,7 @@ func (m *Manager) EndRun(w http.ResponseWriter, r *http.Request, t request.Targe
 	case err != nil:
 		return err
 	}
+	m.watch.AnnounceCommand(r.Context(), watch.EndOf(t.Run))
 	return m.answer(w, r, t.Run)
 }
 
@@ -164,5 +165,6 @@ func (m *Manager) ReopenRun(w http.ResponseWriter, r *http.Request, t request.Ta
 	} else if err != nil {
 		return err
 	}
+	m.watch.AnnounceCommand(r.Context(), watch.EndOf(t.Run))
 	return m.answer(w, r, t.Run)
 }

@@ -1,28 +1,33 @@
 package watch
 
 import (
+	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // A Subject is something that commands change, and whose version counts them.
 type Subject struct {
-	run      uint64
-	pass     string
-	deletion bool
+	Run      uint64
+	Pass     string
+	Deletion bool
 }
 
 // EndOf is the subject of a run's ends and reopenings.
-func EndOf(run uint64) Subject { return Subject{run: run} }
+func EndOf(run uint64) Subject { return Subject{Run: run} }
 
 // DeletionOf is the subject of a run's deletions and undeletions.
-func DeletionOf(run uint64) Subject { return Subject{run: run, deletion: true} }
+func DeletionOf(run uint64) Subject { return Subject{Run: run, Deletion: true} }
 
 // ControlOf is the subject of a pass's pauses, resumptions and the like.
-func ControlOf(run uint64, pass string) Subject { return Subject{run: run, pass: pass} }
+func ControlOf(run uint64, pass string) Subject { return Subject{Run: run, Pass: pass} }
 
 // commands has each subject's latest version, and when this keeper first heard of it.
 type commands struct {
@@ -69,4 +74,32 @@ func (w *Watcher) VersionAt(subject Subject, then time.Time) uint64 {
 		return heard.version
 	}
 	return 0
+}
+
+// A commandNews tells another keeper a subject's version.
+type commandNews struct {
+	Subject Subject
+	Ledger  int
+	Version uint64
+}
+
+var commanded = wire.Method[commandNews, protocol.Done]{Name: "commanded", Callers: []cluster.Role{cluster.Keeper}}
+
+func (w *Watcher) commanded(_ context.Context, _ wire.Peer, news commandNews) (protocol.Done, error) {
+	w.commands.hear(news.Subject, news.Ledger, news.Version)
+	return protocol.Done{}, nil
+}
+
+// AnnounceCommand is called before a command is answered. Otherwise its client's next one could reach another keeper
+// ahead of the ledger's news, and pass for the older of the two.
+func (w *Watcher) AnnounceCommand(ctx context.Context, subject Subject) {
+	ctx, cancel := context.WithTimeout(ctx, Promptly)
+	defer cancel()
+	w.commands.mu.Lock()
+	latest := w.commands.latest[subject]
+	w.commands.mu.Unlock()
+	others := slices.DeleteFunc(w.Config.Select("", cluster.Keeper), func(n *cluster.Node) bool {
+		return n == w.Self || len(w.UpStores(w.Config.Select(n.Location, cluster.Store))) == 0
+	})
+	AskAll(ctx, w.Client, commanded, others, commandNews{subject, latest.ledger, latest.version})
 }

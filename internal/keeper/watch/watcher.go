@@ -104,6 +104,7 @@ func (w *Watcher) ServePeers() {
 	protocol.ServeHello(w.Life, w.Server, func() (uint64, <-chan struct{}) { return boot, nil })
 	protocol.Recall.Serve(w.Server, w.recall)
 	shown.Serve(w.Server, w.shown)
+	commanded.Serve(w.Server, w.commanded)
 }
 
 // Run keeps the view up to date until ctx ends, or the keeper must be restarted.
