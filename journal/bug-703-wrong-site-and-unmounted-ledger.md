@@ -39,6 +39,7 @@ The refusal has not been tried over a real distance: the kernel that we had cann
 A store whose own site answers from nearby needs nothing from the other. And only a new store can be listed wrongly, since a data directory names its location.
 So a store with no claimed disk now takes nothing until half of its site's sampled machines are near, or the other site is far, or the other site is silent and one of its own is near.
 The half keeps several new stores, all listed wrongly, from vouching for each other. A prompt refusal of a connection counts as an answer, so stores that start together do not wait for each other.
+A reviewer saw that a near firewall refuses as promptly, so refusals alone do not outweigh another site that is near.
 A store that hears nobody at all loses little by waiting, since one machine alone cannot free a buffer. `TestANewStoreTakesNothingUntilItsPlaceIsKnown` replaces a test that asserted that such a store runs.
 
 **Sites under 2 ms apart** can now have `site_networks`. `init` and `cluster apply` then refuse a store whose address is outside them, and a store with a host name refuses itself. That also ends what was left of bug 1101 for them.

@@ -93,7 +93,7 @@ func (l Locator) check(ctx context.Context) (placed bool, _ error) {
 			return true, nil
 		}
 		switch other, _ = l.distance(ctx, otherSite); {
-		case other == 0:
+		case other == 0 || other == wire.Refused:
 			return ownNear, nil
 		case other >= farAway || other == wire.SameMachine:
 			return true, nil
@@ -109,7 +109,8 @@ func (l Locator) check(ctx context.Context) (placed bool, _ error) {
 		l.Self.Name, l.Self.Location, own, otherSite, other)
 }
 
-// distance is the median round trip to a site's other machines, or 0 if none answers. most says that at least half do.
+// distance is the median round trip to a site's other machines, or 0 if none answers. most says that at least half do,
+// and not all by a refusal.
 // It takes those that are listed first, since they are the least likely to be new.
 func (l Locator) distance(ctx context.Context, site string) (_ time.Duration, most bool) {
 	ctx, cancel := context.WithTimeout(ctx, sampleWait)
@@ -130,6 +131,10 @@ func (l Locator) distance(ctx context.Context, site string) (_ time.Duration, mo
 	if trips = slices.DeleteFunc(trips, func(d time.Duration) bool { return d == 0 }); len(trips) == 0 {
 		return 0, false
 	}
+	most = 2*len(trips) >= asked
+	if trips = slices.DeleteFunc(trips, func(d time.Duration) bool { return d == wire.Refused }); len(trips) == 0 {
+		return wire.Refused, false
+	}
 	slices.Sort(trips)
-	return trips[(len(trips)-1)/2], 2*len(trips) >= asked
+	return trips[(len(trips)-1)/2], most
 }

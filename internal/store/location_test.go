@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // Bug 703.
@@ -30,6 +31,9 @@ func TestAStoreThatStandsAtTheOtherSiteIsFoundOut(t *testing.T) {
 		{"its own site has a long queue", trips{20 * far}, trips{far}, "placed"}, // bug 1101
 		{"the other site is dark", trips{far}, trips{silent}, "unknown"},
 		{"it is the first to start", trips{silent}, trips{near}, "unknown"},
+		{"all start together", trips{wire.Refused}, trips{wire.Refused}, "placed"},
+		{"near sites start together", trips{near, wire.Refused, wire.Refused}, trips{near}, "placed"},
+		{"a firewall hides how far its site is", trips{wire.Refused}, trips{near}, "unknown"},
 		{"it is the first of a distant site", trips{silent}, trips{far}, "placed"},
 		{"its site is dark but for another misplaced store", trips{silent, silent, near}, trips{near}, "unknown"},
 	} {

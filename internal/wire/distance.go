@@ -12,12 +12,14 @@ import (
 // SameMachine is the RoundTrip to an address of this machine's own.
 const SameMachine time.Duration = -1
 
+// Refused is the RoundTrip to a near machine on which nothing listens yet, or to a near firewall.
+const Refused time.Duration = -2
+
 // promptRefusal bounds the refusals that count. The kernel does not time them, so a slow one may be a busy process.
 const promptRefusal = time.Millisecond
 
 // RoundTrip is how long the kernel found a TCP handshake with an address to take. A busy process at either end does
-// not lengthen that. A near machine on which nothing listens yet counts too.
-// It is 0 if nothing answers, or if the system does not say.
+// not lengthen that. It is 0 if nothing answers, or if the system does not say.
 func RoundTrip(ctx context.Context, addr string) time.Duration {
 	var local bool
 	var began time.Time
@@ -31,13 +33,13 @@ func RoundTrip(ctx context.Context, addr string) time.Duration {
 		defer conn.Close()
 		local = local || conn.RemoteAddr().(*net.TCPAddr).IP.Equal(conn.LocalAddr().(*net.TCPAddr).IP)
 	}
-	switch took := time.Since(began); {
+	switch {
 	case local:
 		return SameMachine
 	case err == nil:
 		return kernelRoundTrip(conn.(*net.TCPConn))
-	case errors.Is(err, syscall.ECONNREFUSED) && took < promptRefusal:
-		return took
+	case errors.Is(err, syscall.ECONNREFUSED) && time.Since(began) < promptRefusal:
+		return Refused
 	}
 	return 0
 }
