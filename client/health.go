@@ -40,6 +40,8 @@ type Health struct {
 	// lost. OldestExposedSeconds is that of the oldest which for 10 s has not been held either.
 	OldestUnsavedSeconds float64 `json:"oldest_unsaved_s"`
 	OldestExposedSeconds float64 `json:"oldest_exposed_s"`
+	// OldestBufferedSeconds is that of the oldest of those that a buffer has. It leaves out gaps.
+	OldestBufferedSeconds float64 `json:"oldest_buffered_s"`
 	// SavedAlone counts the saved frames, of all runs, that only one location is known to have. SavedUnreachable counts those that no answering machine has.
 	SavedAlone       int `json:"saved_alone,omitempty"`
 	SavedUnreachable int `json:"saved_unreachable,omitempty"`

@@ -8,5 +8,5 @@
 
 **Test.** `TestASkippedFrameDoesNotLendItsAgeToFramesOnTheirWay` failed without the fix.
 
-**What it leaves.** The alert FramesNotSaved still goes by all exposed frames, so it pages for a gap that stays unknown for 30 s.
-`TestASkippedFrameDoesNotPageAsNotSaved` shows that, and is expected to fail.
+**The alert** FramesNotSaved went on paging for such a gap. It now goes by the age of the frames that a buffer has, and a gap that stays unknown opens the ticket FramesUnaccountedFor.
+A dead buffer pages by itself. The expected failure read the rule's text; a case in deploy/prometheus/alerts_test.yml and the end of the test above replace it.

@@ -12,12 +12,21 @@ groups:
   - name: "Promises 1 and 2: frames are saved, and stay so"
     rules:
       - alert: FramesNotSaved
-        expr: min(butterfly_keeper_oldest_exposed_seconds and on (node) node:butterfly_keeper_informed) > 20
+        expr: min(butterfly_keeper_oldest_buffered_seconds and on (node) node:butterfly_keeper_informed) > 20
         for: 10s
         labels: {severity: page}
         annotations:
           summary: 'A frame has been safe nowhere for {{ $value | humanizeDuration }}'
           runbook: docs/runbook.md#framesnotsaved
+      - alert: FramesUnaccountedFor
+        expr: |
+          min(butterfly_keeper_oldest_exposed_seconds and on (node) node:butterfly_keeper_informed) > 60
+          unless min(butterfly_keeper_oldest_buffered_seconds and on (node) node:butterfly_keeper_informed) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: 'A frame has been neither found nor recorded as lost for {{ $value | humanizeDuration }}'
+          runbook: docs/runbook.md#framesunaccountedfor
       - alert: FramesAtOneSite
         expr: |
           max(butterfly_keeper_frames{state="held"} and on (node) node:butterfly_keeper_informed) > 0

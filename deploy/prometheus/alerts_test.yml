@@ -16,7 +16,9 @@ tests:
       - {series: 'butterfly_keeper_watched_nodes{node="r", at="corbel"}', values: '12x30'}
       - {series: 'butterfly_keeper_watched_nodes{node="c", at="corbel"}', values: '12x30'}
       - {series: 'butterfly_keeper_oldest_exposed_seconds{node="r"}', values: '1x30'}
+      - {series: 'butterfly_keeper_oldest_buffered_seconds{node="r"}', values: '1x30'}
       - {series: 'butterfly_keeper_oldest_exposed_seconds{node="c"}', values: '0+60x30'}
+      - {series: 'butterfly_keeper_oldest_buffered_seconds{node="c"}', values: '0+60x30'}
       - {series: 'butterfly_keeper_oldest_unprocessed_seconds{node="r"}', values: '5x30'}
       - {series: 'butterfly_keeper_oldest_unprocessed_seconds{node="c"}', values: '0+60x30'}
       - {series: 'butterfly_keeper_deadline_seconds{node="r"}', values: '900x30'}
@@ -91,6 +93,7 @@ tests:
       - {series: 'butterfly_keeper_silent_nodes{node="r", at="readout"}', values: '0x60'}
       - {series: 'butterfly_keeper_watched_nodes{node="r", at="readout"}', values: '80x60'}
       - {series: 'butterfly_keeper_oldest_exposed_seconds{node="r"}', values: '0+60x10'}
+      - {series: 'butterfly_keeper_oldest_buffered_seconds{node="r"}', values: '0+60x10'}
       - {series: 'butterfly_buffer_used_bytes{node="b"}', values: '0+25x4 100x5'}
       - {series: 'butterfly_buffer_capacity_bytes{node="b"}', values: '100x10'}
       - {series: 'butterfly_buffer_frames_total{node="b", outcome="refused"}', values: '0x5 60+60x4'}
@@ -112,6 +115,19 @@ tests:
           - {labels: '{alertname="BufferFilling"}', value: 1}
           - {labels: '{alertname="ReadoutThrottled"}', value: 1}
           - {labels: '{alertname="FramesLost"}', value: 1}
+
+  - name: The detector skips a frame, and its gap stays unknown (bug 1400)
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_keeper_silent_nodes{node="r", at="readout"}', values: '0x10'}
+      - {series: 'butterfly_keeper_watched_nodes{node="r", at="readout"}', values: '80x10'}
+      - {series: 'butterfly_keeper_oldest_exposed_seconds{node="r"}', values: '0+60x10'}
+      - {series: 'butterfly_keeper_oldest_buffered_seconds{node="r"}', values: '0x10'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="FramesUnaccountedFor"}', value: 1}
 
   - name: The prompt program fails everywhere
     interval: 1m

@@ -76,6 +76,24 @@ def has_lost_the_ledger(cluster, keeper):
     return ask(cluster, f"{keeper}/v1/runs/1?passes=true").json().get("passes_stale")
 
 
+def test_a_site_that_is_cut_off_is_read_only_if_the_other_cannot_be(cluster, monkeypatch) -> None:
+    cut_off, served, urlopen = list(cluster.info["sites"]["corbel"]), [], urllib3.PoolManager.urlopen
+
+    def refuse(pool, method: str, url: str, **options):
+        if url.startswith(tuple(cut_off)):
+            if url.endswith("?connected=true"):
+                return urllib3.HTTPResponse(io.BytesIO(b"{}"), status=412, preload_content=False)
+            served.append(url)
+        return urlopen(pool, method, url, **options)
+
+    monkeypatch.setattr(urllib3.PoolManager, "urlopen", refuse)
+    frame = cluster.client().read("runs/1/streams/s000/frames/0")
+    assert not served
+    cut_off += cluster.info["sites"]["ridgeway"]
+    assert cluster.client().read("runs/1/streams/s000/frames/0") == frame
+    assert served
+
+
 def test_a_site_that_may_be_behind_does_not_answer_for_both(cluster, monkeypatch):
     behind, urlopen = list(cluster.info["sites"]["corbel"]), urllib3.PoolManager.urlopen
 
@@ -244,21 +262,3 @@ def test_a_follower_gets_each_result_once_although_its_site_dies(cluster):
     for ask in (fs.glob, fs.find, fs.exists, fs.isfile, fs.isdir):
         with pytest.raises(butterfly.UnreachableError):
             ask("runs/1/streams")
-
-
-def test_a_site_that_is_cut_off_is_read_only_if_the_other_cannot_be(cluster, monkeypatch) -> None:
-    cut_off, served, urlopen = list(cluster.info["sites"]["corbel"]), [], urllib3.PoolManager.urlopen
-
-    def refuse(pool, method: str, url: str, **options):
-        if url.startswith(tuple(cut_off)):
-            if url.endswith("?connected=true"):
-                return urllib3.HTTPResponse(io.BytesIO(b"{}"), status=412, preload_content=False)
-            served.append(url)
-        return urlopen(pool, method, url, **options)
-
-    monkeypatch.setattr(urllib3.PoolManager, "urlopen", refuse)
-    frame = cluster.client().read("runs/1/streams/s000/frames/0")
-    assert not served
-    cut_off += cluster.info["sites"]["ridgeway"]
-    assert cluster.client().read("runs/1/streams/s000/frames/0") == frame
-    assert served

@@ -7,7 +7,7 @@ var (
 	framesLost    = advice{"FramesLost", "Find the reason with `butterfly gaps`, and put the loss in the logbook. Wipe nothing."}
 	cannotTell    = advice{"SiteSilent", "Open the other site's dashboard, and believe the one that hears the buffers."}
 	notSaved      = advice{"FramesNotSaved", "Get either site back: one is enough. Look at the readout's uplink first."}
-	unaccounted   = advice{"FramesNotSaved", "Bring back the machines that are silent, with their disks."}
+	unaccounted   = advice{"FramesUnaccountedFor", "Bring back the machines that are silent, with their disks."}
 	atOneSite     = advice{"FramesAtOneSite", "Put off any work on the site that has them, and restore the other site or its link."}
 	inOneLocation = advice{"FramesAtOneSite", "Take no disk or machine away until repair has copied them, and bring back any that is silent."}
 	oldDisk       = advice{"DiskFromBeforeAWipe", "Keep the disk until you know it was a wipe."}

@@ -312,7 +312,7 @@ func (m *Monitor) age(now time.Time, streams []Stream, early bool, h *client.Hea
 		}
 		h.Unprocessed += s.Unprocessed.Len()
 	}
-	m.streams = kept
+	m.streams, h.OldestBufferedSeconds = kept, m.overdue.inBuffer.Seconds()
 }
 
 // waitBesideIdleSlots reports whether slots are free while frames wait that have neither only just closed nor got a slot.

@@ -380,4 +380,11 @@ func TestASkippedFrameDoesNotLendItsAgeToFramesOnTheirWay(t *testing.T) {
 	w.pass(19)
 	w.troubles("warning: Some frames are unaccounted for")
 	w.says("Nothing shows 1 frame to be safe")
+	if w.pass(41); w.health.OldestBufferedSeconds != 0 {
+		t.Errorf("the alert FramesNotSaved sees %.0f s", w.health.OldestBufferedSeconds)
+	}
+	w.ridgewayPace, w.corbelPace = 0, 0
+	if w.pass(30); w.health.OldestBufferedSeconds <= 20 {
+		t.Errorf("with no site, it sees only %.0f s", w.health.OldestBufferedSeconds)
+	}
 }

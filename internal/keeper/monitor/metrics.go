@@ -67,6 +67,8 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 		nil)
 	gauge("oldest_exposed_seconds", "Age of the oldest frame that for 10 s has not been saved, held or lost.",
 		h.OldestExposedSeconds, nil)
+	gauge("oldest_buffered_seconds", "Age of the oldest frame that for 10 s only a buffer has had.",
+		h.OldestBufferedSeconds, nil)
 	gauge("oldest_unprocessed_seconds", "Age of the oldest frame without a prompt result.", h.OldestUnprocessedSeconds,
 		nil)
 	gauge("unprocessed_frames", "Frames without a prompt result.", float64(h.Unprocessed), nil)
