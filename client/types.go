@@ -45,6 +45,8 @@ type Catalog struct {
 	// Settled says that the run has ended and every frame is saved or lost.
 	Settled bool            `json:"settled"`
 	Streams []StreamCatalog `json:"streams"`
+	// Awaited names a machine that has yet to say if it has frames of a stream which the ended run left out.
+	Awaited string `json:"awaited,omitempty"`
 }
 
 // A StreamCatalog is one stream's part of a Catalog.

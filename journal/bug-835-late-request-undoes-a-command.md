@@ -41,8 +41,9 @@ So a request without a version is given the one that the keeper knew at that mom
 | Send `100 Continue`, and wait for its TCP acknowledgement | Refuses nobody wrongly. But a TCP relay, such as an SSH tunnel, acknowledges for a client that has gone |
 | Accept what arrives within a second of the handshake | A new timer, with a hole of that size |
 | Answer every doubtful request with 307 | curl without `--location` exits 0, with nothing done |
-| Answer every one with 503 | A program with a pooled connection fails whenever somebody else gave the last command |
-| 307 on a used connection, and 503 on a new one | Kept. A new connection meets it only if another command comes at that very moment |
+| 307 on a used connection, and 503 on a new one | Built first. A tester's pooled client got 24 redirects in 50 commands, which libcurl and Python's `http.client` do not follow |
+| Close the idle connections when a command is heard of | Every run's end would break the next request of each `http.client` that polls |
+| 503, and close the connection after each such command | Kept. It refuses a sound command only if its connection was last used for reading, before another command |
 
 That alone refused 2 of 400 sound commands, given in turn at both sites of a busy machine: the client reached the second keeper before the ledger's news did.
 So a keeper tells the others of a command before it answers.

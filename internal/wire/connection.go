@@ -24,10 +24,10 @@ type Connection struct {
 }
 
 // SentAfter is a time before which a request cannot have been sent: a client awaits the TLS handshake, and then each
-// answer. reused says that there has been such an answer.
-func SentAfter(r *http.Request) (_ time.Time, reused bool) {
+// answer.
+func SentAfter(r *http.Request) time.Time {
 	c := ConnectionOf(r.Context())
-	return cmp.Or(c.answered, c.accepted), !c.answered.IsZero()
+	return cmp.Or(c.answered, c.accepted)
 }
 
 // Credentials is what a node that called on this connection showed, also once it has closed.

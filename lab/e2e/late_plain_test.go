@@ -59,7 +59,7 @@ func TestALateRequestWithoutAVersionUndoesNoLaterCommand(t *testing.T) {
 		s.expect(0, c.twin)
 		s.expect(0, c.later)
 		for _, deliver := range late {
-			if status := deliver(); status/100 == 2 || !c.stands() {
+			if status := deliver(); status != http.StatusServiceUnavailable || !c.stands() {
 				t.Errorf("a late %s got %d after `%s`", c.path, status, c.later)
 			}
 		}
@@ -74,6 +74,7 @@ func TestPlainRequestsInTurnAtBothSitesAreAllCarriedOut(t *testing.T) {
 	for _, likeCurl := range []bool{false, true} {
 		o := s.outsider()
 		o.http.Transport.(*http.Transport).DisableKeepAlives = likeCurl
+		o.http.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 		for i := range 20 {
 			path := []string{"passes/prompt/pause", "passes/prompt/resume", "end", "reopen"}[i%4]
 			url := o.keepers()[i%2] + "/v1/runs/1/" + path

@@ -92,3 +92,20 @@ func TestARunHasOnlyTheStreamsThatItNames(t *testing.T) {
 	s.expect(0, "run end 4 --frames 2")
 	s.expect(0, "wait 4 --timeout 1m", "2 results")
 }
+
+// Bug 1384.
+func TestARunIsNotWholeWhileTheBufferOfAStreamThatItLeftOutIsSilent(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.expect(0, "run start 1 --streams s000")
+	s.send(1, "s000", 0, 1)
+	s.atBothSites(0, "run list", "prompt 1/1")
+	s.eventually(0, "gaps 1", "all 1 frames")
+	buffer := s.Config.Select("", cluster.Buffer)[0].Name
+	must(0, s.Kill(buffer))
+	s.expect(0, "run end 1 --frames 1")
+	s.expect(exitUnfinished, "gaps 1", buffer)
+	s.expect(exitUnfinished, "wait 1 --timeout 3s", buffer)
+	must(0, s.StartNode(buffer))
+	s.expect(0, "wait 1")
+	s.eventually(0, "gaps 1")
+}

@@ -219,6 +219,7 @@ components:
         ended: {type: boolean}
         settled: {type: boolean}
         streams: {type: array, items: {$ref: "#/components/schemas/StreamCatalog"}}
+        awaited: {type: string, description: A machine that has yet to say if it has frames of a stream which the ended run left out}
 
     StreamCatalog:
       type: object

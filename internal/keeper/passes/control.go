@@ -163,7 +163,7 @@ func (m *Manager) commandControl(
 	case twin:
 		return request.DemandVersion(w, version())
 	}
-	return p.Refuse(w, r, version())
+	return p.Refuse(w, version())
 }
 
 // mayBeLateTwin reports whether a change could repeat a command that was overruled, and so commit unwanted results.

@@ -26,11 +26,11 @@ type Premise struct {
 }
 
 // PremiseOf is the premise of a request that changes a subject.
-func PremiseOf(r *http.Request, heard *watch.Watcher, subject watch.Subject) (Premise, error) {
+func PremiseOf(w http.ResponseWriter, r *http.Request, heard *watch.Watcher, subject watch.Subject) (Premise, error) {
 	p, err := ParsePremise(r)
 	if p.Implied {
-		sent, _ := wire.SentAfter(r)
-		p.version = heard.VersionAt(subject, sent)
+		p.version = heard.VersionAt(subject, wire.SentAfter(r))
+		w.Header().Set("Connection", "close") // so the client's next command is dated by a handshake of its own
 	}
 	return p, err
 }
@@ -57,10 +57,12 @@ func ParsePremise(r *http.Request) (Premise, error) {
 func (p Premise) HoldsAt(version uint64) bool { return !p.Asks && version <= p.version }
 
 // Refuse answers a request whose premise does not hold, and tells it the version.
-func (p Premise) Refuse(w http.ResponseWriter, r *http.Request, version uint64) error {
+func (p Premise) Refuse(w http.ResponseWriter, version uint64) error {
 	w.Header().Set(client.VersionHeader, strconv.FormatUint(version, 10))
 	if p.Implied {
-		return askToRepeat(w, r)
+		w.Header().Set("Retry-After", "0")
+		return wire.Errorf(http.StatusServiceUnavailable, "nothing was changed, since this request may be older than "+
+			"a command that it would undo: repeat it if it is still wanted")
 	}
 	if p.Asks {
 		return wire.Errorf(http.StatusConflict, "nothing was changed: repeat the request with %s: %d",
@@ -78,31 +80,18 @@ func DemandVersion(w http.ResponseWriter, version uint64) error {
 		"it: if it is still wanted, repeat the request with %s: %d", client.VersionHeader, version)
 }
 
-// askToRepeat answers a request that may be older than the last command. On a connection that lay idle it is most
-// likely new, and HTTP libraries follow a redirect unasked. On a new one it is refused, since curl would take a
-// redirect for a success.
-func askToRepeat(w http.ResponseWriter, r *http.Request) error {
-	status := http.StatusServiceUnavailable
-	if _, reused := wire.SentAfter(r); reused {
-		status = http.StatusTemporaryRedirect
-		w.Header().Set("Location", r.URL.RequestURI())
-	}
-	return wire.Errorf(status, "nothing was changed, since this request may be older than a command that it would "+
-		"undo: repeat it if it is still wanted")
-}
-
 // LedgerPremise is PremiseOf for a change to the ledger. It answers a request that asks, with a version that is up to
 // date.
 func LedgerPremise(
 	w http.ResponseWriter, r *http.Request, heard *watch.Watcher, subject watch.Subject,
 	db *resultdb.DB, version func() uint64,
 ) (Premise, error) {
-	p, err := PremiseOf(r, heard, subject)
+	p, err := PremiseOf(w, r, heard, subject)
 	if err != nil || !p.Asks {
 		return p, err
 	}
 	if err := db.CatchUp(r.Context()); err != nil {
 		return p, wire.Errorf(http.StatusServiceUnavailable, "this request needs the ledger's majority: %v", err)
 	}
-	return p, p.Refuse(w, r, version())
+	return p, p.Refuse(w, version())
 }

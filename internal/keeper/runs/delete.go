@@ -249,7 +249,7 @@ func (m *Manager) commandDeletion(
 	case twin:
 		return request.DemandVersion(w, m.purger.Version(run))
 	}
-	return p.Refuse(w, r, m.purger.Version(run))
+	return p.Refuse(w, m.purger.Version(run))
 }
 
 // sender says who made a request, for the record.

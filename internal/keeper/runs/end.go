@@ -87,7 +87,7 @@ func (m *Manager) answer(w http.ResponseWriter, r *http.Request, id uint64, queu
 func (m *Manager) changeEnd(
 	w http.ResponseWriter, r *http.Request, run uint64, record, next inventory.RunRecord,
 ) (inventory.RunRecord, error) {
-	p, err := request.PremiseOf(r, m.watch, watch.EndOf(run))
+	p, err := request.PremiseOf(w, r, m.watch, watch.EndOf(run))
 	holds, changes := p.HoldsAt(record.EndVersion), next.Ended != record.Ended || next.Frames != record.Frames
 	switch {
 	case err != nil:
@@ -97,7 +97,7 @@ func (m *Manager) changeEnd(
 	case changes && p.Implied && m.repeatsAMistake(run, record, next):
 		return record, request.DemandVersion(w, record.EndVersion)
 	case p.Asks, changes && !holds:
-		return record, p.Refuse(w, r, record.EndVersion)
+		return record, p.Refuse(w, record.EndVersion)
 	case !holds:
 		return record, nil
 	case m.lossesWouldReturn(run, next):
