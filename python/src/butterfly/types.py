@@ -54,6 +54,7 @@ class Catalog(Struct, frozen=True):
     ended: bool
     settled: bool
     streams: list[StreamCatalog]
+    awaited: str = ""
 
 
 class Frame(Struct, frozen=True):
