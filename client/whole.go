@@ -62,8 +62,14 @@ func (p Pass) CheckDoubt() error {
 	if p.Doubt == "" {
 		return nil
 	}
-	return fmt.Errorf("pass %s of run %d is %w, since results may be wrong: %s", p.Name, p.Run, ErrIncomplete, p.Doubt)
+	return doubtError(fmt.Sprintf("the results of pass %s of run %d may be wrong: %s", p.Name, p.Run, p.Doubt))
 }
+
+// A doubtError is an ErrIncomplete without that one's words, since the pass has all its results.
+type doubtError string
+
+func (e doubtError) Error() string { return string(e) }
+func (doubtError) Unwrap() error   { return ErrIncomplete }
 
 // replacements has the results that a follower was given with a ReplacedIn.
 type replacements map[Name]bool

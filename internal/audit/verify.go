@@ -154,6 +154,9 @@ func (v *verifier) pass(ctx context.Context, state client.Pass) error {
 			Cure: cmp.Or(state.Stalled, fmt.Sprintf("verify again after `butterfly wait %d --pass %s`", run, pass)),
 		})
 	}
+	if err := v.doubt(ctx, state); err != nil {
+		return err
+	}
 	type seen struct {
 		attempt string
 		at      [2]bool
@@ -188,6 +191,21 @@ func (v *verifier) pass(ctx context.Context, state client.Pass) error {
 	}
 	v.verdict.Results += len(results)
 	return group.Wait()
+}
+
+// doubt asks about the pass itself, since a run's list of passes does not say which are in doubt.
+func (v *verifier) doubt(ctx context.Context, listed client.Pass) error {
+	if listed.State == client.Cancelled {
+		return nil
+	}
+	pass, err := v.client.Pass(ctx, v.verdict.Run, listed.Name)
+	if pass.Doubt != "" {
+		v.verdict.Differences = append(v.verdict.Differences, Difference{
+			Name:    fmt.Sprintf("runs/%d/passes/%s", pass.Run, pass.Name),
+			Problem: "its results may be wrong", Cure: pass.Doubt,
+		})
+	}
+	return err
 }
 
 // output reads a result's output. A destroyed one is for its pass to report, but a pass that says it is complete is held to that.

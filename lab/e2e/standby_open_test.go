@@ -35,6 +35,7 @@ func TestWaitSaysThatAResultRestsOnAConflict(t *testing.T) {
 	}
 	s.expect(0, "wait 3")
 	s.expect(exitUnfinished, "wait 2", "pass accept-doubt 1 prompt")
+	s.eventually(exitUnfinished, "verify 2", "results may be wrong")
 	s.expect(exitUnfinished, "get 2 s001 0 --pass prompt", "may be made of either")
 	s.eventually(0, "run delete 1")
 	s.eventually(0, "run delete 1 --now")
