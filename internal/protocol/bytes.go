@@ -95,7 +95,7 @@ func put(ctx context.Context, c *wire.Client, to *cluster.Node, prefix string, d
 	return resp.Body.Close()
 }
 
-// A Source is the bytes of one copy.
+// A Source is the bytes of one copy. It is closed once they have left the machine.
 type Source interface {
 	io.ReadSeekCloser
 	io.WriterTo
@@ -144,7 +144,7 @@ func serveGet(s *wire.Server, path string, callers []cluster.Role, open func(*ht
 		w.Header().Set(copyHeader, encodeCopy(source.Copy()))
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Content-Length", strconv.FormatInt(size-offset, 10))
-		if _, err := source.WriteTo(w); err != nil {
+		if _, err := source.WriteTo(w); err != nil || wire.AwaitSent(w) != nil {
 			panic(http.ErrAbortHandler) // the answer has begun: all that is left is to break it off
 		}
 		return nil

@@ -33,13 +33,13 @@ func (m *nearbyMeter) count(transfers, bytes int) {
 	m.underWay, m.bytes, m.at = m.underWay+transfers, m.bytes*kept+float64(bytes), now
 }
 
-// read takes a network that has not lately been used for a quick one. That guess weighs as much as one step.
+// read takes a network that has not lately been used for a quick one. That guess weighs less than a small frame.
 func (m *nearbyMeter) read() link.Network {
 	const guess = 1000 * frame.MiB
 	m.count(0, 0)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	speed := (m.bytes + fullStep) / (m.seconds + float64(fullStep)/guess)
+	speed := (m.bytes + leastStep) / (m.seconds + float64(leastStep)/guess)
 	use := m.seconds / nearbyMemory.Seconds()
 	return link.Network{Nearby: speed * use, Spare: speed * (1 - use)}
 }

@@ -228,5 +228,15 @@ func (c *conn) SetWriteDeadline(t time.Time) error {
 // BytesMoved is what package wire would ask the kernel.
 func (c *conn) BytesMoved() uint64 { return c.progress }
 
+// AwaitSent is the same.
+func (c *conn) AwaitSent() error {
+	for c.queued > 0 {
+		if err := c.wait(nil, &c.writeBy); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *conn) LocalAddr() net.Addr  { return &net.TCPAddr{} }
 func (c *conn) RemoteAddr() net.Addr { return &net.TCPAddr{} }

@@ -67,21 +67,12 @@ func play(t *testing.T, setup Setup) Outcome {
 			setup.SlowDrain = 20 * time.Second
 			return playOn(t, setup, outcome.Violation, "bug-304-a-full-buffer-drains-late.md")
 		}
-		if hidesItsMachines(setup) && lateRefusal.MatchString(outcome.Violation.What) {
-			setup.MachineSpeed = 0
-			return playOn(t, setup, outcome.Violation, "scheduler.md, trial 15")
-		}
 		err = outcome.Violation
 	}
 	if err != nil {
 		t.Fatalf("%v\n%s\nreplay: %s", err, describe(setup), replay(t, setup))
 	}
 	return outcome
-}
-
-// hidesItsMachines is bug 1200: stores cannot measure their network by frames that fit a socket's buffer.
-func hidesItsMachines(s Setup) bool {
-	return s.MachineSpeed > 0 && s.FrameSize < sendBuffer && s.SlowDrain == 0
 }
 
 // playOn is for a known bug, which ends a play before most promises have been judged.
