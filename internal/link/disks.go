@@ -63,19 +63,12 @@ func (q *Queue[T]) room(share int64) (room int64) {
 
 // appetite is the most of the site's window that the store can use. More would be lacking to other stores,
 // and the window, which follows what arrives, would shrink until it served this store alone.
-//
-// What can wait gets no more than a transfer within the site would move meanwhile. The store's network serves all
-// connections alike, so backfill would otherwise crowd out the workers' reads.
-func (q *Queue[T]) appetite(rank Rank) (bytes int64) {
+func (q *Queue[T]) appetite() (bytes int64) {
 	const lasts = horizon / 2
 	for _, d := range q.Disks {
 		bytes += max(int64(d.Rate*lasts.Seconds()), leastForADisk)
 	}
-	switch {
-	case q.Network == Network{}:
-	case !rank.Urgent():
-		bytes = min(bytes, max(int64((q.Network.Nearby+q.Network.Spare)*lasts.Seconds()), minWindow))
-	default:
+	if q.Network != (Network{}) {
 		bytes = min(bytes, max(int64((q.intake+q.Network.Spare)*lasts.Seconds()), leastForADisk))
 	}
 	return cmp.Or(bytes, math.MaxInt32*frame.MiB)

@@ -151,7 +151,7 @@ func (q *Queue[T]) wanted(yield func(*Transfer[T], int64) bool) {
 		}
 		s, want := t.source, t.inFlight
 		if q.mayAsk(t) {
-			want = max(min(s.carry(t.size, q.grant.Quickest[s.node.Location]), q.appetite(t.Rank())), want)
+			want = max(min(s.carry(t.size, q.grant.Quickest[s.node.Location]), q.appetite()), want)
 		}
 		if s.wanted == 0 {
 			want = max(min(want, s.mayWant()), (min(want, q.window())+leastWant-1)/leastWant)
@@ -363,8 +363,8 @@ func (q *Queue[T]) Report(now time.Time) Report {
 // wants lists the wants for a report. No store can be given more than the window, which may have grown.
 func (q *Queue[T]) wants() (wants []Want) {
 	var wanted int64
+	appetite := q.appetite()
 	for t, want := range q.wanted {
-		appetite := q.appetite(t.Rank())
 		if t.place.Rank > Output {
 			want = min(want, max(appetite-wanted, minWindow))
 		}
