@@ -1,0 +1,18 @@
+# Bug 1200: small frames hid a store's full network
+
+**Problem.** A store learns what its network has to spare by timing workers' reads and extra copies. It stopped the clock when its last write returned, and a socket's buffer takes 4 MB at once.
+With smaller frames it never called itself busy, so a stream that was too much for its home stayed there for eight seconds, and the buffer filled. The gate was as blind: no read was ever late, and a transfer's slice ended before its bytes had left.
+
+**Mend.** A transfer within the site lasts until the kernel has sent its last byte (`wire.AwaitSent`). That costs one system call if it has. Otherwise the socket's `TCP_NOTSENT_LOWAT` is 1 for that wait, so nothing polls.
+The guess that an unused network is quick now weighs 8 KiB. At 256 KiB it outweighed frames of 100 kB.
+
+We did not wait for the last acknowledgement, which the peer may delay by 40 ms. Nor did we set a low mark for the whole transfer, which would wake the sender more often for every large frame. Neither was measured.
+
+| One play of each | Before | After |
+|---|---|---|
+| 40 seeds of `AnySchedule` with frames of 1 MB or less, and machines of 3 or 4 times the rate: late refusals; late results | 3; 3 | 0; 1 |
+| 24 streams of 4 MB on 8 stores, machines of 1.8, skew 1, after 30 dark seconds: intake over the data rate; machines used | 0.68 to 1.08; 1.18 to 1.80 ([trial 15](scheduler.md)) | 1.05 to 1.25; 1.80 |
+
+Two of those seeds are kept as lab/sim/testdata/small_frames_*.json.
+
+**What failed.** We let backfill have no more of the window than a worker's read moves in 0.3 s, and then all ranks that are not urgent. In three seeds the latest result went from 48, 38 and 73 s to 53, 38 and 75, and then to 42, 66 and 77.
