@@ -47,6 +47,8 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if _, has := s.bytes[theFrame]; has {
 			json.NewEncoder(w).Encode(client.Frame{})
 		}
+	case strings.HasSuffix(r.URL.Path, "/passes/prompt"):
+		json.NewEncoder(w).Encode(s.pass)
 	case strings.HasSuffix(r.URL.Path, "/results"):
 		for _, result := range s.results {
 			json.NewEncoder(w).Encode(result)
@@ -98,6 +100,7 @@ func TestVerifyFindsEachKindOfDifference(t *testing.T) {
 		"attempts a and a":                func(east, _ *site) { east.results = append(east.results, east.results[0]) },
 		"east does not list the result":   func(east, _ *site) { east.results = nil },
 		"the output was destroyed":        func(east, _ *site) { east.results[0].OutputLost = true },
+		"its results may be wrong":        func(east, west *site) { east.pass.Doubt, west.pass.Doubt = "why", "why" },
 		"1 outputs cannot be read": func(east, _ *site) {
 			east.results[0].OutputLost, east.pass.Complete, east.pass.Incomplete = true, false, "1 outputs cannot be read"
 		},
