@@ -87,9 +87,9 @@ func (s *source[T]) carry(size, sitesQuickest int64) int64 {
 }
 
 // depthTime is how long a connection's depth should last it.
-func (s *source[T]) depthTime() time.Duration {
-	return 2*s.roundTrip + slack
-}
+func (s *source[T]) depthTime() time.Duration { return depthTimeAt(s.roundTrip) }
+
+func depthTimeAt(roundTrip time.Duration) time.Duration { return 2*min(roundTrip, maxRoundTrip) + slack }
 
 // measure takes in the bytes that have arrived between two reports.
 func (s *source[T]) measure(arrived int64, took time.Duration) {
@@ -137,6 +137,8 @@ type bestDepth struct {
 	// unreported is the greatest since the store's last report, and doubted is whether ever has been since then.
 	unreported int64
 	doubted    bool
+	// route gives the round trip that these depths are for. Late answers would make a connection seem quicker than it is.
+	route route
 }
 
 func (b *bestDepth) see(now time.Time, depth int64, doubt bool) {
@@ -163,6 +165,16 @@ type Connection[T any] struct {
 	delivered int64      // ever
 	// moved is when it last delivered a piece, or was given one while idle.
 	moved time.Time
+	pace  pace
+}
+
+// A pace is the bytes that a connection has delivered since it was last idle, and the seconds that they took.
+// Both fade in a horizon. A busy machine reads many pieces at once, but the wait before them counts too.
+type pace struct{ bytes, seconds float64 }
+
+func (p *pace) add(bytes int64, took time.Duration) {
+	kept := math.Exp(-took.Seconds() / horizon.Seconds())
+	p.bytes, p.seconds = p.bytes*kept+float64(bytes), p.seconds*kept+max(took, time.Microsecond).Seconds()
 }
 
 func (c *Connection[T]) fullness() float64 { return float64(c.bytes) / float64(c.depth) }
@@ -186,6 +198,8 @@ func (c *Connection[T]) learn(now time.Time, p Piece[T]) {
 		depth = max(depth, c.depth-p.expected)
 	}
 	c.depth = min(max(depth, piecesInDepth*minPiece), maxDepth)
-	c.source.quickest.see(now, depth, p.Transfer.place.Rank == First && now.Sub(p.Transfer.added) > timing.FrameLate)
+	quickest := c.source.quickest
+	proven := c.pace.bytes / c.pace.seconds * depthTimeAt(quickest.route.least()).Seconds()
+	quickest.see(now, int64(proven), p.Transfer.place.Rank == First && now.Sub(p.Transfer.added) > timing.FrameLate)
 	c.source.rate = max(c.source.rate, rate)
 }

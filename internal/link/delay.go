@@ -51,14 +51,14 @@ type route struct {
 	since           time.Time
 }
 
-// least takes in a round trip, and gives the least that is remembered.
-func (r *route) least(now time.Time, took time.Duration) time.Duration {
+func (r *route) see(now time.Time, took time.Duration) {
 	if now.Sub(r.since) > routeMemory/2 {
 		*r = route{earlier: cmp.Or(r.latest, took), latest: took, since: now}
 	}
 	r.latest = min(r.latest, took)
-	return min(r.earlier, r.latest)
 }
+
+func (r *route) least() time.Duration { return min(r.earlier, r.latest) }
 
 // sample takes in how long something took to go to a place and back. Each place has a route of its own, since one may be far nearer than another.
 func (w *window) sample(now time.Time, place string, took time.Duration) {
@@ -71,7 +71,8 @@ func (w *window) sample(now time.Time, place string, took time.Duration) {
 		l.routes = map[string]*route{}
 	}
 	l.routes[place] = cmp.Or(l.routes[place], &route{})
-	s, least := &l.step, l.routes[place].least(now, took)
+	l.routes[place].see(now, took)
+	s, least := &l.step, l.routes[place].least()
 	if s.samples == 0 || took-least < s.queued {
 		s.queued = took - least
 	}

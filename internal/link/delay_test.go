@@ -1,39 +1,77 @@
 package link
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
-// useWithLateAnswers is a window's use of a link that has no queue, once machines answer up to so much late.
-func useWithLateAnswers(late time.Duration) (use float64) {
-	const capacity, roundTrip, turns = 16e6, 50 * time.Millisecond, 600
-	var w window
-	now := time.Unix(1000, 0)
-	for turn := range time.Duration(turns) {
-		took := roundTrip
-		if turn >= turns/3 {
-			took += late * (1 + turn/8%3) / 3
-		}
-		// Credit that a store has used is idle until its next report is answered, which is late too.
-		cycle := took + ReportEvery + took - roundTrip
-		rate := min(capacity, float64(w.size())/cycle.Seconds())
-		now = now.Add(ReportEvery)
-		w.queue.step.full, w.queue.step.inFlight = true, w.size()
-		w.count(now, "store", map[string]int64{"buffer": int64(rate * ReportEvery.Seconds())}, true)
-		if w.sample(now, "readout", took); turn >= turns*2/3 {
-			use += rate / capacity / (turns / 3)
-		}
-	}
-	return use
-}
+// These are the ways in which the window has starved itself. See journal/bug-303-the-window-starves-itself.md.
 
-// Bug 303.
 func TestBusyMachinesAreNotTakenForAFullLink(t *testing.T) {
-	if use := useWithLateAnswers(0); use < 0.95 {
+	m := newModel(16*megabyte, 80*megabyte, 4)
+	m.owe(megabyte / 2)
+	m.run(3 * time.Second)
+	if use := m.run(2 * time.Second); use < 0.95 {
 		t.Fatalf("with prompt machines, %.2f of the link is used", use)
 	}
-	if use := useWithLateAnswers(45 * time.Millisecond); use < 0.9 {
-		t.Skipf("expected to fail: %.2f of the link is used; see trial 17 in journal/scheduler.md", use)
+	var use float64
+	for turn := range time.Duration(50) {
+		m.late = 45 * time.Millisecond * (1 + turn%3) / 3
+		if used := m.run(200 * time.Millisecond); turn >= 25 {
+			use += used / 25
+		}
+	}
+	if use < 0.9 {
+		t.Errorf("with late answers, %.2f of the link is used", use)
+	}
+}
+
+// backlog has each of so many buffers order its part of more frames than a test can fetch.
+func (m *model) backlog(buffers int, size int64) (sources []*cluster.Node) {
+	for i := range buffers {
+		sources = append(sources, &cluster.Node{Name: fmt.Sprint("buffer ", i), Location: cluster.Readout})
+	}
+	for i := range int(50*m.capacity) / int(size) {
+		m.add(i%len(m.stores), sources[i%buffers], First, uint32(i), size)
+	}
+	return sources
+}
+
+func TestBusyStoresDoNotTakeSlowConnectionsForQuick(t *testing.T) {
+	t.Parallel()
+	m := newModel(20*megabyte, 200_000, 4)
+	m.stalled = 150 * time.Millisecond
+	m.backlog(40, 4*megabyte)
+	m.run(10 * time.Second)
+	depth := m.connection * depthTimeAt(m.roundTrip).Seconds()
+	if times := m.allocator.quickest[cluster.Readout].ever / depth; times > 1.25 {
+		t.Errorf("connections are taken for %.1f times as quick as they are", times)
+	}
+}
+
+func TestConnectionsThatTurnSlowStillFillTheLink(t *testing.T) {
+	t.Parallel()
+	m := newModel(20*megabyte, 4*megabyte, 4)
+	m.backlog(40, 4*megabyte)
+	m.run(4 * time.Second)
+	m.connection = 200_000
+	m.run(5 * time.Second)
+	if use := m.run(35 * time.Second); use < 0.8 {
+		t.Errorf("%.2f of the link is used", use)
+	}
+}
+
+func TestOneQuickSourceAmongSlowOnesDoesNotEmptyTheLink(t *testing.T) {
+	t.Parallel()
+	m := newModel(20*megabyte, 8*megabyte, 4)
+	for _, slow := range m.backlog(40, 4*megabyte)[1:] {
+		m.speeds[slow] = 2 * megabyte
+	}
+	m.run(5 * time.Second)
+	if use := m.run(35 * time.Second); use < 0.8 {
+		t.Errorf("%.2f of the link is used", use)
 	}
 }

@@ -22,6 +22,8 @@ type model struct {
 	capacity, connection float64 // in bytes a second
 	// speeds are the sources that cannot keep up with the link.
 	speeds map[*cluster.Node]float64
+	// Busy sources answer late. Busy stores read nothing for stalled, and then work for as long.
+	late, stalled time.Duration
 
 	allocator   Allocator
 	stores      []*Queue[*copyInModel]
@@ -48,6 +50,7 @@ type flight struct {
 	bytes, unsent  float64
 	first, last    time.Time // when its first and its latest bytes arrive
 	answerHasBegun bool
+	roundTrip      time.Duration // as its source's kernel saw it
 }
 
 func newModel(capacity, connection float64, stores int) *model {
@@ -92,13 +95,15 @@ func (m *model) run(d time.Duration) float64 {
 			}
 		}
 		if m.now.UnixMilli()%m.roundTrip.Milliseconds() == 0 && m.allocator.WantsPing() {
-			m.allocator.Pinged(m.now, m.roundTrip+max(m.busyUntil.Sub(m.now), 0))
+			m.allocator.Pinged(m.now, m.roundTrip+m.late+max(m.busyUntil.Sub(m.now), 0))
 		}
 		spent := map[*cluster.Node]float64{}
 		for i := range m.connections {
 			c := m.connections[(i+int(m.now.UnixMilli()))%len(m.connections)]
 			m.send(c, spent)
-			m.land(c)
+			if m.stalled == 0 || m.now.UnixNano()/int64(m.stalled)%2 == 0 {
+				m.land(c)
+			}
 		}
 	}
 	return float64(m.carried-before) / m.capacity / d.Seconds()
@@ -111,7 +116,7 @@ func (m *model) send(c *connectionInModel, spent map[*cluster.Node]float64) {
 	}
 	for _, f := range c.flights {
 		bytes := min(f.unsent, room)
-		if bytes <= 0 || m.now.Sub(f.asked) < m.roundTrip {
+		if bytes <= 0 || m.now.Sub(f.asked) < m.roundTrip+m.late {
 			continue
 		}
 		spent[c.From], f.unsent, room = spent[c.From]+bytes, f.unsent-bytes, room-bytes
@@ -119,7 +124,7 @@ func (m *model) send(c *connectionInModel, spent map[*cluster.Node]float64) {
 			m.busyUntil = m.now
 		}
 		if f.first.IsZero() {
-			f.first = m.busyUntil
+			f.first, f.roundTrip = m.busyUntil, m.roundTrip+m.busyUntil.Sub(m.now)
 		}
 		m.busyUntil = m.busyUntil.Add(time.Duration(bytes / m.capacity * float64(time.Second)))
 		f.last = m.busyUntil
@@ -133,6 +138,7 @@ func (m *model) land(c *connectionInModel) {
 		if !f.first.IsZero() && !f.answerHasBegun && !m.now.Before(f.first) {
 			f.answerHasBegun = true
 			c.store.Answered(m.now, c.Connection, 0)
+			c.store.Timed(m.now, c.Connection, f.roundTrip)
 		}
 		if f.unsent > 0 || m.now.Before(f.last) {
 			return

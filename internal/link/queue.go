@@ -244,7 +244,7 @@ func (q *Queue[T]) window() int64 { return cmp.Or(q.grant.Window, startWindow) }
 
 func (c *Connection[T]) ask(now time.Time, p Piece[T]) Piece[T] {
 	if len(c.pieces) == 0 {
-		c.moved = now
+		c.moved, c.pace = now, pace{}
 	}
 	p.On, p.asked, p.deliveredBefore = c, now, c.delivered
 	c.pieces = append(c.pieces, p)
@@ -279,8 +279,17 @@ func (q *Queue[T]) Answered(now time.Time, c *Connection[T], finding time.Durati
 	s.roundTrip = cmp.Or(s.roundTrip, min(took, maxRoundTrip))
 	s.roundTrip += (min(took, maxRoundTrip) - s.roundTrip) / smoothing
 
-	took = max(took-finding, time.Microsecond)
-	q.report.RoundTrips[s.node.Location] = min(took, cmp.Or(q.report.RoundTrips[s.node.Location], took))
+	q.Timed(now, c, max(took-finding, time.Microsecond))
+}
+
+// Timed takes in a connection's round trip, or 0 if that is unknown. The one that the source's kernel has measured
+// shows the link's queue alone, however late a busy machine at either end answers or reads.
+func (q *Queue[T]) Timed(now time.Time, c *Connection[T], roundTrip time.Duration) {
+	if roundTrip <= 0 {
+		return
+	}
+	c.source.quickest.route.see(now, roundTrip)
+	q.report.RoundTrips[c.From.Location] = min(roundTrip, cmp.Or(q.report.RoundTrips[c.From.Location], roundTrip))
 }
 
 // Arrived says that a connection's oldest piece has come, with so many bytes, and tells the size of its copy.
@@ -288,6 +297,7 @@ func (q *Queue[T]) Arrived(now time.Time, c *Connection[T], bytes, size int64) {
 	p, s := c.pieces[0], c.source
 	p.count(-p.expected)
 	p.Transfer.size = size
+	c.pace.add(bytes, now.Sub(c.moved))
 	c.pieces, c.moved, c.delivered = c.pieces[1:], now, c.delivered+max(bytes, 1)
 	c.learn(now, p)
 	s.moved, s.breaks = now, 0

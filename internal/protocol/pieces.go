@@ -43,6 +43,8 @@ type PieceHeader struct {
 	Problem string     `cbor:"2,keyasint,omitempty"`
 	// Took is how long the source took to find the bytes.
 	Took time.Duration `cbor:"3,keyasint,omitempty"`
+	// RoundTrip is the source's wire.Duplex.RoundTrip.
+	RoundTrip time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
 // Pieces is a store's end of a connection that carries pieces.
@@ -113,7 +115,8 @@ func servePiece(d *wire.Duplex, p Piece, open func(wire.Peer, Piece) (PieceSourc
 	}
 	defer source.Close()
 	return d.Send(func(w io.Writer) error {
-		_, err := w.Write(appendMessage(nil, PieceHeader{Copy: source.Copy(), Took: time.Since(began)}))
+		header := PieceHeader{Copy: source.Copy(), Took: time.Since(began), RoundTrip: d.RoundTrip()}
+		_, err := w.Write(appendMessage(nil, header))
 		if err == nil {
 			_, err = source.WriteTo(w)
 		}

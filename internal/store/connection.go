@@ -102,6 +102,7 @@ func (c *connection) receivePiece(pieces *protocol.Pieces, asked protocol.Piece)
 	}
 	c.mu.Lock()
 	c.queue.Answered(time.Now(), c.link, header.Took)
+	c.queue.Timed(time.Now(), c.link, header.RoundTrip)
 	c.mu.Unlock()
 	piece := disk.NewPiece(length)
 	if _, err := io.ReadFull(pieces, piece.Bytes); err != nil {

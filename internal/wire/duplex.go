@@ -29,6 +29,9 @@ type Duplex struct {
 	reading, writing *watchdog
 	// accept reads the HTTP answer, which the caller does not wait for before it writes.
 	accept func() error
+	// timed is when RoundTrip was last called, and acknowledged is how many bytes the peer had by then.
+	timed        time.Time
+	acknowledged uint64
 }
 
 func newDuplex(ctx context.Context, conn net.Conn, reader *bufio.Reader, patience time.Duration) (*Duplex, *watchdog) {
@@ -121,6 +124,18 @@ func (d *Duplex) Send(fn func(io.Writer) error) error {
 		defer d.writing.add(-1)
 	}
 	return cmp.Or(gathering.Flush(), err)
+}
+
+// RoundTrip is how long the peer's kernel has lately taken to acknowledge bytes, which no busy process lengthens.
+// It is for the goroutine that writes. It is 0 unless some were acknowledged since the last call, a moment ago.
+func (d *Duplex) RoundTrip() time.Duration {
+	const moment = 200 * time.Millisecond
+	trip, acknowledged := acknowledgements(d.conn)
+	if acknowledged == d.acknowledged || time.Since(d.timed) > trip+moment {
+		trip = 0
+	}
+	d.timed, d.acknowledged = time.Now(), acknowledged
+	return trip
 }
 
 func (d *Duplex) explain(err error) error {

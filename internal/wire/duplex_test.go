@@ -4,7 +4,9 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"runtime"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
@@ -38,6 +40,35 @@ func TestADuplexCarriesBytesUntilItsPeerFallsSilent(t *testing.T) {
 	p.link.dead.Store(p.link.accepted.Load())
 	if _, err := roundTripOf(d, "lost"); !errors.Is(err, ErrStalled) {
 		t.Fatalf("a read from a silent peer gave %v", err)
+	}
+}
+
+func TestADuplexsRoundTripLeavesOutALatePeerAndIsNeverStale(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells it")
+	}
+	t.Parallel()
+	const late = 80 * time.Millisecond
+	p := newPair(t)
+	p.server.Duplex("/bulk/late", keepers, func(d *Duplex) {
+		for err := error(nil); err == nil; _, err = io.CopyN(d, d, 1) {
+			time.Sleep(late)
+		}
+	})
+	p.serve()
+	d := assert.Must(p.client.Duplex(t.Context(), p.store, "/bulk/late"))
+	var trip time.Duration
+	for tries := 0; tries < 100 && (trip == 0 || trip >= late); tries++ {
+		assert.Must(roundTripOf(d, "x"))
+		trip = d.RoundTrip()
+	}
+	if trip == 0 || trip >= late {
+		t.Errorf("with a near peer that answers %v late, it is %v", late, trip)
+	}
+	assert.Must(roundTripOf(d, "x"))
+	time.Sleep(time.Second / 2)
+	if trip := d.RoundTrip(); trip != 0 {
+		t.Errorf("after an idle time it is %v", trip)
 	}
 }
 

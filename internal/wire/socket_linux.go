@@ -34,6 +34,18 @@ func kernelRoundTrip(conn *net.TCPConn) time.Duration {
 	return time.Duration(tcpInfo(conn).Rtt) * time.Microsecond
 }
 
+// acknowledgements is the kernel's smoothed round trip, and how many bytes it has had acknowledged, or zeros.
+func acknowledgements(conn net.Conn) (time.Duration, uint64) {
+	switch c := conn.(type) {
+	case interface{ NetConn() net.Conn }:
+		return acknowledgements(c.NetConn())
+	case *net.TCPConn:
+		info := tcpInfo(c)
+		return time.Duration(info.Rtt) * time.Microsecond, info.Bytes_acked
+	}
+	return 0, 0
+}
+
 // tcpInfo is all zeros if the connection is closed.
 func tcpInfo(conn *net.TCPConn) (info unix.TCPInfo) {
 	raw, err := conn.SyscallConn()

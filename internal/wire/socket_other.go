@@ -9,6 +9,8 @@ import (
 
 func preferBBR(uintptr) {}
 
+func acknowledgements(net.Conn) (time.Duration, uint64) { return 0, 0 }
+
 func bytesMoved(net.Conn) uint64 { return 0 }
 
 func kernelRoundTrip(*net.TCPConn) time.Duration { return 0 }
