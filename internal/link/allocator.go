@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -34,8 +33,6 @@ type Report struct {
 	Last Grant `cbor:"6,keyasint,omitempty"`
 	// Quickest is the depth of the store's quickest connection to each location since its last report.
 	Quickest map[string]int64 `cbor:"7,keyasint,omitempty"`
-	// Doubted are the locations from which a first copy was late meanwhile.
-	Doubted []string `cbor:"8,keyasint,omitempty"`
 }
 
 // A Want is how much of the window one copy could use, or several small ones.
@@ -61,8 +58,8 @@ type Grant struct {
 type Allocator struct {
 	stores []*storeState
 	window window
-	// quickest is the site's connection to each location. It belongs to no store, so any store's doubt lowers it.
-	quickest map[string]*bestDepth
+	// quickest is the depth of the site's quickest connection to each location.
+	quickest map[string]int64
 }
 
 type storeState struct {
@@ -104,29 +101,22 @@ func (a *Allocator) Allocate(now time.Time, store string, r Report) Grant {
 	}
 	share, full := a.share(mine, size)
 	step := &w.queue.step
-	step.full, step.inFlight = step.full || full, inFlight
+	w.full, step.full, step.inFlight = full, step.full || full, inFlight
 	step.owing = step.owing || len(r.Wants) > 0 && !r.Wants[len(r.Wants)-1].Place.Rank.Urgent()
 	credit := max(min(share, size+size/overcommit-others), 0)
 	mine.expected = max(credit, r.InFlight)
-	return Grant{Credit: credit, Window: size, Rate: w.best, Quickest: a.quickestOfAll(now, r)}
+	return Grant{Credit: credit, Window: size, Rate: w.best, Quickest: a.quickestOfAll(r)}
 }
 
 // quickestOfAll takes in one store's quickest connections, and gives the site's.
-func (a *Allocator) quickestOfAll(now time.Time, r Report) map[string]int64 {
-	if a.quickest == nil {
-		a.quickest = map[string]*bestDepth{}
-	}
-	for location, depth := range r.Last.Quickest {
-		a.quickest[location] = cmp.Or(a.quickest[location], &bestDepth{ever: float64(depth)})
-	}
-	for location, depth := range r.Quickest {
-		a.quickest[location] = cmp.Or(a.quickest[location], &bestDepth{})
-		a.quickest[location].see(now, depth, slices.Contains(r.Doubted, location))
-	}
+func (a *Allocator) quickestOfAll(r Report) map[string]int64 {
 	all := map[string]int64{}
-	for location, quickest := range a.quickest {
-		all[location] = int64(quickest.ever)
+	for _, known := range []map[string]int64{a.quickest, r.Last.Quickest, r.Quickest} {
+		for location, depth := range known {
+			all[location] = max(all[location], depth)
+		}
 	}
+	a.quickest = all
 	return all
 }
 

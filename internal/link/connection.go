@@ -7,7 +7,6 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
@@ -29,7 +28,8 @@ const (
 	// A connection is expected to reach usualSpeed of the quickest one's rate.
 	usualSpeed = 0.8
 	// The depth of the quickest connection is forgotten by half in each quickestHalfLife of use.
-	quickestHalfLife = time.Minute
+	// It is reckoned at the least round trip in quickestRouteMemory.
+	quickestHalfLife, quickestRouteMemory = time.Minute, 4 * time.Second
 
 	// A source wants no more of the window than it delivers in wantTime, so a slow or dead machine leaves the link to others.
 	// That is well over one horizon, or the sources of a full link would want less than the window, which would then order nothing.
@@ -89,7 +89,9 @@ func (s *source[T]) carry(size, sitesQuickest int64) int64 {
 // depthTime is how long a connection's depth should last it.
 func (s *source[T]) depthTime() time.Duration { return depthTimeAt(s.roundTrip) }
 
-func depthTimeAt(roundTrip time.Duration) time.Duration { return 2*min(roundTrip, maxRoundTrip) + slack }
+func depthTimeAt(roundTrip time.Duration) time.Duration {
+	return 2*min(roundTrip, maxRoundTrip) + slack
+}
 
 // measure takes in the bytes that have arrived between two reports.
 func (s *source[T]) measure(arrived int64, took time.Duration) {
@@ -131,24 +133,20 @@ func (s *source[T]) choose(rank Rank) (best *Connection[T]) {
 type bestDepth struct {
 	bytes float64
 	// ever is not forgotten with time. A full link slows every connection, and if that let more copies in, it would slow them
-	// further. But connections may have become slower for good, so it is doubted while first copies are late.
+	// further. If connections have become slower for good, the window's stretch makes up for it.
 	ever float64
 	at   time.Time
-	// unreported is the greatest since the store's last report, and doubted is whether ever has been since then.
+	// unreported is the greatest since the store's last report.
 	unreported int64
-	doubted    bool
-	// route gives the round trip that these depths are for. Late answers would make a connection seem quicker than it is.
+	// route gives the round trip that these depths are for. By late answers, a connection would seem too quick.
 	route route
 }
 
-func (b *bestDepth) see(now time.Time, depth int64, doubt bool) {
+func (b *bestDepth) see(now time.Time, depth int64) {
 	used := min(now.Sub(b.at), time.Second) // an idle hour teaches nothing
 	kept := math.Exp2(-used.Seconds() / quickestHalfLife.Seconds())
-	if doubt {
-		b.ever *= kept
-	}
 	b.bytes, b.ever, b.at = max(float64(depth), b.bytes*kept), max(float64(depth), b.ever), now
-	b.unreported, b.doubted = max(b.unreported, depth), b.doubted || doubt
+	b.unreported = max(b.unreported, depth)
 }
 
 // A Connection carries pieces from one source, in the order in which they were asked for.
@@ -200,6 +198,6 @@ func (c *Connection[T]) learn(now time.Time, p Piece[T]) {
 	c.depth = min(max(depth, piecesInDepth*minPiece), maxDepth)
 	quickest := c.source.quickest
 	proven := c.pace.bytes / c.pace.seconds * depthTimeAt(quickest.route.least()).Seconds()
-	quickest.see(now, int64(proven), p.Transfer.place.Rank == First && now.Sub(p.Transfer.added) > timing.FrameLate)
+	quickest.see(now, int64(proven))
 	c.source.rate = max(c.source.rate, rate)
 }

@@ -45,14 +45,14 @@ type step struct {
 	inFlight  int64         // at its end
 }
 
-// A route remembers the least round trip to one place, in each half of routeMemory.
+// A route remembers the least round trip to one place, in each half of its memory.
 type route struct {
 	earlier, latest time.Duration
 	since           time.Time
 }
 
-func (r *route) see(now time.Time, took time.Duration) {
-	if now.Sub(r.since) > routeMemory/2 {
+func (r *route) see(now time.Time, took, memory time.Duration) {
+	if now.Sub(r.since) > memory/2 {
 		*r = route{earlier: cmp.Or(r.latest, took), latest: took, since: now}
 	}
 	r.latest = min(r.latest, took)
@@ -71,14 +71,14 @@ func (w *window) sample(now time.Time, place string, took time.Duration) {
 		l.routes = map[string]*route{}
 	}
 	l.routes[place] = cmp.Or(l.routes[place], &route{})
-	l.routes[place].see(now, took)
+	l.routes[place].see(now, took, routeMemory)
 	s, least := &l.step, l.routes[place].least()
 	if s.samples == 0 || took-least < s.queued {
 		s.queued = took - least
 	}
 	s.samples, s.roundTrip = s.samples+1, max(s.roundTrip, least)
 	if now.Sub(s.began) >= max(s.roundTrip, ReportEvery) && s.samples >= minSamples {
-		l.adjust(*s, w.best*horizon.Seconds(), w.latest)
+		l.adjust(*s, w.ceiling(), w.latest)
 		l.last, l.step = *s, step{began: now, inFlight: s.inFlight}
 	}
 }

@@ -609,56 +609,6 @@ func TestAStoreThatStartsOnAFullLinkGoesByItsSitesQuickestConnection(t *testing.
 	}
 }
 
-// See journal/bug-808-a-dead-stores-connection-counts.md.
-func TestADeadStoresQuickestConnectionIsForgotten(t *testing.T) {
-	const size = 50 * megabyte
-	for _, oneDied := range []bool{false, true} {
-		var a Allocator
-		now := time.Unix(1000, 0)
-		if oneDied {
-			a.Allocate(now, "dead", Report{Quickest: map[string]int64{cluster.Readout: maxDepth}})
-		}
-		q := &Queue[*copyInModel]{}
-		q.Add(now, nil, buffer, First, frame.Key{}, 0, size)
-		quickest := q.quickest[cluster.Readout]
-		quickest.ever, q.byNode[buffer].rate = maxDepth, size
-		for range 3600 { // an hour of slow connections and late first copies
-			now = now.Add(time.Second)
-			quickest.see(now, 300_000, true)
-			q.Grant(now, a.Allocate(now, "alive", q.Report(now)))
-		}
-		if q.Report(now).Wants[0].Bytes == size {
-			t.Errorf("a copy wants its whole size, though connections have been slow for an hour (a store died: %t)", oneDied)
-		}
-	}
-}
-
-// A store that fetches only old copies never has a late first one, and so no doubt of its own.
-func TestTheSitesQuickestConnectionFallsOnlyWhileSomeStoreDoubtsIt(t *testing.T) {
-	const slow = 300_000
-	for _, doubts := range []bool{false, true} {
-		var a Allocator // it takes over, and learns of the quick connection from a store's last grant
-		var queues [2]Queue[*copyInModel]
-		now := time.Unix(1000, 0)
-		for i := range queues {
-			queues[i].Add(now, nil, buffer, First, frame.Key{}, 0, megabyte)
-		}
-		queues[0].quickest[cluster.Readout].ever = maxDepth
-		queues[0].Grant(now, Grant{Quickest: map[string]int64{cluster.Readout: maxDepth}})
-		for range 3600 {
-			for i := range queues {
-				q := &queues[i]
-				now = now.Add(time.Second / 2)
-				q.quickest[cluster.Readout].see(now, slow, doubts && i == 1)
-				q.Grant(now, a.Allocate(now, fmt.Sprint(i), q.Report(now)))
-			}
-		}
-		if got := queues[1].grant.Quickest[cluster.Readout]; doubts && got != slow || !doubts && got != maxDepth {
-			t.Errorf("the site's quickest connection has a depth of %d (a store doubts it: %t)", got, doubts)
-		}
-	}
-}
-
 // Half a frame frees no room. Older frames used to overtake those that had begun, until a full buffer had many half across.
 func TestAFirstCopyThatHasBegunIsFinishedFirst(t *testing.T) {
 	m := newModel(megabyte, megabyte, 1)

@@ -288,7 +288,7 @@ func (q *Queue[T]) Timed(now time.Time, c *Connection[T], roundTrip time.Duratio
 	if roundTrip <= 0 {
 		return
 	}
-	c.source.quickest.route.see(now, roundTrip)
+	c.source.quickest.route.see(now, roundTrip, quickestRouteMemory)
 	q.report.RoundTrips[c.From.Location] = min(roundTrip, cmp.Or(q.report.RoundTrips[c.From.Location], roundTrip))
 }
 
@@ -362,10 +362,7 @@ func (q *Queue[T]) Report(now time.Time) Report {
 		if quickest.unreported > 0 {
 			r.Quickest[location] = quickest.unreported
 		}
-		if quickest.doubted {
-			r.Doubted = append(r.Doubted, location)
-		}
-		quickest.unreported, quickest.doubted = 0, false
+		quickest.unreported = 0
 	}
 	return r
 }

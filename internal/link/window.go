@@ -40,6 +40,7 @@ type window struct {
 	// best and latest are in bytes a second. They change only while copies are waiting, so they are still known after an idle hour.
 	best, latest float64
 	queue        queueLimit
+	full         bool // the stores together want all of it
 
 	// heard is when bytes last arrived, and resumed when they last did so after a silence.
 	heard, resumed time.Time
@@ -47,20 +48,25 @@ type window struct {
 	beatBegan time.Time
 	arrived   int64 // in this beat
 	// probed counts the beats since the window last had a reason to probe.
-	probed int
+	probed  int
+	stretch stretch
 
 	beats     int
 	rest      int              // the rounds to pass before the next probe
 	byMachine map[string]int64 // the bytes that each has sent or received in this round
 	inRound   int64
+	alone     bool // one machine had all of its first beat
 }
 
+// ceiling is the window's size with no queueLimit and no probe.
+func (w *window) ceiling() float64 { return w.best * horizon.Seconds() * w.stretch.factor() }
+
 func (w *window) size() int64 {
-	size := cmp.Or(w.best*horizon.Seconds(), startWindow)
+	size := cmp.Or(w.ceiling(), startWindow)
 	if w.queue.bytes > 0 {
 		size = min(size, w.queue.bytes)
 	} else if w.best > 0 && w.probed < probeBeats {
-		size *= probeGain
+		size *= probeGain / w.stretch.factor()
 	}
 	return max(int64(size), minWindow)
 }
@@ -92,20 +98,30 @@ func (w *window) endBeat(took time.Duration) {
 	w.latest = float64(w.arrived) / took.Seconds()
 	if w.probed++; w.probed <= probeBeats && w.latest > 1.25*w.best {
 		w.probed = 0
+		w.stretch.confirm()
+	}
+	if w.probed >= probeBeats && w.stretch.wantsProbe(w.latest/max(w.best, 1), w.full, w.queue.bytes > 0) {
+		w.probed = 0
 	}
 	// A long silence is one piece of news, however long it was.
 	w.best = max(w.latest, w.best*math.Exp2(-min(took.Seconds()/rateHalfLife.Seconds(), 1)))
 
-	if w.beats++; w.beats%roundBeats == 0 {
+	switch w.beats++; w.beats % roundBeats {
+	case 0:
 		w.endRound()
+	case 1: // a machine that joins a probe later has no time to show its rate
+		w.alone = w.mostOfOneMachine() == w.inRound
 	}
 }
 
+func (w *window) mostOfOneMachine() int64 {
+	return slices.Max(slices.Collect(maps.Values(w.byMachine)))
+}
+
 func (w *window) endRound() {
-	most := slices.Max(slices.Collect(maps.Values(w.byMachine)))
-	lastProbeFoundNobody := w.rest == restRounds && most == w.inRound
+	lastProbeFoundNobody := w.rest == restRounds && w.alone
 	switch {
-	case most <= w.inRound*3/4:
+	case w.mostOfOneMachine() <= w.inRound*3/4:
 		w.rest = 0
 	case w.rest == 0 || lastProbeFoundNobody:
 		w.probed, w.rest = 0, restRounds
