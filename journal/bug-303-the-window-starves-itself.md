@@ -18,5 +18,34 @@ Having each store go by its own connections. One that began to fetch while anoth
 refused a frame in 2 of 40 seeds of `random-20814.json`. Stores now tell their keeper of their quickest connection, and go by the site's. None of those 40 seeds fails, nor of `random-1259.json`.
 `TestAStoreThatStartsOnAFullLinkGoesByItsSitesQuickestConnection` keeps the cause.
 
-**What is left.** With the new scheduler, a drill with connections of 0.22 MB/s failed on six shared cores: a frame was saved 93 s late, and one was refused. We did not trace it.
-We suspect [trial 17](scheduler.md#a-second-round), in which late answers from busy machines shrink the window. `TestBusyMachinesAreNotTakenForAFullLink` shows that, and is expected to fail.
+## It came back on busy machines
+
+A drill with connections of 0.22 MB/s and frames of 4 MB failed in one of two plays on eight cores: frames were saved 75 s late.
+
+**A wrong guess.** We had blamed [trial 17](scheduler.md#a-second-round), in which late answers pass for a queue. A trace of the keeper showed no queue and no limit.
+The quickest connection's depth was 145 to 230 kB, where the truth is 59. So every copy wanted three or four times too much, and the first bug was back.
+
+**Cause.** That depth was the greatest of all single pieces' figures. A store that has waited for a processor reads several pieces at once, which makes the last seem quick.
+The figure was then multiplied by a round trip that the same wait had lengthened.
+
+Each row adds one change. The model is that of `internal/link`'s tests, and its figure is the link's use.
+
+| Change | Measured by | Before | After |
+|---|---|---|---|
+| The quickest connection goes by its pace since it was last idle, at the least round trip | Its depth in the drill | 145 to 230 kB | 57 to 59 kB |
+| A source sends its kernel's round trip with each piece | The model, with answers 15 to 45 ms late | 0.51 | 0.99 |
+| A full window that brings less than it did is probed, and stretched if that brings more | The model, with connections that turn 20 times slower | 0.19 | 0.90 |
+| | The model, with one quick source among 39 slow ones | 0.63 | 0.89 |
+| A step of the queue's limit waits for the queue too, in place of the rule for a queue that drains | The model, with one slow source | 0.68 | 0.93 |
+
+With the first two, the drill passed, and so did two sevenths of it on three full cores, which had failed. Two outages in turn with little to spare passed too, with a link use of 0.94.
+
+The stretch replaces the doubt, which took minutes, and which also lowered the figure in a long sag.
+[Bug 808](bug-808-a-dead-stores-connection-counts.md)'s two tests named the doubt. Their successor is `TestConnectionsThatTurnSlowStillFillTheLink`, in which the keeper never forgets the quick connection.
+`TestBusyMachinesAreNotTakenForAFullLink` now uses the whole model, since its own had no kernel. Its lateness and its limits are the same.
+
+**What failed.**
+- Choosing the number of connections by the pace too. On a link that drops packets, 130 connections then sent at once in place of 60, and live p99 was 2.8 to 4.6 s in place of 2.2 to 2.4.
+  The old figure's optimism is what thins them out. With it, three seeds give 2.4 to 2.9 s.
+- Probing only after eight beats of unbroken fall. With one quick source the rate wanders and does not fall, and the use stayed at 0.75.
+- The kernel's round trip alone. It gives far more samples, so the limit shrank again before its last change could show, and swung between 15 and 90 MB. The last row mends that.

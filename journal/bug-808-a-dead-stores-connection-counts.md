@@ -1,6 +1,6 @@
 # Bug 808: a dead store's quickest connection counted until its keeper restarted
 
-An independent review found it in the last mend of [bug 303](bug-303-the-window-starves-itself.md).
+An independent review found it in the last mend of [bug 303](bug-303-the-window-starves-itself.md). That entry also tells what has since replaced this fix and its tests.
 
 **How it showed.** If a store died or stayed idle, and connections then became many times slower, the site still took them for quick, and bug 303 was back.
 With such a store's entry planted in the keeper, `TestSlowConnections` with frames of 50 MB refused a frame after 127 s. Without it the fullest buffer was 3% full. No play has had the death and the slowing themselves.

@@ -27,14 +27,13 @@ type queueLimit struct {
 	bytes  float64 // 0 while there is no limit
 	routes map[string]*route
 	step   step
-	last   step
 	// steady is the first of the latest steps that all had the same delay, above the target.
 	steady step
 	// idleSteps counts the steps in a row in which the window was full and the link's queue empty.
 	idleSteps int
 }
 
-// A step is what has been seen since the limit last changed. It lasts a round trip or more.
+// A step is what has been seen since the limit last changed. It lasts a round trip through the queue, or more.
 type step struct {
 	began     time.Time
 	samples   int
@@ -77,9 +76,9 @@ func (w *window) sample(now time.Time, place string, took time.Duration) {
 		s.queued = took - least
 	}
 	s.samples, s.roundTrip = s.samples+1, max(s.roundTrip, least)
-	if now.Sub(s.began) >= max(s.roundTrip, ReportEvery) && s.samples >= minSamples {
+	if now.Sub(s.began) >= max(s.roundTrip+s.queued, ReportEvery) && s.samples >= minSamples {
 		l.adjust(*s, w.ceiling(), w.latest)
-		l.last, l.step = *s, step{began: now, inFlight: s.inFlight}
+		l.step = step{began: now, inFlight: s.inFlight}
 	}
 }
 
@@ -106,7 +105,7 @@ func (l *queueLimit) adjust(s step, ceiling, rate float64) {
 	case s.full && s.inFlight < l.steady.inFlight/2:
 		// Our own queue would have shrunk with the bytes in flight. So the route has grown longer, or the delay is others' doing.
 		*l = queueLimit{}
-	case s.queued > target && s.queued >= l.last.queued*9/10: // a queue that is draining needs no more
+	case s.queued > target:
 		// With less than a turn of its rate, the link would idle whatever the delay says.
 		l.bytes = max(min(cmp.Or(l.bytes, ceiling), ceiling)*(1+max(change, -maxShrink)), rate*turn.Seconds(), minWindow)
 	}
