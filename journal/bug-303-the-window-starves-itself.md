@@ -32,20 +32,21 @@ Each row adds one change. The model is that of `internal/link`'s tests, and its 
 
 | Change | Measured by | Before | After |
 |---|---|---|---|
-| The quickest connection goes by its pace since it was last idle, at the least round trip | Its depth in the drill | 145 to 230 kB | 57 to 59 kB |
+| A connection counts for at most twice its pace since it was last idle, at the least round trip | The quickest's depth in the drill | 145 to 230 kB | under 120 kB |
 | A source sends its kernel's round trip with each piece | The model, with answers 15 to 45 ms late | 0.51 | 0.99 |
 | A full window that brings less than it did is probed, and stretched if that brings more | The model, with connections that turn 20 times slower | 0.19 | 0.90 |
 | | The model, with one quick source among 39 slow ones | 0.63 | 0.89 |
 | A step of the queue's limit waits for the queue too, in place of the rule for a queue that drains | The model, with one slow source | 0.68 | 0.93 |
 
-With the first two, the drill passed, and so did two sevenths of it on three full cores, which had failed. Two outages in turn with little to spare passed too, with a link use of 0.94.
+The drill now passes on five cores, and so do two sevenths of it on three full cores, which had failed. Two outages in turn with little to spare passed too, with a link use of 0.94.
 
 The stretch replaces the doubt, which took minutes, and which also lowered the figure in a long sag.
 [Bug 808](bug-808-a-dead-stores-connection-counts.md)'s two tests named the doubt. Their successor is `TestConnectionsThatTurnSlowStillFillTheLink`, in which the keeper never forgets the quick connection.
 `TestBusyMachinesAreNotTakenForAFullLink` now uses the whole model, since its own had no kernel. Its lateness and its limits are the same.
 
 **What failed.**
-- Choosing the number of connections by the pace too. On a link that drops packets, 130 connections then sent at once in place of 60, and live p99 was 2.8 to 4.6 s in place of 2.2 to 2.4.
+- Going by the pace alone, which gives the true 59 kB. Connections that share a small link then pass for slow, and `full-buffers-613.json` refused a frame late in 2 of 6 seeds.
+  On a link that drops packets, 130 connections then sent at once in place of 60, and live p99 was 2.8 to 4.6 s in place of 2.2 to 2.4.
   The old figure's optimism is what thins them out. With it, three seeds give 2.4 to 2.9 s.
 - Probing only after eight beats of unbroken fall. With one quick source the rate wanders and does not fall, and the use stayed at 0.75.
 - The kernel's round trip alone. It gives far more samples, so the limit shrank again before its last change could show, and swung between 15 and 90 MB. The last row mends that.

@@ -27,7 +27,7 @@ const (
 	copyConnections, maxConnections = 12, 32
 	// A connection is expected to reach usualSpeed of the quickest one's rate.
 	usualSpeed = 0.8
-	// A source's width goes by the best single piece, up to hope times its connection's pace.
+	// A connection is taken to be as quick as its best piece, up to hope times its pace.
 	// By the pace alone, the many connections of a full link would never become fewer.
 	hope = 2
 	// The depth of the quickest connection is forgotten by half in each quickestHalfLife of use.
@@ -145,11 +145,11 @@ type bestDepth struct {
 	route route
 }
 
-func (b *bestDepth) see(now time.Time, hoped, proven float64) {
+func (b *bestDepth) see(now time.Time, depth int64) {
 	used := min(now.Sub(b.at), time.Second) // an idle hour teaches nothing
 	kept := math.Exp2(-used.Seconds() / quickestHalfLife.Seconds())
-	b.bytes, b.ever, b.at = max(hoped, b.bytes*kept), max(proven, b.ever), now
-	b.unreported = max(b.unreported, int64(proven))
+	b.bytes, b.ever, b.at = max(float64(depth), b.bytes*kept), max(float64(depth), b.ever), now
+	b.unreported = max(b.unreported, depth)
 }
 
 // A Connection carries pieces from one source, in the order in which they were asked for.
@@ -201,6 +201,6 @@ func (c *Connection[T]) learn(now time.Time, p Piece[T]) {
 	c.depth = min(max(depth, piecesInDepth*minPiece), maxDepth)
 	quickest := c.source.quickest
 	proven := c.pace.bytes / c.pace.seconds * depthTimeAt(quickest.route.least()).Seconds()
-	quickest.see(now, min(float64(depth), hope*proven), proven)
+	quickest.see(now, min(depth, int64(hope*proven)))
 	c.source.rate = max(c.source.rate, rate)
 }

@@ -47,7 +47,7 @@ func TestBusyStoresDoNotTakeSlowConnectionsForQuick(t *testing.T) {
 	m.backlog(40, 4*megabyte)
 	m.run(10 * time.Second)
 	depth := m.connection * depthTimeAt(m.roundTrip).Seconds()
-	if times := float64(m.allocator.quickest[cluster.Readout]) / depth; times > 1.25 {
+	if times := float64(m.allocator.quickest[cluster.Readout]) / depth; times > 1.1*hope {
 		t.Errorf("connections are taken for %.1f times as quick as they are", times)
 	}
 }
