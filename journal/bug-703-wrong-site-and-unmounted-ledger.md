@@ -39,9 +39,10 @@ The refusal has not been tried over a real distance: the kernel that we had cann
 A store whose own site answers from nearby needs nothing from the other. And only a new store can be listed wrongly, since a data directory names its location.
 So a store with no claimed disk now takes nothing until half of its site's sampled machines are near, or the other site is far, or the other site is silent and one of its own is near.
 The half keeps several new stores, all listed wrongly, from vouching for each other. A prompt refusal of a connection counts as an answer, so stores that start together do not wait for each other.
-A reviewer saw that a near firewall refuses as promptly, so refusals alone do not outweigh another site that is near.
+A reviewer saw that a near firewall refuses as promptly, so refusals alone do not outweigh another site that is near. Another saw that many misplaced stores outvoted their keepers, so a site is at least as far as those are.
 A store that hears nobody at all loses little by waiting, since one machine alone cannot free a buffer. `TestANewStoreTakesNothingUntilItsPlaceIsKnown` replaces a test that asserted that such a store runs.
 
 **Sites under 2 ms apart** can now have `site_networks`. `init` and `cluster apply` then refuse a store whose address is outside them, and a store with a host name refuses itself. That also ends what was left of bug 1101 for them.
 
 **What remains.** Sites that are that near, and name no networks, are taken on trust, as every rehearsal on one machine must be. lab/known/frames/store_listed_at_the_wrong_site.py is such a case, and still fails.
+A store that stands far from both sites is let in, since its copies are not at the other site.

@@ -115,7 +115,8 @@ func (l Locator) check(ctx context.Context) (placed bool, _ error) {
 func (l Locator) distance(ctx context.Context, site string) (_ time.Duration, most bool) {
 	ctx, cancel := context.WithTimeout(ctx, sampleWait)
 	defer cancel()
-	peers := slices.Concat(l.Config.Select(site, cluster.Keeper), l.Config.Select(site, cluster.Store))
+	keepers := l.Config.Select(site, cluster.Keeper)
+	peers := slices.Concat(keepers, l.Config.Select(site, cluster.Store))
 	peers = slices.DeleteFunc(peers, func(n *cluster.Node) bool { return n == l.Self })
 	trips := make([]time.Duration, min(len(peers), sampleSize))
 	var measuring sync.WaitGroup
@@ -123,6 +124,7 @@ func (l Locator) distance(ctx context.Context, site string) (_ time.Duration, mo
 		measuring.Go(func() { trips[i] = l.Measure(ctx, peers[i].Addr) })
 	}
 	measuring.Wait()
+	toKeepers := median(trips[:min(len(keepers), len(trips))])
 	trips = slices.DeleteFunc(trips, func(d time.Duration) bool { return d == wire.SameMachine })
 	asked := len(trips)
 	if asked == 0 {
@@ -131,10 +133,17 @@ func (l Locator) distance(ctx context.Context, site string) (_ time.Duration, mo
 	if trips = slices.DeleteFunc(trips, func(d time.Duration) bool { return d == 0 }); len(trips) == 0 {
 		return 0, false
 	}
-	most = 2*len(trips) >= asked
-	if trips = slices.DeleteFunc(trips, func(d time.Duration) bool { return d == wire.Refused }); len(trips) == 0 {
+	if median(trips) == 0 {
 		return wire.Refused, false
 	}
+	return max(median(trips), toKeepers), 2*len(trips) >= asked // many misplaced stores do not outvote the keepers
+}
+
+// median is that of the round trips which were measured, or 0.
+func median(trips []time.Duration) time.Duration {
+	if trips = slices.DeleteFunc(slices.Clone(trips), func(d time.Duration) bool { return d <= 0 }); len(trips) == 0 {
+		return 0
+	}
 	slices.Sort(trips)
-	return trips[(len(trips)-1)/2], most
+	return trips[(len(trips)-1)/2]
 }

@@ -31,6 +31,7 @@ func TestAStoreThatStandsAtTheOtherSiteIsFoundOut(t *testing.T) {
 		{"its own site has a long queue", trips{20 * far}, trips{far}, "placed"}, // bug 1101
 		{"the other site is dark", trips{far}, trips{silent}, "unknown"},
 		{"it is the first to start", trips{silent}, trips{near}, "unknown"},
+		{"it is there with most stores", trips{far, near, near}, trips{near}, "refused"},
 		{"all start together", trips{wire.Refused}, trips{wire.Refused}, "placed"},
 		{"near sites start together", trips{near, wire.Refused, wire.Refused}, trips{near}, "placed"},
 		{"a firewall hides how far its site is", trips{wire.Refused}, trips{near}, "unknown"},
@@ -43,6 +44,9 @@ func TestAStoreThatStandsAtTheOtherSiteIsFoundOut(t *testing.T) {
 		for site, all := range map[string]trips{"a": c.own, "b": c.other} {
 			for i, trip := range all {
 				peer := &cluster.Node{Role: cluster.Store, Location: site, Addr: fmt.Sprint(site, i)}
+				if i == 0 {
+					peer.Role = cluster.Keeper
+				}
 				config.Nodes, measured[peer.Addr] = append(config.Nodes, peer), trip
 			}
 		}
