@@ -48,13 +48,14 @@ func BenchmarkFlood(b *testing.B) {
 
 	rate, began, sent := sized(*floodRate, 100), time.Now(), 0
 	for i := range time.Duration(sized(10, 1)) {
+		from := time.Now()
 		for ; time.Since(began) < (i+1)*step; time.Sleep(5 * time.Millisecond) {
-			for ; sent < int(time.Since(began).Seconds()*float64(rate)); sent++ {
+			for due := int(time.Since(began).Seconds() * float64(rate)); sent < due; sent++ {
 				path := fmt.Sprintf("s%04d/frames/%d", sent%streams, sent/streams)
 				puts.Go(func() { f.put(ctx, path) })
 			}
 		}
-		each := func(count *atomic.Int64) float64 { return float64(count.Swap(0)) / step.Seconds() }
+		each := func(count *atomic.Int64) float64 { return float64(count.Swap(0)) / time.Since(from).Seconds() }
 		fmt.Printf("%3.0f s: %.0f taken a second, %.0f refused, %.0f with no answer\n",
 			time.Since(began).Seconds(), each(&f.taken), each(&f.refused), each(&f.unanswered))
 	}
