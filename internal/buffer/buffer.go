@@ -51,6 +51,7 @@ type buffer struct {
 	wake    chan struct{} // custody has heard something
 	saved   chan struct{} // unkept has grown
 	turns   turns
+	leisure leisure
 
 	// recalled is closed once a keeper has said what became of earlier frames, or has had its chance.
 	recalled chan struct{}
@@ -92,8 +93,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	b := &buffer{
 		Node: n, storage: h, custody: custody.New(n.Config.Now(), n.Self),
 		turns: make(turns, maxTurns), wake: make(chan struct{}, 1), recalled: make(chan struct{}),
-		unsized: newHeadBudget(int64(n.Self.Capacity)),
-		orders:  map[*cluster.Node]*orderConn{}, followed: map[*cluster.Node]context.CancelFunc{},
+		unsized: newHeadBudget(int64(n.Self.Capacity)), leisure: newLeisure(),
+		orders: map[*cluster.Node]*orderConn{}, followed: map[*cluster.Node]context.CancelFunc{},
 		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{}, takings: takings{},
 	}
 	b.relayedSums = assert.Must(lru.New[frame.Key, frame.Copy](relaysRemembered))

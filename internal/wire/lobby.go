@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"sync"
@@ -15,7 +16,7 @@ import (
 const (
 	lobbySize = 64 << 20
 
-	// What a connection may cost: while it is silent, once it has begun TLS, and for each byte beyond a usual handshake and request.
+	// What a connection may cost: until its handshake is answered, from then on, and for each byte beyond a usual handshake and request.
 	// The worst bytes are very short header lines. Those after the longest handshake and headers are not kept.
 	silentCost  = 16 << 10
 	talkingCost = 64 << 10
@@ -30,6 +31,7 @@ const (
 // A lobby is a listener that bounds the memory of the connections which nothing else accounts for.
 type lobby struct {
 	net.Listener
+	handshakes handshakes
 
 	mu       sync.Mutex
 	waiting  map[*visitor]struct{}
@@ -47,11 +49,15 @@ type visitor struct {
 	lobby *lobby
 	gone  atomic.Bool // for good: it is closed, or its caller is trusted
 
+	answered atomic.Bool // something has been written to it
+	// These belong to Read, of which TLS makes one call at a time.
+	greeted bool
+	endTurn func() // nil unless its handshake has a turn
+
 	// The rest is guarded by lobby.mu.
 	source   string // its address, or else its reader or worker
 	since    time.Time
 	read     int64 // bytes that may belong to a request that has not been accounted for
-	talked   bool
 	cost     int // 0 unless it is in the lobby
 	requests int // in progress, and accounted for
 	cancel   context.CancelFunc
@@ -113,9 +119,10 @@ func (v *visitor) change(alter func()) {
 
 func (l *lobby) add(v *visitor) {
 	v.cost = silentCost
-	if v.talked {
-		v.cost = talkingCost + byteCost*int(min(max(v.read-usualBytes, 0), keptBytes))
+	if v.answered.Load() {
+		v.cost = talkingCost
 	}
+	v.cost += byteCost * int(min(max(v.read-usualBytes, 0), keptBytes))
 	l.waiting[v] = struct{}{}
 	l.cost += v.cost
 	l.bySource[v.source] += v.cost
@@ -153,10 +160,31 @@ func (l *lobby) worst() (worst *visitor) {
 
 func (v *visitor) Read(p []byte) (int, error) {
 	n, err := v.Conn.Read(p)
-	if n > 0 {
-		v.change(func() { v.read, v.talked = v.read+int64(n), true })
+	if n == 0 {
+		return n, err
 	}
+	switch {
+	case !v.greeted:
+		v.greeted = true
+		if v.endTurn = v.lobby.handshakes.await(sourceOf(v.RemoteAddr())); v.endTurn == nil {
+			return 0, errTooManyHandshakes
+		}
+		v.change(func() { v.since = time.Now() }) // the wait was not its fault
+	case v.endTurn != nil && v.answered.Load():
+		v.endTurn()
+		v.endTurn = nil
+	}
+	v.change(func() { v.read += int64(n) })
 	return n, err
+}
+
+var errTooManyHandshakes = errors.New("too many connections are waiting for their handshakes")
+
+func (v *visitor) Write(p []byte) (int, error) {
+	if !v.answered.Swap(true) {
+		v.change(func() {})
+	}
+	return v.Conn.Write(p)
 }
 
 // leave takes a connection out of the lobby for good.
