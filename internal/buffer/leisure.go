@@ -8,7 +8,7 @@ import (
 
 const (
 	// For each processor, refusals go in batches of refusalBatch, once no more than fewRunnable goroutines wait for it.
-	refusalBatch, fewRunnable = 32, 4
+	refusalBatch, fewRunnable = 32, 8
 	// A batch waits for that in at most maxPauses of leisurePause, so that refusals go on however busy the buffer is.
 	leisurePause, maxPauses = 200 * time.Microsecond, 50
 )

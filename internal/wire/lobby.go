@@ -1,10 +1,13 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,9 +60,10 @@ type visitor struct {
 	// The rest is guarded by lobby.mu.
 	source   string // its address, or else its reader or worker
 	since    time.Time
-	read     int64 // bytes that may belong to a request that has not been accounted for
-	cost     int // 0 unless it is in the lobby
-	requests int // in progress, and accounted for
+	read     int64   // bytes that may belong to a request that has not been accounted for
+	cost     int     // 0 unless it is in the lobby
+	held     float64 // scratch for evict
+	requests int     // in progress, and accounted for
 	cancel   context.CancelFunc
 }
 
@@ -105,11 +109,8 @@ func (v *visitor) change(alter func()) {
 		l.add(v)
 	}
 	var closing []*visitor
-	for l.cost > lobbySize {
-		worst := l.worst()
-		l.remove(worst)
-		worst.gone.Store(true)
-		closing = append(closing, worst)
+	if l.cost > lobbySize {
+		closing = l.evict()
 	}
 	l.mu.Unlock()
 	for _, worst := range closing {
@@ -137,25 +138,36 @@ func (l *lobby) remove(v *visitor) {
 	v.cost = 0
 }
 
-// worst is the connection to close: the one that has held the most for the longest. If one source
-// has more than a quarter of the lobby, it is one of the greediest source's, so that a flood closes only its own.
-func (l *lobby) worst() (worst *visitor) {
-	greedy, most := "", lobbySize/4
+// evict takes out the connections that have held the most for the longest. While one source has more than a quarter
+// of the lobby, they are the greediest source's, so that a flood closes only its own.
+// It frees a little more than it must, or a flood would have it go through the whole lobby for each newcomer.
+func (l *lobby) evict() (evicted []*visitor) {
+	now := time.Now()
+	for v := range l.waiting {
+		v.held = float64(v.cost) * float64(now.Sub(v.since))
+	}
+	worstFirst := slices.SortedFunc(maps.Keys(l.waiting), func(a, b *visitor) int { return cmp.Compare(b.held, a.held) })
+	for l.cost > lobbySize-lobbySize/16 {
+		greedy := l.greedy()
+		worst := worstFirst[slices.IndexFunc(worstFirst, func(v *visitor) bool {
+			return v.cost > 0 && (greedy == "" || v.source == greedy)
+		})]
+		l.remove(worst)
+		worst.gone.Store(true)
+		evicted = append(evicted, worst)
+	}
+	return evicted
+}
+
+// greedy is the source that has the most of the lobby, if that is more than a quarter.
+func (l *lobby) greedy() (greedy string) {
+	most := lobbySize / 4
 	for source, cost := range l.bySource {
 		if cost > most {
 			greedy, most = source, cost
 		}
 	}
-	now, highest := time.Now(), -1.0
-	for v := range l.waiting {
-		if greedy != "" && v.source != greedy {
-			continue
-		}
-		if held := float64(v.cost) * float64(now.Sub(v.since)); held > highest {
-			worst, highest = v, held
-		}
-	}
-	return worst
+	return greedy
 }
 
 func (v *visitor) Read(p []byte) (int, error) {

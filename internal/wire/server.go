@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -177,6 +178,19 @@ func Listen(ctx context.Context, addr string) (net.Listener, error) {
 // and those that have room would never get their bytes. Calls offer HTTP/2 alone, and only nodes may use it.
 var protocols = []string{"http/1.1", "h2"}
 
+// complaints logs what net/http says of failed connections, but not of each one in a flood.
+type complaints struct {
+	log  *slog.Logger
+	pace *rate.Limiter
+}
+
+func (c complaints) Write(line []byte) (int, error) {
+	if c.pace.Allow() {
+		c.log.Warn(strings.TrimSpace(string(line)))
+	}
+	return len(line), nil
+}
+
 // Serve answers requests until ctx ends, which also ends their contexts.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	var open connections
@@ -188,7 +202,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		ReadHeaderTimeout: headerTimeout,
 		MaxHeaderBytes:    maxHeader,
 		IdleTimeout:       2 * IdleTimeout, // clients leave first, so none writes into a closing connection
-		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+		ErrorLog:          log.New(complaints{s.log, rate.NewLimiter(1, 100)}, "", 0),
 		HTTP2: &http.HTTP2Config{
 			MaxReadFrameSize:              maxHTTP2Frame,
 			MaxConcurrentStreams:          maxCalls,

@@ -42,8 +42,9 @@ func BenchmarkFlood(b *testing.B) {
 	defer stop()
 	if *profiles != "" {
 		for _, name := range []string{"readout-buffer-0", "ridgeway-store-0"} {
-			time.AfterFunc(5*step, func() { s.profile(name, 2*step, *profiles+"/"+name) })
+			puts.Go(func() { s.profile(name, 9*step, *profiles+"/"+name) })
 		}
+		time.Sleep(step) // for their connections
 	}
 
 	rate, began, sent := sized(*floodRate, 100), time.Now(), 0
