@@ -30,6 +30,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/leisure"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/storage"
@@ -43,15 +44,15 @@ const (
 
 type buffer struct {
 	*node.Node
-	config  atomic.Pointer[cluster.Config] // the last that it has taken up
-	streams atomic.Pointer[[]string]       // those that it takes, as its own or as a standby
-	storage *storage.Host
-	metrics *metrics
-	tasks   sync.WaitGroup
-	wake    chan struct{} // custody has heard something
-	saved   chan struct{} // unkept has grown
-	turns   turns
-	leisure leisure
+	config   atomic.Pointer[cluster.Config] // the last that it has taken up
+	streams  atomic.Pointer[[]string]       // those that it takes, as its own or as a standby
+	storage  *storage.Host
+	metrics  *metrics
+	tasks    sync.WaitGroup
+	wake     chan struct{} // custody has heard something
+	saved    chan struct{} // unkept has grown
+	turns    turns
+	refusals leisure.Turnstile
 
 	// recalled is closed once a keeper has said what became of earlier frames, or has had its chance.
 	recalled chan struct{}
@@ -93,7 +94,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	b := &buffer{
 		Node: n, storage: h, custody: custody.New(n.Config.Now(), n.Self),
 		turns: make(turns, maxTurns), wake: make(chan struct{}, 1), recalled: make(chan struct{}),
-		unsized: newHeadBudget(int64(n.Self.Capacity)), leisure: newLeisure(),
+		unsized: newHeadBudget(int64(n.Self.Capacity)), refusals: leisure.NewTurnstile(refusalBatch),
 		orders: map[*cluster.Node]*orderConn{}, followed: map[*cluster.Node]context.CancelFunc{},
 		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{}, takings: takings{},
 	}

@@ -17,6 +17,10 @@ import (
 // It is 17 s of frames from 240 streams, which outlasts a disk's hang.
 const maxUploads = 4096
 
+// refusalBatch is how many refusals a processor answers before all other work has its turn. Each answer brings the next
+// request. The stores would take a wait behind thousands of those for a full link, and all but stop fetching.
+const refusalBatch = 64
+
 var errTooFast = fmt.Errorf("frames are coming faster than they can be passed on, and %w", errNoRoom)
 
 // The door keeps track of the requests under way. It has its own lock, so that a refusal never holds up custody.

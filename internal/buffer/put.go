@@ -126,7 +126,7 @@ func (b *buffer) take(ctx context.Context, u *upload) (status int, sum frame.Sum
 		err = fmt.Errorf("%w; send the frame again", err)
 	case errors.Is(err, errNoRoom), errors.Is(err, disk.ErrFull):
 		err = b.refuse(u, err)
-		b.leisure.await()
+		b.refusals.Pass()
 	case wire.Status(err) == http.StatusConflict && run.Expected().Ended:
 		err = b.reject(u.key, err)
 	}

@@ -5,57 +5,72 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/leisure"
 )
 
 // A caller whose requests wait opens more connections, and their handshakes would take the processors from those very
-// requests. So handshakes take turns. See journal/bug-952-too-many-frames.md.
+// requests. So beyond a burst, each processor does a batch of them only when it has time to spare.
 const (
-	// Those that have a turn fill at most half of the lobby, so that none is closed for another that has just begun.
-	// Those that wait for one fill at most the other half.
-	maxTurns   = lobbySize / 2 / talkingCost
+	handshakeBurst, handshakeBatch = 256, 4
+	// maxWaiting handshakes fill half of the lobby.
 	maxWaiting = lobbySize / 2 / silentCost
-
-	// longestTurn ends the turn of a handshake that has stalled. The shortest is this over the number of processors,
-	// which leaves handshakes of half a millisecond a quarter of their time.
-	longestTurn = time.Second
+	// Only one that has waited for leastWait is closed for a newcomer. That empties
+	// the kernel's queue, which is twice as long, before a node gives up its own handshake.
+	leastWait = handshakeTimeout / 3
 )
 
 // handshakes gives a port's connections their turns. The source with the fewest waiting goes first, so that a flood
 // holds up only its own. Of a source's connections the newest goes first, since the oldest may have been given up.
 type handshakes struct {
 	mu      sync.Mutex
-	turns   int
+	burst   int // how many have begun without waiting. Once that is handshakeBurst, giveTurns is running
 	waiting int
 	lines   []*handshakeLine // none is empty
 }
 
 type handshakeLine struct {
 	source  string
-	waiting []chan bool // oldest first; each is told whether it has a turn, or is to be closed
+	waiting []handshake // oldest first
+}
+
+type handshake struct {
+	since   time.Time
+	verdict chan<- bool
 }
 
 func byLength(a, b *handshakeLine) int { return len(a.waiting) - len(b.waiting) }
 
-// await waits for a turn. It returns what ends that, or nil if too many are waiting.
-func (h *handshakes) await(source string) (end func()) {
-	if !<-h.join(source) {
-		return nil
-	}
-	earliest := time.Now().Add(longestTurn / time.Duration(runtime.GOMAXPROCS(0)))
-	timer := time.AfterFunc(longestTurn, h.passOn)
-	return func() {
-		if timer.Stop() {
-			timer.Reset(time.Until(earliest))
-		}
+// makeRoom returns when another handshake could wait. Further connections stay with the kernel
+// meanwhile, where they cost nothing, and do not fail as a closed one does.
+func (h *handshakes) makeRoom() {
+	for !h.hasRoom() {
+		time.Sleep(time.Millisecond)
 	}
 }
 
+func (h *handshakes) hasRoom() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for h.waiting >= maxWaiting {
+		longest := slices.MaxFunc(h.lines, byLength)
+		if time.Since(longest.waiting[0].since) < leastWait {
+			return false
+		}
+		h.remove(longest, 0) <- false
+	}
+	return true
+}
+
+// join asks for a turn. The channel brings true when that has come, or false if the connection is to make room.
 func (h *handshakes) join(source string) <-chan bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	verdict := make(chan bool, 1)
-	if h.turns < maxTurns {
-		h.turns++
+	if h.burst < handshakeBurst {
+		if h.burst++; h.burst == handshakeBurst {
+			go h.giveTurns()
+		}
 		verdict <- true
 		return verdict
 	}
@@ -63,27 +78,34 @@ func (h *handshakes) join(source string) <-chan bool {
 	if i < 0 {
 		i, h.lines = len(h.lines), append(h.lines, &handshakeLine{source: source})
 	}
-	h.lines[i].waiting = append(h.lines[i].waiting, verdict)
-	if h.waiting++; h.waiting > maxWaiting {
-		h.remove(slices.MaxFunc(h.lines, byLength), 0) <- false
-	}
+	h.lines[i].waiting = append(h.lines[i].waiting, handshake{time.Now(), verdict})
+	h.waiting++
 	return verdict
 }
 
-// passOn ends a turn.
-func (h *handshakes) passOn() {
+func (h *handshakes) giveTurns() {
+	for more := true; more; more = h.giveBatch(handshakeBatch * runtime.GOMAXPROCS(0)) {
+		leisure.Await()
+	}
+}
+
+// giveBatch reports false, and allows a new burst, if none was waiting.
+func (h *handshakes) giveBatch(size int) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.waiting == 0 {
-		h.turns--
-		return
+		h.burst = 0
+		return false
 	}
-	shortest := slices.MinFunc(h.lines, byLength)
-	h.remove(shortest, len(shortest.waiting)-1) <- true
+	for range min(size, h.waiting) {
+		shortest := slices.MinFunc(h.lines, byLength)
+		h.remove(shortest, len(shortest.waiting)-1) <- true
+	}
+	return true
 }
 
 func (h *handshakes) remove(line *handshakeLine, i int) chan<- bool {
-	verdict := line.waiting[i]
+	verdict := line.waiting[i].verdict
 	line.waiting = slices.Delete(line.waiting, i, i+1)
 	h.lines = slices.DeleteFunc(h.lines, func(l *handshakeLine) bool { return len(l.waiting) == 0 })
 	h.waiting--

@@ -3,6 +3,8 @@ package wire
 import (
 	"net"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // A greeter is a listener whose every connection has the first bytes of a handshake to read.
@@ -42,6 +44,34 @@ func TestASendersHandshakesAreNotClosedHalfWay(t *testing.T) {
 		}
 	}
 	if sender.closed > 0 {
-		t.Skipf("expected to fail: %d were closed; see journal/bug-952-too-many-frames.md", sender.closed)
+		t.Fatalf("%d were closed", sender.closed)
 	}
+}
+
+func TestAFloodOfHandshakesHoldsUpOnlyItsOwnOldest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := handshakes{burst: handshakeBurst} // and the processors have no time to give turns
+		other := h.join("another machine")
+		var flood []<-chan bool
+		for range maxWaiting - 1 {
+			flood = append(flood, h.join("flood"))
+		}
+		began := time.Now()
+		h.makeRoom()
+		if waited := time.Since(began); waited != leastWait || <-flood[0] || len(other) > 0 {
+			t.Fatalf("after %v, the flood's oldest alone should have been closed", waited)
+		}
+		if h.giveBatch(1); !<-other {
+			t.Fatal("the other machine was not first")
+		}
+		if h.giveBatch(1); !<-flood[len(flood)-1] {
+			t.Fatal("the flood's newest was not next")
+		}
+		h.giveTurns()
+		for _, verdict := range append(flood[1:len(flood)-1], h.join("flood")) {
+			if !<-verdict {
+				t.Fatal("a handshake was closed although the processors had time")
+			}
+		}
+	})
 }

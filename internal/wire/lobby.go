@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -35,6 +36,7 @@ const (
 type lobby struct {
 	net.Listener
 	handshakes handshakes
+	serverName string // which nodes ask for, and other callers do not
 
 	mu       sync.Mutex
 	waiting  map[*visitor]struct{}
@@ -53,9 +55,7 @@ type visitor struct {
 	gone  atomic.Bool // for good: it is closed, or its caller is trusted
 
 	answered atomic.Bool // something has been written to it
-	// These belong to Read, of which TLS makes one call at a time.
-	greeted bool
-	endTurn func() // nil unless its handshake has a turn
+	greeted  bool        // something has been read. TLS makes one read at a time
 
 	// The rest is guarded by lobby.mu.
 	source   string // its address, or else its reader or worker
@@ -68,6 +68,7 @@ type visitor struct {
 }
 
 func (l *lobby) Accept() (net.Conn, error) {
+	l.handshakes.makeRoom()
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
@@ -175,19 +176,24 @@ func (v *visitor) Read(p []byte) (int, error) {
 	if n == 0 {
 		return n, err
 	}
-	switch {
-	case !v.greeted:
-		v.greeted = true
-		if v.endTurn = v.lobby.handshakes.await(sourceOf(v.RemoteAddr())); v.endTurn == nil {
-			return 0, errTooManyHandshakes
-		}
-		v.change(func() { v.since = time.Now() }) // the wait was not its fault
-	case v.endTurn != nil && v.answered.Load():
-		v.endTurn()
-		v.endTurn = nil
+	if !v.greeted && !v.awaitTurn(p[:n]) {
+		v.Close()
+		return 0, errTooManyHandshakes
 	}
 	v.change(func() { v.read += int64(n) })
 	return n, err
+}
+
+// awaitTurn reports whether the handshake that begins with some bytes may go on. Nodes have a line of their
+// own, in case they share a machine with a flood. Whoever poses as one gains only a place in that line.
+func (v *visitor) awaitTurn(hello []byte) bool {
+	v.greeted = true
+	line := sourceOf(v.RemoteAddr())
+	if bytes.Contains(hello, []byte(v.lobby.serverName)) {
+		line += " node"
+	}
+	defer v.change(func() { v.since = time.Now() }) // the wait was not its fault
+	return <-v.lobby.handshakes.join(line)
 }
 
 var errTooManyHandshakes = errors.New("too many connections are waiting for their handshakes")

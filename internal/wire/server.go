@@ -214,7 +214,9 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		},
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(s.identity.Listener(newLobby(batch.Listener{Listener: l}), protocols)) }()
+	port := newLobby(batch.Listener{Listener: l})
+	port.serverName = s.identity.Self().Name
+	go func() { failed <- server.Serve(s.identity.Listener(port, protocols)) }()
 	defer server.Close()
 	select {
 	case err := <-failed:

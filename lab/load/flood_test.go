@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -21,7 +22,7 @@ import (
 var (
 	floodRate        = flag.Int("rate", 8000, "the frames a second that BenchmarkFlood offers")
 	floodConnections = flag.Int("connections", 0, "the most connections that its sender opens; 0 is any number")
-	floodCores       = flag.String("cores", "", "the cores of its buffer and of the other nodes, such as 0/1-2")
+	floodCores       = flag.String("cores", "", "the cores of its buffer, its stores and the other nodes, such as 0-1/2/3")
 	profiles         = flag.String("profiles", "", "write CPU profiles of its buffer and a store to this `directory`")
 )
 
@@ -64,11 +65,8 @@ func BenchmarkFlood(b *testing.B) {
 }
 
 func keepToCores(n *cluster.Node, cmd *exec.Cmd) {
-	cores, others, given := strings.Cut(*floodCores, "/")
-	if n.Role != cluster.Buffer {
-		cores = others
-	}
-	if given {
+	if groups := strings.Split(*floodCores, "/"); len(groups) == 3 {
+		cores := cmp.Or(map[cluster.Role]string{cluster.Buffer: groups[0], cluster.Store: groups[1]}[n.Role], groups[2])
 		kept := exec.Command("taskset", append([]string{"--cpu-list", cores}, cmd.Args...)...)
 		cmd.Path, cmd.Args = kept.Path, kept.Args
 	}
