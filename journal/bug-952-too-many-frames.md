@@ -27,7 +27,7 @@ A sender that opens a connection for each waiting frame, with no limit, still co
 
 ## With the new scheduler
 
-`go test ./lab/load -bench Flood -rate 12000 -connections 6000 -cores 0/1-2` is that measurement, with a sender that opens connections as it needs them. Each row is one play.
+`go test ./lab/load -bench Flood -rate 12000 -connections 6000 -cores 0/1-2/1-2` is that measurement, with a sender that opens connections as it needs them. Each row is one play.
 
 | | Outcome |
 |---|---|
@@ -38,4 +38,31 @@ In the first, handshakes took 41% of the buffer's core, and `put` 8%. The sender
 Slower accepts only move the queue to the sender. The buffer would have to refuse frames as soon as its processors are the limit, before the sender needs more connections.
 We did not build that, since a machine that stalls for a moment must not refuse frames for it.
 
-`TestASendersHandshakesAreNotClosedHalfWay` shows the closed handshakes, and is expected to fail. Only the benchmark shows the fall in the rate.
+## The mend: overload's own work gets only spare time
+
+Overload makes two kinds of work, handshakes and refusals, and Go's scheduler put the useful work behind thousands of each. A store's read then waits as long, which by our reading its site takes for a full link.
+Package `leisure` gives the scheduler the priority that it lacks. Between small batches, it waits until the runtime counts few runnable goroutines, or for 20 ms. Nothing is refused because processors are busy, so a stall still costs no frame.
+
+- Handshakes wait unanswered, which costs a quarter of the memory. Beyond 2,048, the port stops accepting, and the kernel keeps the rest. Only one that has waited a second is closed.
+- The source with the fewest waiting goes first, and nodes have their own line. Of one source, the newest goes first.
+- A full lobby closes connections in batches. Searching it for each newcomer took 19% of the buffer's time.
+
+The stores shared one core, and the keepers another. The figures are frames a second, in each two seconds of the last ten, over three plays of 20 s.
+
+| The buffer's cores; offered; connections | Taken | Refused | No answer |
+|---|---|---|---|
+| 2; 8,000; 6,000 | 635 to 1,787 | 6,076 to 12,751 | 0 |
+| 2; 8,000; any number | 376 to 1,498 | 2,058 to 3,450 | 2,423 to 5,456 |
+| 1; 6,000; any number | 424 to 1,614 | 0 to 1,669 | 3,639 to 5,488 |
+
+Before, in six plays with 6,000 connections, a buffer of one core took none in the last two seconds. With any number it took 5 to 124. Those offered 8,000 or 12,000, and the keepers shared the stores' cores, so the two sets do not compare closely.
+
+| What did not work | Why |
+|---|---|
+| A fixed pace of 512 handshakes a second for each processor | With the closings, they still took 45% of the core. On an idle machine it would let a cheap flood keep the detector out |
+| Closing a flood's connections as they are accepted | Each is a failed frame, thousands a second. The stores shared the flood's address, and were kept out for 8 s |
+| Having new uploads wait for spare time too | No more were taken, and the sender opened connections sooner |
+
+**What is left is speed.** A sender with no bound on its connections still sees many of them fail, and knows that those frames were not acknowledged.
+The rate is not yet 0.9 of the best, which is about 1,600 here. With 500 connections and no refusals, a full buffer also passes on only 560 to 1,040 a second.
+The stores' profile shows copies between neighbours, so we suspect extra copies: a store that is short of processors does not say that it is busy.

@@ -20,8 +20,9 @@ import (
 const (
 	lobbySize = 64 << 20
 
-	// What a connection may cost: until its handshake is answered, from then on, and for each byte beyond a usual handshake and request.
-	// The worst bytes are very short header lines. Those after the longest handshake and headers are not kept.
+	// What a connection may cost: until its handshake is answered, from then on, and for each byte beyond a usual
+	// handshake and request. The worst bytes are very short header lines.
+	// Those after the longest handshake and headers are not kept.
 	silentCost  = 16 << 10
 	talkingCost = 64 << 10
 	usualBytes  = 4 << 10
@@ -147,7 +148,9 @@ func (l *lobby) evict() (evicted []*visitor) {
 	for v := range l.waiting {
 		v.held = float64(v.cost) * float64(now.Sub(v.since))
 	}
-	worstFirst := slices.SortedFunc(maps.Keys(l.waiting), func(a, b *visitor) int { return cmp.Compare(b.held, a.held) })
+	worstFirst := slices.SortedFunc(maps.Keys(l.waiting), func(a, b *visitor) int {
+		return cmp.Compare(b.held, a.held)
+	})
 	for l.cost > lobbySize-lobbySize/16 {
 		greedy := l.greedy()
 		worst := worstFirst[slices.IndexFunc(worstFirst, func(v *visitor) bool {

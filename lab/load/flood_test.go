@@ -22,7 +22,7 @@ import (
 var (
 	floodRate        = flag.Int("rate", 8000, "the frames a second that BenchmarkFlood offers")
 	floodConnections = flag.Int("connections", 0, "the most connections that its sender opens; 0 is any number")
-	floodCores       = flag.String("cores", "", "the cores of its buffer, its stores and the other nodes, such as 0-1/2/3")
+	floodCores       = flag.String("cores", "", "the cores of its buffer, its stores and the rest, such as 0-1/2/3")
 	profiles         = flag.String("profiles", "", "write CPU profiles of its buffer and a store to this `directory`")
 )
 
