@@ -42,6 +42,8 @@ A fresh copy of such a file still looked like an edit, and "adding" was not harm
 Two keepers anywhere would not do, since one site may return with all its machines as they once were. The price is that a change beside a dark site needs `cluster apply`. One keeper is still enough to add an archive or raise the grace, which can only keep data.
 A relative: a buffer with such a file went by its own lower `max_frame`. An edit can now only raise that.
 
+A store whose own file gave other addresses for its peers kept the status from ever saying `Both sites are up to date`, which procedures wait for (1561). The warning about the files now has that sentence too, when it is true.
+
 ## Limits
 
 - A keeper learns that it is behind from the machines that it asks, and does not ask the ledger before a denial. It would be wrong if the newest map had reached only machines which that map added.

@@ -60,7 +60,10 @@ func TestReplacingAStore(t *testing.T) {
 	draining := s.during("draining a store", func(run uint64) {
 		must(0, s.hasBytes(old))
 		s.edit(func(*cluster.Config) { old.Draining = true })
-		// The drain begins with the first keeper's restart, and cannot end while the other site has no store.
+		must(0, s.StopNode("ridgeway-keeper-0"))
+		s.start(s.Config.Node("ridgeway-keeper-0"))
+		s.eventually(0, "status --site ridgeway", "no keeper at corbel has started with it") // bug 1380
+		// The drain begins with the second keeper's restart, and cannot end while the other site has no store.
 		far := s.Config.Select(local.Ridgeway, cluster.Store)
 		s.kill(far...)
 		must(0, s.StopNode("corbel-keeper-0"))

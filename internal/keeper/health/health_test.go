@@ -388,3 +388,16 @@ func TestASkippedFrameDoesNotLendItsAgeToFramesOnTheirWay(t *testing.T) {
 		t.Errorf("with no site, it sees only %.0f s", w.health.OldestBufferedSeconds)
 	}
 }
+
+// Bug 1561.
+func TestAnEditedFileDoesNotHideThatTheSitesAreUpToDate(t *testing.T) {
+	w := newWorld(t)
+	w.alter = func(s *Sample) { s.Status.Nodes[0].Edited = true }
+	w.pass(5)
+	w.troubles("warning: The cluster files differ")
+	w.says("Both sites are up to date")
+	w.alter = func(s *Sample) { s.Status.Nodes[0].Edited, s.Debt.Uncompared = true, 1 }
+	if w.pass(1); strings.Contains(strings.Join(w.health.Verdicts[3].Details, " "), "up to date") {
+		t.Error("it says so before the checksums are compared")
+	}
+}

@@ -274,7 +274,10 @@ func (f facts) sites() client.Verdict {
 	for _, m := range first(f.status.LedgerMembers, func(m client.LedgerMember) bool { return m.OutSeconds > timing.UnsavedAlarm.Seconds() }) {
 		d.raise(client.Warning, "A ledger member is out of service", memberOut, "%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
 	}
-	f.checkClusterFiles(d)
+	upToDate := d.Level == client.Fine && f.uncompared == 0 && f.status.Map.Behind == ""
+	if f.checkClusterFiles(d); upToDate && d.Level != client.Fine {
+		d.say("Both sites are up to date all the same.") // procedures wait for these words
+	}
 	if d.Level == client.Fine && f.uncompared > 0 {
 		d.Headline = "The sites are comparing checksums"
 		d.say("Every store answers, but nothing shows yet that both sites have the same bytes under %s. Take no disk away until it does.", count(f.uncompared, "name"))
