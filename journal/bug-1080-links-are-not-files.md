@@ -58,14 +58,14 @@ A link differs from its file only to a process that lists its directory, or call
 | Give no entry that is not copied | `os.walk`, `glob` and `find \| xargs` swallow the error, so it would spoil outputs that links get right |
 | Refuse a program with no `dir` and no overlay | That is every program of a worker that a container starts in `/` |
 | Run in the real directory, one task at a time | It costs all but one slot, and other workers may share that directory |
-| Copy lazily, at every system call that takes a path | A call that waits for seccomp's listener can fail with EINTR, and dash does not try `stat` again after a SIGCHLD |
-| **Hear of `lstat` by seccomp, and of listings by the access time** | Built: `watch`, and workdir/looks.go |
+| Copy lazily, at every system call that takes a path | Only reasoned about. Every `open` and `stat` would wait for the worker |
+| **Hear of `lstat`, `readlink` and `O_NOFOLLOW` as a tracer, and of listings by the access time** | Built: `watch`, and workdir/looks.go. A tester found the last two missing (bug 1521), and [a fault in our first way of hearing](bug-943-preemption-committed-short-outputs.md) |
 
 A process that is about to inspect a stand-in is killed, and its task is repeated with a mirror or a copy. At first we let it finish. The new test then showed that `cp -r ../calib .; rm -r calib/*` emptied the user's own directory.
 A large file that was only listed becomes *hollow*: it has the right size and time, and no bytes. inotify tells if it is opened. That ends 1363, and the guess about `/proc` is gone.
 A listing also shows types, with no `lstat`. It sets the directory's access time, or on a `noatime` disk gives an inotify notice. Neither says who listed, and an operator's `du` would have had one more level of the machine copied each time. So once the topmost mirror has been listed, seccomp tells of that program's listings too.
 Mirrors now reach up to `/`, and a relative link of the source is the same link. On a `noatime` disk seccomp also tells of writes, so that one through a stand-in is found.
 
-**Where seccomp cannot be used** (a Mac, Linux before 5.9, a container with a listener of its own, a setuid helper), a process gets no stand-in. All of `dir` is copied or refused. Above it are copies of what the command names; any other path gives an error, and a listing hands the task back.
+**Where a program cannot be traced** (a Mac, Linux before 5.3, a machine that forbids it, a setuid helper), a process gets no stand-in. All of `dir` is copied or refused. Above it are copies of what the command names; any other path gives an error, and a listing hands the task back.
 
 The two tests that were expected to fail now pass, as does `TestWhatLiesAboveDirIsRealFiles`.

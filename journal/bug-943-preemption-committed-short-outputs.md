@@ -34,15 +34,15 @@ We also weighed a sentinel process, which is signalled no sooner than the worker
 **Left by that mend.** Each of these needs a worker that hears only after the output has been stored and reported: Python that catches only `KeyboardInterrupt`, and a handler or a killed child that lived only between two looks.
 To hold every success would end them all, by one condition less in `hold`, but programs that catch nothing are not to wait. A signal that never reaches the worker cannot be known of.
 
-## The end of 1086: notices in place of looks
+## The end of 1086: events in place of looks
 
-Looks at `/proc` could never be exact, and they were dear. The launcher now installs a seccomp filter, by which the kernel tells the worker of each `sigaction` for one of the six signals, each `sigwait` and the like, each new program, and each `wait`.
-At a `wait` the worker takes a pidfd for the caller's children before any can be reaped. So it knows of every handler and every death, however brief. The table of obstacles above is gone with the looks.
+Looks at `/proc` could never be exact, and they were dear. The worker now traces a program's processes with `ptrace`, so it sees every signal that any of them gets, however brief its life. A seccomp filter also stops them at each `sigaction` and `sigwait` for those signals.
+The table of obstacles above is gone with the looks, and so are the pidfds. A program that cannot be watched is always held.
 
-Python and shells catch SIGINT unasked, and no call shows whether a script then catches `KeyboardInterrupt`. So programs start with SIGINT ignored, and neither installs its handler. We had rejected that for the sake of a script that interrupts its helper. The filter now tells of that too, and such a build is started again with the signal as it was, and is held.
-A program that cannot be watched is always held.
+**A first version gave wrong answers (bug 1520).** It used seccomp's listener in place of `ptrace`. A call that waits for a listener fails with EINTR if a handler without `SA_RESTART` runs meanwhile. We knew, and took it for too rare to matter.
+Within minutes a tester had dash miss 18 of 600 files, and Python with a timer 39 of 20,000, all `ok`. A tracer's stop cannot be interrupted. `TestAProgramWorksAsIfItWereNotWatched` has both cases.
+
+Tracing has one such effect of its own: an ignored SIGCHLD wakes its process, and can cut a long `write` short. The worker sees that in the registers, and repeats the task. After three in a row, the build is no longer watched.
 
 `TestAPythonProgramThatCatchesKeyboardInterruptIsHeld` was expected to fail, and passes. `TestAShellThatHidesAChildsDeathIsHeld` has three more cases, with no `sleep`.
 The case "a blocked signal" of `TestWhichProgramsMayHideAStop` now also asks for the signal: a program that only blocks it cannot be cut short by it.
-
-**What it costs a program.** A watched call fails with EINTR if a handler without `SA_RESTART` runs in the microseconds before the worker has taken it, as calls on FUSE do. Go's and bash's handlers restart. The filter leaves out `stat`, `getdents`, `fork` and `exec`, which dash would not try again.

@@ -84,7 +84,7 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 
 // teaches reports whether the worker has learned from an error how to run the task better.
 func teaches(err error) bool {
-	return errors.Is(err, errStartedAmiss) || errors.Is(err, errSharedEntry) && !errors.Is(err, workdir.ErrTooLarge)
+	return errors.Is(err, errDisturbed) || errors.Is(err, errSharedEntry) && !errors.Is(err, workdir.ErrTooLarge)
 }
 
 // produce fetches a task's inputs, and runs the program once. It gives a report with an error too.

@@ -62,23 +62,21 @@ func TestAPythonProgramThatCatchesKeyboardInterruptIsHeld(t *testing.T) {
 	}
 }
 
-// Bug 1086. The worker never hears of this signal.
-func TestAnInterruptFromOutsideCutsNoPythonProgramShort(t *testing.T) {
+// Bug 1086.
+func TestAPythonProgramThatIsInterruptedFromOutsideIsHeld(t *testing.T) {
 	t.Parallel()
 	meet := filepath.Join(t.TempDir(), "meet")
 	assert.Must(0, syscall.Mkfifo(meet, 0o600))
-	const text = `import os, sys
+	const text = `import os, sys, time
 try:
     with open(sys.argv[1], "w") as f: f.write(str(os.getpid()))
-    print(open(sys.argv[1]).read())
+    while True: time.sleep(0.1)
 except KeyboardInterrupt: pass`
 	go func() {
 		syscall.Kill(assert.Must(strconv.Atoi(string(assert.Must(os.ReadFile(meet))))), syscall.SIGINT)
-		os.WriteFile(meet, []byte("whole"), 0o600)
 	}()
-	p := allowing(t, cluster.Program{Command: []string{"python3", "-c", text, meet}, Dir: t.TempDir()})
-	if output, err := p.run(t.Context(), "p", frameOf("")); string(output) != "whole\n" {
-		t.Errorf("the output is %q: %v", output, err)
+	if !isHeld(t, cluster.Program{Command: []string{"python3", "-c", text, meet}, Dir: t.TempDir()}) {
+		t.Error("its success is not held")
 	}
 }
 

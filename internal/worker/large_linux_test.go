@@ -148,8 +148,10 @@ func above(t *testing.T, spec cluster.Program) cluster.Program {
 func TestWhatLiesAboveDirIsRealFiles(t *testing.T) {
 	t.Parallel()
 	for line, want := range map[string]string{
-		"find ../calib/gains -type f | xargs cat":             "gain\n",
-		"ls ${PWD%%/work/*}/work >&2; grep -rh gain ../calib": "gain\n", // as if scratch had been searched
+		"find ../calib/gains -type f | xargs cat":                    "gain\n",
+		"ls ${PWD%%/work/*}/work >&2; grep -rh gain ../calib":        "gain\n",           // as if scratch had been searched
+		"readlink ../calib; realpath --relative-to=. ../calib/gains": "../calib/gains\n", // bug 1521
+		"dd if=../../../far iflag=nofollow || true":                  "gain\n",
 		"grep -rh gain ..":                             "gain\ngain\n",
 		"stat -c %s $PWD/../../../far":                 "5\n",
 		"tar cS -C ../.. field | tar xO | head -c 3":   "map",
@@ -171,18 +173,22 @@ func TestAnOperatorWhoSearchesScratchHasNothingCopied(t *testing.T) {
 	t.Parallel()
 	meet := filepath.Join(t.TempDir(), "meet")
 	assert.Must(0, syscall.Mkfifo(meet, 0o600))
-	b := newBench(t, above(t, script("cat "+meet+"; readlink ../calib")), t.TempDir())
+	b := newBench(t, above(t, script("cat "+meet)), t.TempDir())
 	go func() {
-		for range 2 {
-			waiting := assert.Must(os.OpenFile(meet, os.O_WRONLY, 0))
+		for try := 1; ; try++ {
+			waiting, err := os.OpenFile(meet, os.O_WRONLY, 0)
+			if err != nil {
+				return
+			}
 			filepath.WalkDir(b.programs.scratch.dir, func(string, os.DirEntry, error) error { return nil })
 			os.Remove(meet)
 			syscall.Mkfifo(meet, 0o600)
+			fmt.Fprint(waiting, try)
 			waiting.Close()
 		}
 	}()
-	if got := b.shell(t, ""); got == "" {
-		t.Error("what only the operator has listed is no longer a link")
+	if tries := b.shell(t, ""); tries != "2" {
+		t.Errorf("the operator's second search was taken for the program's: it ran %s times", tries)
 	}
 }
 

@@ -53,9 +53,9 @@ type process struct {
 	gone    bool   // after stop: none of its family is left
 
 	// How it was started, and whether that has turned out to be wrong. See watched.go.
-	watched, deaf, unconfined bool
-	watcher                   *os.File
-	abandoned                 atomic.Bool
+	watched, unconfined bool
+	watcher             *os.File
+	abandoned           atomic.Bool
 
 	signalsBefore    uint64     // programs.signals when it started
 	verdict          sync.Mutex // guards the next two, and keeps its workspace while that is judged
@@ -97,8 +97,8 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 		cmd: cmd, family: family.New(), space: space, stdin: stdin, stdout: stdout, outlet: outlet,
 		heard: make(chan struct{}), exited: make(chan struct{}), build: in.last.Load(), signalsBefore: p.signals.Load(),
 	}
-	proc.watched, proc.unconfined = p.sandbox.CanWatch && !proc.build.unwatchable.Load(), in.spec.Unconfined
-	proc.deaf = proc.watched && !proc.build.interrupts.Load()
+	proc.watched, proc.unconfined = p.sandbox.CanWatch && proc.build.watchable(), in.spec.Unconfined
+	proc.family.Watched = proc.watched
 	if !in.spec.Mentions(cluster.OutputVariable) { // with a path, any process may be writing the output
 		log, _ := stderr.Stat()
 		null, _ := os.Stat(os.DevNull) // nil is the same as no file
@@ -112,7 +112,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 	}
 	proc.follow(stderr, hangUp, func() { stopped(proc) })
 	if proc.watched {
-		go watch.Serve(proc.watcher, proc.note)
+		go watch.Serve(cmd.Process.Pid, proc.watcher, proc.note)
 	}
 	return proc, nil
 }
@@ -121,7 +121,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 func (p *programs) launch(in *installation, proc *process) (err error) {
 	cmd, space := proc.cmd, proc.space
 	view := sandbox.Task{Scratch: p.scratch.dir, Own: append([]string{space.dir}, space.shown...), Tag: proc.family.Tag}
-	view.Deaf, view.Unconfined = proc.deaf, proc.unconfined
+	view.Unconfined = proc.unconfined
 	view.Extras.Lists = space.work.SetWatched(proc.watched)
 	cmd.Dir, err = space.work.Reset(space.workRoot())
 	view.Extras.Writes = space.work.NeedsNoteWrite()
@@ -145,7 +145,7 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 
 func (p *programs) launchInto(view sandbox.Task, proc *process) (err error) {
 	if proc.watched {
-		if proc.watcher, view.Watcher, err = sandbox.WatcherPair(); err != nil {
+		if view.Watcher, proc.watcher, err = os.Pipe(); err != nil {
 			return fmt.Errorf("%w: %w", errEnvironment, err)
 		}
 		defer view.Watcher.Close()

@@ -120,8 +120,9 @@ var errSharedEntry = &handBack{text: "its files may not have been its own"}
 // judge takes what a process's task ended with, and what its workspace shows. It returns the task's error.
 func (p *programs) judge(proc *process, err error) error {
 	if proc.abandoned.Load() {
-		return errStartedAmiss
+		return errDisturbed
 	}
+	proc.build.noteUndisturbed()
 	proc.verdict.Lock()
 	defer proc.verdict.Unlock()
 	if !proc.spaceClosed {

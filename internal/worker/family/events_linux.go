@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
@@ -13,40 +12,37 @@ import (
 // maxHandlers bounds what is remembered of a resident program that starts process after process.
 const maxHandlers = 1024
 
-// Note takes in what one of the processes is about to do.
+// Note takes in what one of the processes does, if the family is Watched.
 func (f *Family) Note(e watch.Event) {
+	if e.Kind == watch.Ends && e.Thread == f.first {
+		f.reapFirst()
+		return
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch e.Kind {
-	case watch.Begins:
-		f.follow(e.Thread)
+	case watch.Starts:
 		f.noteOutput(e.Thread)
-	case watch.Waits:
-		f.noteDeaths()
-		for _, child := range childrenOf(e.Thread) {
-			f.follow(child)
-		}
-		f.noteOutput(e.Thread)
+	case watch.Ends:
+		f.reap()
+		delete(f.aside, e.Thread)
+	case watch.Gets:
+		f.stopped = true
 	case watch.Catches:
-		if len(f.handlers) < maxHandlers && (e.Signal != syscall.SIGINT || !isBashThatCannotTrap(e.Thread)) {
+		if len(f.handlers) < maxHandlers {
 			f.handlers[handler{e.Thread, e.Signal}] = true
 		}
 	case watch.Uncatches:
-		f.follow(e.Thread) // it has no C library to say that it Begins
 		delete(f.handlers, handler{e.Thread, e.Signal})
 	}
 }
 
-// isBashThatCannotTrap recognises the handler for SIGINT that bash installs for an instant whenever it waits.
-// A shell that was started with a signal ignored lets no script catch it.
-func isBashThatCannotTrap(pid int) bool {
-	file, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid)) // in doubt, it is not
-	return strings.HasSuffix(file, "/bash") && statusOf(pid).ignored.has(syscall.SIGINT)
-}
+// Handles reports whether a process has a handler for a signal.
+func Handles(pid int, signal syscall.Signal) bool { return statusOf(pid).caught.has(signal) }
 
 // noteOutput looks where a process's standard output leads. The caller holds mu.
 func (f *Family) noteOutput(pid int) {
-	if _, followed := f.followed[pid]; !followed {
+	if pid == f.first {
 		return
 	}
 	if out, err := os.Stat(fmt.Sprintf("/proc/%d/fd/1", pid)); err == nil {

@@ -15,6 +15,10 @@ type Family struct {
 	// Tag is inherited by all of them, and by no other process. See Start.
 	Tag   uint64
 	first int
+	// Watched says that Note is told all that they do.
+	Watched   bool
+	reapFirst func()
+	reaped    chan struct{} // closed by reapFirst
 	// Sinks are files that are not the output. A process whose standard output is one of them cannot fail the task.
 	Sinks []os.FileInfo
 
@@ -23,9 +27,8 @@ type Family struct {
 	handlers map[handler]bool // those that they have had for a signal of preemption
 	outlived map[int]bool     // the orphans that the first process left running
 	aside    map[int]bool     // those whose standard output was one of Sinks when they were last seen
-	followed map[int]int      // the pidfds of those that have been seen, and not yet seen to end
 	failure  error
-	stopped  bool // one has died of a signal of preemption, or may have
+	stopped  bool // one has had a signal of preemption
 }
 
 type handler struct {
@@ -37,7 +40,6 @@ type handler struct {
 func (f *Family) MayHideAStop() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.noteDeaths()
 	return f.stopped || len(f.handlers) > 0
 }
 

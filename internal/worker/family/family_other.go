@@ -4,6 +4,7 @@ package family
 
 import (
 	"os/exec"
+	"syscall"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
@@ -32,4 +33,5 @@ func Sweep() {}
 // OpenFiles knows of none here.
 func (*Family) OpenFiles() []string { return nil }
 
-func (*Family) noteDeaths() {}
+// Handles cannot tell here.
+func Handles(int, syscall.Signal) bool { return false }

@@ -39,7 +39,7 @@ func New() *Family {
 	tag := min(ownLimit().Cur, 1<<62) - made.Add(1)
 	return &Family{
 		Tag: tag, handlers: map[handler]bool{},
-		outlived: map[int]bool{}, aside: map[int]bool{}, followed: map[int]int{},
+		outlived: map[int]bool{}, aside: map[int]bool{}, reaped: make(chan struct{}),
 	}
 }
 
@@ -59,13 +59,21 @@ func (f *Family) Start(cmd *exec.Cmd, tagsItself bool) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	f.first = cmd.Process.Pid
+	f.first, f.reapFirst = cmd.Process.Pid, sync.OnceFunc(func() { f.wait(cmd) })
 	families.Store(f, nil)
 	return nil
 }
 
 // Wait waits for the first process, and sets its ProcessState.
-func (f *Family) Wait(cmd *exec.Cmd) {
+func (f *Family) Wait(*exec.Cmd) {
+	if !f.Watched {
+		f.reapFirst()
+	}
+	<-f.reaped
+}
+
+func (f *Family) wait(cmd *exec.Cmd) {
+	defer close(f.reaped)
 	for unix.Waitid(unix.P_PID, f.first, nil, unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR {
 	}
 	f.mu.Lock()
@@ -93,9 +101,8 @@ func (f *Family) reap() (left []int) {
 		if pid == f.first || !f.has(pid) {
 			continue
 		}
-		var status syscall.WaitStatus
 		name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid)) // it is there until it is reaped
-		if reaped, _ := syscall.Wait4(pid, &status, syscall.WNOHANG, nil); reaped == pid {
+		if status, reaped := reapIfDead(pid); reaped {
 			noMatch := status.ExitStatus() == 1 && bytes.HasSuffix(name, []byte("grep\n")) // it filtered a log
 			if !noMatch && !f.aside[pid] {
 				f.noteEnd(pid, status)
@@ -105,6 +112,15 @@ func (f *Family) reap() (left []int) {
 		left = append(left, pid)
 	}
 	return left
+}
+
+// reapIfDead looks first, since to wait for a child that lives could take one of its stops from package watch.
+func reapIfDead(pid int) (status syscall.WaitStatus, _ bool) {
+	if !statusOf(pid).dead {
+		return 0, false
+	}
+	reaped, _ := syscall.Wait4(pid, &status, syscall.WNOHANG, nil)
+	return status, reaped == pid
 }
 
 // noteEnd judges an orphan's status. Wrappers often kill a helper as they exit, such as a monitor, which is no failure.
@@ -126,9 +142,7 @@ func (f *Family) Orphans() (left int, busy bool, failure error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	orphans := f.reap()
-	f.noteDeaths()
 	for _, pid := range orphans {
-		f.follow(pid)
 		f.noteOutput(pid)
 		s := statusOf(pid)
 		busy = busy || !s.asleep
@@ -142,7 +156,6 @@ func (f *Family) Orphans() (left int, busy bool, failure error) {
 // End leaves what remains of the family to Sweep, and reports whether nothing does. It is called after Wait.
 func (f *Family) End() (gone bool) {
 	left, _, _ := f.Orphans()
-	f.unfollow()
 	families.Delete(f)
 	return left == 0
 }
@@ -156,7 +169,7 @@ func Sweep() {
 	starting.Lock() // one may be a first process that is not listed yet
 	defer starting.Unlock()
 	for _, pid := range slices.DeleteFunc(strays, isAwaited) {
-		_, _ = syscall.Wait4(pid, nil, syscall.WNOHANG, nil) // nobody is left to tell
+		reapIfDead(pid) // nobody is left to tell
 	}
 }
 

@@ -27,8 +27,8 @@ func (m mask) has(signal syscall.Signal) bool { return m>>(signal-1)&1 == 1 }
 
 // A status is a part of /proc/PID/status.
 type status struct {
-	asleep           bool
-	pending, ignored mask
+	asleep, dead    bool
+	pending, caught mask
 }
 
 func statusOf(pid int) status {
@@ -42,19 +42,8 @@ func statusOf(pid int) status {
 		set, _ := strconv.ParseUint(field(name), 16, 64) // the kernel wrote it
 		return mask(set)
 	}
-	return status{strings.HasPrefix(field("State"), "S"), signals("ShdPnd"), signals("SigIgn")}
-}
-
-// zombieStatus is that of a process which has ended, and has not been reaped.
-func zombieStatus(pid int) (_ syscall.WaitStatus, known bool) {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)) // it may have been since
-	fields := strings.Fields(string(text[strings.LastIndexByte(string(text), ')')+1:]))
-	const exitCode = 52 - 3 // in proc(5), the third field is the first after the name
-	if len(fields) <= exitCode {
-		return 0, false
-	}
-	code, err := strconv.Atoi(fields[exitCode])
-	return syscall.WaitStatus(code), err == nil
+	is := func(state string) bool { return strings.HasPrefix(field("State"), state) }
+	return status{is("S"), is("Z"), signals("ShdPnd"), signals("SigCgt")}
 }
 
 func childrenOf(pid int) (children []int) {

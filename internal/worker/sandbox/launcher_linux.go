@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,7 +17,7 @@ import (
 
 // A launcher's arguments are:
 //
-//	launcherName KIND 'TAG HOLDER WATCHER LISTS WRITES DEAF' DIR SCRATCH OWN... -- HIDDEN... -- PATH [ARGV...]
+//	launcherName KIND 'TAG HOLDER WATCHER LISTS WRITES' DIR SCRATCH OWN... -- HIDDEN... -- PATH [ARGV...]
 const launcherName = "butterfly-sandbox"
 
 // cannotRun is the status with which a shell says the same.
@@ -34,7 +33,7 @@ func init() {
 	hidden, command := cutAtDashes(rest)
 	t := Task{Dir: os.Args[3], Scratch: os.Args[4], Own: own}
 	// Confine wrote it.
-	_, _ = fmt.Sscan(os.Args[2], &t.Tag, &t.holder, &t.watcher, &t.Extras.Lists, &t.Extras.Writes, &t.Deaf)
+	_, _ = fmt.Sscan(os.Args[2], &t.Tag, &t.holder, &t.watcher, &t.Extras.Lists, &t.Extras.Writes)
 	if err := launch(Kind(os.Args[1]), t, hidden, command[0], command[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(cannotRun)
@@ -56,9 +55,6 @@ func launch(kind Kind, t Task, hidden []string, path string, argv []string) erro
 		if err := shutIn(kind, t, hidden); err != nil {
 			return err
 		}
-	}
-	if t.Deaf {
-		signal.Ignore(os.Interrupt)
 	}
 	if t.watcher != 0 {
 		if err := watch.Submit(t.watcher, t.Extras); err != nil {

@@ -50,11 +50,9 @@ type Task struct {
 	Tag uint64
 	// Unconfined says that nothing is hidden from the program.
 	Unconfined bool
-	// Watcher, if set, is the socket through which the program submits to package watch.
+	// Watcher, if set, is the gate at which the program submits to package watch.
 	Watcher *os.File
 	Extras  watch.Extras
-	// Deaf has the program start with SIGINT ignored.
-	Deaf bool
 
 	holder, watcher int // the launcher's descriptors for Hold's socket and for Watcher, or 0
 }

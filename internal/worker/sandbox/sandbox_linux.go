@@ -29,34 +29,23 @@ func New(secrets ...string) (*Sandbox, error) {
 
 // canWatch makes one trial, in which a launcher inspects a path.
 var canWatch = sync.OnceValue(func() (can bool) {
-	var system unix.Utsname
-	var major, minor int
-	_ = unix.Uname(&system) // it cannot fail
-	_, _ = fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor)
-	if major < 5 || major == 5 && minor < 9 { // it would never say that the last process has gone
-		return false
-	}
-	ours, theirs, err := WatcherPair()
+	theirs, gate, err := os.Pipe()
 	if err != nil {
 		return false
 	}
-	var watcher sync.WaitGroup
-	watcher.Go(func() { watch.Serve(ours, func(e watch.Event) { can = can || e.Kind == watch.Inspects }) })
+	defer theirs.Close()
+	defer gate.Close()
 	trial := &exec.Cmd{}
-	(&Sandbox{Kind: None}).Confine(trial, Task{Watcher: theirs})
-	err = errors.Join(trial.Run(), theirs.Close())
-	watcher.Wait()
+	if (&Sandbox{Kind: None}).Confine(trial, Task{Watcher: theirs}); trial.Start() != nil {
+		return false
+	}
+	watch.Serve(trial.Process.Pid, gate, func(e watch.Event) {
+		if can = can || e.Kind == watch.Inspects; e.Kind == watch.Ends && e.Thread == trial.Process.Pid {
+			err = trial.Wait()
+		}
+	})
 	return can && err == nil
 })
-
-// WatcherPair makes a socket for watch.Serve, and one for Task.Watcher.
-func WatcherPair() (ours, theirs *os.File, _ error) {
-	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, nil, err
-	}
-	return os.NewFile(uintptr(ends[0]), "watcher"), os.NewFile(uintptr(ends[1]), "watcher"), nil
-}
 
 func newOf(kinds []Kind, secrets []string) (_ *Sandbox, err error) {
 	// What the worker has inherited, from a batch system for one, is not for its programs.
@@ -115,7 +104,7 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) {
 	if kind == Namespaces && t.Dir == "" && s.wouldPinData() { // with a Dir, CanOverlay has just asked
 		kind = Landlock
 	}
-	settings := fmt.Sprint(t.Tag, t.holder, t.watcher, t.Extras.Lists, t.Extras.Writes, t.Deaf)
+	settings := fmt.Sprint(t.Tag, t.holder, t.watcher, t.Extras.Lists, t.Extras.Writes)
 	launcher := []string{launcherName, string(kind), settings, t.Dir, t.Scratch}
 	cmd.Args = slices.Concat(launcher, t.Own, []string{"--"}, existing(s.hidden), []string{"--", cmd.Path}, cmd.Args)
 	cmd.Path = "/proc/self/exe"

@@ -40,6 +40,3 @@ func (*Overlay) Forget() error { return nil }
 
 // Close does nothing here.
 func (*Overlay) Close() {}
-
-// WatcherPair cannot be made here.
-func WatcherPair() (_, _ *os.File, _ error) { return nil, nil, errors.ErrUnsupported }

@@ -7,5 +7,10 @@ const (
 	sysLstat        = unix.SYS_LSTAT
 	sysOpen         = unix.SYS_OPEN
 	sysCreat        = unix.SYS_CREAT
+	sysReadlink     = unix.SYS_READLINK
 	foreignStart    = 243 // set_thread_area, with which every 32-bit program begins
 )
+
+func lastCall(r *unix.PtraceRegs) (number, thirdArgument, result uint64) {
+	return r.Orig_rax, r.Rdx, r.Rax
+}

@@ -3,7 +3,13 @@ package watch
 import "golang.org/x/sys/unix"
 
 const (
-	ownArchitecture             = unix.AUDIT_ARCH_AARCH64
-	sysLstat, sysOpen, sysCreat = 1 << 20, 1 << 21, 1 << 22 // there are no such calls
-	foreignStart                = 0xf0005                   // set_tls, with which every 32-bit program begins
+	ownArchitecture = unix.AUDIT_ARCH_AARCH64
+	foreignStart    = 0xf0005 // set_tls, with which every 32-bit program begins
 )
+
+// There are no such calls.
+const sysLstat, sysReadlink, sysOpen, sysCreat = 1 << 20, 1 << 21, 1 << 22, 1 << 23
+
+func lastCall(r *unix.PtraceRegs) (number, thirdArgument, result uint64) {
+	return r.Regs[8], r.Regs[2], r.Regs[0]
+}

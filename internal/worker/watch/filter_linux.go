@@ -3,6 +3,7 @@
 package watch
 
 import (
+	"os"
 	"syscall"
 	"unsafe"
 
@@ -18,7 +19,7 @@ const numberAt, architectureAt, argumentsAt = 0, 4, 16
 type check = []unix.SockFilter
 
 var (
-	tell  = unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_USER_NOTIF}
+	tell  = unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_TRACE}
 	allow = unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW}
 )
 
@@ -31,8 +32,8 @@ func when(comparison uint16, value uint32, then ...unix.SockFilter) check {
 	return append(check{{Code: unix.BPF_JMP | comparison, K: value, Jf: uint8(len(then))}}, then...)
 }
 
-func ifSignal(argument uint32, signals ...syscall.Signal) check {
-	c := check{load(argumentsAt + 8*argument)}
+func ifSignal(signals ...syscall.Signal) check {
+	c := check{load(argumentsAt)}
 	for _, s := range signals {
 		c = append(c, when(unix.BPF_JEQ, uint32(s), tell)...)
 	}
@@ -44,14 +45,13 @@ func ifFlag(argument, flags uint32) check {
 	return append(c, allow)
 }
 
-// filter names the calls that notice.event knows.
-//
-// A call that is waiting for the worker fails with EINTR if a handler without SA_RESTART runs meanwhile.
-// So unless it must, it names none that a shell makes while its children run and would not try again.
+// filter names the calls that callOf knows.
 func filter(extras Extras) check {
 	var preemption []syscall.Signal
 	for _, s := range preempt.Signals {
-		preemption = append(preemption, s.(syscall.Signal))
+		if s != unix.SIGINT { // every shell and every Python script has a handler for it
+			preemption = append(preemption, s.(syscall.Signal))
+		}
 	}
 	own := check{load(numberAt)}
 	add := func(c check, calls ...uint32) {
@@ -59,18 +59,19 @@ func filter(extras Extras) check {
 			own = append(own, when(unix.BPF_JEQ, call, c...)...)
 		}
 	}
-	add(check{tell}, unix.SYS_SET_TID_ADDRESS, unix.SYS_WAIT4, unix.SYS_WAITID, sysLstat)
+	add(check{tell}, sysLstat, sysReadlink, unix.SYS_READLINKAT, unix.SYS_PTRACE)
 	add(check{tell}, unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_SIGNALFD4, unix.SYS_RT_SIGPENDING)
-	add(ifSignal(0, preemption...), unix.SYS_RT_SIGACTION)
-	add(ifSignal(1, unix.SIGINT), unix.SYS_KILL, unix.SYS_TKILL, unix.SYS_PIDFD_SEND_SIGNAL)
-	add(ifSignal(2, unix.SIGINT), unix.SYS_TGKILL)
+	add(ifSignal(preemption...), unix.SYS_RT_SIGACTION)
 	add(ifFlag(2, unix.AT_SYMLINK_NOFOLLOW), unix.SYS_STATX)
 	add(ifFlag(3, unix.AT_SYMLINK_NOFOLLOW), unix.SYS_NEWFSTATAT)
+	add(ifFlag(0, unix.CLONE_UNTRACED), unix.SYS_CLONE)
+	opening := uint32(unix.O_NOFOLLOW)
 	if extras.Writes {
-		add(ifFlag(2, unix.O_WRONLY|unix.O_RDWR), unix.SYS_OPENAT)
-		add(ifFlag(1, unix.O_WRONLY|unix.O_RDWR), sysOpen)
+		opening |= writing
 		add(check{tell}, sysCreat)
 	}
+	add(ifFlag(2, opening), unix.SYS_OPENAT)
+	add(ifFlag(1, opening), sysOpen)
 	if extras.Lists {
 		add(check{tell}, unix.SYS_GETDENTS64)
 	}
@@ -80,26 +81,29 @@ func filter(extras Extras) check {
 	return append(all, allow)
 }
 
-// Submit puts the calling thread, and all that it starts or becomes, under the watch of whoever has a socket's other
-// end. It takes CAP_SYS_ADMIN, or else gives up the gain of privileges by setuid programs.
-func Submit(socket int, extras Extras) error {
-	listener, err := install(extras)
+// Submit puts the calling thread, and all that it starts or becomes, under the watch of the Serve that has a gate's
+// other end. It takes CAP_SYS_ADMIN, or else gives up the gain of privileges by setuid programs.
+func Submit(gate int, extras Extras) error {
+	file := os.NewFile(uintptr(gate), "gate")
+	defer file.Close()
+	if _, err := file.Read([]byte{0}); err != nil {
+		return err
+	}
+	err := install(extras)
 	if err == unix.EACCES && unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == nil {
-		listener, err = install(extras)
+		err = install(extras)
 	}
 	if err != 0 {
 		return err
 	}
-	unix.CloseOnExec(socket) // as the listener is
-	return unix.Sendmsg(socket, []byte{0}, unix.UnixRights(int(listener)), nil, 0)
+	return nil
 }
 
-func install(extras Extras) (listener uintptr, err syscall.Errno) {
+func install(extras Extras) syscall.Errno {
 	code := filter(extras)
 	program := unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]}
-	// Without the second, Linux before 5.16 would slow the program down to guard it against its own speculation.
-	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
-	listener, _, err = unix.Syscall(unix.SYS_SECCOMP,
-		unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
-	return listener, err
+	// Without the flag, Linux before 5.16 would slow the program down to guard it against its own speculation.
+	_, _, err := unix.Syscall(unix.SYS_SECCOMP,
+		unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, uintptr(unsafe.Pointer(&program)))
+	return err
 }

@@ -11,4 +11,4 @@ import (
 func Submit(int, Extras) error { return errors.ErrUnsupported }
 
 // Serve has nothing to tell here.
-func Serve(*os.File, func(Event)) {}
+func Serve(int, *os.File, func(Event)) {}

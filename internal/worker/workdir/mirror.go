@@ -273,6 +273,9 @@ func (d *Dir) make(e *entry) error {
 // link makes an entry a link to its source, or the same link as that is.
 func (d *Dir) link(e *entry) error {
 	place, text := d.place(e.source), linkText(e.source)
+	if e.likeness == linked && len(text) > len(e.source) && isSystemEntry(d.small.entryOf(filepath.Dir(e.source))) {
+		text = "" // a long link takes a block, and nobody has asked for this one
+	}
 	if e.feigned = text == ""; e.feigned || d.leadsToAGap(e.source, text) {
 		text = e.source
 	}

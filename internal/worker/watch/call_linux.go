@@ -1,0 +1,136 @@
+//go:build amd64 || arm64
+
+package watch
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/halcyon-daq/butterfly/internal/preempt"
+)
+
+const writing = unix.O_WRONLY | unix.O_RDWR
+
+// A call is the kernel's struct ptrace_syscall_info, and whose it is.
+type call struct {
+	_, architecture uint32
+	_, _, number    uint64
+	arguments       [6]uint64
+
+	thread int
+}
+
+// callOf reads the call at which the filter has stopped a thread. The event has no Kind if that is of no interest.
+func callOf(thread int) Event {
+	n, e := call{thread: thread}, Event{Kind: Unobservable, Thread: thread}
+	_, _, failure := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_GET_SYSCALL_INFO,
+		uintptr(thread), unsafe.Offsetof(n.thread), uintptr(unsafe.Pointer(&n)), 0, 0)
+	if failure == unix.ESRCH {
+		return Event{}
+	} else if n.architecture != ownArchitecture {
+		return e
+	}
+	var err error
+	switch n.number {
+	case unix.SYS_CLONE: // as LeakSanitizer starts its debugger
+	case unix.SYS_PTRACE:
+		if n.isForABacktrace() {
+			return Event{}
+		}
+	case unix.SYS_RT_SIGACTION:
+		e.Signal = syscall.Signal(uint32(n.arguments[0]))
+		e.Kind, err = n.action(n.arguments[1])
+	case unix.SYS_RT_SIGPENDING:
+		e.Kind = Catches
+	case unix.SYS_RT_SIGTIMEDWAIT:
+		e.Kind, err = n.awaited(n.arguments[0])
+	case unix.SYS_SIGNALFD4:
+		e.Kind, err = n.awaited(n.arguments[1])
+	case unix.SYS_GETDENTS64:
+		e.Kind, e.Path = Lists, "/proc/"+strconv.Itoa(e.Thread)+"/fd/"+strconv.Itoa(int(int32(n.arguments[0])))
+	default:
+		e.Kind, e.Path, err = n.aboutPath()
+	}
+	// With either of these two, the call comes to nothing.
+	if err != nil && !errors.Is(err, unix.EFAULT) && !errors.Is(err, unix.ESRCH) {
+		e.Kind = Unobservable
+	}
+	return e
+}
+
+// isForABacktrace recognises the gdb that ROOT attaches to itself when it has crashed. That is left to fail.
+func (n *call) isForABacktrace() bool {
+	file, _ := os.Readlink("/proc/" + strconv.Itoa(n.thread) + "/exe") // in doubt, it is not
+	return filepath.Base(file) == "gdb"
+}
+
+// read gives some of the thread's memory, and zeros beyond the end of what is mapped.
+func (n *call) read(address uint64, into []byte) error {
+	local := []unix.Iovec{{Base: &into[0], Len: uint64(len(into))}}
+	_, err := unix.ProcessVMReadv(n.thread, local, []unix.RemoteIovec{{Base: uintptr(address), Len: len(into)}}, 0)
+	return err
+}
+
+// action reads a struct sigaction.
+func (n *call) action(address uint64) (Kind, error) {
+	const ignore = 1 // SIG_IGN, which is above SIG_DFL and below every handler
+	var action [32]byte
+	if address == 0 {
+		return 0, nil // it only asks
+	} else if err := n.read(address, action[:]); err != nil {
+		return 0, err
+	}
+	switch {
+	case binary.NativeEndian.Uint64(action[:]) > ignore:
+		return Catches, nil
+	case action == [32]byte{}: // a C library always sets a flag
+		return Uncatches, nil
+	}
+	return 0, nil
+}
+
+// awaited reads a set of signals that the thread takes without a handler.
+func (n *call) awaited(address uint64) (Kind, error) {
+	var set [8]byte
+	err := n.read(address, set[:])
+	has := func(s os.Signal) bool { return binary.NativeEndian.Uint64(set[:])>>(s.(syscall.Signal)-1)&1 == 1 }
+	if slices.ContainsFunc(preempt.Signals, has) {
+		return Catches, nil
+	}
+	return 0, err
+}
+
+// aboutPath reads a call that takes a path, which may be relative to one of the thread's descriptors.
+func (n *call) aboutPath() (Kind, string, error) {
+	kind, dir, rest := Inspects, int32(n.arguments[0]), n.arguments[1:]
+	switch n.number {
+	case sysLstat, sysReadlink, sysOpen, sysCreat:
+		dir, rest = unix.AT_FDCWD, n.arguments[:]
+	}
+	opens := n.number == sysOpen || n.number == unix.SYS_OPENAT
+	if n.number == sysCreat || opens && rest[1]&writing != 0 {
+		kind = Writes
+	}
+	var memory [unix.PathMax]byte
+	err := n.read(rest[0], memory[:])
+	path, _, _ := bytes.Cut(memory[:], []byte{0})
+	start := "fd/" + strconv.Itoa(int(dir))
+	switch {
+	case len(path) == 0:
+		return 0, "", err
+	case path[0] == '/':
+		start = "root"
+	case dir == unix.AT_FDCWD:
+		start = "cwd"
+	}
+	return kind, "/proc/" + strconv.Itoa(n.thread) + "/" + start + "/" + string(path), nil
+}

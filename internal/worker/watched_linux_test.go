@@ -1,0 +1,45 @@
+package worker
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+func python(lines ...string) cluster.Program {
+	text := "import ctypes, os, signal, subprocess, time\n" + strings.Join(lines, "\n")
+	return cluster.Program{Command: []string{"python3", "-c", text}}
+}
+
+// Bug 1520.
+func TestAProgramWorksAsIfItWereNotWatched(t *testing.T) {
+	t.Parallel()
+	for name, spec := range map[string]cluster.Program{
+		"with a fast timer": python(
+			"signal.signal(signal.SIGALRM, lambda *_: 0); signal.setitimer(0, 0.001, 0.001)",
+			"for _ in range(5000): os.lstat('/'); signal.signal(signal.SIGTERM, signal.SIG_DFL)",
+			"signal.setitimer(0, 0); print('right')"),
+		"a shell whose children end": script(
+			`for i in $(seq 100); do sleep 0.01 & [ -L /proc/self ] || exit; done; wait; echo right`),
+		"a child ends during one long write": python(
+			"reader = subprocess.Popen('sleep 0.4; wc -c >&2', shell=True, stdin=subprocess.PIPE)",
+			"brief = subprocess.Popen(['sleep', '0.2'])",
+			"if os.write(reader.stdin.fileno(), bytes(1 << 20)) == 1 << 20: print('right')"),
+		"a stopped child stays so": script(
+			`sleep 0.1 & kill -STOP $!; sleep 0.5; grep -qi 'State:.t' /proc/$!/status && echo right
+			kill -CONT $!; wait`),
+		"under a debugger": python(
+			"if os.fork() == 0: os._exit(ctypes.CDLL(None).ptrace(0, 0, 0, 0) != 0)",
+			"if os.wait()[1] == 0: print('right')"),
+		"it interrupts a helper": script("timeout -s INT 0.1 sleep 60; echo right"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			spec.Dir = t.TempDir()
+			if output, err := allowing(t, spec).run(t.Context(), "p", frameOf("")); string(output) != "right\n" {
+				t.Errorf("the output is %q: %v", output, err)
+			}
+		})
+	}
+}
