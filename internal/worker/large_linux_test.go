@@ -149,7 +149,7 @@ func TestWhatLiesAboveDirIsRealFiles(t *testing.T) {
 	t.Parallel()
 	for line, want := range map[string]string{
 		"find ../calib/gains -type f | xargs cat":                    "gain\n",
-		"ls ${PWD%%/work/*}/work >&2; grep -rh gain ../calib":        "gain\n",           // as if scratch had been searched
+		"ls ${PWD%%/work/*}/work >&2; grep -rh gain ../calib":        "gain\n",           // as du would
 		"readlink ../calib; realpath --relative-to=. ../calib/gains": "../calib/gains\n", // bug 1521
 		"dd if=../../../far iflag=nofollow || true":                  "gain\n",
 		"grep -rh gain ..":                             "gain\ngain\n",

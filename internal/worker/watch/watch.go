@@ -15,7 +15,7 @@ const (
 	Starts       Kind = iota + 1 // it has started a process, or become another program
 	Ends                         // it has ended, and its parent does not know yet
 	Gets                         // it gets Signal
-	Catches                      // it installs a handler for Signal, if that is not SIGINT, or asks whether one has come
+	Catches                      // it installs a handler for Signal (never SIGINT), or asks whether one has come
 	Uncatches                    // preempt.Uncatch removes the handler for Signal that Go's runtime has installed
 	WritesShort                  // Signal has cut a write short. In a traced process, even an ignored one does
 	Inspects                     // it asks what is at Path, and will not follow a link there
