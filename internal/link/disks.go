@@ -69,7 +69,7 @@ func (q *Queue[T]) appetite() (bytes int64) {
 		bytes += max(int64(d.Rate*lasts.Seconds()), leastForADisk)
 	}
 	if q.Network != (Network{}) {
-		bytes = min(bytes, max(int64((q.intake+q.Network.Spare)*lasts.Seconds()), leastForADisk))
+		bytes = min(bytes, max(int64((q.intake+q.Network.Spare)*lasts.Seconds()), minWindow))
 	}
 	return cmp.Or(bytes, math.MaxInt32*frame.MiB)
 }
