@@ -15,4 +15,8 @@ We did not wait for the last acknowledgement, which the peer may delay by 40 ms.
 
 Two of those seeds are kept as lab/sim/testdata/small_frames_*.json.
 
+**A second cause.** Of 80 further such seeds, one still refused frames, and two had a late result. A trace showed idle stores that waited 20 s for credit, even for the buffer's oldest frame.
+A store with a full network could always want 2 MiB, which with small frames is the site's whole window. Its copies had begun, and so came first. That floor is now the least window.
+Of the four seeds that still failed, three then passed, and one is kept as a_full_store_holds_the_window.json. In two that had passed, the latest result went from 48 and 38 s to 32 and 29.
+
 **What failed.** We let backfill have no more of the window than a worker's read moves in 0.3 s, and then all ranks that are not urgent. In three seeds the latest result went from 48, 38 and 73 s to 53, 38 and 75, and then to 42, 66 and 77.
