@@ -121,3 +121,7 @@ The refusals end: in `TestTheRefusalsOfAFullBufferOnBusyDisksEnd` the last comes
 
 So none gains anything that five seeds can show. The first did end what a trace had shown, eight frames in a row at one store. What remains in the traces is the split that begins at the return, before any store can say that it is busy.
 When it ends, the sites have different frames half finished, and the copies that were called off are already at the disks.
+
+## The end
+
+[A wait that follows the sites' pace](bug-304-a-full-buffer-drains-late.md#a-wait-that-follows-the-sites-pace) mended it. All twenty seeds of `TestAFullBufferOnBusyDisks` and all thirty of `TestSlowDisks` pass.

@@ -1,6 +1,6 @@
 # Bug 304: a full buffer drained too slowly after a cut
 
-**It is mended in part.** A buffer that is full when the sites return, behind one link of 1.2 times its rate, can still refuse a frame or two from 8 to 20 s later. Each has its loss record.
+**It is mended,** in the end by [a wait that follows the sites' pace](#a-wait-that-follows-the-sites-pace). The sections are in the order of the work.
 
 **How it showed.** An independent review found it. Four random schedules refused a frame after the sites had been able to take frames for eight seconds.
 
@@ -60,3 +60,31 @@ With the new scheduler, a trace of 1615 showed a frame refused 2 ms before its r
 | **Wait four seconds more, if over half of the whole queue's room was freed in the first four** | Chosen. A buffer that is not keeping up answers as soon as before, and so does one that is given `?wait=` |
 
 Five seeds of 1615 refused 78 frames before, one of them late, and 71 after, none late. That is too few to call it mended, so its expected failures stay.
+
+## A wait that follows the sites' pace
+
+Every earlier mend moved a fixed limit, and a queue that an outage has pushed to a fixed limit overruns it by chance, wherever it lies. What a refusal should show is that the sites are too slow.
+So a frame now waits until they have fallen four seconds behind the detector *since it came* (`custody.WaitLeft`). That is 4 s if they do next to nothing, 8 s at half the pace, and never while they keep pace.
+A frame's first copy counts as half of its bytes, since on slow disks the sites work at full speed for seconds before any room comes. That is what ended bug 301.
+
+That was not enough. Four seconds of one stream are too little evidence on a link that breaks connections, so the sites must also have lost twelve seconds in all since they last kept pace or were away.
+And the bound on a sender's wait took the burst after a pause for the detector's rate. Each row includes those above, and gives the seeds with a late refusal.
+
+| | `TestAFullBufferOnBusyDisks` | 1615 | 1679 | 5505 |
+|---|---|---|---|---|
+| Before | 4 or 5 of 5, with 74 to 76 refused | some | some | 1 of 30 |
+| The frame's own wait | 0 of 20; 47 refused in those five | 1 of 40 | 3 of 40 | 0 of 5 |
+| Twelve seconds in all | 0 of 40; 46 | 2 of 40 | 0 of 40 | 0 of 40 |
+| A burst is no rate | not counted | 4 of 80 | 1 of 40 | not played |
+| A frame that comes before those twelve are lost gets twelve of its own, and a pause is not counted | 0 of 20; 46 | 0 of 60 | 0 of 40 | not counted |
+
+The figures for before are the earlier ones of this journal. The refusals that remain fall in the outage, or in its first eight seconds after.
+
+**Cost.** In a mild overload that has filled the buffer, frames wait longer before some are refused: 16 s at three quarters of the pace. The wait ends at 30 s, or at three quarters of the buffer's own
+length, since a detector that gives up leaves no record of a refusal. A queue that stands at one of those limits can still overrun it by chance, but only minutes of a mild overload bring it there.
+
+**Seen and left.** A split begins the moment that the sites return, since every frame is then late, and on slow disks it delays the first room by some seconds. Counting lateness from the return would cost
+two seconds of the second link wherever links are the limit. With this wait it loses no frame, so it was not tried.
+
+**Tests.** The expected failures of both bugs are now ordinary tests, and `TestTheRefusalsOfAFullBufferOnBusyDisksEnd` has lost its allowance of 45 s. In `TestAFrameWaitsLongerOnlyWhileTheBufferKeepsUp`,
+the case of a lone large frame that was refused after four seconds became one of a frame with more behind it, since the lone one is now taken.

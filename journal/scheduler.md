@@ -21,7 +21,7 @@ A Step looks at the frames that have changed, and ten times a second at those un
 | Two outages in turn, with little to spare | passes; catch-up 1.2 | **Failed** on attempts ([bug 971](bug-971-a-needless-redo.md)); 2.55. That was on six cores, before trial 15 |
 | Lines of `custody` and `link` | under 2,162 | **2,394** |
 
-Bugs 301, 303 and 304 are open too. [The second round](#a-second-round) has the latest plays.
+[A wait that follows the sites' pace](bug-304-a-full-buffer-drains-late.md#a-wait-that-follows-the-sites-pace) has since mended bugs 301 and 304. [The second round](#a-second-round) has the latest plays.
 
 ## Where the first round ended
 

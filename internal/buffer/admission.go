@@ -24,7 +24,6 @@ func maxFrames(capacity int64) int { return int(min(max(capacity/(4*frame.KiB), 
 type admission struct {
 	placed int           // uploads that have room, and so count as frames
 	queue  list.List     // of *waiter, in order of arrival
-	wanted int64         // the bytes of those
 	spare  chan struct{} // closed when spare frames are to look for room again; nil if none waits
 }
 
@@ -42,7 +41,7 @@ func (b *buffer) asNewcomer(f func()) {
 type waiter struct {
 	upload  *upload
 	size    int64
-	freed   int64 // what custody had freed when it came
+	wait    *custody.Wait
 	granted chan struct{}
 }
 
@@ -82,8 +81,7 @@ func (b *buffer) reserve(ctx context.Context, u *upload, size int64) error {
 	var queued *list.Element
 	var patience time.Duration
 	b.asNewcomer(func() {
-		w.freed, queued = b.custody.Freed(), b.admission.queue.PushBack(w)
-		b.admission.wanted += size
+		w.wait, queued = b.custody.BeginWait(time.Now(), size), b.admission.queue.PushBack(w)
 		patience = max(u.wait, b.custody.Patience(time.Now()))
 		b.offerRoom()
 	})
@@ -91,8 +89,8 @@ func (b *buffer) reserve(ctx context.Context, u *upload, size int64) error {
 		patience = min(patience, elsewhereWait)
 	}
 	clock.SleepUntil(ctx, w.granted, patience)
-	if !clock.Signalled(w.granted) && u.wait == 0 && !u.elsewhere && b.keepsUp(w) {
-		clock.SleepUntil(ctx, w.granted, patience)
+	if u.wait == 0 && !u.elsewhere && patience > 0 {
+		b.waitOn(ctx, w)
 	}
 	if !clock.Signalled(w.granted) {
 		b.asNewcomer(func() { b.lastTry(queued) })
@@ -103,11 +101,17 @@ func (b *buffer) reserve(ctx context.Context, u *upload, size int64) error {
 	return nil
 }
 
-// keepsUp reports whether the whole queue would get its room in twice the time that an upload has waited.
-// Room comes in lumps, so that upload has then only been unlucky, and is worth as long again.
-func (b *buffer) keepsUp(w *waiter) (does bool) {
-	b.asNewcomer(func() { does = 2*(b.custody.Freed()-w.freed) > b.admission.wanted })
-	return does
+// waitOn keeps an upload in the queue for as long as the sites keep pace with the detector.
+func (b *buffer) waitOn(ctx context.Context, w *waiter) {
+	const soon, lookEvery = 100 * time.Millisecond, time.Second
+	for !clock.Signalled(w.granted) && ctx.Err() == nil {
+		var left time.Duration
+		b.asNewcomer(func() { left = b.custody.WaitLeft(time.Now(), w.wait) })
+		if left < soon {
+			return
+		}
+		clock.SleepUntil(ctx, w.granted, min(left, lookEvery))
+	}
 }
 
 // lastTry ends a wait. The upload takes whatever room there is, whoever is before it. The caller holds mu.
@@ -116,7 +120,7 @@ func (b *buffer) lastTry(queued *list.Element) {
 		if !b.grant(w) {
 			b.custody.NoteRefusal(w.size)
 		}
-		b.dequeue(queued)
+		b.admission.queue.Remove(queued)
 		b.offerRoom() // to those that waited behind it
 	}
 }
@@ -150,7 +154,7 @@ func (b *buffer) offerRoom() {
 		if !b.grant(front.Value.(*waiter)) {
 			return
 		}
-		b.dequeue(front)
+		b.admission.queue.Remove(front)
 	}
 	if b.admission.spare != nil {
 		close(b.admission.spare)
@@ -165,10 +169,6 @@ func (b *buffer) grant(w *waiter) bool {
 	b.place(w.upload, w.size)
 	close(w.granted)
 	return true
-}
-
-func (b *buffer) dequeue(queued *list.Element) {
-	b.admission.wanted -= b.admission.queue.Remove(queued).(*waiter).size
 }
 
 func (b *buffer) place(u *upload, size int64) {

@@ -117,26 +117,32 @@ func TestASmallFrameOvertakesALargeOneOnlyAtItsLastTry(t *testing.T) {
 	})
 }
 
-// Bug 304. The buffer frees a frame of 10 bytes every 1.1 s.
+// Bugs 301 and 304. The buffer frees a frame of 10 bytes every 1.1 s.
 func TestAFrameWaitsLongerOnlyWhileTheBufferKeepsUp(t *testing.T) {
 	for _, c := range []struct {
-		size           int64
+		size, behind   int64 // its own bytes, and those that come just after it
 		wait, answered time.Duration
 		want           error
 	}{
-		{50, 0, 5500 * time.Millisecond, nil},
-		{70, 0, custody.RoomWait, errNoRoom},
-		{50, custody.RoomWait, custody.RoomWait, errNoRoom},
+		{50, 0, 0, 5500 * time.Millisecond, nil},
+		{50, 30, 0, custody.RoomWait, errNoRoom},
+		{50, 0, custody.RoomWait, custody.RoomWait, errNoRoom},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			b, began := lonelyBuffer(100), time.Now()
 			for n := range uint32(10) {
 				b.custody.Recover(began, frame.Copy{Key: frame.Key{N: n}, Size: 10})
 				time.AfterFunc(time.Duration(n+1)*1100*time.Millisecond, func() {
-					b.tell(func(c *custody.Custody) { c.Discard(func(f frame.Copy) bool { return f.Key.N == n }) })
+					b.tell(func(c *custody.Custody) {
+						c.Read(time.Now(), frame.Key{}, 0, nil)
+						c.Discard(func(f frame.Copy) bool { return f.Key.N == n })
+					})
 				})
 			}
 			b.custody.Read(began, frame.Key{}, 0, nil)
+			time.AfterFunc(time.Second, func() {
+				b.tell(func(k *custody.Custody) { k.BeginWait(time.Now(), c.behind) })
+			})
 			err := b.admit(t.Context(), &upload{size: c.size, wait: c.wait})
 			if !errors.Is(err, c.want) || time.Since(began) != c.answered {
 				t.Errorf("%+v: after %v: %v", c, time.Since(began), err)

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
-	"strings"
 	"testing"
 	"time"
 
@@ -131,7 +129,7 @@ func TestSlowConnections(t *testing.T) {
 	}
 }
 
-// TestFullBuffersAtTheEdge is expected to fail: see journal/bug-304-a-full-buffer-drains-late.md. Some of its seeds refuse a frame late.
+// Bug 304: behind a link with a fifth to spare, some seeds of these schedules refused a frame late.
 func TestFullBuffersAtTheEdge(t *testing.T) {
 	needs(t, full, takesAMinute)
 	t.Parallel()
@@ -141,14 +139,8 @@ func TestFullBuffersAtTheEdge(t *testing.T) {
 			var s Setup
 			must(json.Unmarshal(value(os.ReadFile(path)), &s))
 			for range 40 {
-				switch o := value(simulator.Run(s)); {
-				case o.Violation == nil:
-					s.Seed++
-				case o.Violation.Promise == 6 && strings.Contains(o.Violation.What, "is refused"):
-					t.Skipf("expected to fail, with seed %d: %v", s.Seed, o.Violation)
-				default:
-					t.Fatalf("seed %d: %v", s.Seed, o.Violation)
-				}
+				play(t, s)
+				s.Seed++
 			}
 		})
 	}
@@ -162,29 +154,6 @@ func TestFewStreamsOnBusyDisks(t *testing.T) {
 	play(t, s)
 }
 
-var lateRefusal = regexp.MustCompile(`is refused though the sites could take frames for (\S+);`)
-
-// skipSlowDrain is for what is left of bug 301: a buffer that an outage has filled refuses frames for
-// more than eight seconds after it. A first one after twenty, or an earlier broken promise, fails the test.
-func skipSlowDrain(t *testing.T, s Setup) {
-	t.Helper()
-	s.Trace = *trace
-	v := value(simulator.Run(s)).Violation
-	if v == nil {
-		return
-	}
-	// This one refuses large frames beside busy disks, with no outage. It must keep every other promise.
-	if t.Name() == "TestSlowDisks/seed/12" && lateRefusal.MatchString(v.What) {
-		s.SlowDrain = time.Hour
-		playOn(t, s, v, "bug-301-overload-outlasts-its-outage.md")
-		return
-	}
-	if match := lateRefusal.FindStringSubmatch(v.What); match != nil && value(time.ParseDuration(match[1])) < 20*time.Second {
-		t.Skipf("expected to fail: %v\n%s", v, describe(s))
-	}
-	t.Fatalf("%v\n%s\nreplay: %s", v, describe(s), replay(t, s))
-}
-
 func TestSlowDisks(t *testing.T) {
 	needs(t, full, takesAMinute)
 	t.Parallel()
@@ -192,25 +161,21 @@ func TestSlowDisks(t *testing.T) {
 		for i := range cmp.Or(*seeds, 30) {
 			t.Run(fmt.Sprint(*from+i), func(t *testing.T) {
 				t.Parallel()
-				skipSlowDrain(t, SlowDisks(*from+i))
+				play(t, SlowDisks(*from+i))
 			})
 		}
 	})
 }
 
-// TestAFullBufferOnBusyDisks is expected to fail: see journal/bug-301-overload-outlasts-its-outage.md.
-// It limits the number of its refusals, and the next test how long they last. Every other promise must hold to the end.
+// Bug 301: a frame needs two writes of two seconds, so room came too late for the frames that waited.
 func TestAFullBufferOnBusyDisks(t *testing.T) {
-	needs(t, full, "it is expected to fail: use -full")
+	needs(t, full, takesAMinute)
 	t.Parallel()
 	s := BadDisks(19)
 	s.DiskSpeed = [2]float64{2, 2}
-	s.SlowDrain = time.Hour
-	for range 20 { // some seeds pass
+	for range 20 {
 		if o := play(t, s); o.Refused > 25 {
 			t.Fatalf("seed %d: %d of %d frames are refused", s.Seed, o.Refused, s.Frames)
-		} else if o.LateRefusal > 0 {
-			t.Skipf("expected to fail, with seed %d: a frame is refused though the sites could take frames for %s", s.Seed, o.LateRefusal)
 		}
 		s.Seed++
 	}
@@ -221,6 +186,6 @@ func TestTheRefusalsOfAFullBufferOnBusyDisksEnd(t *testing.T) {
 	needs(t, full, "it is long: use -full")
 	t.Parallel()
 	s := BadDisks(19)
-	s.DiskSpeed, s.Frames, s.RealBytes, s.SlowDrain = [2]float64{2, 2}, 180, false, 45*time.Second
-	t.Logf("the last refusal came %s after the sites could take frames", play(t, s).LateRefusal)
+	s.DiskSpeed, s.Frames, s.RealBytes = [2]float64{2, 2}, 180, false
+	play(t, s)
 }

@@ -12,12 +12,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
-// drainSlowly names the seeds that are expected to fail with bug 304. They may refuse frames for twenty seconds, and must keep every other promise.
-var drainSlowly = []string{"TestRandomFaults/seed/1615", "TestRandomFaults/seed/1679", "TestOldBugs/random-5505.json"}
-
-// refuseOne names expected failures whose allowance of time would excuse any number of refusals. They may refuse one frame in all.
-var refuseOne = []string{"TestSlowDisks/seed/12", "TestOldBugs/random-5505.json"}
-
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
 	played, sum := playSeeds(t, Random, 2000)

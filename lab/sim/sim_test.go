@@ -7,10 +7,8 @@ import (
 	"log"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 )
 
 var (
@@ -63,10 +61,6 @@ func play(t *testing.T, setup Setup) Outcome {
 			setup.SparesLedger = true
 			return playOn(t, setup, outcome.Violation, "bug-867-backups-lost-with-the-ledger.md")
 		}
-		if slices.Contains(drainSlowly, t.Name()) && setup.SlowDrain == 0 && lateRefusal.MatchString(outcome.Violation.What) {
-			setup.SlowDrain = 20 * time.Second
-			return playOn(t, setup, outcome.Violation, "bug-304-a-full-buffer-drains-late.md")
-		}
 		err = outcome.Violation
 	}
 	if err != nil {
@@ -80,9 +74,6 @@ func play(t *testing.T, setup Setup) Outcome {
 func playOn(t *testing.T, setup Setup, known *Violation, entry string) Outcome {
 	t.Helper()
 	outcome := play(t, setup)
-	if slices.Contains(refuseOne, t.Name()) && outcome.Refused > 1 {
-		t.Errorf("%d frames are refused, and the known bug explains one", outcome.Refused)
-	}
 	t.Cleanup(func() { t.Skipf("expected to fail: %v; see journal/%s", known, entry) })
 	return outcome
 }

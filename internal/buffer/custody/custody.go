@@ -17,12 +17,6 @@ import (
 )
 
 const (
-	// A full buffer is draining if a store has read from it, or taken a copy, within drainingFor. Frames cross a few at a
-	// time and so leave in lumps, and a new one may wait for the next lump for RoomWait.
-	drainingFor = 5 * time.Second
-	// RoomWait is how long a frame waits for room, unless its sender asks for more, or the buffer is keeping up.
-	RoomWait = 4 * time.Second
-
 	// modestSpeed is what one connection across a busy link manages, in bytes a second.
 	modestSpeed = 24 * frame.MiB
 
@@ -63,7 +57,9 @@ type Custody struct {
 	gaps    map[string]gap // by stream
 
 	moved time.Time // when a store last read a piece of a frame or acknowledged a copy, or a site came back
-	freed int64     // the bytes that have ever been let go
+	// asked is the bytes that have ever asked for room, and cleared those that the sites have dealt with.
+	asked, cleared int64
+	level          tally // when the sites last kept pace, or were away
 }
 
 // An entry is a frame that the buffer has.
@@ -77,6 +73,7 @@ type entry struct {
 	sites          siteSet // under which bytesAt counts it
 	saved          bool    // already announced
 	relayed        bool
+	cleared        int64 // its part of Custody's
 
 	changed, underWay bool // it is in Custody's list of that name
 }
@@ -158,18 +155,6 @@ func (c *Custody) Grant(size int64, guest bool) bool {
 
 // NoteRefusal is told of each frame for which no room was found.
 func (c *Custody) NoteRefusal(size int64) { c.split.refused += size }
-
-// Freed is how many bytes of frames have ever been let go.
-func (c *Custody) Freed() int64 { return c.freed }
-
-// Patience is how long a frame that finds no room should wait before it is refused. A refusal
-// is for good, so it is worth a moment of the detector's time, but only while room is being made.
-func (c *Custody) Patience(now time.Time) time.Duration {
-	if now.Sub(c.moved) <= drainingFor {
-		return RoomWait
-	}
-	return 0
-}
 
 // DiskHas says how many bytes the disk has free. On one that is smaller than it should be,
 // or that something else is filling, pins must still leave room for frames to pass through.
@@ -360,6 +345,9 @@ func (c *Custody) recount(e *entry) {
 		}
 	}
 	c.bytesAt[e.sites] += e.Size
+	if e.sites != noSite {
+		c.credit(e, e.Size/2)
+	}
 }
 
 // has reports whether a slot's copy can be counted on. A store that has stopped
@@ -412,7 +400,8 @@ func (c *Custody) crowded() bool { return Crowded(c.used, c.room()) }
 func (c *Custody) room() int64 { return c.capacity - c.short }
 
 func (c *Custody) forget(e *entry, actions *Actions) {
-	c.used, c.freed = c.used-e.Size, c.freed+e.Size
+	c.used -= e.Size
+	c.credit(e, e.Size)
 	c.guests -= e.guestSize()
 	c.Unpin(e.Mark, e.Size)
 	c.bytesAt[e.sites] -= e.Size

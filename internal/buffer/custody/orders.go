@@ -228,7 +228,7 @@ func (c *Custody) Read(now time.Time, key frame.Key, end int64, by *cluster.Node
 		s := &e.primary[c.siteOf(by)]
 		s.read, s.readToEnd = now, s.readToEnd || end >= e.Size
 	}
-	c.moved = now
+	c.move(now)
 }
 
 // Taken records that an order's copy is durable, in the given life of its store.
@@ -239,7 +239,8 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 	s, l := o.slot, c.laneOf(o)
 	*s = slot{frame: s.frame, site: s.site, store: o.To, boot: boot, taken: now, retry: now.Add(retryAfter)}
 	c.touch(s.frame)
-	l.finished, l.finishedAt, c.moved = l.lately(now)+1, now, now
+	l.finished, l.finishedAt = l.lately(now)+1, now
+	c.move(now)
 	if o.sent.After(l.front) {
 		l.front = o.sent
 	}

@@ -82,7 +82,7 @@ func (c *Custody) countStores(now time.Time) (changed bool) {
 	for site := range c.routes {
 		r := &c.routes[site]
 		if r.down() && answering[site] > 0 {
-			r.returned, c.moved, r.strain = now, now, 0
+			r.returned, r.strain, c.moved, c.level = now, 0, now, c.tally(now)
 		}
 		r.tried, r.answering = tried[site], answering[site]
 	}
