@@ -97,7 +97,7 @@ func benchButterfly(binary string, bytes int, j job) error {
 			return err
 		}
 	}
-	cmd := exec.Command(binary, "bench", "--json", "--dir", j.dir,
+	cmd := exec.Command(binary, "bench", "--json", "--dir", j.dir, "--size-sigma", "0",
 		"--frame-size", fmt.Sprint(j.frameSize, "B"), "--bytes", fmt.Sprint(bytes, "B"))
 	cmd.Stderr = os.Stderr
 	out, err := cmd.Output()

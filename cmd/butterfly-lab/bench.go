@@ -27,16 +27,20 @@ func init() {
 		Use:   "bench",
 		Short: "Measure what a gigabyte costs, beside the least that it could",
 		Long: `Send frames flat out to a cluster with one buffer and a store a site, and read them
-back. Rounds alternate with the floor: a bare relay that encrypts, checksums and
-syncs those frames as often as Butterfly must, and does nothing else.
+back. That is done twice: for copying alone, and for the whole job, in which a program
+reads each frame and its result is committed. Rounds alternate with the floor: a bare
+relay that encrypts, checksums and syncs those frames as often as Butterfly must.
 
 It needs Linux and 8 GB of free disk, and removes what it writes.`,
 		Args: cobra.NoArgs,
 	}
-	opt := bench.Options{FloorArgs: []string{"bench", "floor"}}
+	opt := bench.Options{FloorArgs: []string{"bench", "floor"}, ProgramArgs: []string{"bench", "program"}}
 	frameSize := cmd.Flags().String("frame-size", "50MB", "the frames' mean `size`")
 	total := cmd.Flags().String("bytes", "5GB", "the `size` of all frames together")
-	cmd.Flags().Float64Var(&opt.SizeSigma, "size-sigma", 0, "make sizes log-normal, with this sigma")
+	cmd.Flags().Float64Var(&opt.SizeSigma, "size-sigma", 0.3, "the sigma of the log-normal sizes; 0 makes them even")
+	// This shows what a program's start costs. It is off because the floor starts none. Turn it on if yours is not
+	// resident. See journal/bench-floor.md.
+	cmd.Flags().BoolVar(&opt.ProcessEach, "process-each", false, "start cksum for each frame, and no resident program")
 	cmd.Flags().StringVar(&opt.Dir, "dir", os.TempDir(), "a directory on the disk to measure")
 	cmd.Flags().StringSliceVar(&opt.Disks, "disks", nil, "absolute `PATHS` on several disks, which one site's store then uses; the floor does not")
 	// This gives programs a form to parse; there is no gain to measure. It is off because people read text. Turn it on to compare runs in a
@@ -58,7 +62,7 @@ It needs Linux and 8 GB of free disk, and removes what it writes.`,
 		if opt.Lab, opt.Binary, err = binaries(); err != nil {
 			return err
 		}
-		progress := cli.NewBar(cmd.ErrOrStderr(), "measuring", 3*int64(opt.Frames), decor.Percentage())
+		progress := cli.NewBar(cmd.ErrOrStderr(), "measuring", bench.Steps*int64(opt.Frames), decor.Percentage())
 		opt.Progress = progress.Increment
 		report, err := bench.Run(cmd.Context(), opt)
 		progress.Close()
@@ -70,6 +74,10 @@ It needs Linux and 8 GB of free disk, and removes what it writes.`,
 	cmd.AddCommand(&cobra.Command{
 		Use: "floor", Short: "Be one of the floor's receivers", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return floor.Receive(cmd.InOrStdin(), cmd.OutOrStdout()) },
+	})
+	cmd.AddCommand(&cobra.Command{
+		Use: "program", Short: "Be the workers' program", Hidden: true, Args: cobra.NoArgs,
+		Run: func(*cobra.Command, []string) { bench.Serve() },
 	})
 	cmd.AddCommand(benchOverloadCommand())
 	root.AddCommand(cmd)
@@ -125,12 +133,22 @@ func printOverload(w io.Writer, all []bench.Overload) {
 }
 
 func printBench(w io.Writer, r bench.Report) {
-	fmt.Fprintf(w, "%d frames (%s) reached both sites and were read back unchanged.\n\n", r.Frames, cli.Size(r.Bytes))
+	fmt.Fprintf(w, "%d frames (%s) reached both sites and were read back unchanged.\n", r.Frames, cli.Size(r.Bytes))
+	fmt.Fprintf(w, "A lone frame took %.0f ms from its close to its result.\n", r.CloseToResult)
+	printComparison(w, "THE WHOLE JOB", r.WholeJob)
+	printComparison(w, "COPYING ALONE", r.Comparison)
+}
+
+func printComparison(w io.Writer, job string, c bench.Comparison) {
 	figure := func(x float64) string { return fmt.Sprintf("%.2f", x) }
-	cli.Row(w, "", "BUTTERFLY", "FLOOR", "RATIO", "PEAK RSS")
-	cli.Row(w, "GB/s", figure(r.GBPerSecond), figure(r.FloorGBPerSecond), figure(r.GBPerSecond/r.FloorGBPerSecond), " ")
-	cli.Row(w, "CPU s/GB", figure(r.CPUPerGB), figure(r.FloorCPUPerGB), figure(r.CPUPerGB/r.FloorCPUPerGB), " ")
-	for _, role := range slices.Sorted(maps.Keys(r.CPUPerGBByRole)) {
-		cli.Row(w, "  "+role, figure(r.CPUPerGBByRole[role]), figure(r.FloorCPUPerGBByRole[role]), "", cli.Size(r.PeakRSS[role]))
+	row := func(what string, own, floor float64) { cli.Row(w, what, figure(own), figure(floor), figure(own/floor), " ") }
+	fmt.Fprintln(w)
+	cli.Row(w, job, "BUTTERFLY", "FLOOR", "RATIO", "PEAK RSS")
+	row("GB/s", c.GBPerSecond, c.FloorGBPerSecond)
+	row("CPU ms/frame", c.CPUPerFrame, c.CPUPerFrame*c.FloorCPUPerGB/c.CPUPerGB)
+	row("CPU s/GB", c.CPUPerGB, c.FloorCPUPerGB)
+	for _, role := range slices.Sorted(maps.Keys(c.CPUPerGBByRole)) {
+		own, floor := c.CPUPerGBByRole[role], c.FloorCPUPerGBByRole[role]
+		cli.Row(w, "  "+role, figure(own), figure(floor), "", cli.Size(c.PeakRSS[role]))
 	}
 }

@@ -27,11 +27,16 @@ const (
 	arrivalPoll = 10 * time.Millisecond
 )
 
-// butterfly sends the round's frames through a new cluster. It has keepers and a
-// ledger, whose CPU counts, but no workers: processing is not what is measured.
+var runSpec = client.RunSpec{Period: "1s"}
+
+// butterfly sends the round's frames through a new cluster. The CPU of its keepers and its ledger always counts.
 func (r *round) butterfly(ctx context.Context, dir string) (cost, error) {
-	largest := cluster.Size(slices.Max(r.sizes))
+	largest := cluster.Size(max(slices.Max(r.sizes), int(r.FrameSize)))
 	site := local.SiteShape{Stores: 1, Keepers: 1}
+	var programs map[string]cluster.Program
+	if r.whole {
+		site.Workers, site.Slots, programs = 1, r.slots(), r.programs()
+	}
 	var disks []string
 	for _, on := range r.Disks {
 		disk, err := os.MkdirTemp(on, "butterfly-bench-")
@@ -43,6 +48,7 @@ func (r *round) butterfly(ctx context.Context, dir string) (cost, error) {
 	}
 	nodes, err := local.Prepare(dir, local.Shape{
 		Buffers: 1, Streams: []string{stream}, Sites: [2]local.SiteShape{site, site}, Ledgers: 1,
+		Programs: programs,
 		Capacity: []cluster.Size{max(bufferCapacity, 2*largest*cluster.Size(len(r.sources)))},
 		Tune: func(c *cluster.Config) {
 			c.MaxFrame = max(c.MaxFrame, largest)
@@ -64,7 +70,7 @@ func (r *round) butterfly(ctx context.Context, dir string) (cost, error) {
 		return cost{}, err
 	}
 	defer c.Close()
-	if err := c.StartRun(ctx, run, client.RunSpec{Period: "1s"}); err != nil {
+	if err := c.StartRun(ctx, run, runSpec); err != nil {
 		return cost{}, err
 	}
 
@@ -72,7 +78,12 @@ func (r *round) butterfly(ctx context.Context, dir string) (cost, error) {
 	for _, n := range info.Nodes {
 		roles[n.PID] = string(n.Role)
 	}
-	spent, err := measure(r.bytes, roles, func() error { return r.send(ctx, c) })
+	var spent cost
+	if r.whole {
+		spent, err = r.wholeJob(ctx, c, roles)
+	} else {
+		spent, err = measure(r.bytes, roles, func() error { return r.send(ctx, c) })
+	}
 	if err != nil {
 		return cost{}, err
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/halcyon-daq/butterfly/lab/bench/floor"
 )
 
-// floor sends the round's frames through a relay into two sinks.
+// floor sends the round's frames through a relay into two sinks. In the whole job, one passes them on to a worker.
 func (r *round) floor(ctx context.Context, dir string) (cost, error) {
 	id, err := floor.NewIdentity()
 	if err != nil {
@@ -22,23 +22,26 @@ func (r *round) floor(ctx context.Context, dir string) (cost, error) {
 	}
 	// What is not timed: starting the processes, and the checksums to compare theirs with.
 	roles := map[int]string{}
-	var addrs []string
-	for _, role := range []string{"store", "store", "buffer"} {
-		spec := floor.Spec{Identity: id, Dir: dir, Reserve: r.bytes / int64(len(r.sources))}
-		if role == "buffer" {
-			spec.Next = addrs
-		}
+	addrs := map[string][]string{}
+	receivers := []struct{ role, dir, next string }{
+		{"worker", "", ""}, {"store", dir, "worker"}, {"store", dir, ""}, {"buffer", dir, "store"},
+	}
+	if !r.whole {
+		receivers = receivers[1:]
+	}
+	for _, each := range receivers {
+		spec := floor.Spec{Identity: id, Dir: each.dir, Reserve: r.bytes / int64(len(r.sources)), Next: addrs[each.next]}
 		cmd := exec.CommandContext(ctx, r.Lab, r.FloorArgs...)
 		addr, stop, err := startReceiver(cmd, spec)
 		if err != nil {
 			return cost{}, err
 		}
 		defer stop()
-		roles[cmd.Process.Pid], addrs = role, append(addrs, addr)
+		roles[cmd.Process.Pid], addrs[each.role] = each.role, append(addrs[each.role], addr)
 	}
 	conns, want := make([]*floor.Conn, len(r.sources)), make([]frame.Hasher, len(r.sources))
 	for i := range conns {
-		if conns[i], err = floor.Dial(id, addrs[2]); err != nil {
+		if conns[i], err = floor.Dial(id, addrs["buffer"][0]); err != nil {
 			return cost{}, err
 		}
 		defer conns[i].Close()

@@ -3,6 +3,9 @@ package bench
 import (
 	"fmt"
 	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -14,6 +17,7 @@ type cost struct {
 	seconds float64
 	cpu     map[string]float64 // seconds, by role
 	peakRSS map[string]int64   // by role
+	waits   []time.Duration    // from a lone frame's close to its result
 }
 
 func (c *cost) add(o cost) {
@@ -22,6 +26,7 @@ func (c *cost) add(o cost) {
 	}
 	c.bytes += o.bytes
 	c.seconds += o.seconds
+	c.waits = append(c.waits, o.waits...)
 	for role, seconds := range o.cpu {
 		c.cpu[role] += seconds
 		c.peakRSS[role] = max(c.peakRSS[role], o.peakRSS[role])
@@ -78,6 +83,26 @@ func sample(roles map[int]string) (cost, error) {
 		}
 		c.cpu[role] += stat.CPUTime()
 		c.peakRSS[role] = max(c.peakRSS[role], int64(status.VmHWM))
+		if role == "worker" {
+			c.cpu["program"] += spentBelow(stat)
+		}
 	}
 	return c, nil
+}
+
+// spentBelow is the CPU seconds of all that a process has started, ended or not.
+func spentBelow(parent procfs.ProcStat) float64 {
+	spent := procfs.ProcStat{UTime: uint(parent.CUTime), STime: uint(parent.CSTime)}.CPUTime()
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parent.PID))
+	for _, list := range lists {
+		children, _ := os.ReadFile(list) // the thread may have ended
+		for child := range strings.FieldsSeq(string(children)) {
+			pid, _ := strconv.Atoi(child)
+			if process, err := procfs.NewProc(pid); err == nil {
+				stat, _ := process.Stat()
+				spent += stat.CPUTime() + spentBelow(stat)
+			}
+		}
+	}
+	return spent
 }

@@ -24,3 +24,5 @@ func createDirect(dir string, reserve int64) (*os.File, error) {
 }
 
 func syncData(file *os.File) error { return unix.Fdatasync(int(file.Fd())) }
+
+func preferHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }

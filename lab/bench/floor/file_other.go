@@ -12,3 +12,5 @@ func createDirect(string, int64) (*os.File, error) {
 }
 
 func syncData(file *os.File) error { return file.Sync() }
+
+func preferHugePages([]byte) {}

@@ -1,11 +1,12 @@
 // Package floor does the least that moving a frame to both sites can cost: three
 // TLS hops, and a checksum and a durable write at the end of each.
 //
-//	sender ──▶ relay ──▶ sink
+//	sender ──▶ relay ──▶ sink ──▶ worker
 //	                 └─▶ sink
 //
+// The worker belongs to the whole job, and only takes a checksum.
 // Each receiver is a process. There is no HTTP, no index and no acknowledgement
-// for each frame; bytes pass through one cache-sized buffer; and each
+// for each frame; bytes are passed on while they are in the cache; and each
 // connection appends to one preallocated file, past the page cache.
 //
 // On a connection a frame is its length, in 8 bytes, and its bytes. A length of
@@ -24,20 +25,14 @@ import (
 	"net"
 	"os"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/halcyon-daq/butterfly/internal/frame"
-)
-
-const (
-	chunkSize = 1 << 20
-	blockSize = 4096
 )
 
 // A Spec tells a receiver what to do.
 type Spec struct {
 	Identity Identity
-	Dir      string
+	// Dir is where to write. If it is empty, nothing is written.
+	Dir string
 	// Reserve is how many bytes to preallocate for each connection.
 	Reserve int64
 	// Next are the receivers to relay to.
@@ -79,10 +74,9 @@ func Receive(in io.Reader, out io.Writer) error {
 
 // A receiver is one connection's end.
 type receiver struct {
-	conn   *tls.Conn
-	file   *os.File
-	next   []*Conn
-	buffer []byte
+	conn *tls.Conn
+	disk *disk
+	next []*Conn
 }
 
 func (s Spec) serve(raw net.Conn) (err error) {
@@ -91,15 +85,10 @@ func (s Spec) serve(raw net.Conn) (err error) {
 		return err
 	}
 	r := receiver{conn: tls.Server(readAhead{raw, bufio.NewReaderSize(raw, batchSize)}, config)}
-	// Mapped memory has the alignment that direct writes need.
-	if r.buffer, err = unix.Mmap(-1, 0, chunkSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE); err != nil {
+	if r.disk, err = newDisk(s.Dir, s.Reserve); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, unix.Munmap(r.buffer)) }()
-	if r.file, err = createDirect(s.Dir, s.Reserve); err != nil {
-		return err
-	}
-	defer r.file.Close()
+	defer r.disk.close()
 	for _, addr := range s.Next {
 		next, err := Dial(s.Identity, addr)
 		if err != nil {
@@ -137,7 +126,7 @@ func (r *receiver) frame(size uint64) (frame.Sum, error) {
 	}
 	hasher := frame.NewHasher()
 	for size > 0 {
-		chunk := r.buffer[:min(size, chunkSize)]
+		chunk := r.disk.next(int(min(size, batchSize)))
 		size -= uint64(len(chunk))
 		if _, err := io.ReadFull(r.conn, chunk); err != nil {
 			return frame.Sum{}, err
@@ -148,11 +137,8 @@ func (r *receiver) frame(size uint64) (frame.Sum, error) {
 				return frame.Sum{}, err
 			}
 		}
-		if _, err := r.file.Write(r.buffer[:(len(chunk)+blockSize-1)/blockSize*blockSize]); err != nil {
-			return frame.Sum{}, err
-		}
 	}
-	return hasher.Sum(), syncData(r.file)
+	return hasher.Sum(), r.disk.sync()
 }
 
 func (r *receiver) finish(sum frame.Sum) error {
