@@ -29,15 +29,15 @@ func (r *round) floor(ctx context.Context, dir string) (cost, error) {
 	if !r.whole {
 		receivers = receivers[1:]
 	}
-	for _, each := range receivers {
-		spec := floor.Spec{Identity: id, Dir: each.dir, Reserve: r.bytes / int64(len(r.sources)), Next: addrs[each.next]}
+	for _, at := range receivers {
+		spec := floor.Spec{Identity: id, Dir: at.dir, Reserve: r.bytes / int64(len(r.sources)), Next: addrs[at.next]}
 		cmd := exec.CommandContext(ctx, r.Lab, r.FloorArgs...)
 		addr, stop, err := startReceiver(cmd, spec)
 		if err != nil {
 			return cost{}, err
 		}
 		defer stop()
-		roles[cmd.Process.Pid], addrs[each.role] = each.role, append(addrs[each.role], addr)
+		roles[cmd.Process.Pid], addrs[at.role] = at.role, append(addrs[at.role], addr)
 	}
 	conns, want := make([]*floor.Conn, len(r.sources)), make([]frame.Hasher, len(r.sources))
 	for i := range conns {

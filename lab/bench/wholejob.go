@@ -36,7 +36,8 @@ func (r *round) programs() map[string]cluster.Program {
 	if r.ProcessEach {
 		return map[string]cluster.Program{frame.Prompt: {Command: []string{"cksum"}}}
 	}
-	return map[string]cluster.Program{frame.Prompt: {Command: append([]string{r.Lab}, r.ProgramArgs...), Resident: true}}
+	command := append([]string{r.Lab}, r.ProgramArgs...)
+	return map[string]cluster.Program{frame.Prompt: {Command: command, Resident: true}}
 }
 
 func (r *round) slots() int { return max(1, min(mostSlots, int(slotMemory/r.FrameSize))) }
