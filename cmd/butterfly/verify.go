@@ -18,7 +18,7 @@ func init() {
 		Long: `Reread a run at both sites, and name each difference with its cure.
 
 Every byte of every frame and output is read from each site's own disks and
-checked here, and the two lists of results are compared. It exits 3 if anything
+checked by its store. Both sites' checksums and results are compared. It exits 3 if anything
 differs, or if a pass that nobody cancelled is not complete. Of a run that has not
 ended, it checks what there is so far.`,
 		Args: cobra.ExactArgs(1),

@@ -1,6 +1,6 @@
 // Package audit accounts for a whole run, for `butterfly verify` and `butterfly export`.
 //
-// Verify reads every frame and output again at both sites, and compares the bytes with the catalogs
+// Verify has both sites read every frame and output again, and compares their checksums with the catalogs
 // and the results. Manifest lists a run's frames and results with their checksums.
 // Both use the public interface alone, so they see just what a physicist would.
 package audit
@@ -21,8 +21,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// readers is how many frames Verify reads at once, each at one site after the other.
-const readers = 8
+// readers is how many streams Verify checks at once.
+const readers = 32
 
 // A Difference is something that is not as it should be, and what to do about it.
 type Difference struct {
@@ -94,19 +94,24 @@ func (v *verifier) frames(ctx context.Context, run uint64) error {
 				fmt.Sprintf("%d frames from here on lie beyond the run's end, and were not read", s.beyondEnd.Len()),
 				"if they belong to the run, end it again with its true length")
 		}
-		for n := range s.expected.Minus(s.lost).All() {
-			if ctx.Err() != nil {
-				return cmp.Or(group.Wait(), ctx.Err())
-			}
-			name := client.Name{Run: run, Stream: s.name, Frame: n}
-			if s.conflicts.Has(n) {
-				v.differ(name, "different bytes were sent under this name; all are kept",
-					"find what sent it twice; `"+where(name)+"` lists each checksum")
-			}
-			group.Go(func() error { return v.compare(ctx, name, "") })
-		}
+		group.Go(func() error { return v.stream(ctx, s) })
 	}
 	return group.Wait()
+}
+
+func (v *verifier) stream(ctx context.Context, s *stream) error {
+	sites := newRereaders(v.client)
+	for n := range s.expected.Minus(s.lost).All() {
+		name := client.Name{Run: v.verdict.Run, Stream: s.name, Frame: n}
+		if s.conflicts.Has(n) {
+			v.differ(name, "different bytes were sent under this name; all are kept",
+				"find what sent it twice; `"+where(name)+"` lists each checksum")
+		}
+		if err := v.compare(ctx, sites, name, ""); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // A stream is what either site knows of one.
@@ -163,19 +168,18 @@ func (v *verifier) pass(ctx context.Context, state client.Pass) error {
 	}
 	results := map[client.Name]*seen{}
 	sites := v.client.Sites()
-	group, readCtx := errgroup.WithContext(ctx)
-	group.SetLimit(readers)
+	byStream := map[string][]client.Result{}
 	for i, site := range sites {
-		for result, err := range v.client.At(site).Results(readCtx, run, pass, "") {
+		for result, err := range v.client.At(site).Results(ctx, run, pass, "") {
 			if err != nil {
-				return cmp.Or(group.Wait(), fmt.Errorf("%s: %w", site, err))
+				return fmt.Errorf("%s: %w", site, err)
 			}
 			name := client.Name{Run: run, Pass: pass, Stream: result.Stream, Frame: result.Frame}
 			s := results[name]
 			if s == nil {
 				s = &seen{attempt: result.Attempt}
 				results[name] = s
-				group.Go(func() error { return v.output(readCtx, name, result, state.Complete) })
+				byStream[name.Stream] = append(byStream[name.Stream], result)
 			} else if s.at[i] || s.attempt != result.Attempt {
 				v.differ(name, fmt.Sprintf("two results: attempts %s and %s", s.attempt, result.Attempt),
 					"none: this breaks a promise. Keep the ledger's disks and report it")
@@ -190,6 +194,25 @@ func (v *verifier) pass(ctx context.Context, state client.Pass) error {
 		}
 	}
 	v.verdict.Results += len(results)
+	return v.outputs(ctx, state, byStream)
+}
+
+func (v *verifier) outputs(ctx context.Context, pass client.Pass, byStream map[string][]client.Result) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readers)
+	for stream, results := range byStream {
+		group.Go(func() error {
+			slices.SortFunc(results, func(a, b client.Result) int { return cmp.Compare(a.Frame, b.Frame) })
+			sites := newRereaders(v.client)
+			for _, result := range results {
+				name := client.Name{Run: v.verdict.Run, Pass: pass.Name, Stream: stream, Frame: result.Frame}
+				if err := v.output(ctx, sites, name, result, pass.Complete); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
 	return group.Wait()
 }
 
@@ -209,7 +232,9 @@ func (v *verifier) doubt(ctx context.Context, listed client.Pass) error {
 }
 
 // output reads a result's output. A destroyed one is for its pass to report, but a pass that says it is complete is held to that.
-func (v *verifier) output(ctx context.Context, name client.Name, result client.Result, complete bool) error {
+func (v *verifier) output(
+	ctx context.Context, sites rereaders, name client.Name, result client.Result, complete bool,
+) error {
 	if complete && result.OutputLost && result.ReplacedIn == "" && !v.lost[name.Stream].Has(name.Frame) {
 		v.differ(name, "the output was destroyed, and has no replacement", fmt.Sprintf("verify again after `butterfly wait %d --pass %s`", name.Run, name.Pass))
 	}
@@ -219,19 +244,23 @@ func (v *verifier) output(ctx context.Context, name client.Name, result client.R
 		v.differ(name, "the result is incomplete: its inputs, or those further up its chain, have changed since it was made", "redo it in a new pass: `"+result.Redo+"`")
 	}
 	if result.Status == client.OK && !result.OutputLost {
-		return v.compare(ctx, name, result.Checksum)
+		return v.compare(ctx, sites, name, result.Checksum)
 	}
 	v.progress()
 	return nil
 }
 
 // compare reads a name at both sites. An output must also have the checksum that was committed.
-func (v *verifier) compare(ctx context.Context, name client.Name, committed string) error {
+func (v *verifier) compare(ctx context.Context, sites rereaders, name client.Name, committed string) error {
 	defer v.progress()
+	if err := sites.reach(ctx, v.client, name); err != nil {
+		return err
+	}
 	var sums, bad []string
 	var size int64
-	for _, site := range v.client.Sites() {
-		sum, n, err := v.read(ctx, site, name)
+	for _, at := range sites {
+		site := at.site
+		sum, n, err := v.read(ctx, at, name, committed)
 		switch status := client.StatusOf(err); {
 		case err == nil:
 			sums, size = append(sums, sum), n
@@ -259,8 +288,13 @@ func (v *verifier) compare(ctx context.Context, name client.Name, committed stri
 	return nil
 }
 
-func (v *verifier) read(ctx context.Context, site string, name client.Name) (sum string, size int64, err error) {
-	r, err := v.client.OpenAt(ctx, site, name)
+func (v *verifier) read(
+	ctx context.Context, at *rereader, name client.Name, committed string,
+) (sum string, size int64, err error) {
+	if checked, plain, err := at.outcome(name, committed); plain {
+		return checked.Checksum, checked.Size, err
+	}
+	r, err := v.client.OpenAt(ctx, at.site, name)
 	if err != nil {
 		return "", 0, err
 	}

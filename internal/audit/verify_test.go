@@ -43,6 +43,8 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch data, ok := s.bytes[r.URL.Path]; {
 	case strings.HasSuffix(r.URL.Path, "/catalog"):
 		json.NewEncoder(w).Encode(client.Catalog{Streams: []client.StreamCatalog{s.stream}})
+	case strings.HasSuffix(r.URL.Path, "/rereading"):
+		json.NewEncoder(w).Encode(s.reread(strings.Replace(r.URL.Path, "rereading", "frames/0", 1)))
 	case strings.HasSuffix(r.URL.Path, "/frames"):
 		if _, has := s.bytes[theFrame]; has {
 			json.NewEncoder(w).Encode(client.Frame{})
@@ -63,6 +65,18 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	default:
 		http.NotFound(w, r)
 	}
+}
+
+func (s *site) reread(path string) (found client.Rereading) {
+	data, ok := s.bytes[path]
+	key, _ := frame.ParsePath(strings.TrimPrefix(path, "/v1/"))
+	copies := []client.Checked{{Size: int64(len(data)), Checksum: key.SumOf([]byte(data)).String()}}
+	if ok && s.rot != "" {
+		found.Corrupt = copies
+	} else if ok {
+		found.Sound = copies
+	}
+	return found
 }
 
 func clientOf(t *testing.T, sites map[string]*site) *client.Client {

@@ -14,6 +14,7 @@
 //	keeper         buffer store   Stat     the copies of one key, and from a store a ticket to read them
 //	keeper store   store          List     the copies of many keys
 //	keeper         store          Digests  checksums of what List would say, for several selections
+//	keeper         store          Reread   check these copies on your disks
 //	keeper         store          Decide   the ledger has named these outputs' winners
 //	keeper         store          Drop     these extra copies may have become needless
 //	keeper         store          BackUp   keep this backup of the ledger

@@ -110,6 +110,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.ServeOrders(ctx, n.Server, s.serveOrders)
 	protocol.Stat.Serve(n.Server, s.stat)
 	protocol.List.Serve(n.Server, s.list)
+	protocol.Reread.Serve(n.Server, s.reread)
 	protocol.Digests.Serve(n.Server, s.digests)
 	protocol.Decide.Serve(n.Server, s.decide)
 	protocol.Drop.Serve(n.Server, s.drop)

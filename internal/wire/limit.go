@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"context"
 	"maps"
 	"math"
 	"net/http"
@@ -22,6 +23,14 @@ const limitBurst = 10 * time.Second
 // unsent is counted too, along with the answer: it is the bytes that the handler will read and not send.
 func (s *Server) Limit(w http.ResponseWriter, identity string, unsent int) error {
 	return s.limit(w, account{identity: identity}, unsent)
+}
+
+// Charge counts bytes that are read for an identity against its limit, and waits until that allows them.
+func (s *Server) Charge(ctx context.Context, identity string, bytes int) error {
+	if wait := s.limiter.send(time.Now(), account{identity: identity}, bytes); wait > 0 && !clock.Sleep(ctx, wait) {
+		s.limiter.send(time.Now(), account{identity: identity}, -bytes)
+	}
+	return ctx.Err()
 }
 
 func (s *Server) limit(w http.ResponseWriter, a account, unsent int) error {

@@ -51,6 +51,8 @@ func (a *API) route() {
 	a.report("GET "+pass+"/results", watch.OnResults, a.confirming(watch.OnResults), a.listResults)
 	a.handle("GET "+pass+one, auth.Read, watch.OnResults, a.redirect)
 	a.report("GET "+pass+one+"/result", watch.OnResults, a.confirming(watch.OnResults), a.getResult)
+	a.handle("GET "+run+"/streams/{stream}/rereading", auth.Read, watch.OnFrames, a.reread)
+	a.handle("GET "+pass+"/streams/{stream}/rereading", auth.Read, watch.OnResults, a.reread)
 	a.handle("PUT /v1/files/{checksum}", auth.Process, watch.OnFrames, a.Passes.PutFile)
 	a.handle("GET /v1/files/{checksum}", auth.Read, watch.OnFrames, a.redirect)
 	a.handle("POST /v1/distrusts", auth.Admin, watch.OnResults, a.Passes.Distrust)

@@ -246,6 +246,20 @@ components:
         reason: {type: string, description: "Why they were lost. Under `missing` it is at_other_site, in_buffer, lost, not_in_run or unknown"}
         lost_at: {$ref: "#/components/schemas/Time"}
 
+    Rereading:
+      type: object
+      required: [sound, corrupt, next]
+      properties:
+        sound: {type: array, items: {$ref: "#/components/schemas/Checked"}}
+        corrupt: {type: array, items: {$ref: "#/components/schemas/Checked"}}
+        next: {$ref: "#/components/schemas/Count", description: "The following page, or 0 after the last"}
+    Checked:
+      type: object
+      required: [frame, size, checksum]
+      properties:
+        frame: {$ref: "#/components/schemas/FrameNumber"}
+        size: {$ref: "#/components/schemas/Count"}
+        checksum: {$ref: "#/components/schemas/Checksum"}
     Frame:
       type: object
       required: [frame, size, checksum, adler32]
@@ -626,6 +640,28 @@ paths:
       responses:
         <<: *ofRun
         "200": {description: A JSON line for each frame, content: {application/jsonl: {schema: {type: array, items: {$ref: "#/components/schemas/Frame"}}}}}
+
+  /v1/runs/{run}/streams/{stream}/rereading:
+    parameters: [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/stream"}]
+    get:
+      operationId: rereadFrames
+      summary: Have this site's stores read a page of a stream's frames from their disks, and check them
+      security: *read
+      parameters: [{name: page, in: query, schema: {type: integer, minimum: 0, maximum: 4294967295}, description: The `next` of an earlier answer}]
+      responses:
+        <<: *ofRun
+        "200": {description: Each copy that could be reached, content: {application/json: {schema: {$ref: "#/components/schemas/Rereading"}}}}
+
+  /v1/runs/{run}/passes/{pass}/streams/{stream}/rereading:
+    parameters: [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/pass"}, {$ref: "#/components/parameters/stream"}]
+    get:
+      operationId: rereadOutputs
+      summary: Have this site's stores read a page of a stream's outputs from their disks, and check them
+      security: *read
+      parameters: [{name: page, in: query, schema: {type: integer, minimum: 0, maximum: 4294967295}, description: The `next` of an earlier answer}]
+      responses:
+        <<: *ofRun
+        "200": {description: Each copy that could be reached, content: {application/json: {schema: {$ref: "#/components/schemas/Rereading"}}}}
 
   /v1/runs/{run}/streams/{stream}/frames/{frame}:
     parameters: &frame [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/stream"}, {$ref: "#/components/parameters/frame"}]

@@ -39,7 +39,7 @@ var notDescribed = regexp.MustCompile(`^(OPTIONS|PROPFIND|HEAD) |^GET /(\{\$\}$|
 var exchanged = []any{
 	client.RunSpec{}, client.RunEnd{}, client.Run{}, client.Catalog{}, client.Frame{}, client.PassSpec{}, client.BuildSwitch{},
 	client.Story{}, client.Bundle{}, client.RevokeRequest{}, client.Revoked{}, client.Revocation{}, client.Restored{},
-	client.ClusterMap{}, client.ApplyRequest{}, client.Applied{},
+	client.ClusterMap{}, client.ApplyRequest{}, client.Applied{}, client.Rereading{},
 }
 
 type description struct {

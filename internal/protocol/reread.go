@@ -1,0 +1,18 @@
+package protocol
+
+import (
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// Reread has a store read some copies from its disks, and compare them with their checksums.
+var Reread = method[RereadRequest, Rereading]("reread", cluster.Keeper)
+
+// A RereadRequest names the copies, and the identity whose limit their bytes count against.
+type RereadRequest struct {
+	Selection
+	Reader string
+}
+
+// A Rereading answers a RereadRequest. A copy that could not be read for another cause is in neither list.
+type Rereading struct{ Sound, Corrupt []frame.Copy }

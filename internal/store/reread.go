@@ -1,0 +1,40 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// reread checks copies for `butterfly verify`. It gives way to all other work, as a download does.
+func (s *store) reread(ctx context.Context, _ wire.Peer, req protocol.RereadRequest) (r protocol.Rereading, _ error) {
+	copies, err := s.storage.Disk.Select(req.Series, req.Frames)
+	for _, c := range copies {
+		if err := s.Server.Charge(ctx, req.Reader, int(c.Size)); err != nil {
+			return r, err
+		}
+		switch sum, err := s.checksum(ctx, c); {
+		case err == nil && sum == c.Sum:
+			r.Sound = append(r.Sound, c)
+		case err == nil || errors.Is(err, disk.ErrCorrupt):
+			r.Corrupt = append(r.Corrupt, c)
+		}
+	}
+	return r, err
+}
+
+func (s *store) checksum(ctx context.Context, c frame.Copy) (frame.Sum, error) {
+	source, err := s.read(ctx, link.Background, c.Key, c.Sum)
+	if err != nil {
+		return frame.Sum{}, err
+	}
+	defer source.Close()
+	hasher := c.Key.Hasher()
+	_, err = source.WriteTo(hasher)
+	return hasher.Sum(), err
+}
