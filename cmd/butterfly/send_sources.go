@@ -106,6 +106,7 @@ func untilFinished(in io.Reader, vouched bool) io.Reader {
 		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
 			return finishedFile{file, info, vouched}
 		}
+		widenPipe(file)
 	}
 	return in
 }

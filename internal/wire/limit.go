@@ -131,6 +131,7 @@ func (l *limiter) request(now time.Time, a account) (wait time.Duration) {
 func (l *limiter) send(now time.Time, a account, bytes int) (wait time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.sweep(now)
 	u := l.usages[a]
 	seconds := float64(bytes) / float64(l.limitOf(a.identity).Bytes)
 	u.bytes = later(u.bytes, now).Add(time.Duration(seconds * float64(time.Second)))
