@@ -7,3 +7,8 @@
 **Fix.** Only one that the stores ended is remembered so. The disk answers for the other.
 
 **Test.** That seed failed first. It shows the case only for as long as no role's timing changes.
+
+## A relative: bug 1421
+
+A second reader asked what else that memory outlives. If a relayed frame's copies were destroyed, or its run deleted, and the same bytes came again, the buffer kept them anew on its disk, and called them copied at once.
+The memory of a relay now counts only while the disk lacks the frame. `TestARelayedFrameThatIsKeptAnewIsNotYetCopied` failed first. It was not played on real processes.

@@ -27,13 +27,11 @@ func (b *buffer) copied(key frame.Key, sum frame.Sum) (copied, here bool) {
 	b.mu.Lock()
 	copied = b.custody.Copied(key, sum)
 	b.mu.Unlock()
-	if relayed, ok := b.relayedSums.Peek(key); ok && relayed.Sum == sum {
-		copied = true
-	}
 	copies, _ := b.storage.Disk.Stat(key) // a disk that cannot say has nothing to rely on
 	i := slices.IndexFunc(copies, func(c frame.Copy) bool { return c.Sum == sum })
-	if i < 0 {
-		return copied, false
+	if i < 0 { // one that is here has been kept anew since its relay, so those copies may be gone
+		relayed, ok := b.relayedSums.Peek(key)
+		return copied || ok && relayed.Sum == sum, false
 	}
 	released := copies[i].Mark == frame.Released
 	return copied || released, !released
