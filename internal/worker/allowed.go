@@ -51,12 +51,13 @@ func (p *programs) installationFor(t *task, name string) *installation {
 	return t.installation
 }
 
-// trimWorkspaces removes the spare workspaces that have gone unused.
-func (p *programs) trimWorkspaces() {
+// trim removes the spare workspaces and the memory that have gone unused.
+func (p *programs) trim() {
 	p.mu.Lock()
 	all := p.everAllowed
 	p.mu.Unlock()
 	for _, in := range all {
 		in.spaces.trim()
+		in.frames.Trim()
 	}
 }

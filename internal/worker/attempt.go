@@ -93,6 +93,7 @@ func (w *worker) produce(ctx context.Context, l *lease, job protocol.Job) ([]byt
 		Run: job.Lease.Key.Run, Stream: job.Lease.Key.Stream, N: job.First,
 		Pass: job.Pass, Attempt: job.Lease.Attempt, Parameters: job.Parameters,
 	}}
+	t.given = l.given
 	defer w.clear(job, t)
 	err := w.gather(ctx, l, job, t)
 	t.lackedRoom = isFull(err)

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/worker/handover"
 )
 
 // stampTick outlasts one tick of the clock from which Linux takes a file's times.
@@ -74,6 +75,7 @@ type installation struct {
 	name   string
 	spec   cluster.Program
 	spaces workspaces
+	frames handover.Pool
 	doubts []string
 	// refusal, if set, says why this machine may not run the program.
 	refusal error

@@ -54,7 +54,7 @@ func (w *worker) fetchFiles(ctx context.Context, l *lease, inputs map[string]pro
 	t.Files = map[string]string{}
 	for name, in := range inputs {
 		if w.programs.scratch == nil {
-			_, err = w.fetchToMemory(ctx, l, in)
+			_, err = w.fetchToHeap(ctx, l, in)
 		} else {
 			f := givenFile{file: w.files.use(in.Key, t), name: name}
 			f.given, err = w.fetchFile(ctx, l, in, f.file)

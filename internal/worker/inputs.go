@@ -9,12 +9,15 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/worker/handover"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 	"github.com/halcyon-daq/butterfly/program"
 )
@@ -27,10 +30,17 @@ const (
 	unfinishedFile = "_unfinished"
 )
 
+// hashedAtOnce is so little that it is still in the processor's cache.
+const hashedAtOnce = 256 << 10
+
 // A task is what a program is run on.
 type task struct {
 	program.Frame
 	installation *installation // see installationFor
+	// given is when the worker was given it. It must see all that was in its program's dir by then.
+	given time.Time
+	// memory has its Data, or is nil.
+	memory *handover.Buffer
 	// space is its workspace, if a process is started for it alone.
 	space *workspace
 	// dir is its own directory in scratch, for its inputs and its output. One that needs none may have none.
@@ -56,10 +66,10 @@ func (w *worker) gather(ctx context.Context, l *lease, job protocol.Job, t *task
 	}
 	inputs := w.inputsOnDisk(job, t)
 	if len(inputs) == 0 {
-		if t.Data, err = w.fetchToMemory(ctx, l, onlyInput(job)); err != nil {
+		if t.memory, err = w.fetchToMemory(ctx, l, onlyInput(job), t.installation.pool()); err != nil {
 			return err
 		}
-		t.Size = int64(len(t.Data))
+		t.Data, t.Size = t.memory.Bytes, int64(len(t.memory.Bytes))
 	}
 	if err := w.programs.makeDirs(job.Program, t, len(inputs) > 0); err != nil {
 		return err
@@ -117,6 +127,7 @@ func (p *programs) removeDirs(name string, t *task) {
 
 // clear removes what gather made.
 func (w *worker) clear(job protocol.Job, t *task) {
+	t.memory.Release()
 	w.files.release(t.files, t.lackedRoom)
 	w.programs.removeDirs(job.Program, t)
 }
@@ -133,7 +144,7 @@ func (w *worker) fetchInputs(ctx context.Context, l *lease, inputs []protocol.In
 		}
 		group.Go(func() (err error) {
 			if t.dir == "" {
-				t.Inputs[i].Data, err = w.fetchToMemory(ctx, l, in)
+				t.Inputs[i].Data, err = w.fetchToHeap(ctx, l, in)
 				return err
 			}
 			t.Inputs[i].Path = filepath.Join(t.dir, fmt.Sprintf("%s.%d", filepath.Base(in.Stream), in.N))
@@ -158,18 +169,44 @@ func (w *worker) fetchInputs(ctx context.Context, l *lease, inputs []protocol.In
 	return errors.Join(os.WriteFile(filepath.Join(t.dir, inputsFile), lines.Bytes(), 0o400), os.WriteFile(filepath.Join(t.dir, inputListFile), paths.Bytes(), 0o400))
 }
 
-func (w *worker) fetchToMemory(ctx context.Context, l *lease, in protocol.Input) (data []byte, err error) {
-	err = w.fetch(ctx, l, in, func(size int64, body io.Reader) (frame.Sum, error) {
-		data = make([]byte, min(size, int64(w.node.Config.Now().MaxFrame)))
-		_, err := io.ReadFull(body, data)
-		if rest := size - int64(len(data)); err == nil && rest > 0 { // for which memory is taken only as it comes
-			all := bytes.NewBuffer(data)
-			_, err = io.CopyN(all, body, rest)
-			data = all.Bytes()
+// pool is nil for a function that stands in for the program, which may keep its frame.
+func (in *installation) pool() *handover.Pool {
+	if in == nil || in.simulated {
+		return nil
+	}
+	return &in.frames
+}
+
+func (w *worker) fetchToHeap(ctx context.Context, l *lease, in protocol.Input) ([]byte, error) {
+	memory, err := w.fetchToMemory(ctx, l, in, nil)
+	if err != nil {
+		return nil, err
+	}
+	return memory.Bytes, nil
+}
+
+func (w *worker) fetchToMemory(
+	ctx context.Context, l *lease, in protocol.Input, pool *handover.Pool,
+) (memory *handover.Buffer, err error) {
+	err = w.fetch(ctx, l, in, func(size int64, body io.Reader) (_ frame.Sum, err error) {
+		memory.Release()
+		if memory, err = pool.Take(int(size)); err != nil {
+			return frame.Sum{}, fmt.Errorf("no memory for %d bytes: %w", size, err)
 		}
-		return in.Key.SumOf(data), err
+		hasher := in.Key.Hasher()
+		for piece := range slices.Chunk(memory.Bytes, hashedAtOnce) {
+			if _, err := io.ReadFull(body, piece); err != nil {
+				return frame.Sum{}, err
+			}
+			_, _ = hasher.Write(piece) // it never fails
+		}
+		return hasher.Sum(), nil
 	})
-	return data, err
+	if err != nil {
+		memory.Release()
+		return nil, err
+	}
+	return memory, nil
 }
 
 func (w *worker) fetchToFile(ctx context.Context, l *lease, in protocol.Input, path string) error {
@@ -180,7 +217,7 @@ func (w *worker) fetchToFile(ctx context.Context, l *lease, in protocol.Input, p
 			return frame.Sum{}, err
 		}
 		hasher := in.Key.Hasher()
-		_, err = io.CopyBuffer(io.MultiWriter(file, hasher), body, make([]byte, min(size+1, 256*frame.KiB)))
+		_, err = io.CopyBuffer(io.MultiWriter(file, hasher), body, make([]byte, min(size+1, hashedAtOnce)))
 		return hasher.Sum(), errors.Join(err, file.Close())
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/worker/handover"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -45,10 +46,16 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 		return nil, err
 	}
 	t.process = proc
-	defer proc.stop()
+	delivery := handover.Send(proc.stdin, nil, t.Data, t.memory)
+	defer func() {
+		if proc.stop(); proc.gone && err == nil {
+			delivery.Outlived()
+		}
+	}()
 	defer context.AfterFunc(ctx, proc.stop)()
+	defer proc.keepFresh()()
 	go func() {
-		_, _ = proc.stdin.Write(t.Data) // a program need not read all of its frame
+		_ = delivery.Wait() // a program need not read all of its frame
 		proc.stdin.Close()
 	}()
 

@@ -43,6 +43,7 @@ type process struct {
 	overlay *sandbox.Overlay // nil unless its working directory is one
 	stdin   *os.File
 	stdout  *os.File
+	fresh   freshness
 	outlet  outlet
 	stderr  tail
 	heard   chan struct{} // closed when standard error ends
@@ -163,18 +164,14 @@ func (p *programs) launchInto(view sandbox.Task, proc *process) (err error) {
 
 // follow looks after a process that has started, and gives it its stop.
 func (p *process) follow(stderr io.Reader, hangUp, stopped func()) {
-	var watcher sync.WaitGroup
-	watching, stopWatching := context.WithCancel(context.Background())
-	watcher.Go(func() { p.keepFresh(watching) })
 	// Once only: when the group is gone, its number may come to mean another.
 	p.kill = sync.OnceFunc(func() { _ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL) })
 	p.stop = sync.OnceFunc(func() {
-		stopWatching()
 		p.kill()
 		_ = p.cmd.Process.Kill() // in case it left its group
 		<-p.exited
 		hangUp()
-		watcher.Wait()
+		p.endFreshness()
 		p.overlay.Close()
 		p.gone = p.family.End()
 		stopped()

@@ -178,7 +178,7 @@ func (p *programs) maintain(ctx context.Context) {
 		if p.standIn == nil {
 			family.Sweep()
 		}
-		p.trimWorkspaces()
+		p.trim()
 	}
 }
 
@@ -265,7 +265,7 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 
 	// One that died or spoke while idle is passed over, so that this is not held against a frame.
 	r := p.takeIdle(name)
-	for ; r != nil && !(r.usable() && p.fit(in, r.process)); r = p.takeIdle(name) {
+	for ; r != nil && !(r.usable() && p.fit(in, r.process, t)); r = p.takeIdle(name) {
 		r.stop()
 	}
 	if r != nil {
@@ -282,7 +282,7 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 
 // feed gives a task to a resident process, which is idle afterwards if it is still alive.
 func (p *programs) feed(ctx context.Context, name string, r *resident, t *task) ([]byte, error) {
-	output, err := r.feed(ctx, t.Frame, p.maxOutput(name))
+	output, err := r.feed(ctx, t, p.maxOutput(name))
 	t.process, t.stderr, err = r.process, r.stderr.String(), p.judge(r.process, err)
 	if !r.alive() {
 		r.stop() // it may have left others behind

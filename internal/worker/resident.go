@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/worker/handover"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -51,21 +52,21 @@ func (p *programs) startResident(in *installation) (*resident, error) {
 }
 
 // feed has the process work on one frame. After anything but exactly one answer, the process is dead.
-func (r *resident) feed(ctx context.Context, f program.Frame, maxOutput int64) ([]byte, error) {
+func (r *resident) feed(ctx context.Context, t *task, maxOutput int64) ([]byte, error) {
 	spared := context.AfterFunc(ctx, r.stop)
 	r.stderr.reset()
-	written := make(chan error, 1)
-	go func() { written <- writeFrame(r.stdin, f) }()
+	defer r.keepFresh()()
+	delivery := t.send(r.stdin)
 	used := r.used
 	r.used = true
 
-	output, named, err := readAnswerTo(f.Attempt, r.answers, maxOutput)
-	isWritten := func() bool { return len(written) > 0 }
-	if line, ok := errors.AsType[noAnswer](err); ok && !used && r.findOutlet(line, isWritten) {
-		output, named, err = readAnswerTo(f.Attempt, r.answers, maxOutput)
+	output, named, err := readAnswerTo(t.Attempt, r.answers, maxOutput)
+	if line, ok := errors.AsType[noAnswer](err); ok && !used && r.findOutlet(line, delivery.Ended) {
+		output, named, err = readAnswerTo(t.Attempt, r.answers, maxOutput)
 	}
 	if _, refused := errors.AsType[refusal](err); err == nil || refused {
-		failure := <-written
+		failure := delivery.Wait()
+		delivery.Answered()
 		inStep := spared() && failure == nil
 		// Only their order ties answers that name no attempt to their frames.
 		mayGoOn := inStep && !named && !r.comesBack()
@@ -139,13 +140,10 @@ func hasSurplus(answers *bufio.Reader, from *os.File) bool {
 	return answers.Buffered() > 0 || unread(from) > 0
 }
 
-func writeFrame(to io.Writer, f program.Frame) error {
-	line, _ := json.Marshal(f) // it is strings and numbers
-	if _, err := to.Write(append(line, '\n')); err != nil {
-		return err
-	}
-	_, err := to.Write(f.Data)
-	return err
+// send begins to write a task as resident and shared programs read it.
+func (t *task) send(to *os.File) *handover.Delivery {
+	line, _ := json.Marshal(&t.Frame) // it is strings and numbers
+	return handover.Send(to, append(line, '\n'), t.Data, t.memory)
 }
 
 // readLine reads a line, or about maxAnswerLine bytes of it.

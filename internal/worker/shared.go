@@ -11,8 +11,6 @@ import (
 	"os"
 	"syscall"
 	"time"
-
-	"github.com/halcyon-daq/butterfly/program"
 )
 
 // errSharedDied does not say which of the shared process's frames was the cause.
@@ -33,8 +31,8 @@ type sharedProcess struct {
 // runShared gives a frame to the program's shared process. If that dies, the frame is tried in a
 // process of its own, since a failure counts against a frame and must not be its neighbour's.
 func (p *programs) runShared(ctx context.Context, in *installation, t *task) ([]byte, error) {
-	name, f := in.name, t.Frame
-	h, err := p.joinShared(in)
+	name := in.name
+	h, err := p.joinShared(in, t)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +47,7 @@ func (p *programs) runShared(ctx context.Context, in *installation, t *task) ([]
 		due = due.Add(due.Sub(began))
 	}
 	p.mu.Unlock()
-	output, err := h.feed(ctx, f, p.maxOutput(name), func(line *os.File) {
+	output, err := h.feed(ctx, t, p.maxOutput(name), func(line *os.File) {
 		if !givenUp(line, due) {
 			p.replaceShared(name, h)
 		}
@@ -65,7 +63,7 @@ func (p *programs) runShared(ctx context.Context, in *installation, t *task) ([]
 		return nil, err
 	}
 	defer h.stop()
-	output, err = h.feed(ctx, f, p.maxOutput(name), func(*os.File) {})
+	output, err = h.feed(ctx, t, p.maxOutput(name), func(*os.File) {})
 	t.process = h.process
 	return output, p.judge(h.process, err)
 }
@@ -95,11 +93,11 @@ func (p *programs) replaceShared(name string, h *sharedProcess) {
 }
 
 // joinShared counts a frame in at the program's shared process, which it starts if none is fit for it.
-func (p *programs) joinShared(in *installation) (*sharedProcess, error) {
+func (p *programs) joinShared(in *installation, t *task) (*sharedProcess, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	h := p.shared[in.name]
-	if h == nil || !p.fit(in, h.process) {
+	if h == nil || !p.fit(in, h.process, t) {
 		fresh, err := p.startShared(in)
 		if err != nil {
 			return nil, err
@@ -150,22 +148,18 @@ func (p *programs) startShared(in *installation) (*sharedProcess, error) {
 }
 
 // feed has the process work on one frame. If ctx ends first, seeOff is called in the background, before the frame's socket is closed.
-func (h *sharedProcess) feed(ctx context.Context, f program.Frame, maxOutput int64, seeOff func(line *os.File)) ([]byte, error) {
+func (h *sharedProcess) feed(ctx context.Context, t *task, maxOutput int64, seeOff func(*os.File)) ([]byte, error) {
 	line, theirs, err := socketPair()
 	if err != nil {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = line.SetReadDeadline(time.Now()) })()
-	go func() { // any failure here shows as a missing answer
-		_, _, err := h.control.WriteMsgUnix([]byte{0}, syscall.UnixRights(int(theirs.Fd())), nil)
-		theirs.Close()
-		if err == nil {
-			_ = writeFrame(line, f)
-		}
-	}()
+	defer h.keepFresh()()
+	delivery := t.send(line)
+	h.hand(theirs)
 
 	answers := bufio.NewReader(line)
-	output, _, err := readAnswerTo(f.Attempt, answers, maxOutput)
+	output, _, err := readAnswerTo(t.Attempt, answers, maxOutput)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		go func() {
 			defer line.Close()
@@ -174,6 +168,9 @@ func (h *sharedProcess) feed(ctx context.Context, f program.Frame, maxOutput int
 		return nil, errors.New("it had not answered")
 	}
 	defer line.Close()
+	if err == nil {
+		delivery.Answered()
+	}
 	if err == nil && hasSurplus(answers, line) {
 		return nil, errSurplus
 	}
@@ -184,6 +181,22 @@ func (h *sharedProcess) feed(ctx context.Context, f program.Frame, maxOutput int
 		return nil, fmt.Errorf("%w: %w", errSharedDied, cmp.Or(h.wait(), err))
 	}
 	return nil, h.explain(err)
+}
+
+// hand gives the process a socket, and closes that. It does not wait. Any failure shows as a missing answer.
+func (h *sharedProcess) hand(socket *os.File) {
+	rights, sent := syscall.UnixRights(int(socket.Fd())), false
+	if conn, err := h.control.SyscallConn(); err == nil {
+		_ = conn.Control(func(fd uintptr) { sent = syscall.Sendmsg(int(fd), []byte{0}, rights, nil, 0) == nil })
+	}
+	if sent {
+		socket.Close()
+		return
+	}
+	go func() {
+		_, _, _ = h.control.WriteMsgUnix([]byte{0}, rights, nil)
+		socket.Close()
+	}()
 }
 
 // dismiss tells an idle shared process that there are no more frames.

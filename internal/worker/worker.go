@@ -17,6 +17,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,6 +50,7 @@ type lease struct {
 	report work.Report
 	cancel context.CancelFunc
 	permit heldPermit
+	given  time.Time
 	madeBy *process // the one that made its output; nil in a simulation
 }
 
@@ -132,12 +134,13 @@ func (w *worker) obey(ctx context.Context, answer protocol.PollAnswer) {
 			l.permit.receive(token)
 		}
 	}
+	now := time.Now()
 	for _, job := range answer.Start {
 		if w.leases[job.Lease.Attempt] != nil {
 			continue
 		}
 		ctx, cancel := context.WithCancel(ctx)
-		l := &lease{report: work.Report{Lease: job.Lease, State: work.Running}, cancel: cancel}
+		l := &lease{report: work.Report{Lease: job.Lease, State: work.Running}, cancel: cancel, given: now}
 		l.permit.receive(job.Permit)
 		w.leases[job.Lease.Attempt] = l
 		w.attempts.Go(func() { w.occupySlot(ctx, l, job) })

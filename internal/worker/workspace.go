@@ -2,7 +2,6 @@ package worker
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,7 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
@@ -94,8 +92,7 @@ func (s *workspace) empty() error {
 	if err := emptyDir(s.dir, s.tmp(), s.io(), s.workRoot()); err != nil {
 		return err
 	}
-	_, err := s.work.Reset(s.workRoot())
-	return errors.Join(err, emptyDir(s.tmp()), emptyDir(s.io()))
+	return errors.Join(s.work.Clean(s.workRoot()), emptyDir(s.tmp()), emptyDir(s.io()))
 }
 
 // emptyDir removes all of a directory's entries but some. It follows no link that a program has put in its place.
@@ -153,35 +150,11 @@ func (p *programs) closeWorkspace(in *installation, proc *process) {
 }
 
 // fit reports whether a resident or shared process may be given another task.
-func (p *programs) fit(in *installation, proc *process) bool {
+func (p *programs) fit(in *installation, proc *process, t *task) bool {
 	proc.verdict.Lock()
 	defer proc.verdict.Unlock()
-	sound := !proc.abandoned.Load() && !proc.spaceClosed && proc.spaceErr == nil && !proc.outdated()
+	sound := !proc.abandoned.Load() && !proc.spaceClosed && proc.spaceErr == nil && !proc.outdatedFor(t)
 	return sound && proc.alive() && proc.build == in.last.Load() && !p.toldToStop(proc)
-}
-
-// refresh shows a running process what has changed in its program's dir.
-func (p *process) refresh() error {
-	if p.overlay != nil {
-		return p.overlay.Forget()
-	}
-	return p.space.work.Refresh()
-}
-
-// keepFresh is refresh, now and then until ctx ends.
-func (p *process) keepFresh(ctx context.Context) {
-	for clock.Sleep(ctx, lookEvery) {
-		_ = p.refresh() // a program that misses a file will say so
-	}
-}
-
-// outdated is refresh, and reports whether the process still cannot see its program's dir as that is now.
-func (p *process) outdated() bool {
-	dir := p.space.work
-	if p.overlay != nil && (p.refresh() != nil || dir.HidesAChange(p.family.OpenFiles(), p.overlay.Upper)) {
-		return true
-	}
-	return dir.Outdated()
 }
 
 // blocksUsed counts the room that a workspace's files take.

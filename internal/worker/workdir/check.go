@@ -21,21 +21,30 @@ func (d *Dir) check(m *mirror) (err error) {
 		case e.below != nil:
 			err = cmp.Or(d.check(e.below), err)
 		case e.isCopy():
-			if !d.intact(e) {
+			if !d.small.has(e.source) && !d.intact(e) {
 				d.source.noteWritten(e.source)
 			}
-		case e.standIn && d.followed(e) && !isSystemEntry(d.small.entryOf(e.source)):
-			err = d.replaceStandIn(d.small.entryOf(e.source))
-		case e.source == "/proc": // it always seems to have changed
-		case d.used(e) && d.changedBehind(e.source):
-			d.source.noteWritten(e.source)
-			err = fmt.Errorf("%s was changed while the program used it, so each task now gets its own", e.source)
+		default:
+			err = worse(d.checkLink(e), err)
 		}
 	}
-	if !d.leadsHome(m.source) && stampOf(unix.Lstat, d.place(m.source)).modified != untouched {
+	alwaysOwn := d.leadsHome(m.source) || d.small.has(m.source)
+	if !alwaysOwn && stampOf(unix.Lstat, d.place(m.source)).modified != untouched {
 		d.source.noteWritten(m.source)
 	}
 	return err
+}
+
+func (d *Dir) checkLink(e *entry) error {
+	switch {
+	case !d.used(e), e.source == "/proc": // which always seems to have changed
+	case e.standIn && d.followed(e) && !isSystemEntry(d.small.entryOf(e.source)):
+		return d.replaceStandIn(d.small.entryOf(e.source))
+	case d.changedBehind(e.source):
+		d.source.noteWritten(e.source)
+		return fmt.Errorf("%s was changed while the program used it, so each task now gets its own", e.source)
+	}
+	return nil
 }
 
 // used reports whether the process may have followed a link. That sets the link's access time, except on a

@@ -84,22 +84,39 @@ func (d *Dir) Overlaid() string {
 	return d.home
 }
 
+// InDir gives the names within dir of those paths that lie in the working directory, and of their parents.
+func (d *Dir) InDir(paths []string) (names []string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	shown, _ := filepath.EvalSymlinks(d.place(d.home)) // Outdated finds out if it has gone
+	for _, path := range paths {
+		name, inDir := strings.CutPrefix(path, shown+"/")
+		for ; inDir && name != "."; name = filepath.Dir(name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // HidesAChange reports whether an overlay that has just forgotten what it can may still show an old file of dir:
 // one that a process has open, or that was copied to the upper layer when it was opened for writing.
 func (d *Dir) HidesAChange(open []string, upper string) (hides bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	changed := func(name string) bool { return stampOf(unix.Lstat, filepath.Join(d.home, name)).changed >= d.began }
-	shown, _ := filepath.EvalSymlinks(d.place(d.home)) // Outdated finds out if it has gone
-	for _, path := range open {
-		name, inDir := strings.CutPrefix(path, shown+"/")
-		for ; inDir && name != "."; name = filepath.Dir(name) {
-			hides = hides || changed(name)
-		}
+	hides = slices.ContainsFunc(open, changed)
+	now, paths := settledStamp(upper), 0
+	if now == d.emptyUpper && now.changed != 0 {
+		return hides
 	}
 	_ = filepath.WalkDir(upper, func(path string, e fs.DirEntry, err error) error {
 		hides = hides || err == nil && !e.IsDir() && changed(strings.TrimPrefix(path, upper))
+		paths++
 		return nil
 	})
+	if paths == 1 {
+		d.emptyUpper = now
+	}
 	return hides
 }

@@ -102,7 +102,10 @@ func (d *Dir) wanted(e *entry, listed bool) likeness {
 	if e.opening != nil && (e.opening.tripped(d.place(e.source)) || !d.intact(e)) {
 		return filled
 	}
-	if _, looked := d.looked.Load(e.made.inode); e.isImprovable() && (listed || looked) {
+	if !e.isImprovable() {
+		return linked
+	}
+	if _, looked := d.looked.Load(e.made.inode); listed || looked {
 		return shaped
 	}
 	return linked

@@ -122,6 +122,20 @@ func (d *Dir) arm(m *mirror) (err error) {
 	return err
 }
 
+func (d *Dir) clean(m *mirror) (err error) {
+	if stampOf(unix.Lstat, d.place(m.source)).modified != untouched {
+		err = d.sweep(m)
+	}
+	for name, e := range m.entries {
+		if e.below != nil {
+			err = errors.Join(err, d.clean(e.below))
+		} else if e.isCopy() && !d.intact(e) {
+			err = errors.Join(err, d.drop(m, name))
+		}
+	}
+	return err
+}
+
 // sweep removes from a mirror whatever a process has added or replaced, and makes the mirror if it is not there.
 func (d *Dir) sweep(m *mirror) error {
 	place, known := d.place(m.source), m.entries

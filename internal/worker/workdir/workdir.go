@@ -42,7 +42,8 @@ type Source struct {
 	secret func(*os.File) bool // see NewSource
 
 	surveyed, enlarged atomic.Pointer[survey]
-	used               sync.Map    // has as keys the large entries that a task has used
+	used               sync.Map // has as keys the large entries that a task has used
+	last               lastVersion
 	swept              atomic.Bool // see checkNotSwept
 
 	mu        sync.Mutex
@@ -95,8 +96,10 @@ type Dir struct {
 	tree           *mirror
 	small          *survey // says what is copied
 	overlaid       bool
-	stale          bool  // the process has read a copy whose source has changed since
-	began          int64 // when it was Reset, by fileClock, or zero during that
+	emptyUpper     stamp   // that of the overlay's upper layer, when it was last found empty
+	version        version // the source's at the last Refresh
+	stale          bool    // the process has read a copy whose source has changed since
+	began          int64   // when it was Reset, by fileClock, or zero during that
 }
 
 // NewDir returns a Dir that has nothing on disk yet.
@@ -125,10 +128,11 @@ func (d *Dir) Reset(root string) (string, error) {
 	if d.root = root; home != d.home {
 		d.home, d.tree = home, newMirror("/")
 	}
+	d.version = 0
 	d.looked.Clear()
 	d.listed.Clear()
-	small := d.source.survey(home, root)
-	if overlaid := len(small.left) > 0 && d.source.CanOverlay(home); overlaid != d.overlaid {
+	small, overlaid := d.source.choose(home, root)
+	if overlaid != d.overlaid {
 		d.overlaid, d.tree = overlaid, newMirror("/")
 	}
 	if d.began, d.stale, d.small = 0, false, small; !d.overlaid {
@@ -139,6 +143,23 @@ func (d *Dir) Reset(root string) (string, error) {
 	err = d.reset(d.tree)
 	d.began = fileClock()
 	return d.place(home), err
+}
+
+// choose surveys a dir, and says whether an overlay is to show it. One that has had an overlay keeps it.
+func (s *Source) choose(home, root string) (_ *survey, overlaid bool) {
+	if last := s.surveyed.Load(); last != nil && last.home == home && len(last.left) > 0 && s.CanOverlay(home) {
+		return last, true
+	}
+	small := s.survey(home, root)
+	return small, len(small.left) > 0 && s.CanOverlay(home)
+}
+
+// Clean frees the room of what a process has written among the mirrors, which have been moved to root.
+func (d *Dir) Clean(root string) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.root = root
+	return d.clean(d.tree)
 }
 
 func (d *Dir) enlarge(small *survey) error {
@@ -173,22 +194,30 @@ func within(dir, path string) bool {
 	return found && (rest == "" || rest[0] == '/' || dir == "/")
 }
 
-// Refresh shows a running process what has changed in dir since it started.
-func (d *Dir) Refresh() error {
+// Refresh shows a running process what has changed in dir since it started, at least until some moment.
+func (d *Dir) Refresh(until time.Time) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.overlaid {
 		return nil
 	}
+	now := d.source.versionSince(until)
+	if now != 0 && now == d.version {
+		return nil
+	}
 	if err := d.enlarge(d.source.survey(d.home, d.root)); err != nil {
 		return err
 	}
-	return d.refresh(d.tree)
+	err := d.refresh(d.tree)
+	if err == nil {
+		d.version = now
+	}
+	return err
 }
 
 // Outdated is Refresh, and reports whether that cannot show dir as it is now. The process should then be replaced.
-func (d *Dir) Outdated() bool {
-	err := d.Refresh()
+func (d *Dir) Outdated(until time.Time) bool {
+	err := d.Refresh(until)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	_, gone := os.Stat(d.place(d.home)) // a cleaner of old files may have taken it

@@ -1,0 +1,81 @@
+package handover
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+)
+
+// A Delivery is one frame on its way into a pipe or socket.
+type Delivery struct {
+	to   *os.File
+	lent *Buffer
+	done chan struct{}
+	err  error
+}
+
+// Send begins to write a header and a frame, and does not wait. Closing the file ends it.
+// If from is not nil, then it holds the frame.
+func Send(to *os.File, header, frame []byte, from *Buffer) *Delivery {
+	d := &Delivery{to: to, done: make(chan struct{})}
+	if from.pooled() {
+		d.lent = from
+		from.users.Add(1)
+		from.loans.Add(1)
+	} else if header, frame = writeAtOnce(to, header, frame); len(header)+len(frame) == 0 {
+		close(d.done)
+		return d
+	}
+	go func() {
+		defer close(d.done)
+		defer d.lent.Release()
+		if _, d.err = to.Write(header); d.err == nil && d.lent != nil {
+			frame, d.err = lend(to, frame)
+		}
+		if d.err == nil && len(frame) > 0 {
+			_, d.err = to.Write(frame)
+		}
+	}()
+	return d
+}
+
+// writeAtOnce returns what there was no room for.
+func writeAtOnce(to *os.File, header, frame []byte) (_, _ []byte) {
+	n := 0
+	control(to, func(fd int) { n, _ = unix.Writev(fd, [][]byte{header, frame}) }) // the next write says what is wrong
+	n = max(n, 0)
+	return header[min(n, len(header)):], frame[max(n-len(header), 0):]
+}
+
+// control does nothing to a file that is closed.
+func control(file *os.File, do func(fd int)) {
+	if conn, err := file.SyscallConn(); err == nil {
+		_ = conn.Control(func(fd uintptr) { do(int(fd)) })
+	}
+}
+
+// Ended reports whether Wait would return at once.
+func (d *Delivery) Ended() bool { return clock.Signalled(d.done) }
+
+// Wait returns when all has been written, or cannot be.
+func (d *Delivery) Wait() error {
+	<-d.done
+	return d.err
+}
+
+// Answered says that the program has given its whole output. If it has read all of the frame too, the frame's memory
+// may be used again. That is not so any sooner, since a relay may have passed the pages on without copying them.
+func (d *Delivery) Answered() {
+	if d.lent != nil && d.Ended() && d.err == nil && drained(d.to) {
+		d.lent.loans.Add(-1)
+	}
+}
+
+// Outlived takes the place of Answered, if none of the program's processes is left.
+func (d *Delivery) Outlived() {
+	if d.lent != nil {
+		d.lent.loans.Add(-1)
+	}
+}
