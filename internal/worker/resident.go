@@ -67,20 +67,10 @@ func (r *resident) feed(ctx context.Context, t *task, maxOutput int64) ([]byte, 
 	if _, refused := errors.AsType[refusal](err); err == nil || refused {
 		failure := delivery.Wait()
 		delivery.Answered()
-		inStep := spared() && failure == nil
-		// Only their order ties answers that name no attempt to their frames.
-		mayGoOn := inStep && !named && !r.comesBack()
-		surplus := hasSurplus(r.answers, r.pipe)
-		if !inStep || surplus || mayGoOn {
-			r.stop()
+		if err := r.checkTurn(err, spared() && failure == nil, named, used); err != nil {
+			return nil, err
 		}
-		if mayGoOn && used {
-			return nil, errMayBeStale
-		}
-		if surplus && err == nil {
-			return nil, r.explain(errSurplus)
-		}
-		return output, err
+		return output, nil
 	}
 	spared()
 	defer r.stop()
@@ -91,6 +81,23 @@ func (r *resident) feed(ctx context.Context, t *task, maxOutput int64) ([]byte, 
 		err = errors.New("the program closed its output without a whole answer")
 	}
 	return nil, r.explain(err)
+}
+
+// checkTurn stops a process that has answered, unless it is ready for another frame. It returns the task's error.
+func (r *resident) checkTurn(err error, inStep, named, used bool) error {
+	// Only their order ties answers that name no attempt to their frames.
+	mayGoOn := inStep && !named && !r.comesBack()
+	surplus := hasSurplus(r.answers, r.pipe)
+	if !inStep || surplus || mayGoOn {
+		r.stop()
+	}
+	if mayGoOn && used {
+		return errMayBeStale
+	}
+	if surplus && err == nil {
+		return r.explain(errSurplus)
+	}
+	return err
 }
 
 // findOutlet is given a fresh process's first line, which is no answer. It reports whether the process announces its
