@@ -160,6 +160,8 @@ type Result struct {
 	Committed   time.Time `json:"committed,omitzero"`
 	WorkSeconds float64   `json:"work_s"`
 
+	// Files has the very output that the task was given for each file of the form newest:PASS.
+	Files map[string]Input `json:"files,omitempty"`
 	// Inputs are listed only by Client.Result and Client.ResultsWithInputs.
 	Inputs []Input `json:"inputs,omitempty"`
 
@@ -189,6 +191,8 @@ type PassSpec struct {
 	// fills in FileChecksums when the pass begins. From then on each is also at files/CHECKSUM, which outlasts any run.
 	Files         map[string]string `json:"files,omitempty"`
 	FileChecksums map[string]string `json:"file_checksums,omitempty"`
+	// Newest has those of a prompt pass's files that were given as newest:PASS. The cluster fills it in.
+	Newest map[string]Newest `json:"newest,omitempty"`
 	// A task is one group over one span. Groups names lists of streams, in which * matches as in a shell.
 	// Without it each stream is a group. A stream that is in no group is left out.
 	Groups map[string][]string `json:"groups,omitempty"`
@@ -263,6 +267,8 @@ type Pass struct {
 	BuildUnverified bool     `json:"build_unverified,omitempty"`
 	// Doubt, if set, says why its results may be wrong, and how to accept that. Only Client.Pass says it.
 	Doubt string `json:"doubt,omitempty"`
+	// Notes say where a prompt pass has had to do without the newest calibration.
+	Notes []string `json:"notes,omitempty"`
 	// Stalled, if set, says why the pass cannot go on.
 	Stalled string `json:"stalled,omitempty"`
 	// Conflict says that the pass is stalled because it began otherwise than its run was opened, or because two runs share its number.

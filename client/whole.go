@@ -17,7 +17,7 @@ func (c *Client) Whole(ctx context.Context, pass Pass) error {
 
 // whole has the caller check each result that it looks at, too.
 func (c *Client) whole(ctx context.Context, pass Pass, check func(Result) error) error {
-	mayBeMarked := pass.Gathers() || pass.Distrusted || pass.FileIncomplete || pass.Recovered > 0
+	mayBeMarked := pass.Gathers() || pass.Distrusted || pass.FileIncomplete || pass.Rolls() || pass.Recovered > 0
 	if err := cmp.Or(pass.Check(), pass.CheckSuspect()); err != nil || !mayBeMarked {
 		return cmp.Or(err, pass.CheckDoubt())
 	}

@@ -141,7 +141,9 @@ func printBench(w io.Writer, r bench.Report) {
 
 func printComparison(w io.Writer, job string, c bench.Comparison) {
 	figure := func(x float64) string { return fmt.Sprintf("%.2f", x) }
-	row := func(of string, own, floor float64) { cli.Row(w, of, figure(own), figure(floor), figure(own/floor), " ") }
+	row := func(of string, own, floor float64) {
+		cli.Row(w, of, figure(own), figure(floor), figure(own/floor), " ")
+	}
 	fmt.Fprintln(w)
 	cli.Row(w, job, "BUTTERFLY", "FLOOR", "RATIO", "PEAK RSS")
 	row("GB/s", c.GBPerSecond, c.FloorGBPerSecond)

@@ -63,5 +63,6 @@ func checkOwnBytes(output client.Name, result client.Result) error {
 func addFileFlag(cmd *cobra.Command) *[]string {
 	return cmd.Flags().StringArray("file", nil,
 		"a `NAME=SOURCE` for the program: the path of an output or an uploaded file,\n"+
-			"or RUN:PASS or last:PASS for the one output of that pass; may be repeated")
+			"RUN:PASS or last:PASS for the one output of that pass,\n"+
+			"or, for a prompt pass, newest:PASS for its newest whole output; may be repeated")
 }

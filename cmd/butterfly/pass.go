@@ -112,6 +112,7 @@ func (s *session) printPass(p client.Pass, err error) error {
 		for _, name := range slices.Sorted(maps.Keys(p.Files)) {
 			cli.Row(w, "file", name+"="+p.Files[name]+", with checksum "+p.FileChecksums[name])
 		}
+		printNewest(w, p)
 		if p.ProgramID != "" {
 			cli.Row(w, "build", p.ProgramID)
 		}

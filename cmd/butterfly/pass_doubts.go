@@ -12,6 +12,9 @@ func printDoubts(w io.Writer, p client.Pass) {
 	if p.BuildUnverified {
 		cli.Row(w, "unverified", "the program lists no `build`, so two versions of it may share an ID")
 	}
+	for _, note := range p.Notes {
+		cli.Row(w, "note", note)
+	}
 	if p.Doubt != "" {
 		cli.Row(w, "in doubt", "results may be wrong: "+p.Doubt)
 	}

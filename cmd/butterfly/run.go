@@ -56,6 +56,7 @@ func runStartCommand() *cobra.Command {
 			fmt.Fprintf(s.notes, "Warning: the ledger has not confirmed the prompt pass's program and parameters. If the pass turns out\n"+
 				"to have begun otherwise, it will stall. Check later, with: butterfly pass show %d prompt\n", run)
 		}
+		noteCalibration(s.notes, opened)
 		return s.printRunState(run, "open")
 	})
 }

@@ -101,16 +101,12 @@ func allRows(ctx context.Context, c *client.Client, run client.Run, list func(st
 		}
 	}
 	for _, pass := range run.Passes {
-		files := map[string]client.Input{}
-		for name, path := range pass.Files {
-			files[name] = client.Input{Path: path, Checksum: pass.FileChecksums[name]}
-		}
-		parametersText, filesText := object(pass.Parameters), object(files)
+		parametersText := object(pass.Parameters)
 		listed := 0
 		for result, err := range c.ResultsWithInputs(ctx, run.Run, pass.Name, "") {
 			if listed++; err == nil {
 				row := resultRow(run.Run, pass.Name, result)
-				row.Program, row.Parameters, row.Files = pass.Program, parametersText, filesText
+				row.Program, row.Parameters, row.Files = pass.Program, parametersText, object(pass.FilesOf(result))
 				err = each(row)
 			}
 			if err != nil {

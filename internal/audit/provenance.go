@@ -64,8 +64,9 @@ func (t *tracer) trace(ctx context.Context, o Origin) error {
 	t.each(o)
 
 	var from []Origin
-	for _, file := range slices.Sorted(maps.Keys(o.Pass.Files)) {
-		from = append(from, Origin{File: file, Input: client.Input{Path: o.Pass.Files[file], Checksum: o.Pass.FileChecksums[file]}})
+	files := o.Pass.FilesOf(result)
+	for _, file := range slices.Sorted(maps.Keys(files)) {
+		from = append(from, Origin{File: file, Input: files[file]})
 	}
 	for _, in := range inputs {
 		from = append(from, Origin{Input: in})

@@ -73,6 +73,8 @@ type Config struct {
 	Programs map[string]Program `yaml:"programs,omitempty"`
 	// Passes are begun for every run, together with its prompt pass. The one named prompt has the defaults of that.
 	Passes map[string]Pass `yaml:"passes,omitempty"`
+	// CalibrationWait is how long frames wait for a file of the form newest:PASS. See WaitForCalibration.
+	CalibrationWait *time.Duration `yaml:"calibration_wait,omitempty"`
 	// OIDC, if set, is an issuer whose tokens are accepted beside the cluster's own.
 	// That gives each user a token without a change to the nodes; the gain was not measured. It is unset because it trusts another service. Set it
 	// if the collaboration has an issuer. See journal/trust.md.

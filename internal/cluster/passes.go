@@ -20,6 +20,8 @@ type Pass struct {
 	Groups     map[string][]string `yaml:"groups,omitempty"`
 	Span       *uint32             `yaml:"span,omitempty"`
 	Input      string              `yaml:"input,omitempty"`
+	// Files are only the prompt pass's, and each is of the form newest:PASS.
+	Files map[string]string `yaml:"files,omitempty"`
 }
 
 // Fill gives a spec those of the pass's keys that it does not set itself.
@@ -31,7 +33,7 @@ func (p Pass) Fill(spec client.PassSpec) client.PassSpec {
 	if len(spec.Groups) == 0 {
 		spec.Groups = p.Groups
 	}
-	return spec
+	return withFiles(spec, p.Files)
 }
 
 // TakesData reports whether a pass's name belongs to data taking: it is that of the prompt pass,
@@ -79,7 +81,11 @@ func (c *Config) Chain(run uint64, prompt client.PassSpec, streams []string) ([]
 		specs[name] = pass.Fill(client.PassSpec{})
 	}
 	specs[frame.Prompt] = prompt
-	return task.ChainWithin(run, specs, streams, c.Streams())
+	chain, err := task.ChainWithin(run, specs, streams, c.Streams())
+	if err == nil {
+		err = task.CheckNewest(chain)
+	}
+	return chain, err
 }
 
 func (c checker) passes() {
@@ -91,7 +97,9 @@ func (c checker) passes() {
 		c.must(name != frame.Prompt || pass.Input == "", key+".input", "the prompt pass reads the raw frames")
 		err := CheckParameters(pass.Parameters)
 		c.must(err == nil, key+".parameters", "%v", err)
+		c.must(name == frame.Prompt || len(pass.Files) == 0, key+".files", "only the prompt pass can have files here")
 	}
 	_, err := c.config.Chain(0, c.config.Passes[frame.Prompt].Fill(client.PassSpec{}), c.config.Streams())
 	c.must(err == nil, "passes", "%v", err)
+	c.calibrations()
 }

@@ -119,7 +119,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 
 	for _, loop := range []func(context.Context){
 		upkeeper.Run, purger.Follow, members.Run, tracker.FindUrgent, passManager.RedoOutputs,
-		passManager.RetrySuspects, workers.Run, workers.Remember, monitoring.Run,
+		passManager.RetrySuspects, passManager.BeginCalibrated, workers.Run, workers.Remember, monitoring.Run,
 	} {
 		watcher.Background.Go(func() { loop(ctx) })
 	}

@@ -47,7 +47,7 @@ type Pass struct {
 	// LeftOut is the streams that they did not match then, in order. It spares keepers matching those over and over.
 	LeftOut []string `cbor:",omitempty"`
 	// Instead is the inputs that had a replacement when the pass began, by their group and the redo's name.
-	// The pass reads those from the redo. Only a redo has any.
+	// The pass reads those from the redo. Only a redo has any. See also InsteadOfFile.
 	Instead map[string]map[string]frame.Set `cbor:",omitempty"`
 	// Owner is the identity that began the pass, or the pass that it redoes. Those that every run gets have none.
 	Owner string `cbor:",omitempty"`

@@ -303,3 +303,8 @@ func (b resultDB) Commit(_ context.Context, r results.Result) (won bool, _ error
 	delete(b.claims, r.Key)
 	return true, nil
 }
+
+// No pass of these tests has a rolling file.
+func (*site) Served(uint64, string) frame.Set                  { return nil }
+func (*site) Output(context.Context, frame.Key) protocol.Input { return protocol.Input{} }
+func (*site) Rolling(results.Pass) map[string]tasks.Rolling    { return nil }

@@ -71,13 +71,6 @@ func TestOneDeadBufferHoldsNothingUp(t *testing.T) {
 			t.Error(waited)
 		}
 	})
-	t.Run("bug 972", func(t *testing.T) {
-		if started := s.pipe(nil, "run start 4 --file g=last:cal"); started.code == exitUnfinished {
-			t.Skipf("expected to fail: %s; see journal/one-rule-for-denials.md", started.err)
-		} else if started.code != 0 {
-			t.Error(started)
-		}
-	})
 	t.Run("bug 1366", func(t *testing.T) {
 		if status, answer := o.atCorbel(beyondEnd); status == http.StatusServiceUnavailable {
 			t.Skipf("expected to fail: %s; see journal/one-rule-for-denials.md", answer)

@@ -157,6 +157,7 @@ func (f facts) processing() client.Verdict {
 		d.raise(client.Warning, "A run has not been opened", notOpened, "Run %d has frames, but its prompt pass waits for parameters: `butterfly pass show %[1]d prompt`", r.Run)
 	}
 	f.suspects(d)
+	f.calibrations(d)
 	if f.status.LedgerBackup != "" {
 		d.raise(client.Warning, "The ledger is not being backed up", f.orRoom(noBackup),
 			"This keeper's last backup failed: %s. It shows only results that are backed up.",

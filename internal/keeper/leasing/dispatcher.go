@@ -44,6 +44,10 @@ type Site interface {
 	Group(outputs frame.Series) task.Group
 	// Inputs says where a worker finds each input of such a task.
 	Inputs(ctx context.Context, plan task.Plan, lease work.Lease) []protocol.Input
+	// Served is the tasks of a pass whose rolling files this site has.
+	Served(run uint64, pass string) frame.Set
+	// Output says where a worker finds a committed output.
+	Output(ctx context.Context, key frame.Key) protocol.Input
 	// Holders is the live stores of this site that have a raw frame.
 	Holders(key frame.Key) []*cluster.Node
 	// Homes is the live stores of this site that would take an output, the best first.
@@ -77,6 +81,7 @@ type DB interface {
 	Problem() error
 	Passes(run uint64) []results.Pass
 	Pass(run uint64, name string) (_ results.Pass, begun bool)
+	Rolling(p results.Pass) map[string]task.Rolling
 	Control(run uint64, pass string) results.Control
 	Begin(ctx context.Context, p results.Pass, followers ...results.Pass) (results.Pass, bool, error)
 	Done(s frame.Series) (done, failed frame.Set)
@@ -290,9 +295,7 @@ func (d *Dispatcher) facts(s frame.Series) (f dispatch.Facts) {
 		}
 		f.Due = p.Select(s.Stream, d.site.Readable(s.InPass("")))
 	}
-	if d.lacksFile(p.Pass) {
-		f.Due, f.Coming = nil, nil
-	}
+	d.keepToFiles(p.Pass, &f)
 	control := d.resultDB.Control(s.Run, s.Pass)
 	f.ProgramID, f.AcceptFailures, f.Halted = control.ProgramID, control.AcceptFailures, d.site.Halts(s.Run, s.Pass)
 	if err := control.Halted(); err != nil {

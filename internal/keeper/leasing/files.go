@@ -1,11 +1,26 @@
 package leasing
 
 import (
+	"context"
+	"maps"
+	"slices"
+
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
+
+// keepToFiles leaves out the tasks whose files this site cannot read. The caller holds mu.
+func (d *Dispatcher) keepToFiles(p results.Pass, f *dispatch.Facts) {
+	if d.lacksFile(p) {
+		f.Due, f.Coming = nil, nil
+	} else if p.Rolls() {
+		served := d.site.Served(p.Run, p.Name)
+		f.Due, f.Coming = f.Due.Intersect(served), f.Coming.Intersect(served)
+	}
+}
 
 // lacksFile reports whether this site cannot read one of a pass's files. If so, it notes the run, to look again when the file is here. The caller holds mu.
 func (d *Dispatcher) lacksFile(p results.Pass) bool {
@@ -18,13 +33,19 @@ func (d *Dispatcher) lacksFile(p results.Pass) bool {
 	return false
 }
 
-// files says where a worker finds each of a pass's files.
-func (d *Dispatcher) files(p results.Pass) map[string]protocol.Input {
+// files says where a worker finds each file of the task that begins at a frame.
+func (d *Dispatcher) files(ctx context.Context, p results.Pass, first uint32) map[string]protocol.Input {
 	files := map[string]protocol.Input{}
 	for name := range p.Files {
 		key := p.File(name)
 		sum, _ := frame.ParseSum(key.Stream)
 		files[name] = protocol.Input{Key: key, Sum: sum, Holders: cluster.Names(d.site.Holders(key))}
+	}
+	rolling := d.resultDB.Rolling(p)
+	for _, name := range slices.Sorted(maps.Keys(rolling)) {
+		if output, ok := rolling[name].At(first); ok {
+			files[name] = d.site.Output(ctx, output)
+		}
 	}
 	return files
 }

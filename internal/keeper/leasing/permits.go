@@ -33,7 +33,8 @@ func (d *Dispatcher) permit(to wire.Peer, job protocol.Job) permit.Token {
 // readBy is all that a job reads: of each series, one range. That keeps a permit short, however scattered the missing inputs are.
 func readBy(job protocol.Job) (inputs []permit.Input) {
 	for _, name := range slices.Sorted(maps.Keys(job.Files)) {
-		inputs = append(inputs, permit.Input{Series: job.Files[name].Key.Series(), Frames: frame.SetOf(0)})
+		key := job.Files[name].Key
+		inputs = append(inputs, permit.Input{Series: key.Series(), Frames: frame.SetOf(key.N)})
 	}
 	if key := job.Lease.Key; len(job.Inputs) == 0 {
 		return append(inputs, permit.Input{Series: key.Series().InPass(""), Frames: frame.SetOf(key.N)})

@@ -160,7 +160,7 @@ func (d *Dispatcher) job(ctx context.Context, to wire.Peer, lease work.Lease) pr
 		Lease: lease, Pass: d.firstPass(plan.Pass), First: plan.First(lease.Key.N), Program: plan.Program, Parameters: plan.Parameters,
 		ProgramID: d.resultDB.Control(plan.Run, plan.Name).ProgramID,
 		Homes:     cluster.Names(homes[:min(len(homes), homesOffered)]),
-		Files:     d.files(plan.Pass),
+		Files:     d.files(ctx, plan.Pass, plan.First(lease.Key.N)),
 	}
 	if plan.Gathers() {
 		job.Inputs = d.site.Inputs(ctx, plan, lease)

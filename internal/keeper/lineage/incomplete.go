@@ -73,6 +73,13 @@ type soundness struct {
 	above FrameSets
 }
 
+func (s soundness) with(o soundness) soundness {
+	if s.Sound = s.Sound && o.Sound; len(o.above) > 0 {
+		s.above = joinSets(s.above, o.above)
+	}
+	return s
+}
+
 // Inquire begins an inquiry into results of a run.
 func (j *Judge) Inquire(run uint64) *Inquiry {
 	return &Inquiry{
@@ -166,7 +173,8 @@ func (q *Inquiry) soundnessOf(ctx context.Context, r results.Result) (s soundnes
 		return s, nil
 	}
 	plan := q.planNow(r.Key.Pass)
-	if s, err = q.SoundnessOfFiles(ctx, plan.Pass); err != nil {
+	first := plan.First(r.Key.N)
+	if s, err = q.soundnessOver(ctx, plan.Pass, frame.Range{From: first, To: first + 1}); err != nil {
 		return s, err
 	}
 	trusted, err := q.trusted(ctx, r)
@@ -202,9 +210,7 @@ func (q *Inquiry) withInputs(ctx context.Context, s soundness, plan task.Plan, r
 				return s, err
 			}
 		}
-		if s.Sound = s.Sound && good; len(next) > 0 {
-			s.above = joinSets(s.above, next)
-		}
+		s = s.with(soundness{good, next})
 	}
 	return s, nil
 }
@@ -218,7 +224,7 @@ func (q *Inquiry) doubtfulInputs(
 	if plan.Input == "" {
 		return nil, nil
 	}
-	files, err := q.SoundnessOfFiles(ctx, q.planNow(plan.Input).Pass)
+	files, err := q.soundnessOver(ctx, q.planNow(plan.Input).Pass, plan.Spans(frame.SetOf(r.Key.N))[0])
 	family := q.family(plan.Input)
 	distrusted := len(q.distrustOf(FirstOf(plan.Input, q.passes)).records) > 0
 	all := q.planNow(plan.Input).Gathers() || !files.Sound || distrusted
@@ -442,19 +448,36 @@ func (q *Inquiry) nextRedo(ctx context.Context, next FrameSets) (string, error) 
 
 // RedoneInputs finds the Instead of a redo that is about to begin.
 func (j *Judge) RedoneInputs(ctx context.Context, p results.Pass) (map[string]map[string]frame.Set, error) {
-	if p.Input == "" {
+	if p.Input == "" && !p.Rolls() {
 		return nil, nil
 	}
 	if err := j.db.CatchUp(ctx); err != nil { // the input's redo may have just ended at another keeper
 		return nil, err
 	}
-	q, instead := j.Inquire(p.Run), map[string]map[string]frame.Set{}
-	for _, redo := range familyOf(p.Input, q.passes) {
-		if redo.Name == p.Input {
+	q := j.Inquire(p.Run)
+	if p.Input != "" {
+		return q.redone(ctx, p.Input)
+	}
+	instead, rolling := map[string]map[string]frame.Set{}, j.db.Rolling(p)
+	for _, name := range slices.Sorted(maps.Keys(rolling)) {
+		redone, err := q.redone(ctx, rolling[name].Source.Name)
+		if err != nil {
+			return nil, err
+		}
+		instead[task.InsteadOfFile(name)] = redone[rolling[name].Outputs.Stream]
+	}
+	return instead, nil
+}
+
+// redone lists the tasks of a pass that have been replaced, by their group and the redo's name.
+func (q *Inquiry) redone(ctx context.Context, pass string) (map[string]map[string]frame.Set, error) {
+	instead := map[string]map[string]frame.Set{}
+	for _, redo := range familyOf(pass, q.passes) {
+		if redo.Name == pass {
 			continue
 		}
-		err := j.db.List(ctx, p.Run, redo.Name, "", false, func(r results.Result, _ string) error {
-			input, found, err := q.lookUp(ctx, r.Key.InPass(p.Input))
+		err := q.db.List(ctx, q.run, redo.Name, "", false, func(r results.Result, _ string) error {
+			input, found, err := q.lookUp(ctx, r.Key.InPass(pass))
 			if !found || r.Failed {
 				return err
 			}

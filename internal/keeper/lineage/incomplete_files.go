@@ -38,9 +38,7 @@ func (q *Inquiry) SoundnessOfFiles(ctx context.Context, p results.Pass) (soundne
 		if v.Gone && q.replacer(p, name) != nil {
 			v.Sound = false
 		}
-		if all.Sound = all.Sound && v.Sound; len(v.above) > 0 {
-			all.above = joinSets(all.above, v.above)
-		}
+		all = all.with(v.soundness)
 	}
 	return all, nil
 }

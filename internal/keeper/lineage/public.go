@@ -33,6 +33,9 @@ func (q *Inquiry) Public(ctx context.Context, r results.Result) (client.Result, 
 	if err == nil {
 		result.Redo, err = q.nextRedo(ctx, w.next)
 	}
+	if err == nil {
+		result.Files, err = q.newestFiles(ctx, plan, r.Key.N)
+	}
 	if result.Conflict = q.restsOnConflict(plan, r.Key); err == nil && !result.Conflict {
 		result.Conflict, err = q.inheritsConflict(ctx, r.Key.Pass)
 	}

@@ -282,6 +282,16 @@ components:
         groups: {$ref: "#/components/schemas/Groups"}
         span: {$ref: "#/components/schemas/Span"}
         input: {type: string, description: "Another pass of the run, whose outputs are read in place of the frames. Its groups are then the streams"}
+        newest:
+          type: object
+          description: The files that were given as newest:PASS. The cluster fills this in
+          additionalProperties:
+            type: object
+            required: [pass]
+            properties:
+              pass: {type: string}
+              rolling: {type: boolean, description: The run's own outputs serve its later frames}
+              note: {type: string, description: Why the run did not begin with the output of the run before}
         file_checksums: {type: object, additionalProperties: {type: string}, description: The cluster fills these in. Each file is then also at files/CHECKSUM}
         redoes: {type: string, description: "Another pass of the run, whose program, build and parameters this one takes, and whose lost outputs it replaces"}
         distrusts: {type: string, description: "In a redo, a worker or a job. Its results among those that are redone are incomplete from then on, unless another attempt has the same outcome"}
@@ -313,6 +323,7 @@ components:
         complete: {type: boolean, description: "The run has ended, every frame has a result or is lost, and no output is unreadable. The pass is whole if, besides, no result has `redo`"}
         incomplete: {type: string, description: Why it is not complete}
         distrusted: {type: boolean, description: "A worker was distrusted after the pass began, so even the result of one frame may be incomplete"}
+        notes: {type: array, items: {type: string}, description: Where a prompt pass has had to do without the newest calibration}
         unknown_files: {type: array, items: {type: string}, description: "Those of its files whose results are no longer known, so that nothing shows whether they were incomplete. Only the answer about this one pass says it"}
         build_unverified: {type: boolean, description: "The cluster file lists no `build` for its program, so two versions may share a program_id. Only the answer about this one pass says it"}
         file_incomplete: {type: boolean, description: "One of its files is an incomplete output, and so all its results are incomplete. Only the answer about this one pass says it"}
@@ -346,6 +357,7 @@ components:
         missing: {$ref: "#/components/schemas/Count", description: The inputs that the task had to do without}
         incomplete: {type: boolean, description: "One of those has turned up since, the run's end has moved, an input, a file or the output's replacement is incomplete, or the worker is distrusted"}
         redo: {type: string, description: "The next command to run for an incomplete result, which redoes an incomplete input or else the task"}
+        files: {type: object, additionalProperties: {$ref: "#/components/schemas/Input"}, description: "The output that the task was given for each file of the form newest:PASS"}
         inputs: {type: array, items: {$ref: "#/components/schemas/Input"}, description: Only where they are asked for}
         size: {$ref: "#/components/schemas/Count", description: The output's}
         checksum: {$ref: "#/components/schemas/Checksum"}

@@ -108,7 +108,7 @@ func (m *Manager) readPass(w http.ResponseWriter, r *http.Request, t request.Tar
 				spec.Input, err)
 		}
 	}
-	if t.Pass == frame.Prompt {
+	if spec.Newest = nil; t.Pass == frame.Prompt {
 		spec = m.Config.Now().Passes[frame.Prompt].Fill(spec)
 	}
 	if err := m.ResolveFiles(w, r, t.Run, spec.Files); err != nil {
@@ -199,6 +199,9 @@ func (m *Manager) begin(ctx context.Context, p results.Pass) (_ results.Pass, fr
 		}
 	}
 	if p.Name == frame.Prompt {
+		if err := m.chooseNewest(ctx, &p, false); err != nil {
+			return p, false, err
+		}
 		return m.beginChain(ctx, p, m.watch.StreamsOf(p.Run))
 	}
 	return m.db.Begin(ctx, p)
@@ -215,8 +218,11 @@ func (m *Manager) beginChain(
 }
 
 // BeginPrompt begins the prompt pass of a run that is being opened. If the ledger
-// does not answer, the pass begins later, from the run's record.
+// does not answer, the pass begins later, from the run's record. So does one whose files have yet to be chosen.
 func (m *Manager) BeginPrompt(ctx context.Context, wanted results.Pass, streams []string) (confirmed bool, _ error) {
+	if _, begun := m.db.Pass(wanted.Run, wanted.Name); !begun && len(wanted.Newest) > 0 {
+		return true, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, timing.OpenConfirm)
 	defer cancel()
 	for {

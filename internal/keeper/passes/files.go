@@ -9,6 +9,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/digest"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
@@ -18,7 +19,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
-	"github.com/halcyon-daq/butterfly/program"
 )
 
 // A file is what all of a pass's tasks read, such as a calibration. It is named by its checksum, so it needs
@@ -84,32 +84,34 @@ func (m *Manager) PutFile(w http.ResponseWriter, r *http.Request, key request.Ta
 // A file is kept for ever, so callers first check all else that could refuse the pass.
 func (m *Manager) fixFiles(r *http.Request, spec *results.Pass) error {
 	first, begun := m.db.Pass(spec.Run, spec.Name)
-	if begun && !maps.Equal(first.Files, spec.Files) {
+	if begun && !maps.Equal(first.AsAsked().Files, spec.AsAsked().Files) {
 		return nil // it will be refused for naming others
 	}
 	if err := m.mayRead(r, spec.PassSpec); err != nil {
 		return err
 	}
+	if err := cluster.CheckFileNames(spec.AsAsked()); err != nil {
+		return wire.Errorf(http.StatusBadRequest, "%w", err)
+	}
 	spec.FileChecksums = nil
-	sums, variables := map[string]string{}, map[string]bool{}
+	sums := map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(spec.Files)) {
-		if err := frame.CheckName(name); err != nil {
-			return wire.Errorf(http.StatusBadRequest, "file: %w", err)
-		}
-		variable := program.Variable("FILE", name)
-		if variables[variable] {
-			return wire.Errorf(http.StatusBadRequest, "two files would both be at $%s", variable)
-		}
-		source, err := m.findFile(r, spec.Files[name])
-		if err == nil {
-			err = m.locator.Secure(r.Context(), source, putterFor(r, spec.Name))
-		}
+		sum, err := m.secureFile(r, spec.Name, spec.Files[name])
 		if err != nil {
 			return wire.Errorf(wire.Status(err), "file %s: %v", name, err)
 		}
-		sums[name], variables[variable], spec.FileChecksums = source.Sum.String(), true, sums
+		sums[name], spec.FileChecksums = sum, sums
 	}
 	return nil
+}
+
+// secureFile makes a file of the bytes at a path, for a pass, and returns its checksum.
+func (m *Manager) secureFile(r *http.Request, pass, path string) (string, error) {
+	source, err := m.findFile(r, path)
+	if err == nil {
+		err = m.locator.Secure(r.Context(), source, putterFor(r, pass))
+	}
+	return source.Sum.String(), err
 }
 
 // FixFilesFrom is fixFiles for a prompt pass that is being restored. Its files are given by checksum, since their old

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -123,6 +124,11 @@ func (m *Manager) checkNames(t request.Target, p results.Pass, spec client.PassS
 func checkKeys(spec *client.PassSpec) (err error) {
 	if err := task.CheckBytes(*spec); err != nil {
 		return Refusal(err)
+	}
+	for _, source := range spec.Files {
+		if strings.HasPrefix(source, client.NewestPrefix) {
+			return wire.Errorf(http.StatusBadRequest, "only a prompt pass can have a file of the form newest:PASS")
+		}
 	}
 	spec.Streams = slices.Compact(slices.Sorted(slices.Values(spec.Streams)))
 	if spec.Frames, err = parseRanges(spec.Frames); err != nil {

@@ -33,6 +33,12 @@ func (m *Manager) ResolveFiles(w http.ResponseWriter, r *http.Request, run uint6
 		if !short {
 			continue
 		}
+		if number+":" == client.NewestPrefix { // newest.go chooses it, from any run
+			if err := m.mayReadPath(r, "runs"); err != nil {
+				return err
+			}
+			continue
+		}
 		output, err := m.resolveFile(r, run, number, pass)
 		if errors.Is(err, errBehind) {
 			w.Header().Set(client.BehindHeader, fmt.Sprintf("%s: %.300v", m.Self.Name, err))

@@ -23,12 +23,13 @@ func (tr *Tracker) Count(p results.Pass) client.Pass {
 	record, _ := tr.watch.View.Run(p.Run)
 	control, waiting := tr.db.Control(p.Run, p.Name), ""
 	if _, begun := tr.db.Pass(p.Run, p.Name); !begun {
-		p, waiting = tr.tasks.PromptOf(p.Run, record), tr.whyNotBegun(record)
+		p = tr.tasks.PromptOf(p.Run, record)
+		waiting = tr.whyNotBegun(p, record)
 	}
 	pass := client.Pass{
 		Run: p.Run, Name: p.Name, ProgramID: control.ProgramID, AcceptFailures: control.AcceptFailures,
 		Discarded: control.Discarded, Owner: p.Owner,
-		PassSpec: p.PassSpec,
+		PassSpec: p.PassSpec, Notes: tr.notes(p),
 	}
 	pass.Only = nil // see getPass
 
@@ -147,7 +148,7 @@ func (tr *Tracker) conflictAbove(p results.Pass, run inventory.RunRecord) string
 // whyNoInput says which pass further up a chain will get no more results, or is empty.
 func (tr *Tracker) whyNoInput(p task.Plan, run inventory.RunRecord) string {
 	if p.Input == "" {
-		return ""
+		return tr.whyNoRollingFile(p.Pass)
 	}
 	switch input := p.InputPlan(); {
 	case tr.db.Control(p.Run, p.Input).Cancelled:
@@ -200,7 +201,11 @@ func (tr *Tracker) whyRunMayGrow(run uint64) string {
 	return ""
 }
 
-func (tr *Tracker) whyNotBegun(record inventory.RunRecord) string {
+func (tr *Tracker) whyNotBegun(p results.Pass, record inventory.RunRecord) string {
+	if record.Opened != 0 && len(p.Newest) > 0 && !record.Awaits(inventory.Open) {
+		return fmt.Sprintf("it waits up to %s for the last run's calibration, and then takes the one before",
+			tr.Config.Now().WaitForCalibration())
+	}
 	if record.Opened != 0 {
 		return "the ledger has not confirmed its program and parameters"
 	}
@@ -237,6 +242,9 @@ func (tr *Tracker) Pass(ctx context.Context, t request.Target) (client.Pass, err
 	}
 	i := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return p.Name == t.Pass })
 	if i < 0 {
+		if pass, waits := tr.toBegin(run, t.Pass); waits {
+			return pass, nil
+		}
 		return client.Pass{}, wire.Errorf(http.StatusNotFound, "run %d has no pass %s", t.Run, t.Pass)
 	}
 	return run.Passes[i], nil

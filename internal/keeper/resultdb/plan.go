@@ -80,3 +80,17 @@ func (db *DB) FileMadeOf(output string) (_ frame.Key, named bool) {
 	}
 	return frame.Key{}, false
 }
+
+// Rolling has those of a pass's files that follow another pass of its run, by name.
+func (db *DB) Rolling(p results.Pass) map[string]task.Rolling {
+	if !p.Rolls() {
+		return nil
+	}
+	files := map[string]task.Rolling{}
+	for name, n := range p.Newest {
+		if n.Rolling {
+			files[name] = task.NewRolling(p, name, db.Plan(p.Run, n.Pass), db.Control(p.Run, n.Pass).Validity)
+		}
+	}
+	return files
+}

@@ -3,6 +3,8 @@ package results
 import (
 	"errors"
 	"strings"
+
+	"github.com/halcyon-daq/butterfly/internal/task"
 )
 
 var (
@@ -30,6 +32,8 @@ type Control struct {
 	AcceptConflict bool `cbor:"5,keyasint,omitempty"`
 	// Discarded says that an admin has given the pass's outputs up, to get their room back. Such a pass is also Cancelled.
 	Discarded bool `cbor:"6,keyasint,omitempty"`
+	// Validity is set if a file of the prompt pass follows this pass.
+	Validity task.Validity `cbor:"30,keyasint,omitzero"`
 	// Commands counts the commands that were carried out, so that one which arrives late can be told from a new one.
 	Commands uint64 `cbor:"7,keyasint,omitempty"`
 	// Switched says that a command has chosen the build.

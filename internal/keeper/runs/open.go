@@ -78,6 +78,11 @@ func (m *Manager) openInLedger(ctx context.Context, o opening) (status int, err 
 		}
 		return m.open(record, o)
 	})
+	if err == nil {
+		briefly, cancel := context.WithTimeout(ctx, timing.OpenConfirm)
+		defer cancel()
+		m.passes.BeginIfCalibrated(briefly, o.prompt.Run, m.Config.Now().WaitForCalibration() > 0)
+	}
 	return status, err
 }
 

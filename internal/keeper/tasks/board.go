@@ -38,6 +38,7 @@ type Board struct {
 	postAfter    time.Time
 	changedRuns  map[uint64]struct{}        // see PostTasks
 	unknown      map[frame.Series]task.Wait // see overdue
+	deciding     map[frame.Series]bool      // see decide
 	ledgerMissed time.Time                  // when the ledger was last seen to be out of reach
 }
 
@@ -46,7 +47,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB, judge *lineage.Judge) (*Board,
 	b := &Board{
 		Node: watcher.Node, watch: watcher, db: db,
 		lineage: judge,
-		mailbox: newMailbox(), unposted: map[frame.Series]struct{}{},
+		mailbox: newMailbox(), unposted: map[frame.Series]struct{}{}, deciding: map[frame.Series]bool{},
 		changedRuns: map[uint64]struct{}{}, unknown: map[frame.Series]task.Wait{},
 	}
 	b.SetUrgent(nil)

@@ -21,6 +21,7 @@ type mailbox struct {
 	readable map[frame.Series]readable
 	runs     map[uint64]inventory.RunRecord         // never older than their readable frames
 	groups   map[uint64]map[frame.Series]task.Group // by run; see postTasks
+	served   map[frame.Series]frame.Set             // by pass; see postRolling
 	oversize map[uint64]map[string]error            // by run and pass: the TooLarge of its first group that has one
 }
 
@@ -35,8 +36,8 @@ type readable struct {
 func newMailbox() *mailbox {
 	return &mailbox{
 		readable: map[frame.Series]readable{}, runs: map[uint64]inventory.RunRecord{},
-		oversize: map[uint64]map[string]error{},
-		groups:   map[uint64]map[frame.Series]task.Group{},
+		oversize: map[uint64]map[string]error{}, served: map[frame.Series]frame.Set{},
+		groups: map[uint64]map[frame.Series]task.Group{},
 	}
 }
 
@@ -152,4 +153,19 @@ func (m *mailbox) groupOf(outputs frame.Series) task.Group {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.groups[outputs.Run][outputs]
+}
+
+// postServed notes which of a pass's tasks have their rolling files, and reports whether that is news.
+func (m *mailbox) postServed(pass frame.Series, tasks frame.Set) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	news := !tasks.Equal(m.served[pass])
+	m.served[pass] = tasks
+	return news
+}
+
+func (m *mailbox) servedOf(pass frame.Series) frame.Set {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.served[pass]
 }

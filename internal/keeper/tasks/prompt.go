@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -42,7 +43,9 @@ func WithPrompt(record inventory.RunRecord, spec client.PassSpec) inventory.RunR
 func (b *Board) WithTruePrompt(
 	ctx context.Context, run uint64, record inventory.RunRecord,
 ) (inventory.RunRecord, error) {
-	if record.Opened != 0 && !record.Unconfirmed && record.Stall == inventory.NoStall {
+	asked := b.PromptOf(run, record)
+	chosen := len(asked.Newest) > 0 // only the ledger has those files
+	if record.Opened != 0 && !record.Unconfirmed && record.Stall == inventory.NoStall && !chosen {
 		return record, nil
 	}
 	if _, begun := b.db.Pass(run, frame.Prompt); !begun {
@@ -50,10 +53,11 @@ func (b *Board) WithTruePrompt(
 			return record, err
 		}
 	}
-	asked := b.PromptOf(run, record)
 	switch running, begun := b.db.Pass(run, frame.Prompt); {
-	case begun && !SameSpec(running, asked):
+	case begun && (chosen || !SameSpec(running, asked)):
 		return WithPrompt(record, running.PassSpec), nil
+	case chosen:
+		return record, errors.New("its prompt pass is waiting for a calibration")
 	case record.Opened == 0:
 		return WithPrompt(record, asked.PassSpec), nil
 	}
@@ -93,7 +97,7 @@ func (b *Board) Conflict(run uint64, pass string, record inventory.RunRecord) st
 	}
 	// This is asked at every frame, so the record's keys are decoded only if they look different.
 	if running.Program != record.Program || !maps.Equal(running.Parameters, record.Parameters) ||
-		otherKeys(running.PassSpec) != record.Keys {
+		otherKeys(running.AsAsked()) != record.Keys {
 		if asked := b.PromptOf(run, record); !SameSpec(running, asked) {
 			return fmt.Sprintf("it began with %s, but the run was opened with %s", Describe(running), Describe(asked))
 		}
@@ -108,5 +112,5 @@ func (b *Board) Conflict(run uint64, pass string, record inventory.RunRecord) st
 // SameSpec reports whether two passes have the same definition.
 func SameSpec(a, b results.Pass) bool {
 	return a.Program == b.Program && maps.Equal(a.Parameters, b.Parameters) &&
-		otherKeys(a.PassSpec) == otherKeys(b.PassSpec)
+		otherKeys(a.AsAsked()) == otherKeys(b.AsAsked())
 }

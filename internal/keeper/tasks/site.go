@@ -48,13 +48,25 @@ func (s site) Keepers() []*cluster.Node { return s.watch.Keepers() }
 
 func (s site) Group(outputs frame.Series) task.Group { return s.mailbox.groupOf(outputs) }
 
+func (s site) Served(run uint64, pass string) frame.Set {
+	return s.mailbox.servedOf(frame.Series{Run: run, Pass: pass})
+}
+
+func (s site) Output(ctx context.Context, key frame.Key) protocol.Input {
+	in := []protocol.Input{{Key: key, Holders: s.source(key.Series()).holders(key.N)}}
+	addChecksums(ctx, in, []int{0}, s.db.Lookup)
+	return in[0]
+}
+
 func (s site) Chain(run uint64) ([]results.Pass, bool) {
 	record := s.watch.RunRecord(run)
-	if s.SetAside(s.db.PlanOf(s.PromptOf(run, record)), record) != nil {
+	prompt := s.PromptOf(run, record)
+	// Package passes begins one whose files have yet to be chosen.
+	if len(prompt.Newest) > 0 || s.SetAside(s.db.PlanOf(prompt), record) != nil {
 		return nil, true
 	}
 	// Opening the run found no mistake. If the cluster file has changed since, the prompt pass must begin all the same.
-	chain, _ := s.Config.Now().Chain(run, s.PromptOf(run, record).PassSpec, s.watch.StreamsOf(run))
+	chain, _ := s.Config.Now().Chain(run, prompt.PassSpec, s.watch.StreamsOf(run))
 	return chain, record.Opened != 0
 }
 

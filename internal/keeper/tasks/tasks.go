@@ -43,16 +43,7 @@ func (b *Board) PostTasks() {
 			b.changedRuns[run] = struct{}{}
 			continue
 		}
-		groups := map[frame.Series]task.Group{}
-		record, _ := b.watch.View.Run(run)
-		for _, pass := range b.db.Passes(run) {
-			if !pass.Gathers() || record.Deleted() {
-				continue
-			}
-			if plan := b.db.PlanOf(pass); b.SetAside(plan, record) == nil {
-				b.findReady(plan.WithStreams(b.watch.Streams(run)), groups)
-			}
-		}
+		groups := b.findTasks(run)
 		before := b.mailbox.postGroups(run, groups)
 		for outputs := range before {
 			if _, still := groups[outputs]; !still {
@@ -69,6 +60,24 @@ func (b *Board) PostTasks() {
 			}
 		}
 	}
+}
+
+// findTasks works out the state of a run's groups, and posts that of its rolling files.
+func (b *Board) findTasks(run uint64) map[frame.Series]task.Group {
+	groups := map[frame.Series]task.Group{}
+	record, _ := b.watch.View.Run(run)
+	for _, pass := range b.db.Passes(run) {
+		if pass.Rolls() && !record.Deleted() {
+			b.postRolling(pass)
+		}
+		if !pass.Gathers() || record.Deleted() {
+			continue
+		}
+		if plan := b.db.PlanOf(pass); b.SetAside(plan, record) == nil {
+			b.findReady(plan.WithStreams(b.watch.Streams(run)), groups)
+		}
+	}
+	return groups
 }
 
 // TooLarge says why some of a pass's tasks cannot be leased, or is nil. In an open run that shows only once a task has

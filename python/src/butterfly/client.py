@@ -460,7 +460,8 @@ class Client:
         if state.suspect:
             raise IncompleteError(_has_suspects(state))
         replaced = []
-        if state.groups or state.span is not None or state.input or state.distrusted or state.file_incomplete or state.recovered:
+        gathers, rolls = state.groups or state.span is not None or state.input, any(file.rolling for file in state.newest.values())
+        if gathers or rolls or state.distrusted or state.file_incomplete or state.recovered:
             for result in self.results(state.run, state.name):
                 if result.redo:
                     raise IncompleteError(_awaits_redo(state.name, result))

@@ -81,11 +81,12 @@ def frame_rows(run: int, part: StreamCatalog, frames: Mapping[int, Frame]) -> It
 
 def result_rows(of: Pass, results: Iterable[Result]) -> Iterator[Row]:
     files = {name: {"path": path, "checksum": of.file_checksums[name]} for name, path in of.files.items()}
-    made_by = {"program": of.program, "parameters": _object(of.parameters), "files": _object(files)}
+    made_by = {"program": of.program, "parameters": _object(of.parameters)}
     for result in results:
         row = _row(of.run, of.name, result.stream, result.frame, "output_lost" if result.output_lost else result.status, result.error)
         row.update(closed=result.closed, committed=result.committed, attempt=result.attempt, program_id=result.program_id or None)
         row.update(made_by, inputs=[i.path for i in result.inputs if not i.missing])
+        row.update(files=_object(files | {name: {"path": f.path, "checksum": f.checksum} for name, f in result.files.items()}))
         row.update(missing_inputs=[i.path for i in result.inputs if i.missing])
         row.update(possible_inputs=[path for i in result.inputs for path in i.replacements])
         if row["state"] == "ok":

@@ -117,6 +117,15 @@ class Result(Struct, frozen=True):
     closed: datetime | None = None
     committed: datetime | None = None
     conflict: bool = False
+    files: dict[str, ResultInput] = {}
+
+
+class Newest(Struct, frozen=True):
+    """A file that was given as newest:PASS. If it is `rolling`, the run's own outputs serve its later frames."""
+
+    source: str = field(name="pass")
+    rolling: bool = False
+    note: str | None = None
 
 
 class Pass(Struct, frozen=True):
@@ -150,6 +159,8 @@ class Pass(Struct, frozen=True):
     unknown_files: list[str] = []
     build_unverified: bool = False
     doubt: str | None = None
+    newest: dict[str, Newest] = {}
+    notes: list[str] = []
 
 
 class Run(Struct, frozen=True):

@@ -1,0 +1,91 @@
+package lineage
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/task"
+)
+
+// sourceOf is an output of the inquiry's run, as a rolling file.
+func (q *Inquiry) sourceOf(ctx context.Context, output frame.Key) (FileSource, error) {
+	r, found, err := q.lookUp(ctx, output)
+	if err == nil && !found {
+		err = fmt.Errorf("this keeper has no result of its file %s", output)
+	}
+	path := output.Series().At(q.planNow(output.Pass).First(output.N)).String()
+	return FileSource{path, r.Sum.String()}, err
+}
+
+// soundnessOver is that of all the files that a pass's tasks read, if they begin at some frames.
+func (q *Inquiry) soundnessOver(ctx context.Context, p results.Pass, frames frame.Range) (soundness, error) {
+	all, err := q.SoundnessOfFiles(ctx, p)
+	if err != nil || !p.Rolls() {
+		return all, err
+	}
+	rolling := q.db.Rolling(p)
+	for _, name := range slices.Sorted(maps.Keys(rolling)) {
+		for _, output := range rolling[name].Over(frames) {
+			file, err := q.sourceOf(ctx, output)
+			if err != nil {
+				return all, err
+			}
+			v, err := q.VerdictOn(ctx, file)
+			if err != nil {
+				return all, err
+			}
+			all = all.with(v.soundness)
+		}
+	}
+	return all, nil
+}
+
+// newestFiles names the outputs that a task was given for its pass's Newest.
+func (q *Inquiry) newestFiles(ctx context.Context, plan task.Plan, n uint32) (map[string]client.Input, error) {
+	if len(plan.Newest) == 0 {
+		return nil, nil
+	}
+	files := map[string]client.Input{}
+	for name := range plan.Newest {
+		if path, had := plan.Files[name]; had {
+			files[name] = client.Input{Path: path, Checksum: plan.FileChecksums[name]}
+		}
+	}
+	rolling := q.db.Rolling(plan.Pass)
+	for _, name := range slices.Sorted(maps.Keys(rolling)) {
+		if output, ok := rolling[name].At(plan.First(n)); ok {
+			file, err := q.sourceOf(ctx, output)
+			if err != nil {
+				return nil, err
+			}
+			files[name] = client.Input{Path: file.Path, Checksum: file.Checksum}
+		}
+	}
+	return files, nil
+}
+
+// Calibration is the output that a task offers as a file: its own, or its replacement. It has none if it has no result,
+// has failed, awaits a redo, or rests on two contents under one name.
+func (q *Inquiry) Calibration(ctx context.Context, key frame.Key) (output frame.Key, ok bool, _ error) {
+	r, found, err := q.lookUp(ctx, key)
+	if err != nil || !found {
+		return output, false, err
+	}
+	result, err := q.Public(ctx, r)
+	if output = key; result.ReplacedIn != "" {
+		output.Pass = result.ReplacedIn
+	}
+	_, failed := q.db.Done(output.Series())
+	return output, err == nil && result.Redo == "" && !result.Conflict && !failed.Has(key.N), err
+}
+
+// Stands reports whether a file is known to be sound, and is in no doubt.
+func (q *Inquiry) Stands(ctx context.Context, file FileSource) (bool, error) {
+	v, err := q.VerdictOn(ctx, file)
+	return err == nil && v.Sound && !v.Gone && len(v.doubts) == 0, err
+}

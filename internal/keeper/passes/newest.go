@@ -1,0 +1,205 @@
+package passes
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
+	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+)
+
+// A prompt pass with a file of the form newest:PASS does not begin as its run is opened, since that must never wait.
+// It begins once the file has been chosen. Every keeper tries, and the ledger takes the first choice.
+
+var errUnfinished = errors.New("the last run's calibration is unfinished")
+
+// BeginCalibrated begins such passes, until ctx ends. Each keeper counts the wait on its own clock.
+func (m *Manager) BeginCalibrated(ctx context.Context) {
+	for since := (map[uint64]time.Time{}); clock.Sleep(ctx, watch.ChoreEvery); {
+		before := since
+		since = map[uint64]time.Time{}
+		for _, run := range slices.Backward(m.newestFirst()) {
+			if run.place != 0 || run.Deleted() {
+				continue
+			}
+			since[run.id] = cmp.Or(before[run.id], time.Now())
+			waited, config := time.Since(since[run.id]), m.Config.Now()
+			if run.Opened != 0 || waited >= timing.OpenWait(config.Deadline) {
+				m.BeginIfCalibrated(ctx, run.id, waited < config.WaitForCalibration())
+			}
+		}
+	}
+}
+
+// BeginIfCalibrated makes one attempt to begin a run's prompt pass, if that is waiting for its files to be chosen.
+func (m *Manager) BeginIfCalibrated(ctx context.Context, run uint64, mayWait bool) {
+	prompt := m.tasks.PromptOf(run, m.watch.RunRecord(run))
+	if _, begun := m.db.Pass(run, frame.Prompt); begun || len(prompt.Newest) == 0 || m.db.Problem() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, controlWithin) // a large file goes on being copied
+	defer cancel()
+	err := m.chooseNewest(ctx, &prompt, mayWait)
+	if err == nil {
+		_, _, err = m.beginChain(ctx, prompt, m.watch.StreamsOf(run))
+	}
+	if err != nil && !errors.Is(err, errUnfinished) {
+		m.Log.Warn("cannot begin the prompt pass yet", "run", run, "error", err)
+	}
+}
+
+// chooseNewest fills in the files of a prompt pass that is about to begin.
+func (m *Manager) chooseNewest(ctx context.Context, p *results.Pass, mayWait bool) error {
+	if _, begun := m.db.Pass(p.Run, p.Name); begun || len(p.Newest) == 0 {
+		return nil
+	}
+	if err := m.checkNotBehind(ctx, watch.AllConfirmed(watch.OnResults)); err != nil {
+		return err
+	}
+	chain, _ := m.Config.Now().Chain(p.Run, p.PassSpec, m.watch.StreamsOf(p.Run)) // as beginChain will find it
+	earlier, newest := m.runsToLearnFrom(p.Run), maps.Clone(p.Newest)
+	files, sums := map[string]string{}, map[string]string{}
+	for _, name := range slices.Sorted(maps.Keys(newest)) {
+		source := task.PlanIn(chain, newest[name].Pass)
+		path, note, err := m.findNewest(ctx, earlier, name, newest[name].Pass, mayWait)
+		if err == nil && path != "" {
+			files[name] = path
+			own, _ := http.NewRequestWithContext(ctx, http.MethodGet, "/", nil) // the keeper is its own reader here
+			sums[name], err = m.secureFile(own, p.Name, path)
+		}
+		if err != nil {
+			return fmt.Errorf("file %s: %w", name, err)
+		}
+		_, inChain := source.OnlyOutputs()
+		newest[name] = client.Newest{Pass: newest[name].Pass, Rolling: inChain && !source.OverWholeRun(), Note: note}
+	}
+	maps.Copy(files, p.Files)
+	maps.Copy(sums, p.FileChecksums)
+	p.Files, p.FileChecksums, p.Newest = files, sums, newest
+	return nil
+}
+
+// newestFirst lists the runs that have begun, by their Sequence.
+func (m *Manager) newestFirst() (runs []placedRun) {
+	m.watch.Lock()
+	defer m.watch.Unlock()
+	for _, id := range m.watch.View.Runs() {
+		if record, _ := m.watch.View.Run(id); record.Sequence != 0 {
+			runs = append(runs, placedRun{record, id, m.db.BegunAt(id, frame.Prompt)})
+		}
+	}
+	slices.SortFunc(runs, func(a, b placedRun) int {
+		return cmp.Or(cmp.Compare(b.Sequence, a.Sequence), cmp.Compare(b.id, a.id))
+	})
+	return runs
+}
+
+// runsToLearnFrom lists the runs before one whose calibrations may serve it, the newest first. It leaves out restored
+// runs, stray frames that nobody has opened or ended, and runs that left out one of its streams.
+func (m *Manager) runsToLearnFrom(run uint64) []placedRun {
+	runs, streams := m.newestFirst(), m.watch.RunRecord(run).Streams
+	runs = runs[slices.IndexFunc(runs, func(r placedRun) bool { return r.id == run })+1:]
+	return slices.DeleteFunc(runs, func(r placedRun) bool {
+		leftOut := func(stream string) bool { return !slices.Contains(r.Streams, stream) }
+		partial := len(r.Patterns) > 0 && !slices.Contains(r.Patterns, inventory.EveryStream)
+		return r.restored() || !r.placed() || partial && slices.ContainsFunc(streams, leftOut)
+	})
+}
+
+// findNewest gives the path of a pass's newest whole output, and says what it has passed over. Failing that, it gives
+// the file that the last prompt pass had under that name, which may be an upload, or have outlived its run.
+func (m *Manager) findNewest(
+	ctx context.Context, earlier []placedRun, name, pass string, mayWait bool,
+) (path, note string, err error) {
+	kept, err := m.lastUsed(ctx, earlier, name)
+	if err != nil {
+		return "", "", err
+	}
+	for i, run := range earlier {
+		path, why, err := m.newestIn(ctx, run, pass, mayWait && i == 0)
+		if origin, _ := frame.ParsePath(kept); path == "" && origin.Run == run.id && origin.Pass != "" {
+			path = kept
+		}
+		if why != "" && note == "" {
+			note = fmt.Sprintf("pass %s of run %d was not ready: %.200s", pass, run.id, why)
+		}
+		if err != nil || path != "" {
+			return path, note, err
+		}
+	}
+	return kept, cmp.Or(note, "no earlier run has a pass "+pass), nil
+}
+
+// lastUsed is the path of the newest file that a prompt pass has had under a name, and that still stands, or is empty.
+func (m *Manager) lastUsed(ctx context.Context, earlier []placedRun, name string) (string, error) {
+	for _, run := range earlier {
+		prompt, _ := m.db.Pass(run.id, frame.Prompt)
+		file := lineage.FileSource{Path: prompt.Files[name], Checksum: prompt.FileChecksums[name]}
+		if file.Path == "" {
+			continue
+		}
+		if stands, err := m.lineage.Inquire(run.id).Stands(ctx, file); err != nil || stands {
+			return file.Path, err
+		}
+	}
+	return "", nil
+}
+
+// newestIn gives the path of the last whole output of one run's pass, if it has one, and says what the pass lacks.
+func (m *Manager) newestIn(ctx context.Context, run placedRun, name string, mayWait bool) (path, why string, _ error) {
+	plan := m.db.Plan(run.id, name)
+	if _, begun := m.db.Pass(run.id, name); !begun && run.place != 0 || plan.Owner != "" { // anybody may own one
+		return "", "", nil
+	}
+	if run.Deleted() {
+		return "", "the run was deleted", nil
+	}
+	pass := client.Pass{Incomplete: "it has not begun"}
+	if run.place != 0 {
+		var err error
+		if pass, err = m.progress.Pass(ctx, request.Target{Run: run.id, Pass: name}); err != nil {
+			return "", "", err
+		}
+	}
+	if !pass.Over() && mayWait {
+		return "", "", errUnfinished
+	}
+	if !pass.Complete && (plan.OverWholeRun() || pass.State != client.Running) {
+		return "", pass.Incomplete, nil
+	}
+	path, why, err := m.lastWhole(ctx, plan, run.RunRecord)
+	return path, cmp.Or(pass.Incomplete, why), err
+}
+
+// lastWhole gives the path of a pass's last output that is whole and can be read, and says why a later one is not.
+func (m *Manager) lastWhole(ctx context.Context, plan task.Plan, run inventory.RunRecord) (path, why string, _ error) {
+	q := m.lineage.Inquire(plan.Run)
+	if doubts, err := q.Doubts(ctx, plan.Name); err != nil || len(doubts) > 0 {
+		return "", "it is in doubt", err
+	}
+	outputs, _ := plan.OnlyOutputs()
+	done, _ := m.db.Done(outputs)
+	inRun := plan.TasksOf(frame.Span(0, lineage.LengthOf(run)("")))
+	for _, n := range slices.Backward(slices.Collect(done.Intersect(inRun).All())) {
+		output, whole, err := q.Calibration(ctx, outputs.At(n))
+		if err != nil || whole && m.locator.Reachable(output) == nil {
+			return m.db.PublicKey(output).String(), why, err
+		}
+		why = "its last result is a failure, is incomplete, or cannot be read"
+	}
+	return "", cmp.Or(why, "it has no result"), nil
+}

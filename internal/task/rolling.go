@@ -1,0 +1,150 @@
+package task
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A prompt pass's file may follow another pass of its own run, such as a calibration of each minute. The frames of one
+// span then read the output of the last span before it that was taken. The ledger says which were, once and for all, so
+// every attempt at either site gets the same file.
+
+// A Validity says which of a pass's outputs serve the later frames of their run.
+type Validity struct {
+	_ struct{} `cbor:",toarray"`
+	// Decided is how many of its tasks have been taken or passed over. They are decided in order.
+	Decided uint32
+	// Taken is the set of those that were taken, as text.
+	Taken string
+}
+
+func (v Validity) taken() frame.Set {
+	taken, _ := frame.ParseSet(v.Taken) // a keeper wrote it
+	return taken
+}
+
+// With decides the tasks from one up to another, unless the first has been decided.
+func (v Validity) With(tasks frame.Range, take bool) Validity {
+	if v.Decided != tasks.From {
+		return v
+	}
+	if v.Decided = tasks.To; take {
+		v.Taken = v.taken().Union(frame.Set{tasks}).String()
+	}
+	return v
+}
+
+// PlanIn is the plan of one of a chain's passes. Its name is empty if the chain has no such pass.
+func PlanIn(chain []Pass, name string) Plan {
+	find := func(name string) (none Pass) {
+		if i := slices.IndexFunc(chain, func(p Pass) bool { return p.Name == name }); i >= 0 {
+			return chain[i]
+		}
+		return none
+	}
+	return NewPlan(find(name), find)
+}
+
+// OnlyOutputs is the series of a pass that has one group, whichever streams its run has.
+func (p Plan) OnlyOutputs() (outputs frame.Series, ok bool) {
+	if groups := p.GroupNames(nil); len(groups) == 1 {
+		return frame.Series{Run: p.Run, Pass: p.Name, Stream: groups[0]}, true
+	}
+	return outputs, false
+}
+
+// OverWholeRun reports whether each group has only one task.
+func (p Plan) OverWholeRun() bool { return p.span == wholeRun }
+
+// CheckNewest refuses a chain whose prompt pass follows a pass that the chain lacks, or that has several groups.
+func CheckNewest(chain []Pass) error {
+	newest := PlanIn(chain, frame.Prompt).Newest
+	for _, name := range slices.Sorted(maps.Keys(newest)) {
+		pass := newest[name].Pass
+		if _, ok := PlanIn(chain, pass).OnlyOutputs(); !ok || pass == frame.Prompt {
+			return fmt.Errorf("file %.80s: %.80q must be another of the cluster file's passes, with one group",
+				name, pass)
+		}
+	}
+	return nil
+}
+
+// InsteadOfFile is the key in a redo's Instead under which a rolling file has its replacements. No group has that name.
+func InsteadOfFile(name string) string { return "file:" + name }
+
+// A Rolling is a file that follows a pass, as one reader of it finds it now.
+type Rolling struct {
+	Source  Plan
+	Outputs frame.Series
+	Decided uint32
+	taken   frame.Set
+	instead map[string]frame.Set
+}
+
+// NewRolling is the named file of a pass, which follows source.
+func NewRolling(reader Pass, name string, source Plan, v Validity) Rolling {
+	outputs, _ := source.OnlyOutputs()
+	return Rolling{source, outputs, v.Decided, v.taken(), reader.Instead[InsteadOfFile(name)]}
+}
+
+// At is the output that a task which begins at a frame reads. If there is none, it reads the pass's first file.
+func (r Rolling) At(n uint32) (output frame.Key, ok bool) {
+	if before := r.taken.Intersect(frame.Span(0, n/r.Source.span)); !before.Empty() {
+		return r.output(before.End() - 1), true
+	}
+	return output, false
+}
+
+// Over lists the outputs that some frames read.
+func (r Rolling) Over(frames frame.Range) (outputs []frame.Key) {
+	first, _ := r.At(frames.From)
+	for n := range r.taken.Intersect(frame.Span(first.N, (frames.To-1)/r.Source.span)).All() {
+		outputs = append(outputs, r.output(n))
+	}
+	return outputs
+}
+
+func (r Rolling) output(task uint32) frame.Key {
+	for redo, redone := range r.instead {
+		if redone.Has(task) {
+			return r.Outputs.InPass(redo).At(task)
+		}
+	}
+	return r.Outputs.At(task)
+}
+
+// PassedOver is the frames of the source's tasks that were not taken.
+func (r Rolling) PassedOver() frame.Set {
+	return r.Source.Spans(frame.Span(0, r.Decided).Minus(r.taken))
+}
+
+// Lacking is the frames whose output is decided, and is not among those that can be read.
+func (r Rolling) Lacking(readable func(frame.Series) frame.Set) frame.Set {
+	own, lacking, spans := r.taken, frame.Set(nil), frame.Set(nil)
+	for redo, redone := range r.instead {
+		own = own.Minus(redone)
+		lacking = lacking.Union(r.taken.Intersect(redone).Minus(readable(r.Outputs.InPass(redo))))
+	}
+	for _, tasks := range lacking.Union(own.Minus(readable(r.Outputs))) {
+		next := r.taken.Minus(frame.Span(0, tasks.To)).With(r.Decided)[0].From
+		spans = spans.Union(frame.Span(tasks.From+1, next+1))
+	}
+	return r.Source.Spans(spans)
+}
+
+// Served is the frames whose file is decided, and can be read.
+func (r Rolling) Served(readable func(frame.Series) frame.Set) frame.Set {
+	return r.Source.Spans(frame.Span(0, r.Decided+1)).Minus(r.Lacking(readable))
+}
+
+// Beginning is the tasks whose first frames are among some frames.
+func (p Plan) Beginning(frames frame.Set) (tasks frame.Set) {
+	next := func(n uint32) uint32 { return uint32((uint64(n) + uint64(p.span) - 1) / uint64(p.span)) }
+	for _, r := range frames {
+		tasks = tasks.Union(frame.Span(next(r.From), next(r.To)))
+	}
+	return tasks
+}
