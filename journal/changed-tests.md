@@ -547,3 +547,7 @@ These were read, and not played again, unless a row says so.
 
 **Bugs 114, 821 and 1380.** `TestABufferIsDrainedOnlyOnceBothSitesHaveItsPins` restarts both sites' keepers with the edited file, since one site's are no longer enough. So does `TestReplacingAStore`, which first checks that one is not.
 `TestAnOldSiteThatHearsNobodyElseIsNotBelieved` moved from the catalog to lab/e2e, and asks for the frame. [Bug 821](bug-821-old-buffer-is-not-asked.md) describes its two.
+
+**`awaitRelease`** returned too soon if the keeper had heard a store, and not yet the buffer. Corbel then got the frame from the buffer, and listed it, rightly. The helper now first waits until the buffer has been heard. No demand changed.
+
+**Bug 972.** Its expected failure asked `last:` to fall back, which would break a documented refusal. `TestEachRunTakesTheNewestWholeCalibration` has the same dead buffer with `newest:`, and also checks the file and the note.

@@ -30,4 +30,4 @@ A stream that the run never had needs no store's denial.
 **Not covered.** A buffer stays a witness when a new map gives it back a stream, although it has not asked for that stream's history.
 
 **Tests that are expected to fail.** `TestOneDeadBufferHoldsNothingUp` in lab/e2e shows bug 1366,
-and that a gap holds up its run while its standby is dead (bug 1364), or the next run's calibration while its own buffer is (bug 972).
+and that a gap holds up its run while its standby is dead (bug 1364).
