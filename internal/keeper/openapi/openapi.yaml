@@ -166,6 +166,14 @@ components:
           description: "Which output each file was, when a restore gives them as files/CHECKSUM. If its result still has those bytes, the pass names that output"
           additionalProperties: {type: string}
 
+    Newest:
+      type: object
+      required: [pass]
+      properties:
+        pass: {type: string}
+        rolling: {type: boolean, description: The run's own outputs serve its later frames}
+        note: {type: string, description: Why the run did not begin with the output of the run before}
+
     RunEnd:
       type: object
       additionalProperties: false
@@ -282,16 +290,7 @@ components:
         groups: {$ref: "#/components/schemas/Groups"}
         span: {$ref: "#/components/schemas/Span"}
         input: {type: string, description: "Another pass of the run, whose outputs are read in place of the frames. Its groups are then the streams"}
-        newest:
-          type: object
-          description: The files that were given as newest:PASS. The cluster fills this in
-          additionalProperties:
-            type: object
-            required: [pass]
-            properties:
-              pass: {type: string}
-              rolling: {type: boolean, description: The run's own outputs serve its later frames}
-              note: {type: string, description: Why the run did not begin with the output of the run before}
+        newest: {type: object, additionalProperties: {$ref: "#/components/schemas/Newest"}, description: "The files that were given as newest:PASS. The cluster fills this in"}
         file_checksums: {type: object, additionalProperties: {type: string}, description: The cluster fills these in. Each file is then also at files/CHECKSUM}
         redoes: {type: string, description: "Another pass of the run, whose program, build and parameters this one takes, and whose lost outputs it replaces"}
         distrusts: {type: string, description: "In a redo, a worker or a job. Its results among those that are redone are incomplete from then on, unless another attempt has the same outcome"}
