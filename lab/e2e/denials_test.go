@@ -30,17 +30,18 @@ func (o outsider) awaitAtCorbel(want int, path string) {
 }
 
 // awaitRelease waits until Ridgeway has heard that the buffer has let a frame of run 1 go.
-func (u user) awaitRelease(n int) {
-	u.t.Helper()
+func (s *shift) awaitRelease(n int) {
+	s.t.Helper()
 	sent := time.Now() // until the keeper has heard the buffer since, it lists no copy there either
-	until(u.t, func() error {
-		catalog, _ := u.client.At(local.Ridgeway).Catalog(u.t.Context(), 1)
+	until(s.t, func() error {
+		catalog, _ := s.client.At(local.Ridgeway).Catalog(s.t.Context(), 1)
 		return check(catalog.AsOf.After(sent), "the keeper has not heard the buffer since it took the frame")
 	})
-	until(u.t, func() error {
-		copies := decode[client.Story](u.t, u.eventually(0, fmt.Sprintf("where 1 s000 %d --json --site ridgeway", n)))[0].Copies
-		inBuffer := slices.ContainsFunc(copies, func(c client.Copy) bool { return u.Config.Node(c.Node).Role == cluster.Buffer })
-		return check(len(copies) > 0 && !inBuffer, "the buffer may still have the frame")
+	until(s.t, func() error {
+		story := s.eventually(0, fmt.Sprintf("where 1 s000 %d --json --site ridgeway", n))
+		copies := decode[client.Story](s.t, story)[0].Copies
+		inBuffer := func(c client.Copy) bool { return s.Config.Node(c.Node).Role == cluster.Buffer }
+		return check(len(copies) > 0 && !slices.ContainsFunc(copies, inBuffer), "the buffer may still have the frame")
 	})
 }
 

@@ -119,7 +119,7 @@ components:
       additionalProperties: {type: string}
     Files:
       type: object
-      description: Paths below /v1/ of outputs or uploaded files, which the token must be allowed to read. RUN:PASS stands for the one output of that pass, and last:PASS for the same in the run that was opened before. The program finds each at $BUTTERFLY_FILE_NAME
+      description: Paths below /v1/ of outputs or uploaded files, which the token must be allowed to read. RUN:PASS stands for the one output of that pass, and last:PASS for the same in the run that was opened before. A prompt pass may have newest:PASS, its newest whole output. The program finds each at $BUTTERFLY_FILE_NAME
       propertyNames: {$ref: "#/components/schemas/Name"}
       additionalProperties: {type: string}
     Groups:
