@@ -100,4 +100,8 @@ type SiteHealth struct {
 	DebtBytes    int64   `json:"debt_bytes"`
 	Behind       bool    `json:"behind"`
 	RepaySeconds float64 `json:"repay_s,omitempty"`
+	// RoomSeconds is how long its stores would last at their recent rate if nothing more were archived or deleted.
+	// FullSeconds is the same, once they are over half full of what cannot be evicted.
+	RoomSeconds float64 `json:"room_s,omitempty"`
+	FullSeconds float64 `json:"full_s,omitempty"`
 }

@@ -230,6 +230,20 @@ groups:
         annotations:
           summary: 'Buffers are refusing frames'
           runbook: docs/runbook.md#readoutthrottled
+      - alert: StoresFillingUp
+        expr: min by (site) (butterfly_keeper_full_seconds) < 12 * 3600
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: 'The stores of {{ $labels.site }} will be full in {{ $value | humanizeDuration }}'
+          runbook: docs/runbook.md#storesfillingup
+      - alert: ArchiveStuck
+        expr: max by (site) (butterfly_keeper_archive_stuck) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.site }} cannot archive or evict; butterfly status says why'
+          runbook: docs/runbook.md#archivestuck
       - alert: DiskNearlyFull
         expr: butterfly_disk_free_bytes / (butterfly_disk_free_bytes + butterfly_disk_used_bytes) < 0.1
         for: 5m

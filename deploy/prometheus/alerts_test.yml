@@ -129,6 +129,26 @@ tests:
         exp_samples:
           - {labels: '{alertname="FramesUnaccountedFor"}', value: 1}
 
+  - name: One site's archive is down, and its stores fill
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_keeper_archive_stuck{node="r", site="corbel"}', values: '1x90'}
+      - {series: 'butterfly_keeper_full_seconds{node="r", site="corbel"}', values: '46800-60x90'}
+      - {series: 'butterfly_keeper_full_seconds{node="r", site="ridgeway"}', values: '400000x90'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="ArchiveStuck"}', value: 1}
+      - expr: *firing
+        eval_time: 70m
+        exp_samples:
+          - {labels: '{alertname="ArchiveStuck"}', value: 1}
+          - {labels: '{alertname="StoresFillingUp"}', value: 1}
+
   - name: The prompt program fails everywhere
     interval: 1m
     input_series:

@@ -76,6 +76,7 @@ type Monitor struct {
 	readings []reading // those of the last debtWindow, oldest first
 	streams  map[frame.Series]*memory
 	history  history
+	growth   [2]growth // by site
 	next     time.Time // until then a sample takes the place of the last
 
 	overdue   overdue        // in the latest sample
@@ -226,6 +227,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 	h.Silence = m.findSilentStreams(now, s)
 	for i := range m.config.Sites {
 		h.Sites = append(h.Sites, m.site(i))
+		m.forecastRoom(&h.Sites[i], m.growth[i], s.Status)
 	}
 	m.buffers(&h)
 
@@ -271,6 +273,9 @@ func (m *Monitor) read(now time.Time, s Sample, early bool) {
 		}
 	}
 	if len(m.readings) > 0 {
+		for i, site := range m.config.Sites {
+			m.growth[i].note(site, m.latest(), r)
+		}
 		if r.throttled > m.latest().throttled {
 			m.lastRefusal = now
 		}

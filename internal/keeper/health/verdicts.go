@@ -288,30 +288,6 @@ func (f facts) sites() client.Verdict {
 	return d.Verdict
 }
 
-// room is whether the stores can take what is to come.
-func (f facts) room() client.Verdict {
-	d := begin("room", "The stores have room")
-	if f.full(f.Sites[0]) && f.full(f.Sites[1]) {
-		d.raise(client.Alarm, "The stores are full", storeFull, "Frames are refused once the buffers are full too.")
-	}
-	for _, site := range f.Sites {
-		if f.full(site) {
-			d.raise(client.Alarm, title(site.Name)+"'s stores are full", storeFull,
-				"%s takes no more outputs, and keeps the last of its room for frames.", title(site.Name))
-		}
-	}
-	for _, n := range first(f.status.Nodes, func(n client.NodeStatus) bool {
-		return n.Role == string(cluster.Store) && fuller(n, nearlyFull)
-	}) {
-		d.raise(client.Warning, "A store is nearly full", storeFull,
-			"%s has only %s free.", n.Name, size(n.CapacityBytes-n.UsedBytes))
-	}
-	if d.Level == client.Fine {
-		d.say("No store was over %.0f%% full when it last answered.", 100*nearlyFull)
-	}
-	return d.Verdict
-}
-
 func (f facts) cutOff() bool { return len(f.Buffers) == 0 }
 
 func (f facts) neitherSiteAnswers() bool { return f.Sites[0].Silent && f.Sites[1].Silent }

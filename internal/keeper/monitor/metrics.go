@@ -1,6 +1,10 @@
 package monitor
 
 import (
+	"cmp"
+	"math"
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -103,6 +107,11 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 		gauge("debt_bytes", "The size of the site's debt.", float64(s.DebtBytes), site)
 		gauge("site_behind", "1 if the site lacks a frame, output or file that is not on its way for the first time.",
 			map[bool]float64{true: 1}[s.Behind], site)
+		gauge("full_seconds", "How soon the site's stores will be full. Infinite while over half is free or evictable.",
+			cmp.Or(s.FullSeconds, math.Inf(1)), site)
+		stuck := func(a client.ArchiveStatus) bool { return a.Site == s.Name && a.Problem != "" }
+		gauge("archive_stuck", "1 if the site cannot copy to its archive, or cannot evict.",
+			map[bool]float64{true: 1}[slices.ContainsFunc(status.Archives, stuck)], site)
 	}
 	for _, m := range status.LedgerMembers {
 		gauge("ledger_member_serving", "1 if the ledger member tells this keeper that it serves.",
