@@ -486,6 +486,8 @@ type Status struct {
 	Workers       map[string]Workers `json:"workers"`
 	// Runs are the newest few, and every one that is unfinished or has had saved frames destroyed; newest first.
 	Runs []Run `json:"runs"`
+	// Archives has each site that has one, and whose keepers answer.
+	Archives []ArchiveStatus `json:"archives,omitempty"`
 	// Deleted are the deleted runs that have late frames.
 	Deleted []Run  `json:"deleted,omitempty"`
 	Health  Health `json:"health"`
