@@ -56,6 +56,7 @@ type process struct {
 	// How it was started, and whether that has turned out to be wrong. See watched.go.
 	watched, unconfined bool
 	watcher             *os.File
+	extras              watch.Extras
 	abandoned           atomic.Bool
 
 	signalsBefore    uint64     // programs.signals when it started
@@ -113,7 +114,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 	}
 	proc.follow(stderr, hangUp, func() { stopped(proc) })
 	if proc.watched {
-		go watch.Serve(cmd.Process.Pid, proc.watcher, proc.note)
+		go watch.Serve(cmd.Process.Pid, proc.watcher, proc.extras, proc.note)
 	}
 	return proc, nil
 }
@@ -123,9 +124,9 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 	cmd, space := proc.cmd, proc.space
 	view := sandbox.Task{Scratch: p.scratch.dir, Own: append([]string{space.dir}, space.shown...), Tag: proc.family.Tag}
 	view.Unconfined = proc.unconfined
-	view.Extras.Lists = space.work.SetWatched(proc.watched)
+	proc.extras.Lists = space.work.SetWatched(proc.watched)
 	cmd.Dir, err = space.work.Reset(space.workRoot())
-	view.Extras.Writes = space.work.NeedsNoteWrite()
+	proc.extras.Writes = space.work.NeedsNoteWrite()
 	for _, dir := range view.Own {
 		err = errors.Join(err, os.MkdirAll(dir, 0o700))
 	}

@@ -2,16 +2,14 @@ package sandbox
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/halcyon-daq/butterfly/internal/worker/sandbox/launcher"
 )
 
 // CanOverlay finds out, by one trial, whether a program can be given a Task with this Dir and Scratch.
@@ -31,7 +29,7 @@ func (s *Sandbox) CanOverlay(dir, scratch string) bool {
 	trial := &exec.Cmd{Dir: filepath.Join(own, "dir")}
 	s.Confine(trial, Task{Dir: dir, Scratch: scratch, Own: []string{own}})
 	err = errors.Join(os.Mkdir(trial.Dir, 0o700), trial.Run())
-	if err == nil || trial.ProcessState.ExitCode() == cannotRun {
+	if err == nil || trial.ProcessState.ExitCode() == launcher.CannotRun {
 		s.overlays.Store(dir, err == nil)
 	}
 	return err == nil
@@ -86,51 +84,4 @@ func (o *Overlay) Close() {
 		defer o.mu.Unlock()
 		_ = errors.Join(o.mount.Close(), o.ours.Close(), o.theirs.Close()) // nothing was written
 	}
-}
-
-// handOver sends the mount at a path through a socket, which it closes.
-func handOver(path string, socket int) error {
-	name, _ := unix.BytePtrFromString(path) // the kernel gave it
-	mount, _, errno := unix.Syscall(unix.SYS_FSPICK, 0, uintptr(unsafe.Pointer(name)), unix.FSPICK_CLOEXEC)
-	if errno != 0 {
-		return errno
-	}
-	if socket == 0 {
-		return nil
-	}
-	return errors.Join(unix.Sendmsg(socket, []byte{0}, unix.UnixRights(int(mount)), nil, 0), unix.Close(socket))
-}
-
-// overlay mounts a task's Dir over the working directory, in such a way that what is written there stays in its
-// workspace. It returns the paths that must then be hidden too.
-func overlay(t Task, hidden []string) (exposed []string, _ error) {
-	dir, err := unix.Getwd()
-	if err != nil || t.Dir == "" {
-		return nil, err
-	}
-	if slices.ContainsFunc(hidden, func(path string) bool { return within(path, t.Dir) }) {
-		return nil, fmt.Errorf("%s is among the secrets", t.Dir)
-	}
-	layers := filepath.Join(t.Own[0], "overlay")
-	options := "userxattr,volatile" // without the second, the program's exit would sync the whole scratch disk
-	for option, path := range map[string]string{"lower": t.Dir, "upper": layers + "/upper", "work": layers + "/work"} {
-		_ = os.MkdirAll(path, 0o700) // Open finds out
-		fd, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return nil, err
-		}
-		options += fmt.Sprintf(",%sdir=/proc/self/fd/%d", option, fd) // a path may have a comma in it
-	}
-	if err := unix.Mount("none", dir, "overlay", 0, options); err != nil {
-		return nil, err
-	}
-	if err := handOver(dir, t.holder); err != nil {
-		return nil, err
-	}
-	for _, path := range append(existing([]string{t.Scratch}), hidden...) {
-		if within(t.Dir, path) {
-			exposed = append(exposed, filepath.Join(dir, strings.TrimPrefix(path, t.Dir)))
-		}
-	}
-	return append(exposed, layers), unix.Chdir(dir)
 }

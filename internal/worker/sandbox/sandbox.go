@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-
-	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
 
 // A Kind is the kernel feature that keeps a program from the secrets.
@@ -36,6 +34,11 @@ type Sandbox struct {
 	hidden   []string
 	data     []string // see KeepUnmountable
 
+	pinning struct { // see wouldPinData
+		sync.Mutex
+		table *os.File
+		would bool
+	}
 	overlays sync.Map // what CanOverlay has found, by directory
 }
 
@@ -52,7 +55,6 @@ type Task struct {
 	Unconfined bool
 	// Watcher, if set, is the gate at which the program submits to package watch.
 	Watcher *os.File
-	Extras  watch.Extras
 
 	holder, watcher int // the launcher's descriptors for Hold's socket and for Watcher, or 0
 }

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/halcyon-daq/butterfly/internal/worker/sandbox/launcher"
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
 
@@ -39,7 +40,7 @@ var canWatch = sync.OnceValue(func() (can bool) {
 	if (&Sandbox{Kind: None}).Confine(trial, Task{Watcher: theirs}); trial.Start() != nil {
 		return false
 	}
-	watch.Serve(trial.Process.Pid, gate, func(e watch.Event) {
+	watch.Serve(trial.Process.Pid, gate, watch.Extras{}, func(e watch.Event) {
 		if can = can || e.Kind == watch.Inspects; e.Kind == watch.Ends && e.Thread == trial.Process.Pid {
 			err = trial.Wait()
 		}
@@ -104,10 +105,18 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) {
 	if kind == Namespaces && t.Dir == "" && s.wouldPinData() { // with a Dir, CanOverlay has just asked
 		kind = Landlock
 	}
-	settings := fmt.Sprint(t.Tag, t.holder, t.watcher, t.Extras.Lists, t.Extras.Writes)
-	launcher := []string{launcherName, string(kind), settings, t.Dir, t.Scratch}
-	cmd.Args = slices.Concat(launcher, t.Own, []string{"--"}, existing(s.hidden), []string{"--", cmd.Path}, cmd.Args)
-	cmd.Path = "/proc/self/exe"
+	plan := launcher.Plan{
+		Namespaces: kind == Namespaces, Landlock: kind == Landlock, Dir: t.Dir, Scratch: t.Scratch, Own: t.Own,
+		Tag: int(t.Tag), Holder: t.holder, Watcher: t.watcher, Seccomp: unix.SYS_SECCOMP,
+		Hidden: existing(s.hidden), Command: append([]string{cmd.Path}, cmd.Args...),
+	}
+	if t.Dir != "" {
+		plan.RealScratch, _ = filepath.EvalSymlinks(t.Scratch) // the launcher fails without it anyway
+	}
+	if _, set := os.LookupEnv("GOMAXPROCS"); !set && cmd.Env != nil {
+		plan.Thrifty, cmd.Env = true, append(cmd.Env, launcher.Thrift)
+	}
+	cmd.Path, cmd.Args = "/proc/self/exe", plan.Arguments()
 	if kind != Namespaces {
 		return
 	}
@@ -125,7 +134,8 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) {
 func (s *Sandbox) Hides(f *os.File) bool {
 	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", f.Fd()))
 	path = strings.TrimSuffix(path, " (deleted)")
-	return err != nil || slices.ContainsFunc(existing(s.hidden), func(dir string) bool { return within(dir, path) })
+	has := func(dir string) bool { return launcher.Within(dir, path) }
+	return err != nil || slices.ContainsFunc(existing(s.hidden), has)
 }
 
 // existing resolves the paths that exist now.

@@ -3,9 +3,7 @@
 package watch
 
 import (
-	"os"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -79,31 +77,4 @@ func filter(extras Extras) check {
 	all := append(check{load(architectureAt)}, when(unix.BPF_JEQ, ownArchitecture, append(own, allow)...)...)
 	all = append(append(all, load(numberAt)), when(unix.BPF_JEQ, foreignStart, tell)...)
 	return append(all, allow)
-}
-
-// Submit puts the calling thread, and all that it starts or becomes, under the watch of the Serve that has a gate's
-// other end. It takes CAP_SYS_ADMIN, or else gives up the gain of privileges by setuid programs.
-func Submit(gate int, extras Extras) error {
-	file := os.NewFile(uintptr(gate), "gate")
-	defer file.Close()
-	if _, err := file.Read([]byte{0}); err != nil {
-		return err
-	}
-	err := install(extras)
-	if err == unix.EACCES && unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == nil {
-		err = install(extras)
-	}
-	if err != 0 {
-		return err
-	}
-	return nil
-}
-
-func install(extras Extras) syscall.Errno {
-	code := filter(extras)
-	program := unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]}
-	// Without the flag, Linux before 5.16 would slow the program down to guard it against its own speculation.
-	_, _, err := unix.Syscall(unix.SYS_SECCOMP,
-		unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, uintptr(unsafe.Pointer(&program)))
-	return err
 }

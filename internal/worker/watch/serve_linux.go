@@ -3,6 +3,7 @@
 package watch
 
 import (
+	"encoding/binary"
 	"os"
 	"runtime"
 	"slices"
@@ -22,15 +23,15 @@ const (
 )
 
 // Serve tells what a child and all its descendants do, one event at a time, until the last has ended.
-// The child waits in Submit at the other end of gate, which Serve closes.
+// The child waits at the other end of gate for the filter that it must install. Serve closes that.
 //
 // Any thread's wait could take one of their stops from Serve. So nobody else may wait for one until it has ended.
-func Serve(child int, gate *os.File, note func(Event)) {
+func Serve(child int, gate *os.File, extras Extras, note func(Event)) {
 	runtime.LockOSThread() // a tracer is a thread
 	defer runtime.UnlockOSThread()
 	err := ptrace(unix.PTRACE_SEIZE, child, 0, options)
 	if err == 0 {
-		_, _ = gate.Write([]byte{0}) // if it has died, that is told below
+		_ = binary.Write(gate, binary.NativeEndian, filter(extras)) // if it has died, that is told below
 	}
 	if gate.Close(); err != 0 {
 		note(Event{Kind: Ends, Thread: child})

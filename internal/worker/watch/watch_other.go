@@ -2,13 +2,7 @@
 
 package watch
 
-import (
-	"errors"
-	"os"
-)
-
-// Submit cannot be done here.
-func Submit(int, Extras) error { return errors.ErrUnsupported }
+import "os"
 
 // Serve has nothing to tell here.
-func Serve(int, *os.File, func(Event)) {}
+func Serve(int, *os.File, Extras, func(Event)) {}
