@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
@@ -21,17 +22,11 @@ const (
 	dialTimeout      = 2 * time.Second
 	handshakeTimeout = 3 * time.Second
 
-	// HTTP/2 acknowledges only whole frames, so on a slow link large ones look like silence.
-	maxHTTP2Frame = 16 << 10
-
 	// A pooled connection keeps its congestion window and skips two round trips.
 	// There is room for all the orders that a buffer has in flight, or each burst of
 	// frames would begin with a storm of handshakes.
 	maxIdleConns = 512
 	IdleTimeout  = 5 * time.Minute
-
-	// 4 MiB each 50 ms round trip is 80 MB/s for one large message.
-	streamWindow = 4<<20 - 1
 )
 
 // A Client reaches other nodes. It is safe for concurrent use.
@@ -60,10 +55,11 @@ func (c *Client) Close() {
 
 // A peer is the connections to one node.
 type peer struct {
-	name, addr  string
-	node        *cluster.Node
-	identity    *auth.Identity
-	calls, bulk *http.Transport
+	name, addr string
+	node       *cluster.Node
+	identity   *auth.Identity
+	dialer     timedDialer
+	bulk       *http.Transport
 
 	mu   sync.Mutex
 	dial *dial // the latest
@@ -73,7 +69,7 @@ type peer struct {
 // Left to itself, net/http would open a connection for each of them.
 type dial struct {
 	done chan struct{}
-	conn *http.ClientConn
+	conn *callingEnd
 	err  error
 }
 
@@ -84,15 +80,7 @@ func (c *Client) peer(to *cluster.Node) *peer {
 	key := [4]string{to.Name, string(to.Role), to.Location, addr}
 	p := c.peers[key]
 	if p == nil {
-		p = &peer{name: to.Name, addr: addr, node: to, identity: c.identity, calls: c.transport(), bulk: c.transport()}
-		p.calls.Protocols.SetHTTP2(true)
-		p.calls.DialTLSContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			raw, err := c.dialer.DialContext(ctx, network, addr)
-			if err != nil {
-				return nil, err
-			}
-			return p.handshake(ctx, impatientConn{raw}, "h2")
-		}
+		p = &peer{name: to.Name, addr: addr, node: to, identity: c.identity, dialer: c.dialer, bulk: c.transport()}
 		p.bulk.Protocols.SetHTTP1(true)
 		p.bulk.DialTLSContext = p.pacedDialer()
 		c.peers[key] = p
@@ -109,12 +97,6 @@ func (c *Client) transport() *http.Transport {
 		IdleConnTimeout:     IdleTimeout,
 
 		ExpectContinueTimeout: IdleTimeout, // clientPatience decides
-		HTTP2: &http.HTTP2Config{
-			SendPingTimeout:           timing.Ping,
-			PingTimeout:               IdleTimeout, // timing.PeerSilence decides
-			MaxReadFrameSize:          maxHTTP2Frame,
-			MaxReceiveBufferPerStream: streamWindow,
-		},
 	}
 }
 
@@ -171,7 +153,7 @@ func (c impatientConn) Read(p []byte) (int, error) {
 }
 
 // callConn returns the one connection for calls to the peer, and dials it if need be.
-func (p *peer) callConn(ctx context.Context) (*http.ClientConn, error) {
+func (p *peer) callConn(ctx context.Context) (*callingEnd, error) {
 	p.mu.Lock()
 	if p.dial == nil || p.dial.spent() {
 		p.dial = p.redial(p.dial)
@@ -191,9 +173,25 @@ func (p *peer) redial(old *dial) *dial {
 	d := &dial{done: make(chan struct{})}
 	go func() {
 		defer close(d.done)
-		d.conn, d.err = p.calls.NewClientConn(context.Background(), "https", p.addr)
+		d.conn, d.err = p.connect()
 	}()
 	return d
+}
+
+func (p *peer) connect() (*callingEnd, error) {
+	raw, err := p.dialer.DialContext(context.Background(), "tcp", p.addr)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := p.handshake(context.Background(), impatientConn{raw}, callsProtocol, "http/1.1")
+	if err != nil {
+		return nil, err
+	}
+	if secure := conn.(*tls.Conn); secure.ConnectionState().NegotiatedProtocol == callsProtocol {
+		return newCallingEnd(secure), nil
+	}
+	raw.Close()
+	return nil, Errorf(http.StatusUpgradeRequired, "%s has an older build; %s", p.name, upgradeAdvice)
 }
 
 func (p *peer) close() {
@@ -207,8 +205,7 @@ func (p *peer) close() {
 func (d *dial) spent() bool {
 	select {
 	case <-d.done:
-		// A new connection is also short of room until the peer's settings arrive.
-		return d.err != nil || d.conn.Err() != nil || d.conn.Available() == 0 && d.conn.InFlight() == 0
+		return d.err != nil || d.conn.life.Err() != nil
 	default:
 		return false
 	}
@@ -220,6 +217,6 @@ func (d *dial) close() {
 	}
 	<-d.done
 	if d.err == nil {
-		d.conn.Close()
+		d.conn.close(net.ErrClosed)
 	}
 }

@@ -104,15 +104,14 @@ func placesFor(r *http.Request) int {
 	return 1 + size/placeSize
 }
 
-// welcome reports whether a request may keep its connection. Over HTTP/2 even a refusal holds memory until
-// the caller makes room for it, so there is no answer for a stranger who speaks that, or a worker without a place.
+// welcome reports whether a request may keep its connection. On a channel even a refusal holds memory until
+// the caller reads it, so there is no answer for a stranger who has one, or a worker without a place.
 func (s *Server) welcome(w *response, r *http.Request) bool {
 	from, isNode := auth.PeerOf(r.TLS)
 	if from.Role == cluster.Worker {
 		w.untrusted = true
 		worker := s.config.Node(from.Name)
-		// HTTP/2 would take in megabytes of an output that no place accounts for.
-		return worker != nil && (w.http1 || !isBulk(r)) && s.places.take(w, s.quotasOf(worker, from, placesFor(r))...)
+		return worker != nil && s.places.take(w, s.quotasOf(worker, from, placesFor(r))...)
 	}
 	if isNode {
 		w.visitor.leave()

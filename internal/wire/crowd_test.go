@@ -14,7 +14,7 @@ import (
 )
 
 // One HTTP/2 connection could hold 65,536 requests, by never making room for their answers.
-func TestOnlyNodesMaySpeakHTTP2(t *testing.T) {
+func TestStrangersMayNotSpeakHTTP2(t *testing.T) {
 	p := newPair(t)
 	p.serve()
 	transport := &http.Transport{Protocols: new(http.Protocols), TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}

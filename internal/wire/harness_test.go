@@ -20,7 +20,7 @@ var keepers = []cluster.Role{cluster.Keeper}
 
 // A pair is a store's server, and a keeper's client that reaches it through a link.
 type pair struct {
-	t      *testing.T
+	t      testing.TB
 	config *cluster.Config
 	store  *cluster.Node
 	server *Server
@@ -28,7 +28,7 @@ type pair struct {
 	link   *link
 }
 
-func newPair(t *testing.T) *pair {
+func newPair(t testing.TB) *pair {
 	p := &pair{t: t, config: &cluster.Config{Name: "test", Secrets: t.TempDir(), Nodes: []*cluster.Node{
 		{Name: "store", Location: "corbel", Role: cluster.Store, Addr: "127.0.0.1:0"},
 		{Name: "keeper", Location: "ridgeway", Role: cluster.Keeper},
@@ -83,7 +83,7 @@ type link struct {
 
 const slowRate = 32 << 10 // bytes a second
 
-func newLink(t *testing.T, to string) *link {
+func newLink(t testing.TB, to string) *link {
 	listener := assert.Must(net.Listen("tcp", "127.0.0.1:0"))
 	context.AfterFunc(t.Context(), func() { listener.Close() })
 	l := &link{addr: listener.Addr().String()}

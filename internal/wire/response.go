@@ -58,7 +58,7 @@ func watchExchange(w http.ResponseWriter, r *http.Request) (*response, *http.Req
 	conn := r.Context().Value(connKey{}).(net.Conn)
 	resp.visitor = visitorUnder(conn)
 	if resp.http1 {
-		resp.dog.follow(conn) // an HTTP/2 connection's bytes may be another request's
+		resp.dog.follow(conn) // a channel's bytes may be another request's
 		resp.conn = batch.Under(conn)
 	}
 	if r.ContentLength < 0 && r.Trailer == nil {

@@ -1,6 +1,6 @@
 // Package wire carries all traffic between nodes, and from clients. Each node has one TLS port:
 //
-//	/rpc/...   calls between nodes: CBOR over one HTTP/2 connection a peer
+//	/rpc/...   calls between nodes: CBOR over one connection a peer (channel.go)
 //	/bulk/...  frame bytes between nodes: HTTP/1.1 on a pool of connections, or a Duplex
 //	the rest   the public interface, with bearer tokens
 //
@@ -38,7 +38,7 @@ const (
 )
 
 var (
-	encoding       = assert.Must(cbor.EncOptions{Time: cbor.TimeRFC3339NanoUTC}.EncMode())
+	encoding       = assert.Must(cbor.EncOptions{Time: cbor.TimeRFC3339NanoUTC}.UserBufferEncMode())
 	decoding       = decoder(maxElements)
 	workerDecoding = decoder(maxWorkerElements)
 )
@@ -76,31 +76,19 @@ func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, to *cluster.Node
 }
 
 func (p *peer) call(ctx context.Context, method string, limit int64, req, resp any) error {
-	message, err := encoding.Marshal(req)
-	if err != nil {
+	request := bytes.NewBuffer(append(append(make([]byte, 0, 256), byte(len(method))), method...))
+	if err := encoding.MarshalToBuffer(req, request); err != nil {
 		return err
 	}
 	conn, err := p.callConn(ctx)
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+p.addr+"/rpc/"+method, bytes.NewReader(message))
+	answer, err := conn.call(ctx, p.name, request.Bytes(), limit)
 	if err != nil {
 		return err
 	}
-	request.Header[versionHeader] = ownVersion
-	answer, err := conn.RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	if err := checkAnswer(p.name, answer); err != nil {
-		return err
-	}
-	defer answer.Body.Close()
-	if message, err = readBounded(answer.Body, limit); err != nil {
-		return fmt.Errorf("reading the answer: %v", err) // not wrapped: its status is not the peer's
-	}
-	return decoding.Unmarshal(message, resp)
+	return decoding.Unmarshal(answer, resp)
 }
 
 // Serve answers the method with fn, whose context ends if the caller goes away.

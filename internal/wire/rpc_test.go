@@ -190,3 +190,12 @@ func FuzzRequest(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkCall(b *testing.B) {
+	p := newPair(b)
+	echo.Serve(p.server, func(_ context.Context, _ Peer, n note) (note, error) { return n, nil })
+	p.serve()
+	for b.Loop() {
+		assert.Must(echo.Call(b.Context(), p.client, p.store, note{}))
+	}
+}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log"
 	"log/slog"
@@ -173,10 +174,9 @@ func Listen(ctx context.Context, addr string) (net.Listener, error) {
 	return config.Listen(ctx, "tcp", ":"+port)
 }
 
-// protocols picks HTTP/1.1 for every client that can speak it. Uploads on one HTTP/2
-// connection share a window: those that wait for room in a buffer would fill it,
-// and those that have room would never get their bytes. Calls offer HTTP/2 alone, and only nodes may use it.
-var protocols = []string{"http/1.1", "h2"}
+// protocols leaves out HTTP/2. Uploads on one such connection share a window: those that
+// wait for room in a buffer would fill it, and those that have room would never get their bytes.
+var protocols = []string{callsProtocol, "http/1.1"}
 
 // complaints logs what net/http says of failed connections, but not of each one in a flood.
 type complaints struct {
@@ -185,8 +185,8 @@ type complaints struct {
 }
 
 func (c complaints) Write(line []byte) (int, error) {
-	if c.pace.Allow() {
-		c.log.Warn(strings.TrimSpace(string(line)))
+	if text := strings.TrimSpace(string(line)); strings.Contains(text, "panic") || c.pace.Allow() {
+		c.log.Warn(text)
 	}
 	return len(line), nil
 }
@@ -203,15 +203,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		MaxHeaderBytes:    maxHeader,
 		IdleTimeout:       2 * IdleTimeout, // clients leave first, so none writes into a closing connection
 		ErrorLog:          log.New(complaints{s.log, rate.NewLimiter(1, 100)}, "", 0),
-		HTTP2: &http.HTTP2Config{
-			MaxReadFrameSize:              maxHTTP2Frame,
-			MaxConcurrentStreams:          maxCalls,
-			MaxReceiveBufferPerStream:     streamWindow,
-			MaxReceiveBufferPerConnection: 4 * streamWindow,
-			SendPingTimeout:               serverPatience / 2,
-			PingTimeout:                   serverPatience,
-			WriteByteTimeout:              serverPatience,
-		},
+		TLSNextProto:      map[string]func(*http.Server, *tls.Conn, http.Handler){callsProtocol: serveCalls},
 	}
 	failed := make(chan error, 1)
 	port := newLobby(batch.Listener{Listener: l})

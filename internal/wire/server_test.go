@@ -3,6 +3,7 @@ package wire
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
@@ -87,16 +89,29 @@ func TestTheServerGivesUpOnAStalledClient(t *testing.T) {
 		freed <- err
 		return err
 	})
+	long := Method[bool, []byte]{Name: "long", Callers: keepers}
+	long.Serve(p.server, func(ctx context.Context, _ Peer, _ bool) ([]byte, error) {
+		context.AfterFunc(ctx, func() { freed <- ctx.Err() })
+		return make([]byte, 60<<20), nil
+	})
+	p.server.Refused = func(r *http.Request, err error) {
+		if !isBulk(r) {
+			freed <- err
+		}
+	}
 	p.serve()
 	peer := p.client.peer(p.store)
-	transports := []*http.Transport{peer.bulk, peer.calls}
-	for _, transport := range transports {
-		source, sink := io.Pipe()
-		defer sink.Close()
-		go transport.RoundTrip(p.nodeRequest("PUT", "/bulk/up", source))
-		defer assert.Must(transport.RoundTrip(p.nodeRequest("GET", "/bulk/down", nil))).Body.Close()
+	source, sink := io.Pipe()
+	defer sink.Close()
+	go peer.bulk.RoundTrip(p.nodeRequest("PUT", "/bulk/up", source))
+	defer assert.Must(peer.bulk.RoundTrip(p.nodeRequest("GET", "/bulk/down", nil))).Body.Close()
+	for withheld := range 2 { // a call whose answer is never read, and one whose last byte never comes
+		conn := p.dialChannel()
+		defer conn.Close()
+		request := chunk{call: 1, kind: requestChunk, rest: withheld, bytes: []byte("\x04long\xf5")}
+		newChannel(t.Context(), conn, time.Hour).send(&outgoing{chunk: request})
 	}
-	for range 2 * len(transports) {
+	for range 4 {
 		if <-freed == nil {
 			t.Error("a stalled transfer succeeded")
 		}

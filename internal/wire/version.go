@@ -13,6 +13,8 @@ import (
 // protocol version of the message, a space, and the sender's build.
 const versionHeader = "Butterfly-Version"
 
+const upgradeAdvice = "upgrade all nodes together, as CHANGELOG.md says"
+
 var ownVersion = []string{fmt.Sprint(version.Protocol, " ", version.Build())}
 
 // checkVersion returns an error if a peer's message must not be read.
@@ -26,8 +28,8 @@ func checkVersion(peer string, message http.Header) error {
 		return nil
 	}
 	return Errorf(http.StatusUpgradeRequired,
-		"%s (build %.64q) speaks protocol %d, but build %s speaks %d; upgrade all nodes together, as CHANGELOG.md says",
-		peer, build, protocol, version.Build(), version.Protocol)
+		"%s (build %.64q) speaks protocol %d, but build %s speaks %d; %s",
+		peer, build, protocol, version.Build(), version.Protocol, upgradeAdvice)
 }
 
 // checkAnswer closes an answer that is not to be read, and says why.

@@ -124,7 +124,12 @@ func (p prober) garbageAtPort(addr string, certificate tls.Certificate) {
 			p.require(!strings.Contains(answer, "200 OK"), "%s without TLS: %.40q", addr, answer)
 		}
 	}
-	for protocol, opening := range map[string]string{"h2": http2Preface, "http/1.1": "POST /rpc/poll HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n"} {
+	openings := map[string]string{
+		"h2":              http2Preface,
+		"butterfly-calls": "\x00\x00\x00\x01\x00\x01\x00\x05\x00\x10\x00\x00\x04poll", // the start of a long call
+		"http/1.1":        "POST /rpc/poll HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n",
+	}
+	for protocol, opening := range openings {
 		config := intruder(certificate)
 		config.NextProtos = []string{protocol}
 		for _, opening := range []string{"", opening} {
