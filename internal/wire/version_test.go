@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -46,10 +47,34 @@ func TestAnAnswerOfAnUnknownVersionIsNotRead(t *testing.T) {
 	})
 	p.serve()
 	for i := range unknownVersions {
-		_, callErr := Method[int, int]{Name: fmt.Sprint(i)}.Call(t.Context(), p.client, p.store, 0)
-		_, bulkErr := p.client.Bulk(t.Context(), p.store, "GET", fmt.Sprint("/bulk/", i), nil, 0)
-		if Status(callErr) != http.StatusUpgradeRequired || Status(bulkErr) != http.StatusUpgradeRequired {
-			t.Errorf("version %q: %v; %v", unknownVersions[i], callErr, bulkErr)
+		_, err := p.client.Bulk(t.Context(), p.store, "GET", fmt.Sprint("/bulk/", i), nil, 0)
+		if Status(err) != http.StatusUpgradeRequired {
+			t.Errorf("version %q: %v", unknownVersions[i], err)
+		}
+	}
+}
+
+func TestNeitherEndOfAChannelReadsAnUnknownVersion(t *testing.T) {
+	p := newPair(t)
+	p.server.Bulk("/rpc/echo", keepers, func(http.ResponseWriter, *http.Request, Peer) error {
+		t.Error("the handler ran")
+		return io.EOF
+	})
+	// This answers as a node whose version is the request.
+	answerAs := Method[[]byte, int]{Name: "as", Callers: keepers}
+	answerAs.Serve(p.server, func(ctx context.Context, _ Peer, version []byte) (int, error) {
+		call := ctx.Value(responseKey{}).(*response).ResponseWriter.(*servedCall)
+		call.channel.send(&outgoing{chunk: chunk{kind: helloChunk, bytes: version}})
+		return 1, nil
+	})
+	p.serve()
+	for _, unknown := range unknownVersions {
+		other := newCallingEnd(p.dialChannel())
+		other.send(&outgoing{chunk: chunk{kind: helloChunk, bytes: []byte(unknown)}})
+		_, refused := other.call(t.Context(), "store", []byte("\x04echo\xa0"), maxMessage)
+		_, unread := answerAs.Call(t.Context(), p.client, p.store, []byte(unknown))
+		if Status(refused) != http.StatusUpgradeRequired || Status(unread) != http.StatusUpgradeRequired {
+			t.Errorf("version %q: %v; %v", unknown, refused, unread)
 		}
 	}
 }
