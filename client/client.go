@@ -110,7 +110,7 @@ func New(conn Connection, site string) (*Client, error) {
 		DialContext:         batch.Dial(&net.Dialer{Timeout: connectTimeout}),
 		TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true},
 		TLSHandshakeTimeout: connectTimeout,
-		MaxIdleConnsPerHost: 32,
+		MaxIdleConnsPerHost: 1024, // or Senders that share a Client would open connections for every frame
 		IdleConnTimeout:     time.Minute,
 	}
 	if conn.Dial != nil {

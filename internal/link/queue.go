@@ -92,10 +92,17 @@ func (t *Transfer[T]) Rank() Rank { return t.place.Rank }
 func (q *Queue[T]) Add(now time.Time, owner T, from *cluster.Node, rank Rank, key frame.Key, offset, size int64) *Transfer[T] {
 	t := &Transfer[T]{Owner: owner, place: placeOf(rank, key, size), source: q.sourceOf(from), added: now, asked: offset, size: max(size, offset+1)}
 	t.place.Begun = offset > 0
-	i, _ := slices.BinarySearchFunc(q.transfers, t, (*Transfer[T]).compare)
-	q.transfers = slices.Insert(q.transfers, i, t)
+	q.insert(t)
 	return t
 }
+
+func (q *Queue[T]) insert(t *Transfer[T]) {
+	i, _ := slices.BinarySearchFunc(q.transfers, t, (*Transfer[T]).compare)
+	q.transfers = slices.Insert(q.transfers, i, t)
+}
+
+// Len is how many copies are queued.
+func (q *Queue[T]) Len() int { return len(q.transfers) + len(q.nearby) }
 
 func (t *Transfer[T]) compare(o *Transfer[T]) int { return t.place.Compare(o.place) }
 
@@ -116,14 +123,20 @@ func (q *Queue[T]) sourceOf(n *cluster.Node) *source[T] {
 
 // Remove ends a transfer. The pieces that were asked for still arrive.
 func (q *Queue[T]) Remove(t *Transfer[T]) {
-	q.transfers = slices.DeleteFunc(q.transfers, func(o *Transfer[T]) bool { return o == t })
+	if i := slices.Index(q.transfers, t); i >= 0 {
+		q.transfers = slices.Delete(q.transfers, i, i+1)
+	}
 }
 
 // Rerank gives a transfer another rank.
 func (q *Queue[T]) Rerank(t *Transfer[T], rank Rank) {
-	if rank != t.place.Rank {
-		t.place.Rank = rank
-		q.sort()
+	if rank == t.place.Rank {
+		return
+	}
+	t.place.Rank = rank
+	if slices.Contains(q.transfers, t) {
+		q.Remove(t)
+		q.insert(t)
 	}
 }
 

@@ -22,6 +22,10 @@ import (
 // since whoever is asked next hands out a second window, and twice as many frames are then half across.
 const creditWait = 750 * time.Millisecond
 
+// A step goes through the whole queue, and each copy brings several changes. So beyond fewCopies, changes share a step,
+// which waits some fifty times as long as it takes. See journal/small-frames.md.
+const fewCopies, restForACopy = 32, 10 * time.Microsecond
+
 // A receiver is this store's end of its site's link. It asks for the pieces that its link.Queue decides on.
 //
 // Its credit comes from the first of the site's keepers that answers. With none, the store
@@ -46,6 +50,7 @@ type receiver struct {
 
 	mu          sync.Mutex
 	queue       link.Queue[*incoming]
+	stepping    bool // a step is about to come
 	connections map[*link.Connection[*incoming]]*connection
 	waiting     [link.Classes][]*incoming // for promotion, the oldest first
 	shares      shares                    // of the bytes that the store takes
@@ -87,6 +92,23 @@ func (r *receiver) change(apply func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	apply()
+	switch copies := r.queue.Len(); {
+	case r.stepping:
+	case copies <= fewCopies:
+		r.step()
+	default:
+		r.stepping = true
+		time.AfterFunc(min(time.Duration(copies)*restForACopy, link.ReportEvery), func() {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.stepping = false
+			r.step()
+		})
+	}
+}
+
+// step asks for what the queue allows. The caller holds mu.
+func (r *receiver) step() {
 	r.promote(time.Now())
 	if r.queue.Disks = r.queue.Disks[:0]; r.backlogs != nil {
 		r.backlogs(func(dir string, bytes int64, rate float64) {

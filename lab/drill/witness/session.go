@@ -84,7 +84,7 @@ func (s *Session) caller(dial Dialer) (*caller, error) {
 		DialContext:         dial,
 		TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13},
 		TLSHandshakeTimeout: time.Minute,
-		MaxIdleConnsPerHost: 256,
+		MaxIdleConnsPerHost: max(256, len(s.Plan.Streams)), // all streams close their frames together
 		IdleConnTimeout:     30 * time.Second,
 	}
 	return &caller{&http.Client{Transport: transport}, s.Cluster.Token}, nil
