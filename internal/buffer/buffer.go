@@ -40,6 +40,8 @@ import (
 const (
 	// tick is how often custody is stepped when nothing happens.
 	tick = 100 * time.Millisecond
+	// Frames that are smaller than gatheredFrames go to a store together, about so many bytes in a write.
+	gatheredFrames = 32 * frame.KiB
 )
 
 type buffer struct {
@@ -122,7 +124,7 @@ func Run(ctx context.Context, n *node.Node) error {
 
 	h.Told = b.keepLater
 	h.Serve(n.Server, b.gauges)
-	protocol.ServePieces(n.Server, b.read)
+	protocol.ServePieces(n.Server, gatheredFrames, b.read)
 	protocol.Stat.Serve(n.Server, func(_ context.Context, _ wire.Peer, req protocol.StatRequest) (protocol.Stated, error) {
 		copies, err := h.Disk.Stat(req.Key)
 		seen := h.Record(req.Key.Series()).Seen.Has(req.Key.N)

@@ -1,11 +1,14 @@
 package protocol
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -90,35 +93,69 @@ type PieceSource interface {
 	Copy() frame.Copy
 }
 
-// ServePieces answers stores' requests for pieces with what open finds.
-func ServePieces(s *wire.Server, open func(wire.Peer, Piece) (PieceSource, error)) {
+// ServePieces answers stores' requests for pieces with what open finds. Up to gather bytes of answers wait for the
+// next, if that has been asked for already. It must be 0 at a node that keeps some pieces waiting for their turn.
+func ServePieces(s *wire.Server, gather int64, open func(wire.Peer, Piece) (PieceSource, error)) {
 	s.Duplex(piecesPath, []cluster.Role{cluster.Store}, func(d *wire.Duplex) {
-		for {
+		answers := pieceServer{conn: d, gather: gather, open: open}
+		for requests := bufio.NewReader(d); ; {
 			var p Piece
-			if readMessage(d, &p) != nil || servePiece(d, p, open) != nil {
+			if readMessage(requests, &p) != nil || answers.serve(p) != nil {
 				return // the store asks again for all that it has not had
+			}
+			if (requests.Buffered() == 0 || int64(answers.gathered.Len()) >= gather) && answers.flush() != nil {
+				return
 			}
 		}
 	})
 }
 
-func servePiece(d *wire.Duplex, p Piece, open func(wire.Peer, Piece) (PieceSource, error)) error {
+type pieceServer struct {
+	conn     *wire.Duplex
+	open     func(wire.Peer, Piece) (PieceSource, error)
+	gather   int64
+	gathered bytes.Buffer
+}
+
+func (s *pieceServer) serve(p Piece) error {
 	var source PieceSource
 	began := time.Now()
 	err := p.check()
 	if err == nil {
-		source, err = open(d.Caller, p)
+		source, err = s.open(s.conn.Caller, p)
 	}
 	if err != nil {
-		_, err = d.Write(appendMessage(nil, PieceHeader{Problem: fmt.Sprintf("%.400s", err)}))
-		return err
+		s.gathered.Write(appendMessage(nil, PieceHeader{Problem: fmt.Sprintf("%.400s", err)}))
+		return nil
 	}
 	defer source.Close()
-	return d.Send(func(w io.Writer) error {
-		header := PieceHeader{Copy: source.Copy(), Took: time.Since(began), RoundTrip: d.RoundTrip()}
-		_, err := w.Write(appendMessage(nil, header))
+	header := PieceHeader{Copy: source.Copy(), Took: time.Since(began)}
+	if s.gathered.Len() == 0 {
+		header.RoundTrip = s.conn.RoundTrip()
+	}
+	s.gathered.Write(appendMessage(nil, header))
+	if header.Copy.Size >= s.gather {
+		return s.send(source)
+	}
+	if _, err = source.WriteTo(&s.gathered); err != nil {
+		_ = s.flush() // those before it are sound
+	}
+	return err
+}
+
+func (s *pieceServer) flush() error {
+	if s.gathered.Len() == 0 {
+		return nil
+	}
+	return s.send(http.NoBody)
+}
+
+// send writes what has gathered, and then some more.
+func (s *pieceServer) send(more io.WriterTo) error {
+	return s.conn.Send(func(w io.Writer) error {
+		_, err := s.gathered.WriteTo(w)
 		if err == nil {
-			_, err = source.WriteTo(w)
+			_, err = more.WriteTo(w)
 		}
 		return err
 	})

@@ -101,7 +101,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	h.Serve(n.Server, s.gauges)
 	protocol.ServeHello(ctx, n.Server, h.Hello)
 	protocol.ServeGet(n.Server, []cluster.Role{cluster.Store, cluster.Keeper}, s.read)
-	protocol.ServePieces(n.Server, s.readPiece)
+	protocol.ServePieces(n.Server, 0, s.readPiece)
 	protocol.ServePut(n.Server, []cluster.Role{cluster.Keeper}, s.putFromKeeper)
 	protocol.ServePutWithinShare(n.Server, s.putWithinShare)
 	protocol.ServeGetInput(n.Server, s.readInput)
