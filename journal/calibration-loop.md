@@ -27,6 +27,10 @@ With no calibration at all the program gets no file, and the pass says so: to st
 The price is that a span's first frames wait for the calibration before them. An output is taken once both sites have it, unless the other is silent or the wait is over.
 It is read where it lies. Copied to `files/`, a year's minutes would be half a million files that are never deleted.
 
+We played six runs back to back once, on real processes: four streams of 40 frames, two a second, with a calibration of random bytes for every five frames.
+Both keepers of each site were killed in turn, one site was paused for 14 s, and the ledger for 22 s. All 960 results agreed at both sites with the bytes that their programs had read.
+In the two runs without faults, a result came 0.1 s after its frame at the median, and 0.85 s at worst. The ledger's pause outlasted the wait of 12 s, so six calibrations were passed over.
+
 **Limits.** After an outage longer than `calibration_wait`, the backlog keeps the last calibration, since results on time come first.
 If a calibration is made of prompt outputs, and one that was taken turns out incomplete, so are the rest of that run's. The next run starts from the last whole one.
 Judging such a calibration looks up all the earlier ones, and every prompt result if prompt tasks gather inputs. That was not measured on a long run.

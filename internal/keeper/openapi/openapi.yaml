@@ -168,7 +168,7 @@ components:
 
     Newest:
       type: object
-      required: [pass]
+      description: It is ignored in a request
       properties:
         pass: {type: string}
         rolling: {type: boolean, description: The run's own outputs serve its later frames}
