@@ -116,8 +116,9 @@ func ServeGet(s *wire.Server, callers []cluster.Role, open Opener) {
 	})
 }
 
-// ServeGetInput answers GetInput with what open finds.
-func ServeGetInput(s *wire.Server, open func(context.Context, wire.Peer, permit.Token, frame.Key, frame.Sum) (Source, error)) {
+// ServeGetInput answers GetInput and GetSmallInputs with what open finds.
+func ServeGetInput(s *wire.Server, open InputOpener) {
+	serveSmallInputs(s, open)
 	serveGet(s, leasedPath, workers, func(r *http.Request, from wire.Peer, asked frame.Copy) (Source, error) {
 		return open(r.Context(), from, tokenOf(r), asked.Key, asked.Sum)
 	})

@@ -72,11 +72,12 @@ func stampOf(path string) (stamp, error) {
 
 // An installation is one program on this machine.
 type installation struct {
-	name   string
-	spec   cluster.Program
-	spaces workspaces
-	frames handover.Pool
-	doubts []string
+	name          string
+	spec          cluster.Program
+	spaces        workspaces
+	frames        handover.Pool
+	hadSmallFrame atomic.Bool // its last
+	doubts        []string
 	// refusal, if set, says why this machine may not run the program.
 	refusal error
 	// simulated says that a function stands in for the program, so there are no files.
@@ -85,6 +86,20 @@ type installation struct {
 	// last is replaced whenever a stamp changes, even if the ID does not. So two looks
 	// that give the same pointer show that nothing changed between them.
 	last atomic.Pointer[build]
+	asOf atomic.Pointer[time.Time] // last is no older
+}
+
+// lookSince returns the build that was installed at some time after a moment, or now if that is zero.
+func (in *installation) lookSince(moment time.Time) (*build, error) {
+	if asOf := in.asOf.Load(); asOf != nil && !moment.IsZero() && asOf.After(moment) {
+		return in.last.Load(), nil
+	}
+	began := time.Now()
+	b, err := in.look()
+	if err == nil {
+		in.asOf.Store(&began)
+	}
+	return b, err
 }
 
 // look returns the build that is installed now.

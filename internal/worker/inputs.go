@@ -66,10 +66,9 @@ func (w *worker) gather(ctx context.Context, l *lease, job protocol.Job, t *task
 	}
 	inputs := w.inputsOnDisk(job, t)
 	if len(inputs) == 0 {
-		if t.memory, err = w.fetchToMemory(ctx, l, onlyInput(job), t.installation.pool()); err != nil {
+		if err := w.fetchFrame(ctx, l, onlyInput(job), t); err != nil {
 			return err
 		}
-		t.Data, t.Size = t.memory.Bytes, int64(len(t.memory.Bytes))
 	}
 	if err := w.programs.makeDirs(job.Program, t, len(inputs) > 0); err != nil {
 		return err
@@ -78,6 +77,21 @@ func (w *worker) gather(ctx context.Context, l *lease, job protocol.Job, t *task
 		return nil
 	}
 	return w.fetchInputs(ctx, l, inputs, t)
+}
+
+// fetchFrame gives a task its Data.
+func (w *worker) fetchFrame(ctx context.Context, l *lease, in protocol.Input, t *task) (err error) {
+	if t.Data = l.arrival.take(ctx); t.Data == nil {
+		in.Holders = l.arrival.nextHolders(in.Holders)
+		if t.memory, err = w.fetchToMemory(ctx, l, in, t.installation.pool()); err != nil {
+			return err
+		}
+		t.Data = t.memory.Bytes
+	}
+	if t.Size = int64(len(t.Data)); t.installation != nil {
+		t.installation.hadSmallFrame.Store(t.Size <= protocol.MaxSmallInput)
+	}
+	return nil
 }
 
 // onlyInput is that of a task of one frame.

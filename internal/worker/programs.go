@@ -215,7 +215,7 @@ func (p *programs) runBuild(ctx context.Context, name, wanted string, t *task) (
 	if in == nil {
 		return nil, "", fmt.Errorf("%w: program %.80q is not in this worker's configuration", errEnvironment, name)
 	}
-	before, err := in.look()
+	before, err := in.lookSince(t.given)
 	if err != nil || before.id != p.offered()[name] {
 		p.look() // so that the next heartbeat stops the keeper from asking again
 	}

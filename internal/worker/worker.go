@@ -47,11 +47,12 @@ type worker struct {
 }
 
 type lease struct {
-	report work.Report
-	cancel context.CancelFunc
-	permit heldPermit
-	given  time.Time
-	madeBy *process // the one that made its output; nil in a simulation
+	report  work.Report
+	cancel  context.CancelFunc
+	permit  heldPermit
+	arrival *arrival
+	given   time.Time
+	madeBy  *process // the one that made its output; nil in a simulation
 }
 
 func newWorker(n *node.Node) *worker {
@@ -134,7 +135,8 @@ func (w *worker) obey(ctx context.Context, answer protocol.PollAnswer) {
 			l.permit.receive(token)
 		}
 	}
-	now := time.Now()
+	now, together := time.Now(), convoys{}
+	defer func() { w.dispatch(ctx, together) }()
 	for _, job := range answer.Start {
 		if w.leases[job.Lease.Attempt] != nil {
 			continue
@@ -142,6 +144,7 @@ func (w *worker) obey(ctx context.Context, answer protocol.PollAnswer) {
 		ctx, cancel := context.WithCancel(ctx)
 		l := &lease{report: work.Report{Lease: job.Lease, State: work.Running}, cancel: cancel, given: now}
 		l.permit.receive(job.Permit)
+		l.arrival = w.join(&together, job)
 		w.leases[job.Lease.Attempt] = l
 		w.attempts.Go(func() { w.occupySlot(ctx, l, job) })
 	}
