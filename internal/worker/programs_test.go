@@ -287,9 +287,9 @@ func BenchmarkStart(b *testing.B) {
 	for _, heap := range []int{0, 500 << 20} {
 		for _, kind := range []sandbox.Kind{sandbox.None, sandbox.Landlock, sandbox.Namespaces} {
 			b.Run(fmt.Sprintf("%s/heap=%dMiB", kind, heap>>20), func(b *testing.B) {
-				p := allowing(b, cluster.Program{Command: []string{"true"}})
+				p := allowing(b, cluster.Program{Command: []string{"true"}, Dir: b.TempDir()})
 				p.sandbox, _ = sandbox.New(b.TempDir())
-				p.sandbox.Kind = kind
+				p.sandbox.Kind, p.sandbox.CanWatch = kind, kind != sandbox.None
 				frames := bytes.Repeat([]byte{1}, heap)
 				for b.Loop() {
 					if _, err := p.run(b.Context(), "p", frameOf("")); err != nil {

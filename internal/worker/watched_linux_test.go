@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -41,5 +42,12 @@ func TestAProgramWorksAsIfItWereNotWatched(t *testing.T) {
 				t.Errorf("the output is %q: %v", output, err)
 			}
 		})
+	}
+}
+
+func BenchmarkWatchedCall(b *testing.B) {
+	spec := script(fmt.Sprintf("for i in $(seq %d); do [ ! -L / ]; done", b.N))
+	if _, err := allowing(b, spec).run(b.Context(), "p", frameOf("")); err != nil {
+		b.Fatal(err)
 	}
 }
