@@ -1,4 +1,4 @@
-// Package clock is a node's only source of wall-clock time, and has two helpers for loops that wait.
+// Package clock is a node's only source of wall-clock time, and has helpers for loops that wait.
 //
 // The wall clock labels things for people and decides nothing, so no two nodes need agree
 // on it. Drills prove that by skewing it: Now adds an offset, which it reads from a file.
@@ -52,6 +52,25 @@ func SleepUntil(ctx context.Context, signal <-chan struct{}, d time.Duration) bo
 	case <-signal:
 	case <-time.After(d):
 	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// Tick is Sleep until the next multiple of a period. Loops that tick then wake their process together, and waking it
+// costs far more than most of them do.
+func Tick(ctx context.Context, period time.Duration) bool { return Sleep(ctx, UntilTick(period)) }
+
+// UntilTick is how long Tick would sleep. It passes over a multiple that is at hand, so that a wall clock which lags
+// cannot bring the same one twice.
+func UntilTick(period time.Duration) time.Duration {
+	margin := period / 8
+	return period + margin - (time.Duration(time.Now().UnixNano())+margin)%period
+}
+
+// Pace is Sleep until a gap has passed since some time. It sets no timer if that is so already.
+func Pace(ctx context.Context, since time.Time, gap time.Duration) bool {
+	if left := gap - time.Since(since); left > 0 {
+		return Sleep(ctx, left)
 	}
 	return ctx.Err() == nil
 }

@@ -78,7 +78,7 @@ func (r *router) run(ctx context.Context) {
 			}
 			r.route(chooseMember(r.members, reports, r.node.Self.Location, start), reports)
 		}
-		if !clock.Sleep(ctx, askEvery) {
+		if !clock.Tick(ctx, askEvery) {
 			return
 		}
 	}

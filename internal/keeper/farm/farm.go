@@ -94,7 +94,7 @@ func (f *Farm) add(other Farm) {
 // Run keeps the sum of all keepers' farms up to date.
 func (c *Counter) Run(ctx context.Context) {
 	others := slices.DeleteFunc(c.Config.Select("", cluster.Keeper), func(n *cluster.Node) bool { return n == c.Self })
-	for clock.Sleep(ctx, watch.ChoreEvery) {
+	for clock.Tick(ctx, watch.ChoreEvery) {
 		last, all := c.latest.Load(), c.noFarm()
 		asking, cancel := context.WithTimeout(ctx, censusWait)
 		answers, _ := watch.AskAll(asking, c.Client, census, others, struct{}{})

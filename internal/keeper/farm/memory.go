@@ -44,7 +44,7 @@ func recall(dir string) (m memory, _ error) {
 // Remember keeps the memory's file up to date. It runs apart from the census, which a hung disk must not stop.
 func (c *Counter) Remember(ctx context.Context) {
 	written := c.recalled.text()
-	for c.Self.Dir != "" && clock.Sleep(ctx, watch.ChoreEvery) {
+	for c.Self.Dir != "" && clock.Tick(ctx, watch.ChoreEvery) {
 		text := memory{c.latest.Load().Builds, c.ownReport().Lasting()}.text()
 		if text == written {
 			continue

@@ -35,7 +35,7 @@ func (a *API) listResults(w http.ResponseWriter, r *http.Request, t request.Targ
 	w.Header().Set("Content-Type", "application/jsonl")
 	l := &listing{
 		API: a, target: t, w: w, cursor: after, inputs: r.URL.Query().Get("inputs") == "true",
-		beyondEnd: r.URL.Query().Get("beyond_end") == "true",
+		beyondEnd: r.URL.Query().Get("beyond_end") == "true", written: make(chan struct{}, 1),
 	}
 	if err := l.list(r.Context(), false); err != nil || r.URL.Query().Get("follow") != "true" {
 		return err
@@ -72,6 +72,7 @@ type listing struct {
 	writing sync.Mutex
 	w       http.ResponseWriter
 	unsent  bool
+	written chan struct{}
 }
 
 func (l *listing) list(ctx context.Context, follow bool) error {
@@ -133,6 +134,7 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 			l.writing.Lock()
 			defer l.writing.Unlock()
 			l.unsent = true
+			defer clock.Wake(l.written)
 			return lines.Encode(result)
 		},
 	)
@@ -178,8 +180,8 @@ func (l *listing) checkEnd() error {
 func (l *listing) flushUntilOver(ctx context.Context) {
 	var checked time.Time
 	marked := l.w.Header().Get(client.BehindHeader) != ""
-	for ok := true; ok && !l.over; ok = clock.Sleep(ctx, flushEvery) {
-		due := time.Since(checked) > keepAlive
+	for ok := true; ok && !l.over; ok = l.awaitFlush(ctx, checked) {
+		due := time.Since(checked) >= keepAlive
 		if due {
 			pass, _ := l.Progress.Pass(ctx, l.target)
 			// The header has gone, so breaking off is the only way left to refuse. The reader asks again, and is told
@@ -200,6 +202,12 @@ func (l *listing) flushUntilOver(ctx context.Context) {
 	}
 }
 
+// awaitFlush waits until a line has been written, or the pass is to be checked again.
+func (l *listing) awaitFlush(ctx context.Context, checked time.Time) bool {
+	flushed := time.Now()
+	return clock.SleepUntil(ctx, l.written, keepAlive-time.Since(checked)) && clock.Pace(ctx, flushed, flushGap)
+}
+
 func (l *listing) flush(evenIfIdle bool) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
@@ -216,10 +224,10 @@ func (l *listing) flush(evenIfIdle bool) error {
 }
 
 const (
-	// A followed listing is flushed every flushEvery, and gets a blank line every
+	// A followed listing is flushed at most every flushGap, and gets a blank line every
 	// keepAlive, so that its reader can tell a quiet pass from a dead keeper.
-	flushEvery = 20 * time.Millisecond
-	keepAlive  = time.Second
+	flushGap  = 5 * time.Millisecond
+	keepAlive = time.Second
 )
 
 // describedAtOnce bounds the inputs of one result that a keeper is looking up.

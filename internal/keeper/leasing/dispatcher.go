@@ -163,20 +163,13 @@ func (d *Dispatcher) stepSoon() { clock.Wake(d.kick) }
 // Run works until ctx ends.
 func (d *Dispatcher) Run(ctx context.Context) error {
 	defer d.calls.Wait()
-	ticker := time.NewTicker(dispatch.Tick)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		case <-d.kick:
-		}
-		if d.resultDB.Loaded() {
+	for stepped := time.Now(); clock.SleepUntil(ctx, d.kick, clock.UntilTick(dispatch.Tick)); stepped = time.Now() {
+		if clock.Pace(ctx, stepped, stepGap) && d.resultDB.Loaded() {
+			clock.Signalled(d.kick) // this step answers it
 			d.step(ctx)
 		}
-		time.Sleep(stepGap)
 	}
+	return nil
 }
 
 // step gives the table all that has changed, and starts the I/O that it asks for.

@@ -59,7 +59,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB) *Manager {
 
 // Run keeps the keeper's map and the ledger's the same, and offers the keeper's own file, until ctx ends.
 func (m *Manager) Run(ctx context.Context) {
-	for pause := watch.Tick; clock.Sleep(ctx, pause); {
+	for pause := watch.Tick; clock.Tick(ctx, pause); {
 		if !m.db.Loaded() || m.db.Problem() != nil {
 			continue
 		}

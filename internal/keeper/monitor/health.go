@@ -37,7 +37,7 @@ type healthState struct {
 
 // checkHealth keeps the history going while nobody asks.
 func (mo *Monitor) checkHealth(ctx context.Context) {
-	for clock.Sleep(ctx, watch.Tick) {
+	for clock.Tick(ctx, watch.Tick) {
 		if mo.watch.UpToDate(ctx, watch.Heard(watch.OnFrames)) == nil {
 			mo.judged()
 			mo.dateBacklogs(ctx)

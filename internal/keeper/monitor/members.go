@@ -33,7 +33,7 @@ func (mo *Monitor) watchMembers(ctx context.Context) {
 func (mo *Monitor) watchMember(ctx context.Context, i int, n *cluster.Node) {
 	served := time.Now() // when it last did, or else when it was first asked
 	awaited := served    // since when a new cluster's first ledger has been
-	for ok := true; ok; ok = clock.Sleep(ctx, health.Every) {
+	for ok := true; ok; ok = clock.Tick(ctx, health.Every) {
 		if !watch.AskFounding(mo.watch, (*catalog.Founding).IsNew) {
 			awaited = time.Now()
 		} else if time.Since(awaited) > lateMemberWait {

@@ -18,7 +18,7 @@ import (
 // only stay unreadable. A site that was destroyed may be silent for weeks, and silence records no loss.
 func (m *Manager) RedoOutputs(ctx context.Context) {
 	watched, since := lineage.FrameSets{}, time.Now() // the outputs that have been unreadable at every look since then
-	for clock.Sleep(ctx, watch.ChoreEvery) {
+	for clock.Tick(ctx, watch.ChoreEvery) {
 		unreadable, waitedOut := lineage.FrameSets{}, time.Since(since) > m.Config.Now().StoreGrace/2
 		for pass := range m.passesWithUnreadableOutputs {
 			passes, due := m.db.Passes(pass.Run), lineage.FrameSets{}

@@ -21,7 +21,7 @@ const maxRetries = 8
 // without them, from the top of the chain down.
 func (m *Manager) RetrySuspects(ctx context.Context) {
 	searched := map[dispatch.PassID]searchMark{}
-	for clock.Sleep(ctx, watch.ChoreEvery) {
+	for clock.Tick(ctx, watch.ChoreEvery) {
 		if m.watch.UpToDate(m.watch.Life, watch.Heard(watch.OnResults)) != nil {
 			continue
 		}

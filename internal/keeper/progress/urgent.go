@@ -15,7 +15,7 @@ import (
 
 // FindUrgent keeps the list of urgent runs up to date.
 func (tr *Tracker) FindUrgent(ctx context.Context) {
-	for clock.Sleep(ctx, watch.ChoreEvery) {
+	for clock.Tick(ctx, watch.ChoreEvery) {
 		tr.tasks.SetUrgent(dispatch.Urgent(tr.promptProgress, tr.Config.Now().Deadline))
 	}
 }

@@ -60,7 +60,7 @@ func (db *DB) backUpInFull(ctx context.Context) {
 // enlist tells each new or emptied store how far the backups have come, until ctx ends. Any backup that such a store
 // has lost is then no newer than that, so a restore notices if it is missing.
 func (db *DB) enlist(ctx context.Context) {
-	for clock.Sleep(ctx, results.RetryGap) {
+	for clock.Tick(ctx, results.RetryGap) {
 		db.archive.Enlist(ctx, func() results.Marks { return db.storedByNow(ctx) })
 	}
 }

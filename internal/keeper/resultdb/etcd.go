@@ -201,7 +201,7 @@ func (e *etcd) watch(ctx context.Context) (pb.Watch_WatchClient, int64, error) {
 
 func requestProgress(ctx context.Context, stream pb.Watch_WatchClient) {
 	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
-	for clock.Sleep(ctx, progressGap) && stream.Send(request) == nil {
+	for clock.Tick(ctx, progressGap) && stream.Send(request) == nil {
 	}
 }
 

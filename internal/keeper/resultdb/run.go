@@ -279,7 +279,7 @@ func (db *DB) runCompactions(ctx context.Context) {
 			compactions, err = db.core.Compactions(time.Now())
 		}
 		db.mu.Unlock()
-		pause = compactionGap
+		pause = clock.UntilTick(compactionGap)
 		if err != nil {
 			db.log.Error("cannot pack results", "error", err)
 			pause = time.Minute
@@ -306,7 +306,7 @@ func (db *DB) ship(ctx context.Context) {
 			shipments = db.core.Shipments()
 		}
 		db.mu.RUnlock()
-		pause = shipGap
+		pause = clock.UntilTick(shipGap)
 		for _, s := range shipments {
 			err := db.deliver(ctx, s)
 			if err == nil && db.compact(ctx, s.Trim) {
@@ -345,7 +345,7 @@ func (db *DB) copyObject(ctx context.Context, inLedger string, key frame.Key, pu
 // If that fails or hangs, the next start only has older Marks to check the ledger against.
 func (db *DB) remember(ctx context.Context) {
 	for running := true; running; {
-		if running = clock.Sleep(ctx, rememberGap); !running {
+		if running = clock.Tick(ctx, rememberGap); !running {
 			<-db.stopped
 		}
 		if err := db.memory.save(db.seen()); err != nil {

@@ -21,7 +21,7 @@ const auditEvery = 2 * time.Second
 
 // audit carries out the auditor's comparisons.
 func (u *Service) audit(ctx context.Context) {
-	for clock.Sleep(ctx, auditEvery) {
+	for clock.Tick(ctx, auditEvery) {
 		u.watch.Lock()
 		comparisons := u.auditor.Plan()
 		u.watch.Unlock()

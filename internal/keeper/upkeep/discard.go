@@ -12,7 +12,7 @@ import (
 
 // deleteDiscarded has the site's stores delete the outputs that were given up.
 func (u *Service) deleteDiscarded(ctx context.Context) {
-	for clock.Sleep(ctx, watch.ChoreEvery) {
+	for clock.Tick(ctx, watch.ChoreEvery) {
 		if u.watch.UpToDate(ctx, watch.Heard(watch.OnResults)) != nil {
 			continue
 		}

@@ -22,8 +22,8 @@ const (
 
 // repair carries out the planner's requests.
 func (u *Service) repair(ctx context.Context) {
-	for clock.Sleep(ctx, planGap) {
-		clock.SleepUntil(ctx, u.replan, planEvery)
+	for planned := time.Now(); clock.SleepUntil(ctx, u.replan, clock.UntilTick(planEvery)); planned = time.Now() {
+		clock.Pace(ctx, planned, planGap)
 		var requests []repair.Request
 		u.watch.Lock()
 		for _, f := range u.outcomes.takeFinished() {
@@ -69,8 +69,10 @@ func (u *Service) finish(err error, requests ...repair.Request) {
 	for _, r := range requests {
 		u.countRepair(r, err)
 		u.outcomes.postFinished(finished{r, err != nil && !keptForFrames(r, err)})
+		if r.Kind != repair.Decide { // which have a pace of their own
+			clock.Wake(u.replan)
+		}
 	}
-	clock.Wake(u.replan)
 }
 
 // keptForFrames reports whether a store has refused an output for want of room. That is no reason to keep frames from

@@ -13,7 +13,7 @@ import (
 
 // spreadRuns sends the copies of runs' records to the buffers and stores that lack them.
 func (u *Service) spreadRuns(ctx context.Context) {
-	for clock.Sleep(ctx, watch.ChoreEvery) {
+	for clock.Tick(ctx, watch.ChoreEvery) {
 		u.watch.Change(func() {
 			if !u.watch.Current() || !u.watch.MindsRuns() {
 				return
@@ -47,7 +47,7 @@ func (c runChange) step(record inventory.RunRecord) (inventory.RunRecord, error)
 // decideRuns makes the changes to runs' records that nobody waits for. The ledger takes queued requests, and copies
 // that it lacks after a restore or an upgrade. It begins the runs that have only frames, and settles runs.
 func (u *Service) decideRuns(ctx context.Context) {
-	for clock.Sleep(ctx, watch.ChoreEvery) {
+	for clock.Tick(ctx, watch.ChoreEvery) {
 		if u.db.Problem() != nil {
 			continue
 		}

@@ -57,7 +57,7 @@ func (w *Watcher) HearResults() {
 // conclude draws the view's conclusions, and has them recorded.
 func (w *Watcher) conclude(ctx context.Context) {
 	// When sets are scattered this is long work under the lock, so it takes a fifth of the time at most.
-	for took := time.Duration(0); clock.Sleep(ctx, min(max(Tick, 4*took), 5*Tick)); {
+	for took := time.Duration(0); clock.Sleep(ctx, max(clock.UntilTick(Tick), min(4*took, 5*Tick))); {
 		w.Change(func() {
 			began := time.Now()
 			w.HearResults()

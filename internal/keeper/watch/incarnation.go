@@ -58,7 +58,7 @@ func (w *Watcher) ForeignDisks(source *cluster.Node) []string {
 
 // restartIfMistaken has the keeper restarted if its view turns out to be of another incarnation.
 func (w *Watcher) restartIfMistaken(ctx context.Context) error {
-	for clock.Sleep(ctx, Tick) {
+	for clock.Tick(ctx, Tick) {
 		if AskFounding(w, (*catalog.Founding).Mistaken) {
 			return fmt.Errorf("%w: the machines that answered first are of another incarnation than the rest",
 				node.ErrRestart)
