@@ -1,6 +1,11 @@
 package catalog
 
-import "github.com/halcyon-daq/butterfly/internal/frame"
+import (
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
 
 // Conflicts is, by stream, the frames of a run under whose names different bytes were sent. It outlasts a purge.
 func (v *View) Conflicts(run uint64) map[string]frame.Set {
@@ -17,10 +22,20 @@ func (v *View) Conflicts(run uint64) map[string]frame.Set {
 	for _, removed := range record.Deletion.Removed { // all that an earlier release's purge has left
 		add(removed.Stream, removed.Doubled)
 	}
-	if !record.Purged() {
-		for _, name := range v.Series(run, "") {
+	if r := v.runs[run]; r != nil && !record.Purged() {
+		for _, name := range r.conflicted {
 			add(name.Stream, v.Summary(name).Conflicts)
 		}
 	}
 	return conflicts
+}
+
+// noteConflicts lists a series as conflicted, if a machine has two contents under one name, or its record says so.
+func (v *View) noteConflicts(s *series, doubled frame.Set) {
+	if !s.name.Raw() || doubled.Empty() && s.record.Lost(inventory.Conflicted).Empty() {
+		return
+	}
+	if r := v.runs[s.name.Run]; !slices.Contains(r.conflicted, s.name) {
+		r.conflicted = append(r.conflicted, s.name)
+	}
 }

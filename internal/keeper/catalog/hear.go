@@ -159,6 +159,7 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 		s.record.Seen = s.record.Seen.Union(h.Offline)
 	}
 	v.noteLosses(entry.Series, s)
+	v.noteConflicts(s, h.Doubled)
 	if entry.Series.Raw() && !from.Asked.IsZero() {
 		if s.record.Offered().End() > length && asked.After(r.grew) {
 			r.grew = asked

@@ -132,6 +132,8 @@ type run struct {
 	// filled is when a frame that had a loss record was last heard of for the first time, after the run's end.
 	filled   time.Time
 	rollCall rollCall
+	// conflicted is the raw series that have ever had a conflict. Every result that is shown asks for those.
+	conflicted []frame.Series
 	// debt is as it was last worked out; see Debt.
 	debt        Debt
 	debtVersion uint64
@@ -256,6 +258,7 @@ func (v *View) merge(name frame.Series, record inventory.Record) {
 	s := v.touch(name)
 	s.record = s.record.Merge(record)
 	v.noteLosses(name, s)
+	v.noteConflicts(s, nil)
 }
 
 func (v *View) noteLosses(name frame.Series, s *series) {
