@@ -110,6 +110,7 @@ func (g Gauges) Diskless() bool { return g.Disks > 0 && len(g.DisksOut) == g.Dis
 // version, so that keepers can ask for what is new to them.
 type Inventory struct {
 	version  uint64
+	urgent   uint64 // the version of the last change that is urgent; see Pace
 	caughtUp uint64
 	series   map[frame.Series]*list.Element
 	runs     map[uint64]*list.Element
@@ -158,7 +159,11 @@ func (inv *Inventory) Hold(s frame.Series, h frame.Holding) {
 		return
 	}
 	delete(inv.withheld, s)
-	inv.touchSeries(s).Holding = h
+	entry := inv.touchSeries(s)
+	if (s.Raw() || s.File()) && h.Bytes > entry.Holding.Bytes {
+		inv.urgent = inv.version
+	}
+	entry.Holding = h
 }
 
 // Withheld is the holdings that are kept from keepers until the caller has removed all deleted copies from them.
@@ -203,6 +208,7 @@ func (inv *Inventory) Merge(records Records) {
 			inv.runs[run] = inv.changes.PushBack(&change{entry: Entry{Series: frame.Series{Run: run}}})
 		}
 		inv.touch(inv.runs[run]).run = &record
+		inv.urgent = inv.version
 		if record.Purged() {
 			inv.withhold(run)
 		}

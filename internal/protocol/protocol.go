@@ -132,6 +132,8 @@ type WatchTerms struct {
 	// Incarnation and Certain are an inventory.Offer.
 	Incarnation inventory.Incarnation `cbor:"1,keyasint,omitempty"`
 	Certain     bool                  `cbor:"2,keyasint,omitempty"`
+
+	Pace inventory.Pace `cbor:"9,keyasint,omitzero"`
 }
 
 // A RunRequest asks for one run's record, if the node is of the same incarnation.

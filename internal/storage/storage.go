@@ -18,25 +18,20 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 const (
-	// gather is how long news waits for more news. All watchers then hear it together.
-	gather = 20 * time.Millisecond
 
 	// ballastSize spaces out collections. Frames' bytes lie outside Go's heap, which
 	// is then so small that it would be collected, and every sync.Pool with it,
@@ -68,9 +63,7 @@ type Host struct {
 
 	mu        sync.RWMutex
 	inventory *inventory.Inventory
-	published uint64        // the version that watchers have been woken for
-	news      chan struct{} // closed when published rises
-	gathering bool
+	bell      inventory.Bell
 	service   service
 }
 
@@ -79,7 +72,7 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 	dirs := n.Self.DataDirs()
 	h := &Host{
 		role: n.Self.Role, log: n.Log,
-		ballast: make([]byte, ballastSize), inventory: inventory.New(), news: make(chan struct{}),
+		ballast: make([]byte, ballastSize), inventory: inventory.New(),
 		service: service{boot: protocol.NewBoot(), disks: len(dirs), changed: make(chan struct{})},
 	}
 	h.membership.news, h.membership.unvouched = make(chan struct{}, 1), map[frame.Series]frame.Set{}
@@ -147,7 +140,7 @@ func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 		}
 		h.hearOffer(inventory.Offer{Incarnation: req.Terms.Incarnation, Certain: req.Terms.Certain})
 		if req.Boot == h.Boot() {
-			h.await(ctx, req.Version)
+			h.bell.Await(ctx, req.Version, req.Terms.Pace)
 		}
 		update := h.since(req, gauges())
 		update.Map.Serial, update.Map.MayStray = h.node.Config.Now().Origin().Serial, h.node.Maps.MayStray()
@@ -212,31 +205,12 @@ func (h *Host) since(req protocol.WatchRequest, now inventory.Gauges) inventory.
 	return update
 }
 
-// await returns once there is news for a keeper that has heard a version, or after a Heartbeat without any.
-func (h *Host) await(ctx context.Context, version uint64) {
-	h.mu.Lock()
-	news, behind := h.news, version < h.published
-	h.mu.Unlock()
-	if !behind {
-		clock.SleepUntil(ctx, news, timing.Heartbeat)
-	}
-}
-
-// change applies a change to the inventory. Watchers are woken a moment later, so that they hear of many changes at once.
+// change applies a change to the inventory.
 func (h *Host) change(apply func(*inventory.Inventory)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	apply(h.inventory)
-	if h.gathering || h.inventory.Version() == h.published {
-		return
-	}
-	h.gathering = true
-	time.AfterFunc(gather, func() {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		close(h.news)
-		h.news, h.published, h.gathering = make(chan struct{}), h.inventory.Version(), false
-	})
+	h.bell.Ring(h.inventory)
 }
 
 // Note makes records durable, and then publishes them.

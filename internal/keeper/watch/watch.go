@@ -6,16 +6,19 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
 const (
-	// watchPace bounds the questions that a keeper asks, however many buffers and
-	// stores have news. Each waits this long for every other before it is asked again.
+	// watchPace bounds the answers that a keeper takes in, however many buffers and
+	// stores have news. Each waits this long for every other before it answers again.
 	watchPace = 500 * time.Microsecond
-	// farPause is added across the WAN. Nothing urgent waits for those answers, and each costs the link bytes.
-	farPause = 200 * time.Millisecond
+	entryPace = time.Millisecond
+	// hearEvery is how often a keeper hears what no work waits for. All machines answer at the same moment, so that
+	// the keeper wakes once for them, and sums a series up once.
+	hearEvery = 2 * Tick
 
 	// maxPaging bounds the inventories of several pages that are on their way at once.
 	// Decoding a year's from every store together would leave readers no processor.
@@ -26,10 +29,6 @@ const (
 
 // watch keeps the view of one buffer or store up to date.
 func (w *Watcher) watch(ctx context.Context, source *catalog.Source) {
-	pause := watchPace * time.Duration(len(w.View.Sources()))
-	if source.Location != w.Self.Location {
-		pause += farPause
-	}
 	for last := (protocol.WatchRequest{}); ctx.Err() == nil; {
 		asked := time.Now()
 		if next, err := w.hear(ctx, source, last); err != nil {
@@ -40,9 +39,19 @@ func (w *Watcher) watch(ctx context.Context, source *catalog.Source) {
 			clock.Sleep(ctx, protocol.Redial)
 		} else {
 			last = next
-			clock.Sleep(ctx, pause)
 		}
 	}
+}
+
+// pace has the site's own stores and the buffers hurry, since leases and claims wait for their frames. But one whose
+// last answer had many entries lets more gather, since a series costs the same however many frames it has gained.
+func (w *Watcher) pace(source *catalog.Source, entries int) inventory.Pace {
+	turn := watchPace * time.Duration(len(w.View.Sources()))
+	other := clock.UntilTick(hearEvery + turn.Truncate(Tick))
+	if source.Role == cluster.Store && source.Location != w.Self.Location {
+		return inventory.Pace{Urgent: other, Other: other}
+	}
+	return inventory.Pace{Urgent: min(turn+entryPace*time.Duration(entries), other), Other: other}
 }
 
 // hear takes in all the pages of an update. It returns the question to ask next.
@@ -55,7 +64,7 @@ func (w *Watcher) hear(
 			req.Permits = new(w.listeners.PermitKey())
 		}
 		offer := AskFounding(w, (*catalog.Founding).Offer)
-		req.Terms = protocol.WatchTerms{Incarnation: offer.Incarnation, Certain: offer.Certain}
+		req.Terms.Incarnation, req.Terms.Certain = offer.Incarnation, offer.Certain
 		page, err := protocol.Watch.Call(ctx, w.Client, source.Node, req)
 		if err != nil {
 			w.TellFounding(func(f *catalog.Founding) { f.Miss(source.Node) })
@@ -82,6 +91,7 @@ func (w *Watcher) hear(
 		}
 		req = protocol.WatchRequest{Boot: page.Boot, Version: page.Version}
 		if !page.More {
+			req.Terms.Pace = w.pace(source, len(page.Entries))
 			return req, nil
 		}
 	}

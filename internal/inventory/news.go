@@ -1,0 +1,65 @@
+package inventory
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+)
+
+// A Pace says how soon after a keeper's question a machine may answer it. Changes gather meanwhile.
+type Pace struct {
+	_ struct{} `cbor:",toarray"`
+	// Urgent is for what work waits for: a new raw frame or file, or a run's record. Other is for the rest.
+	Urgent, Other time.Duration
+}
+
+// A Bell wakes the keepers who wait for an Inventory to change. It is safe for concurrent use.
+type Bell struct {
+	mu          sync.Mutex
+	any, urgent latch
+}
+
+// A latch is a version, and a channel that is closed when that rises. There is none while nobody waits.
+type latch struct {
+	version uint64
+	risen   chan struct{}
+}
+
+func (l *latch) raise(version uint64) {
+	if version > l.version && l.risen != nil {
+		close(l.risen)
+		l.risen = nil
+	}
+	l.version = version
+}
+
+// Ring must follow each change of the inventory, under the lock that guards it.
+func (b *Bell) Ring(inv *Inventory) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.any.raise(inv.version)
+	b.urgent.raise(inv.urgent)
+}
+
+// Await returns once a keeper that has heard a version is due an answer. That is after a Heartbeat at the latest.
+func (b *Bell) Await(ctx context.Context, heard uint64, pace Pace) {
+	asked := time.Now()
+	b.await(ctx, &b.urgent, heard, min(pace.Other, timing.Heartbeat))
+	clock.Pace(ctx, asked, min(pace.Urgent, timing.Heartbeat))
+	b.await(ctx, &b.any, heard, timing.Heartbeat-time.Since(asked))
+}
+
+func (b *Bell) await(ctx context.Context, l *latch, heard uint64, limit time.Duration) {
+	b.mu.Lock()
+	if l.risen == nil {
+		l.risen = make(chan struct{})
+	}
+	risen, behind := l.risen, heard < l.version
+	b.mu.Unlock()
+	if !behind && limit > 0 {
+		clock.SleepUntil(ctx, risen, limit)
+	}
+}
