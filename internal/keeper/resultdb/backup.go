@@ -22,20 +22,21 @@ var ErrBackupFailed = errors.New("the last backup failed")
 // fullBackupGap keeps the chain of incremental backups short, and replaces one that was lost with its stores.
 const fullBackupGap = time.Minute
 
+// Changes gather for backupGap while a reader waits for them, and otherwise for idleBackupGap.
+const backupGap, idleBackupGap = 25 * time.Millisecond, 500 * time.Millisecond
+
 // backUp puts each change of the mirror in the stores, until ctx ends. Readers wait for that, so every result
 // that has been shown, be it a failure, outlives the loss of the ledger and of every keeper, as an output does.
 func (db *DB) backUp(ctx context.Context) {
 	kept, keptOf := map[frame.Key]bool{}, "" // the unarchived packs that the stores have, and their ledger's identity
-	for ctx.Err() == nil {
+	for stored := (time.Time{}); db.awaitBackupTurn(ctx, stored); {
 		db.mu.Lock()
 		if identity := db.core.Identity(); identity != keptOf { // a restored ledger may use a pack's number again
 			kept, keptOf = map[frame.Key]bool{}, identity
 		}
 		b, unarchived := db.core.NextBackup()
-		news := db.news
 		db.mu.Unlock()
 		if b == nil {
-			clock.SleepUntil(ctx, news, fullBackupGap)
 			continue
 		}
 		err := db.storeBackup(ctx, b, unarchived, kept)
@@ -46,8 +47,13 @@ func (db *DB) backUp(ctx context.Context) {
 		if err != nil {
 			clock.Sleep(ctx, results.RetryGap)
 		}
-		clock.SleepUntil(ctx, db.hurry, results.WriteGap) // so that many results share a backup
+		stored = time.Now()
 	}
+}
+
+// awaitBackupTurn waits until somebody needs a backup, or else for idleBackupGap.
+func (db *DB) awaitBackupTurn(ctx context.Context, stored time.Time) bool {
+	return clock.SleepUntil(ctx, db.hurry, clock.UntilTick(idleBackupGap)) && clock.Pace(ctx, stored, backupGap)
 }
 
 // backUpInFull replaces the chain of backups from time to time, while backUp goes on adding to it.
@@ -80,6 +86,7 @@ func (db *DB) storedByNow(ctx context.Context) (marks results.Marks) {
 	_ = db.until(ctx, func(c *results.Core) bool { // the caller tries again
 		if c.Identity() == identity {
 			marks = c.StoredThrough(latest)
+			clock.Wake(db.hurry)
 		}
 		return marks != nil
 	})
@@ -160,6 +167,9 @@ func (db *DB) storeBackup(ctx context.Context, b *results.Backup, unarchived map
 
 // until waits for something to be true of the Core, for as long as a write may take.
 func (db *DB) until(ctx context.Context, holds func(*results.Core) bool) error {
+	if read(db, holds) { // as nearly always, so that needs no timer
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	for {
@@ -178,7 +188,14 @@ func (db *DB) until(ctx context.Context, holds func(*results.Core) bool) error {
 // awaitBackup waits until something that was read from the ledger with the given identity is in a backup.
 // Slow stores make it wait for as long as they need. If backups fail, so does it, and the client is told to ask another keeper.
 func (db *DB) awaitBackup(ctx context.Context, identity string, backedUp func(*results.Core) bool) error {
-	for db.until(ctx, backedUp) != nil {
+	hurried := func(c *results.Core) bool {
+		if backedUp(c) {
+			return true
+		}
+		clock.Wake(db.hurry)
+		return false
+	}
+	for db.until(ctx, hurried) != nil {
 		db.mu.RLock()
 		err := cmp.Or(db.mirrorProblem(), ctx.Err())
 		if db.backupProblem != nil {
