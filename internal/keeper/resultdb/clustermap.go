@@ -40,7 +40,7 @@ func (db *DB) SwapClusterMap(ctx context.Context, old, next []byte) error {
 		}
 		if done, _, err := db.writeAndSee(ctx, *t, writeTimeout); done {
 			return nil
-		} else if !clock.Sleep(ctx, results.WriteGap) {
+		} else if !clock.Sleep(ctx, results.Tick) {
 			return errors.Join(err, ctx.Err())
 		}
 	}

@@ -42,7 +42,7 @@ type DB struct {
 	metrics    *metrics
 	memory     memory
 	wake       chan struct{} // there may be something to write
-	hurry      chan struct{} // a command waits for the next backup
+	hurry      chan struct{} // somebody waits for the next backup
 	inbox      chan *request
 	stopped    chan struct{}
 
@@ -216,12 +216,11 @@ func (db *DB) change(ctx context.Context, plan func() (*results.Txn, error)) (ma
 			mayHaveMade = mayHaveMade || done || err != nil
 		}
 		if done {
-			clock.Wake(db.hurry)
 			return mayHaveMade, db.awaitBackup(ctx, identity, func(c *results.Core) bool {
 				return identity != "" && c.Identity() != identity || c.Revision() >= revision && c.BackedUp(revision)
 			})
 		}
-		if !clock.Sleep(ctx, results.WriteGap) {
+		if !clock.Sleep(ctx, results.Tick) {
 			return mayHaveMade, ctx.Err()
 		}
 	}

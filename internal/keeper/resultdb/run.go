@@ -21,8 +21,7 @@ const (
 	// writeTimeout is a little over an election. A write that went to a dead
 	// leader gets no answer, and sending one twice does no harm.
 	writeTimeout      = 2 * time.Second
-	gatherGap         = 5 * time.Millisecond // after each write, so that requests that come together share the next
-	compactionTimeout = 15 * time.Second     // a pack may have a congested link to cross
+	compactionTimeout = 15 * time.Second // a pack may have a congested link to cross
 	compactionGap     = 250 * time.Millisecond
 	renewGap          = time.Second
 	shipGap           = time.Second
@@ -125,6 +124,7 @@ func (f follower) Load(revision int64, records []results.Record) error {
 			f.core.BackupsFound(shown)
 			f.lost, f.written = nil, 0
 			f.metrics.loads.Inc()
+			clock.Wake(f.hurry)
 			f.log.Info("following the ledger", "revision", revision, "keys", len(records))
 		}
 		return changed, err
@@ -217,7 +217,7 @@ func (db *DB) send(ctx context.Context) {
 		wait := compactionGap
 		db.mu.Lock()
 		if commits, claims := db.core.Waiting(); commits+claims > 0 || db.core.Beating() {
-			wait = results.WriteGap
+			wait = results.Tick
 		}
 		if err := db.problem(); err != nil {
 			db.core.AbandonAll(err)
@@ -226,7 +226,7 @@ func (db *DB) send(ctx context.Context) {
 		}
 		db.mu.Unlock()
 		if w == nil {
-			clock.SleepUntil(ctx, db.wake, wait)
+			clock.SleepUntil(ctx, db.wake, clock.UntilTick(wait))
 			continue
 		}
 		writes.Go(func() {
@@ -234,8 +234,8 @@ func (db *DB) send(ctx context.Context) {
 			db.mu.Lock()
 			defer db.mu.Unlock()
 			db.core.Finished(time.Now(), w, made)
+			clock.Wake(db.wake)
 		})
-		clock.Sleep(ctx, gatherGap)
 	}
 }
 

@@ -28,7 +28,7 @@ func newTwoSites(t *testing.T) twoSites {
 
 // play lets time pass in which only some keepers reach the ledger, and counts their writes.
 func (w *world) play(d time.Duration, connected ...*keeper) (writes int) {
-	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(results.WriteGap) {
+	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(results.Tick) {
 		for _, k := range connected {
 			w.follow(k, w.ledger.Revision())
 			if write := k.Next(w.now); write != nil {
@@ -84,7 +84,7 @@ func TestABusySiteIsGivenLonger(t *testing.T) {
 func TestATakeoverFailsIfTheSiteHasWrittenMeanwhile(t *testing.T) {
 	s := newTwoSites(t)
 	var takeover *results.Write
-	for limit := s.now.Add(time.Minute); takeover == nil && s.now.Before(limit); s.now = s.now.Add(results.WriteGap) {
+	for limit := s.now.Add(time.Minute); takeover == nil && s.now.Before(limit); s.now = s.now.Add(results.Tick) {
 		s.follow(s.watcher, s.ledger.Revision())
 		switch write := s.watcher.Next(s.now); {
 		case write == nil:
@@ -94,7 +94,7 @@ func TestATakeoverFailsIfTheSiteHasWrittenMeanwhile(t *testing.T) {
 			s.watcher.Finished(s.now, write, s.ledger.Write(write.Txn))
 		}
 	}
-	s.play(results.WriteGap, s.neighbour)
+	s.play(results.Tick, s.neighbour)
 	if takeover == nil || s.ledger.Write(takeover.Txn) {
 		t.Error("no takeover was tried, or it was made after the site had spoken")
 	}

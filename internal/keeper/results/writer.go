@@ -10,19 +10,16 @@ import (
 )
 
 const (
-	// WriteGap is the least time between the writes of a keeper that has used up its burst.
-	// Until then each write goes at once. Under load, this is what makes batches: most of
-	// what a transaction costs the links is raft's messages, however little it carries.
-	WriteGap = 50 * time.Millisecond
-	// steadyGap is the pace of a keeper that has used up a burst. A claim does
-	// not wait for it, because a worker stands idle meanwhile.
-	steadyGap = 100 * time.Millisecond
-	burst     = 10
+	// Tick is how often Next is to be asked while anything waits, or the keeper is Beating.
+	Tick = 50 * time.Millisecond
+	// pipeline is how many writes may be on their way. What comes meanwhile goes together in the next, so batches grow
+	// with the load. Most of what a transaction costs is raft's messages, however little it carries.
+	pipeline = 2
 
 	RetryGap      = 200 * time.Millisecond // after a write that failed
 	announceGap   = time.Second
 	tidyGap       = time.Second // between searches for claims that are finished
-	maxInFlight   = 16          // a round trip of 800 ms at the full pace
+	maxInFlight   = 16          // beyond the pipeline, one goes each beat
 	maxPassesSent = 22          // in one write, with four conditions each: within etcd's default of 128
 	maxTidied     = 64
 	// maxWriteWeight bounds each of a write's commits, claim and tidying, so
@@ -37,7 +34,6 @@ type writer struct {
 	inFlight int
 	pause    time.Time // no write before this
 	wroteAt  time.Time
-	paidUp   time.Time // when the writes so far would have been made, at the steady pace
 
 	untidy   bool // a claim may be keeping another keeper from a frame
 	tidiedAt time.Time
@@ -58,10 +54,11 @@ type Write struct {
 func (c *Core) SetSession(session int64) { c.session, c.announcedAt = session, time.Time{} }
 
 // Next returns the write to make now, if any. The caller must report its outcome
-// to Finished, and should ask again after each call to the Core and every WriteGap.
+// to Finished, and should ask again after each call to the Core and every Tick.
 func (c *Core) Next(now time.Time) *Write {
 	c.listen(now)
-	if !c.loaded || c.inFlight == maxInFlight || now.Before(c.pause) || c.paced(now) {
+	full := c.inFlight == maxInFlight || c.inFlight >= pipeline && now.Sub(c.wroteAt) < beatGap
+	if !c.loaded || full || now.Before(c.pause) {
 		return nil
 	}
 	w := &Write{}
@@ -83,17 +80,7 @@ func (c *Core) Next(now time.Time) *Write {
 	w.Txn = *c.guarded(w.Txn)
 	c.inFlight++
 	c.wroteAt = now
-	c.paidUp = now.Add(min(max(c.paidUp.Sub(now), 0)+steadyGap, burst*steadyGap))
 	return w
-}
-
-// paced reports whether the keeper has written so often that its next write must wait, and gather a batch.
-func (c *Core) paced(now time.Time) bool {
-	if burstLeft := c.paidUp.Sub(now) <= (burst-1)*steadyGap; burstLeft {
-		return false
-	}
-	claimWaits := slices.ContainsFunc(c.claiming, func(t *Proposal) bool { return t.carrier == nil })
-	return !claimWaits || now.Sub(c.wroteAt) < WriteGap
 }
 
 // Finished takes a write's outcome. Unless it is known to have been made, all
