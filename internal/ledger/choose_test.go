@@ -91,3 +91,30 @@ func TestOutvoted(t *testing.T) {
 		}
 	}
 }
+
+func TestChooseDeputy(t *testing.T) {
+	members := []*cluster.Node{
+		{Location: "ridgeway"}, {Location: "corbel"}, {Location: "corbel"},
+		{Location: cluster.Readout}, {Location: cluster.Readout},
+	}
+	lost := func(last uint64) *report {
+		r := &report{Leaderless: time.Second}
+		r.Current, r.Last.Index = true, last
+		return r
+	}
+	hears := lost(7)
+	hears.Leaderless = 0
+	for name, c := range map[string]struct {
+		reports []*report
+		want    int
+	}{
+		"the readout comes first":         {[]*report{lost(7), lost(7), lost(7), nil, lost(7)}, 4},
+		"unless its log is short":         {[]*report{lost(7), lost(7), lost(7), nil, lost(6)}, 0},
+		"one member hears the leader":     {[]*report{lost(7), lost(7), lost(7), nil, hears}, nobody},
+		"a minority must disturb no lead": {[]*report{nil, lost(7), lost(7), nil, nil}, nobody},
+	} {
+		if got := chooseDeputy(members, c.reports); got != c.want {
+			t.Errorf("%s: member %d was chosen", name, got)
+		}
+	}
+}

@@ -12,6 +12,8 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -22,20 +24,25 @@ import (
 const (
 	askEvery   = 250 * time.Millisecond
 	askTimeout = 750 * time.Millisecond // after that, all the members are surveyed
+	window     = 16 << 20               // for flow control: the most that gRPC would choose
 )
 
 // Dial returns a keeper's client of the ledger, without waiting for a connection.
 //
-// The client talks to one member at a time. It drops the connection when that
-// member falls silent or loses its leader, and when the leader changes, since
-// requests on their way to the old one would never be answered. Calls in flight
-// then fail with codes.Unavailable, and may or may not have taken effect.
-// Watches and lease keep-alives resume by themselves.
+// The client talks to one member at a time, and drops the connection when it leaves that for another. Calls in flight
+// then fail, and may or may not have taken effect. So they do when the leader changes, since those on their way to the
+// old one would never be answered. But watches then go on.
 func Dial(n *node.Node) (*clientv3.Client, error) {
 	r := &router{node: n, members: n.Config.Select("", cluster.Ledger), changed: make(chan struct{}), member: nobody}
+	r.inTerm, r.endTerm = context.WithCancel(context.Background())
 	client, err := clientv3.New(clientv3.Config{
-		Endpoints:          []string{"ledger:0"}, // the router picks the address, and does the TLS
-		DialOptions:        []grpc.DialOption{grpc.WithContextDialer(r.dial), quickRedial},
+		Endpoints: []string{"ledger:0"}, // the router picks the address, and does the TLS
+		DialOptions: []grpc.DialOption{
+			grpc.WithContextDialer(r.dial), quickRedial,
+			grpc.WithChainUnaryInterceptor(r.call), grpc.WithChainStreamInterceptor(r.stream),
+			// Fixed windows, or gRPC would follow nearly every message with a ping, to measure the path.
+			grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(window),
+		},
 		MaxCallSendMsgSize: 2 * maxRequest,
 		Logger:             zap.NewNop(),
 	})
@@ -59,8 +66,10 @@ type router struct {
 
 	mu      sync.Mutex // only run writes these
 	member  int
-	term    uint64        // in which the member last served
-	changed chan struct{} // closed when either changes
+	term    uint64          // in which the member last served
+	changed chan struct{}   // closed when the member changes
+	inTerm  context.Context // ends when either does
+	endTerm func()
 }
 
 func (r *router) run(ctx context.Context) {
@@ -114,8 +123,51 @@ func (r *router) route(member int, reports []*report) {
 	r.node.Log.Info("using a ledger member", "member", name, "term", guard.Elections(term))
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	close(r.changed)
-	r.member, r.term, r.changed = member, term, make(chan struct{})
+	if member != r.member {
+		close(r.changed)
+		r.member, r.changed = member, make(chan struct{})
+	}
+	r.endTerm()
+	r.term = term
+	r.inTerm, r.endTerm = context.WithCancel(context.Background())
+}
+
+// withinTerm has a call's context end with the term. A call that waits for a first member has not been sent to any.
+func (r *router) withinTerm(ctx context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.member == nobody {
+		return ctx, cancel
+	}
+	stop := context.AfterFunc(r.inTerm, cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
+func (r *router) call(
+	ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker,
+	options ...grpc.CallOption,
+) error {
+	inTerm, release := r.withinTerm(ctx)
+	defer release()
+	err := invoke(inTerm, method, req, reply, conn, options...)
+	if err != nil && inTerm.Err() != nil && ctx.Err() == nil {
+		return status.Error(codes.Unavailable, "the ledger's leader has changed")
+	}
+	return err
+}
+
+// stream is call for the renewal of a session, which a member forwards to the leader too.
+func (r *router) stream(
+	ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer,
+	options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	if desc.StreamName == "LeaseKeepAlive" {
+		var release func()
+		ctx, release = r.withinTerm(ctx)
+		context.AfterFunc(ctx, release)
+	}
+	return open(ctx, desc, conn, method, options...)
 }
 
 // dial connects to the chosen member, for as long as it stays chosen.

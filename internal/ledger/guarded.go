@@ -124,6 +124,9 @@ func (n *guardedNode) report() report {
 	r := report{Report: n.guard.Report()}
 	overdue := func(since time.Time) bool { return !since.IsZero() && time.Since(since) > leaderSilence }
 	r.Stalled = overdue(n.began) || overdue(n.probing)
+	if !r.Leads {
+		r.Leaderless = time.Since(n.heard)
+	}
 	r.Serving = r.Current && !r.Stalled && (r.Leads || (r.HasLeader && time.Since(n.heard) < leaderSilence))
 	return r
 }

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -62,7 +63,7 @@ func (m *member) run(ctx context.Context) error {
 		return err
 	}
 	defer closePorts()
-	for _, watch := range []func(context.Context, *running) error{m.watch, m.watchDisk} {
+	for _, watch := range []func(context.Context, *running) error{m.watch, m.watchDisk, m.deputize} {
 		go func() {
 			if err := watch(ctx, e); err != nil {
 				fatal <- err
@@ -174,7 +175,7 @@ func (m *member) openPorts(ctx context.Context, server *etcdserver.EtcdServer) (
 		ReadHeaderTimeout: handshakeTimeout,
 		ErrorLog:          log.New(io.Discard, "", 0),
 	}
-	clients := v3rpc.Server(server, nil, nil)
+	clients := v3rpc.Server(server, nil, nil, grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window))
 	go peers.Serve(peerPort)     //nolint:errcheck // ends when closed
 	go clients.Serve(clientPort) //nolint:errcheck // likewise
 	return func() {

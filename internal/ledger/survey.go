@@ -29,6 +29,8 @@ type report struct {
 	Applied uint64 // index of the last entry applied
 	Reach   int    // members that answered its last survey
 	Digest  digest
+	// Leaderless is for how long it has heard no leader. It is zero in one that leads.
+	Leaderless time.Duration
 	// MajorityLost is what its last survey showed: see guard.Survey.MajorityLost.
 	MajorityLost bool
 }

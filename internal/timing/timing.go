@@ -65,6 +65,8 @@ const (
 	// Election is how long a ledger member goes without a leader before it stands, at the least. It outlasts
 	// a lost packet and its resending on a congested link. Each member draws its own, below twice this.
 	Election = 1500 * time.Millisecond
+	// LeaderMissed is how long a member goes without a leader before it asks whether the others have lost it too.
+	LeaderMissed = 400 * time.Millisecond
 	// LedgerSession is how long a keeper's claims outlive its last word to the ledger. It then reports the ledger as out of reach.
 	LedgerSession = 5 * time.Second
 	// KeeperBeat is the longest that a keeper goes without a write to the ledger, while any frame is claimed.

@@ -254,7 +254,7 @@ func (l load) inMemory(b *testing.B, archive results.Archive) []results.Record {
 		}
 		delete(finishing, tick)
 		if w := c.Next(now); w != nil {
-			c.Finished(now, w, write(&w.Txn))
+			c.Finished(w, write(&w.Txn))
 		}
 		compactions, err := c.Compactions(now)
 		check(b, err)

@@ -233,7 +233,7 @@ func (db *DB) send(ctx context.Context) {
 			made, _, _ := db.write(ctx, w.Txn, writeTimeout)
 			db.mu.Lock()
 			defer db.mu.Unlock()
-			db.core.Finished(time.Now(), w, made)
+			db.core.Finished(w, made)
 			clock.Wake(db.wake)
 		})
 	}

@@ -168,7 +168,7 @@ func (w *world) offer(k *keeper, key frame.Key) {
 
 func (w *world) send(k *keeper) {
 	if core, write := k.Core, k.Next(w.now); write != nil {
-		w.network = append(w.network, &message{write.Txn, func(made bool) { core.Finished(w.now, write, made) }})
+		w.network = append(w.network, &message{write.Txn, func(made bool) { core.Finished(write, made) }})
 	}
 }
 
@@ -384,7 +384,7 @@ func TestAbandonedCommitIsNotSentAgain(t *testing.T) {
 		t.Fatal("a commit was dropped while a caller still waited")
 	}
 	k.Abandon(proposal, context.Canceled)
-	k.Finished(later, write, false)
+	k.Finished(write, false)
 	if write := k.Next(later.Add(time.Minute)); write != nil {
 		t.Fatalf("sent again: %+v", write.Then)
 	}

@@ -32,7 +32,7 @@ func (w *world) play(d time.Duration, connected ...*keeper) (writes int) {
 		for _, k := range connected {
 			w.follow(k, w.ledger.Revision())
 			if write := k.Next(w.now); write != nil {
-				k.Finished(w.now, write, w.ledger.Write(write.Txn))
+				k.Finished(write, w.ledger.Write(write.Txn))
 				writes++
 			}
 		}
@@ -91,7 +91,7 @@ func TestATakeoverFailsIfTheSiteHasWrittenMeanwhile(t *testing.T) {
 		case write.Then[0].Delete:
 			takeover = write
 		default:
-			s.watcher.Finished(s.now, write, s.ledger.Write(write.Txn))
+			s.watcher.Finished(write, s.ledger.Write(write.Txn))
 		}
 	}
 	s.play(results.Tick, s.neighbour)

@@ -16,7 +16,7 @@ const (
 	// with the load. Most of what a transaction costs is raft's messages, however little it carries.
 	pipeline = 2
 
-	RetryGap      = 200 * time.Millisecond // after a write that failed
+	RetryGap      = 200 * time.Millisecond // from the start of a write that failed
 	announceGap   = time.Second
 	tidyGap       = time.Second // between searches for claims that are finished
 	maxInFlight   = 16          // beyond the pipeline, one goes each beat
@@ -48,6 +48,7 @@ type writer struct {
 type Write struct {
 	Txn
 	proposals []*Proposal
+	sent      time.Time
 }
 
 // SetSession says which session claims are to hang on; 0 for none.
@@ -61,7 +62,7 @@ func (c *Core) Next(now time.Time) *Write {
 	if !c.loaded || full || now.Before(c.pause) {
 		return nil
 	}
-	w := &Write{}
+	w := &Write{sent: now}
 	if c.seen.identity() == "" {
 		w.If = []Condition{noIdentity(), absent(closedKey)}
 		w.Then = []Op{{Key: nodeKey(kindHead, identityMark+c.bootID), Value: encode(origin{Incarnation: c.Incarnation})}}
@@ -85,7 +86,7 @@ func (c *Core) Next(now time.Time) *Write {
 
 // Finished takes a write's outcome. Unless it is known to have been made, all
 // that it carried is sent again.
-func (c *Core) Finished(now time.Time, w *Write, made bool) {
+func (c *Core) Finished(w *Write, made bool) {
 	c.inFlight--
 	maps.DeleteFunc(c.tidying, func(_ string, carrier *Write) bool { return carrier == w })
 	if made {
@@ -96,7 +97,7 @@ func (c *Core) Finished(now time.Time, w *Write, made bool) {
 			t.carrier = nil
 		}
 	}
-	c.untidy, c.pause = true, now.Add(RetryGap)
+	c.untidy, c.pause = true, w.sent.Add(RetryGap)
 }
 
 func (w *Write) carry(t *Proposal) { t.carrier, w.proposals = w, append(w.proposals, t) }

@@ -16,7 +16,7 @@ func TestFewCommitsGoAtOnceAndManyInBatches(t *testing.T) {
 		for range commits {
 			k.Commit(results.Result{Key: frame.Key{Run: 1, Pass: frame.Prompt, Stream: "s", N: offered}, Attempt: "a", Site: "x"})
 			if write := k.Next(w.now); write != nil {
-				k.Finished(w.now, write, w.ledger.Write(write.Txn))
+				k.Finished(write, w.ledger.Write(write.Txn))
 				writes++
 			}
 			offered, w.now = offered+1, w.now.Add(time.Millisecond)
