@@ -62,6 +62,8 @@ const (
 	LeaseExpiry = 3 * time.Second
 	// KeeperAnswer is how long a worker gives its keeper beyond a WorkerBeat, before it turns to another.
 	KeeperAnswer = 2 * time.Second
+	// KeeperMissed takes its place if the keeper answers nothing at all, while another does.
+	KeeperMissed = 600 * time.Millisecond
 	// Election is how long a ledger member goes without a leader before it stands, at the least. It outlasts
 	// a lost packet and its resending on a congested link. Each member draws its own, below twice this.
 	Election = 1500 * time.Millisecond
@@ -73,6 +75,8 @@ const (
 	KeeperBeat = 400 * time.Millisecond
 	// SiteSilence is how long all of a site's keepers may go without one, at the least, before the other site takes their frames over.
 	SiteSilence = 1500 * time.Millisecond
+	// NeighbourSilence is the same for one keeper, whose own site takes its frames over. Its workers have moved by then.
+	NeighbourSilence = WorkerBeat + KeeperMissed + KeeperBeat
 	// BuildLead is how long a build must have been the commonest before a pass takes it, if absent workers could outvote it.
 	BuildLead = 5 * time.Second
 	// OpenConfirm is how long a run's opening or end waits for the ledger. It is then queued, and answered 202.

@@ -22,7 +22,7 @@ const (
 	compareEvery = 3 * time.Second
 	// Every poll carries all of a worker's leases, and each lease brings news, so their cost
 	// would grow as the square. A worker lets news gather for this long a lease, up to maxGather.
-	gatherEach, maxGather = 2 * time.Millisecond, 250 * time.Millisecond
+	gatherEach, maxGather = 100 * time.Microsecond, 250 * time.Millisecond
 )
 
 // A contact is the keeper that answered last, and what it said of itself.
@@ -54,6 +54,7 @@ func (w *worker) talk(ctx context.Context) error {
 		if keepers = w.keepers(); !slices.Contains(keepers, next) { // it was removed, and may still answer
 			next = keepers[rand.N(len(keepers))]
 		}
+		began := time.Now()
 		if err := w.poll(ctx, next); err != nil {
 			next, untried = w.failOver(ctx, next, err, untried, w.keepers())
 			continue
@@ -66,7 +67,7 @@ func (w *worker) talk(ctx context.Context) error {
 			background.Go(func() { _ = w.tell(ctx, old, beat) })
 		}
 		last, untried = next, nil
-		clock.Sleep(ctx, min(gatherEach*time.Duration(len(w.slots)), maxGather))
+		clock.Pace(ctx, began, w.gatherFor())
 		select {
 		case next = <-better:
 		default:
@@ -74,6 +75,12 @@ func (w *worker) talk(ctx context.Context) error {
 	}
 	w.leave(context.WithoutCancel(ctx), last, w.keepers())
 	return nil
+}
+
+func (w *worker) gatherFor() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return min(gatherEach*time.Duration(len(w.leases)), maxGather)
 }
 
 // failOver picks the keeper to try next: the others in a random order, so that
@@ -135,12 +142,49 @@ func (w *worker) exchange(ctx context.Context, keeper *cluster.Node, wait bool) 
 	}()
 	req := protocol.PollRequest{Secret: w.secret, Wait: wait, Heartbeat: w.heartbeat()}
 	req.Renew = w.awaitingPermits(req.Heartbeat.Reports)
+	due := timing.KeeperMissed / 2
+	if wait {
+		due += timing.WorkerBeat
+	}
+	overdue := time.AfterFunc(due, func() {
+		if w.isSilent(ctx, keeper) {
+			cancel()
+		}
+	})
 	answer, err := protocol.Poll.Call(ctx, w.node.Client, keeper, req)
+	overdue.Stop()
 	cancel()
 	if <-interrupted {
 		return protocol.PollAnswer{}, errNews // any orders will be given again
 	}
 	return answer, err
+}
+
+// isSilent reports whether a keeper fails to answer a trivial question that another keeper does answer.
+// One that is only busy, or a worker that is, does not look like that.
+func (w *worker) isSilent(ctx context.Context, keeper *cluster.Node) bool {
+	other := w.otherThan(keeper)
+	if other == nil {
+		return false
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		if _, err := protocol.Weigh.Call(ctx, w.node.Client, keeper, struct{}{}); err == nil {
+			cancel()
+		}
+	}()
+	weight, err := protocol.Weigh.Call(ctx, w.node.Client, other, struct{}{})
+	return err == nil && weight.Ledger && clock.Sleep(ctx, timing.KeeperMissed/2)
+}
+
+// otherThan draws one of the site's other keepers, or nil.
+func (w *worker) otherThan(keeper *cluster.Node) *cluster.Node {
+	others := slices.DeleteFunc(slices.Clone(w.keepers()), func(k *cluster.Node) bool { return k == keeper })
+	if len(others) == 0 {
+		return nil
+	}
+	return others[rand.N(len(others))]
 }
 
 // tell sends a last heartbeat.
@@ -172,11 +216,14 @@ func (w *worker) leave(ctx context.Context, last *cluster.Node, keepers []*clust
 // better one. Workers look at different moments, so they do not move as a herd.
 func (w *worker) compare(ctx context.Context, better chan<- *cluster.Node) {
 	for clock.Sleep(ctx, compareEvery/2+rand.N(compareEvery)) {
-		mine, keepers := w.keeper.Load(), w.keepers()
-		if mine == nil || len(keepers) < 2 {
+		mine := w.keeper.Load()
+		if mine == nil {
 			continue
 		}
-		other := keepers[(slices.Index(keepers, mine.node)+1+rand.N(len(keepers)-1))%len(keepers)]
+		other := w.otherThan(mine.node)
+		if other == nil {
+			continue
+		}
 		weight, err := protocol.Weigh.Call(ctx, w.node.Client, other, struct{}{})
 		if now := w.keeper.Load(); err == nil && now != nil && now.node == mine.node && worthMoving(now.weight, weight, cap(w.slots)) {
 			select {

@@ -13,11 +13,12 @@ import (
 // ErrMapChanged says that another map has taken the place of the one that was to be replaced.
 var ErrMapChanged = errors.New("the cluster's map has changed meanwhile")
 
-// MapChanged tells the DB of a keeper at a site which keepers the other site has.
+// MapChanged tells the DB of a keeper at a site which other keepers there are.
 func (db *DB) MapChanged(config *cluster.Config, site string) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.core.SetOtherSite(cluster.Names(config.Select(config.OtherSite(site), cluster.Keeper))...)
+	db.core.SetNeighbours(cluster.Names(config.Select(site, cluster.Keeper))...)
 }
 
 // ClusterMap is the cluster's map as the ledger stores it, or is empty. The caller must not change it.

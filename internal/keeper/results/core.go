@@ -38,11 +38,12 @@ type Core struct {
 
 	*mirror
 	writer
-	other   otherSite
-	recent  recent
-	backups *backupLog
-	limits  Limits
-	idle    map[passID]standstill
+	other      party
+	neighbours []*party
+	recent     recent
+	backups    *backupLog
+	limits     Limits
+	idle       map[passID]standstill
 
 	keeper string
 	bootID string

@@ -7,33 +7,48 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
-// This file takes frames over from a site that has gone dark, without waiting for its sessions to lapse.
+// This file takes frames over from keepers that have fallen silent, without waiting for their sessions to lapse.
 //
-// While anything is claimed, every keeper writes at least once a beat. If none of the other site's
-// keepers has written for a few beats, this one deletes their claims. A site that is in fact alive
-// loses no result by that, only the work that is then done twice.
+// While anything is claimed, every keeper writes at least once a beat. If a keeper of this site has not written for a
+// few beats, or none of the other site's has, this one deletes their claims. A keeper that is in fact alive loses no
+// result by that, only the work that is then done twice.
 const (
 	beatGap = timing.KeeperBeat
-	// slownessKept is how long a site that was slow is given more time.
+	// slownessKept is how long a party that was slow is given more time.
 	slownessKept = time.Minute
 )
 
-// otherSite is the part of a Core that listens for the other site's keepers.
-type otherSite struct {
+// A party is some keepers whose silence is counted together.
+type party struct {
 	keepers []string
+	least   time.Duration // see patience
 	// theirs and ours are the last revisions that they and this keeper were seen to write.
 	theirs, ours int64
 	countedAt    time.Time
 	// silence grows only as this keeper's own writes come back, and by a beat at most
 	// for each. So an election, or a pause of this keeper, is not held against the others.
 	silence time.Duration
-	// slowest is the longest silence that the other site has lately come back from, and slowestAt when.
+	// slowest is the longest silence that the party has lately come back from, and slowestAt when.
 	slowest   time.Duration
 	slowestAt time.Time
 }
 
 // SetOtherSite names the keepers whose claims this one takes over if they all fall silent.
-func (c *Core) SetOtherSite(keepers ...string) { c.other.keepers = keepers }
+func (c *Core) SetOtherSite(keepers ...string) {
+	c.other.keepers, c.other.least = keepers, timing.SiteSilence
+}
+
+// SetNeighbours names the keepers of its own site, whose claims it takes over one by one.
+func (c *Core) SetNeighbours(keepers ...string) {
+	c.neighbours = nil
+	for _, keeper := range keepers {
+		if keeper != c.keeper {
+			c.neighbours = append(c.neighbours, &party{keepers: []string{keeper}, least: timing.NeighbourSilence})
+		}
+	}
+}
+
+func (c *Core) parties() []*party { return append([]*party{&c.other}, c.neighbours...) }
 
 // OtherSiteLive reports whether a keeper of the other site has a session in the ledger.
 func (c *Core) OtherSiteLive() bool {
@@ -43,41 +58,42 @@ func (c *Core) OtherSiteLive() bool {
 	})
 }
 
-// listen brings the other site's silence up to date.
+// listen brings each party's silence up to date.
 func (c *Core) listen(now time.Time) {
-	o := &c.other
-	var theirs int64
-	for _, keeper := range o.keepers {
-		theirs = max(theirs, c.marks[keeper])
+	for _, p := range c.parties() {
+		var theirs int64
+		for _, keeper := range p.keepers {
+			theirs = max(theirs, c.marks[keeper])
+		}
+		switch {
+		case theirs != p.theirs:
+			p.heard(now)
+		case p.silence == 0 && !c.hasClaims(p):
+			// It has nothing to lose, and may have no reason to write.
+		case c.marks[c.keeper] != p.ours:
+			p.silence += min(now.Sub(p.countedAt), beatGap)
+		default:
+			continue
+		}
+		p.theirs, p.ours, p.countedAt = theirs, c.marks[c.keeper], now
 	}
-	switch {
-	case theirs != o.theirs:
-		o.heard(now)
-	case o.silence == 0 && !c.otherSiteClaims():
-		// It has nothing to lose, and may have no reason to write.
-	case c.marks[c.keeper] != o.ours:
-		o.silence += min(now.Sub(o.countedAt), beatGap)
-	default:
-		return
-	}
-	o.theirs, o.ours, o.countedAt = theirs, c.marks[c.keeper], now
 }
 
 // heard ends a silence.
-func (o *otherSite) heard(now time.Time) {
-	wasAway := o.silence >= timing.LedgerSession
-	if !wasAway && (o.silence >= o.slowest || now.Sub(o.slowestAt) > slownessKept) {
-		o.slowest, o.slowestAt = o.silence, now
+func (p *party) heard(now time.Time) {
+	wasAway := p.silence >= timing.LedgerSession
+	if !wasAway && (p.silence >= p.slowest || now.Sub(p.slowestAt) > slownessKept) {
+		p.slowest, p.slowestAt = p.silence, now
 	}
-	o.silence = 0
+	p.silence = 0
 }
 
-// patience is how long a silence must be for a takeover. A site that is merely busy earns more.
-func (o *otherSite) patience() time.Duration { return max(timing.SiteSilence, o.slowest*3/2) }
+// patience is how long a silence must be for a takeover. A party that is merely busy earns more.
+func (p *party) patience() time.Duration { return max(p.least, p.slowest*3/2) }
 
-func (c *Core) otherSiteClaims() bool {
+func (c *Core) hasClaims(p *party) bool {
 	for _, cl := range c.claims.byKey {
-		if slices.Contains(c.other.keepers, cl.keeper) {
+		if slices.Contains(p.keepers, cl.keeper) {
 			return true
 		}
 	}
@@ -94,13 +110,15 @@ func (c *Core) Beating() bool {
 	return len(c.other.keepers) > 0 && len(c.claims.byKey) > 0 && c.session != 0
 }
 
-// addTakeover deletes the other site's claims if it has been silent for too long, and still is when the write lands.
+// addTakeover deletes a party's claims if it has been silent for too long, and still is when the write lands.
 func (c *Core) addTakeover(w *Write) {
-	if c.other.silence < c.other.patience() || !c.otherSiteClaims() {
-		return
-	}
-	for _, keeper := range c.other.keepers {
-		w.If = append(w.If, writtenAt(nodeKey(kindHead, keeper), c.marks[keeper]))
-		w.Then = append(w.Then, deleteAll(nodeKey(kindClaim, keeper)+"/"))
+	for _, p := range c.parties() {
+		if p.silence < p.patience() || !c.hasClaims(p) {
+			continue
+		}
+		for _, keeper := range p.keepers {
+			w.If = append(w.If, writtenAt(nodeKey(kindHead, keeper), c.marks[keeper]))
+			w.Then = append(w.Then, deleteAll(nodeKey(kindClaim, keeper)+"/"))
+		}
 	}
 }

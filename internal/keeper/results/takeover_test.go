@@ -64,6 +64,16 @@ func TestASilentKeeperIsLeftToItsOwnSite(t *testing.T) {
 	s.expectClaimed(true)
 }
 
+func TestASiteTakesOverFromItsOwnSilentKeeperOnceTheWorkersHaveMoved(t *testing.T) {
+	s := newTwoSites(t)
+	s.neighbour.SetNeighbours(s.owner.name, s.neighbour.name)
+	s.play(time.Second, s.keepers...)
+	s.play(timing.WorkerBeat+timing.KeeperMissed, s.watcher, s.neighbour)
+	s.expectClaimed(true)
+	s.play(2*timing.KeeperBeat, s.watcher, s.neighbour)
+	s.expectClaimed(false)
+}
+
 func TestAnElectionIsNotASilentSite(t *testing.T) {
 	s := newTwoSites(t)
 	s.play(2 * timing.Election)
