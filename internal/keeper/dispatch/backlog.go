@@ -155,7 +155,7 @@ func (t *Table) claim(p *pass, slots *budget, limit int) {
 	if p.yields {
 		limit = max(1-slots.own, 0)
 	}
-	room := min(slots.spare(t), t.freeFor(p, slots.own+limit)-slots.own)
+	room := slots.claimable(t, p, limit)
 	var chosen []candidate
 	if room > 0 {
 		chosen = t.choose(p, room, slots.own)

@@ -206,7 +206,9 @@ func (t *Table) place(it *item, slots *budget) {
 	if w := t.workerFor(it); w != nil && slots.spare(t)+slots.reserve > 0 {
 		t.grant(w, it)
 		it.needySince = time.Time{}
-	} else if it.needySince.IsZero() {
+		return
+	}
+	if slots.queued++; it.needySince.IsZero() {
 		it.needySince = t.now
 	} else if t.since(it.needySince) >= giveBackAfter && !t.triesHere(it) {
 		t.giveBack(it)

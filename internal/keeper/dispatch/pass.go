@@ -32,6 +32,7 @@ type pass struct {
 
 	slots    int       // those that its attempts fill
 	claiming int       // the attempts that wait for its claims to come back, in this Step
+	queued   int       // and the frames that wait for a slot
 	claimed  time.Time // when it last had its share
 	granted  time.Time // and when its last attempt began
 	saving   *worker   // see saveUp
@@ -40,6 +41,7 @@ type pass struct {
 	overdue     []*attempt
 	adopted     []*attempt // see adopted.go
 	took        workTimes
+	turnover    turnover
 	longestOf   map[shape]time.Duration
 	crowding    handBacks // for lack of room
 	handBacks   handBacks // for any reason

@@ -181,7 +181,7 @@ func (t *Table) Step(now time.Time, self KeeperState) Actions {
 		if p.priority < background {
 			t.claim(p, &slots, maxClaim)
 		} else {
-			p.claiming, later = slots.own, append(later, p)
+			p.claiming, p.queued, later = slots.own, slots.queued, append(later, p)
 		}
 		t.sendCanaries(p, &slots)
 		if p.priority < background {
@@ -247,13 +247,16 @@ type budget struct {
 	// earlier and own wait for a claim to come back: slots of the passes
 	// seen to before, and attempts of this one, which take width slots each.
 	earlier, own, width int
-	first               *pass // the one with the highest priority
-	reserve             int   // the headroom that this pass must leave free
+	// ahead is how many of its own need no slot yet, and queued how many of those are claimed already; see turnover.
+	ahead, queued int
+	first         *pass // the one with the highest priority
+	reserve       int   // the headroom that this pass must leave free
 }
 
 // next moves the budget on to the next pass, in order of priority.
 func (b *budget) next(t *Table, p *pass) {
-	b.earlier, b.own, b.width, b.reserve = b.earlier+b.own*b.width, 0, p.width, 0
+	b.earlier, b.own, b.width, b.reserve = b.earlier+b.kept()*b.width, 0, p.width, 0
+	b.ahead, b.queued = p.turnover.count(t.now), 0
 	if b.first == nil {
 		b.first = p
 	}
@@ -264,10 +267,24 @@ func (b *budget) next(t *Table, p *pass) {
 
 // resume moves the budget back to a pass that had its turn earlier in this Step.
 func (b *budget) resume(p *pass) {
-	b.earlier, b.own, b.width = b.earlier+b.own*b.width-p.claiming*p.width, p.claiming, p.width
+	b.earlier += b.kept() * b.width
+	b.own, b.width, b.ahead, b.queued = p.claiming, p.width, len(p.turnover), p.queued
+	b.earlier -= b.kept() * b.width
 }
+
+// kept is for how many of the pass's attempts slots are kept free.
+func (b *budget) kept() int { return max(b.own-b.ahead, 0) }
 
 // spare is how many more attempts the pass has free slots for, if their workers suit it.
 func (b *budget) spare(t *Table) int {
-	return (t.counts.Slots-t.counts.Busy-b.earlier-b.reserve)/b.width - b.own
+	return (t.counts.Slots-t.counts.Busy-b.earlier-b.reserve)/b.width - b.kept()
+}
+
+// claimable is how many more frames the pass may claim, if it is to take only so many of the free slots.
+func (b *budget) claimable(t *Table, p *pass, limit int) int {
+	room := min(b.spare(t), t.freeFor(p, b.kept()+limit)-b.kept())
+	if b.ahead == 0 || p.yields || p.contained {
+		return room
+	}
+	return min(room+max(b.ahead-b.own, 0)-b.queued, maxClaim)
 }

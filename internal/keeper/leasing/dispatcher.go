@@ -112,6 +112,7 @@ type Dispatcher struct {
 	table      *dispatch.Table
 	configured *cluster.Config                     // what the table was last told
 	polls      map[dispatch.WorkerID]chan struct{} // closed to answer a waiting worker
+	stepped    chan struct{}                       // closed and replaced by each step
 	lacking    map[uint64]bool                     // runs with a pass that waits for a file to reach this site
 	beginning  map[uint64]bool                     // runs whose prompt pass is being begun
 }
@@ -133,6 +134,7 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 	d := &Dispatcher{
 		node: n, site: site, resultDB: resultDB,
 		permits:   permit.NewIssuer(time.Now()),
+		stepped:   make(chan struct{}),
 		kick:      make(chan struct{}, 1),
 		changed:   map[frame.Series]struct{}{},
 		polls:     map[dispatch.WorkerID]chan struct{}{},
@@ -188,6 +190,8 @@ func (d *Dispatcher) step(ctx context.Context) {
 		d.refresh(ctx, now, s)
 	}
 	actions := d.table.Step(now, keeperState)
+	close(d.stepped)
+	d.stepped = make(chan struct{})
 	for _, id := range actions.Wake {
 		d.answer(id)
 	}

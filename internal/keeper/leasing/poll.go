@@ -57,14 +57,15 @@ func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.Poll
 		d.answer(id)
 		d.polls[id] = woken
 	}
+	stepped := d.stepped
 	d.mu.Unlock()
 	if !current {
 		return protocol.PollAnswer{}, wire.Errorf(http.StatusConflict, "a later heartbeat has overtaken this one")
 	}
-	if !req.Wait {
-		d.stepSoon() // the worker has news
-	}
-	if wait {
+	if !req.Wait { // the worker has news, and the slots that this frees are filled in the same answer
+		d.stepSoon()
+		orders = d.await(ctx, id, stepped)
+	} else if wait {
 		orders = d.await(ctx, id, woken)
 	}
 	ctx, cancel := context.WithTimeout(ctx, briefWithin)
