@@ -107,7 +107,8 @@ func (t *Table) pass(s *series) *pass {
 		t.passes = slices.Insert(t.passes, i, p)
 	}
 	p := t.passes[i]
-	if !slices.Contains(p.streams, s.id.Stream) {
+	inPlace := s.stream < len(p.streams) && p.streams[s.stream] == s.id.Stream
+	if !inPlace && !slices.Contains(p.streams, s.id.Stream) {
 		p.streams = append(p.streams, s.id.Stream)
 	}
 	return p
