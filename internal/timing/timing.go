@@ -75,7 +75,7 @@ const (
 	KeeperBeat = 400 * time.Millisecond
 	// SiteSilence is how long all of a site's keepers may go without one, at the least, before the other site takes their frames over.
 	SiteSilence = 1500 * time.Millisecond
-	// NeighbourSilence is the same for one keeper, whose own site takes its frames over. Its workers have moved by then.
+	// NeighbourSilence is the same for one keeper, whose own site takes over. Its workers have moved by then.
 	NeighbourSilence = WorkerBeat + KeeperMissed + KeeperBeat
 	// BuildLead is how long a build must have been the commonest before a pass takes it, if absent workers could outvote it.
 	BuildLead = 5 * time.Second
