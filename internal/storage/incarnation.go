@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -51,10 +52,22 @@ func incarnationOf(v *disk.Volume) (i inventory.Incarnation, _ error) {
 	if note == nil {
 		return inventory.NoIncarnation, nil
 	}
+	if last := lastNote.Load(); last != nil && last.text == string(note) {
+		return last.incarnation, nil
+	}
 	if _, err := fmt.Sscanf(string(note), incarnationFormat, &i); err != nil {
 		return inventory.MixedIncarnations, fmt.Errorf("%s: this program cannot read the note %.60q; nothing was changed. Use the build that wrote it", v.Dir, note)
 	}
+	lastNote.Store(&parsedNote{string(note), i})
 	return i, nil
+}
+
+// lastNote spares incarnationOf its parsing, which took a twentieth of a buffer's time with small frames.
+var lastNote atomic.Pointer[parsedNote]
+
+type parsedNote struct {
+	text        string
+	incarnation inventory.Incarnation
 }
 
 // Incarnation is that of the node's disks. Once two have disagreed it stays mixed until

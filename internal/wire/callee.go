@@ -14,6 +14,9 @@ import (
 	"time"
 )
 
+// maxStarting bounds the chunks of a connection that no place accounts for yet.
+const maxStarting = 16
+
 // A callee is the end of a channel that answers. It makes each call a POST of /rpc/NAME,
 // so that it meets the same checks and limits as every other request.
 type callee struct {
@@ -23,6 +26,7 @@ type callee struct {
 	tls      tls.ConnectionState
 	remote   string
 	handlers sync.WaitGroup
+	starting chan struct{} // has an item for each call whose goroutine has yet to run, and to ask for its places
 
 	serving sync.Mutex
 	open    map[uint32]*servedCall
@@ -47,6 +51,7 @@ func serveCalls(server *http.Server, conn *tls.Conn, handler http.Handler) {
 	c := &callee{
 		channel: newChannel(ctx, conn, serverPatience/2), server: server, handler: handler,
 		tls: conn.ConnectionState(), remote: conn.RemoteAddr().String(), open: map[uint32]*servedCall{},
+		starting: make(chan struct{}, maxStarting),
 	}
 	c.patience = c.quiet + serverPatience
 	c.receive(c.take)
@@ -92,6 +97,7 @@ func (c *callee) begin(version string, first chunk) error {
 		Body: io.NopCloser(body), ContentLength: int64(len(first.bytes) - start + first.rest),
 	}).WithContext(call.ctx)
 
+	c.starting <- struct{}{}
 	c.serving.Lock()
 	defer c.serving.Unlock()
 	c.open[call.number] = call
@@ -125,6 +131,7 @@ func (c *callee) answer(call *servedCall, request *http.Request) {
 		defer c.serving.Unlock()
 		delete(c.open, call.number)
 	}()
+	<-c.starting
 	c.handler.ServeHTTP(call, request)
 }
 

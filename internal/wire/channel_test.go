@@ -7,10 +7,12 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
 func TestAStrangersChannelIsClosedUnanswered(t *testing.T) {
@@ -23,6 +25,8 @@ func TestAStrangersChannelIsClosedUnanswered(t *testing.T) {
 	}
 }
 
+var hello = "\x00\x00\x00\x00\x00\x00\x00" + string(rune(len(ownVersion[0]))) + "\x00\x00\x00\x00" + ownVersion[0]
+
 func (p *pair) dialChannel() *tls.Conn {
 	config := p.identity("keeper").ClientTLS(p.store)
 	config.NextProtos = []string{callsProtocol}
@@ -32,7 +36,6 @@ func (p *pair) dialChannel() *tls.Conn {
 func TestABrokenChunkClosesOnlyItsConnection(t *testing.T) {
 	p := echoPair(t)
 	const longRequest = "\x00\x00\x00\x01\x00\x01\x00\x05\x00\x00\x01\x00\x04echo"
-	hello := "\x00\x00\x00\x00\x00\x00\x00" + string(rune(len(ownVersion[0]))) + "\x00\x00\x00\x00" + ownVersion[0]
 	for name, text := range map[string]string{
 		"too long":        "\x00\x00\x00\x01\x00\x01\xff\xff\x00\x00\x00\x00",
 		"endless":         "\x00\x00\x00\x01\x00\x01\x00\x01\xff\xff\xff\xff\x00",
@@ -108,4 +111,59 @@ func TestAHandlerEndsWithItsCall(t *testing.T) {
 	if _, err := echo.Call(ctx, p.client, p.store, note{}); !errors.Is(err, context.Canceled) || <-connectionClosed {
 		t.Errorf("the call ended with %v, or its connection was closed", err)
 	}
+}
+
+func TestAWorkersChannelIsClosedOnceItsCallsExceedItsPlaces(t *testing.T) {
+	p := newPair(t)
+	var held atomic.Int64
+	hold := Method[bool, bool]{Name: "hold", Callers: []cluster.Role{cluster.Worker}}
+	hold.Serve(p.server, func(context.Context, Peer, bool) (bool, error) {
+		held.Add(1)
+		<-t.Context().Done()
+		return false, nil
+	})
+	p.serve()
+	config := p.identity("worker").ClientTLS(p.store)
+	config.NextProtos = []string{callsProtocol}
+	for _, withheld := range []int{1, 0} { // requests that never end, and then whole ones
+		c := newCallingEnd(assert.Must(tls.Dial("tcp", p.store.Addr, config)))
+		for call := range uint32(storePlaces + 1) {
+			c.send(&outgoing{chunk: chunk{call, requestChunk, withheld, []byte("\x04hold\xf5")}})
+		}
+		select {
+		case <-c.life.Done():
+		case <-time.After(serverPatience / 2):
+			t.Fatalf("the connection is still open, with %d bytes of each request withheld", withheld)
+		}
+	}
+	if held.Load() > storePlaces {
+		t.Errorf("%d calls were held", held.Load())
+	}
+}
+
+// Whatever bytes either end of a channel gets, it must not crash, and must end with its connection.
+func FuzzChannel(f *testing.F) {
+	f.Add([]byte("\x00\x00\x00\x01\x00\x01\x00\x06\x00\x00\x00\x00\x04echo\xa0"))
+	f.Add([]byte("\x00\x00\x00\x01\x00\xc8\x00\x01\x00\x00\x00\x01\xa0"))
+	for kind := range byte(pongChunk + 1) {
+		long := []byte("\x00\x00\x00\x01\x00\x01\x00\x05\x00\x00\x00\x01\x04echo")
+		f.Add(append(long, 0, 0, 0, 1, 0, kind, 0, 2, 0, 0, 0, 0, 0xa0, 0xa0))
+	}
+	p := echoPair(f)
+	f.Fuzz(func(t *testing.T, text []byte) {
+		conn := p.dialChannel()
+		conn.SetDeadline(time.Now().Add(serverPatience / 4))
+		conn.Write(append([]byte(hello), text...))
+		conn.CloseWrite()
+		if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Error("the server did not close the connection")
+		}
+
+		c := &callingEnd{channel: newChannel(t.Context(), conn, time.Hour), open: map[uint32]*openCall{}}
+		c.in.Reset(strings.NewReader(string(text)))
+		call := c.begin(nil, 100)
+		if c.receive(c.take); cap(call.answer) > 200 {
+			t.Errorf("an answer of at most 100 bytes takes %d", cap(call.answer))
+		}
+	})
 }

@@ -54,8 +54,8 @@ func (p *pair) clientOf(name string) *Client {
 
 func (p *pair) serve() {
 	listener := assert.Must(Listen(p.t.Context(), "127.0.0.1:0"))
-	done := make(chan error)
-	go func() { done <- p.server.Serve(p.t.Context(), listener) }()
+	done, ctx := make(chan error), p.t.Context()
+	go func() { done <- p.server.Serve(ctx, listener) }()
 	p.t.Cleanup(func() { assert.Must(0, <-done) })
 	p.link = newLink(p.t, listener.Addr().String())
 	p.store.Addr = p.link.addr

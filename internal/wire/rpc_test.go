@@ -36,7 +36,7 @@ func (n note) Check() error {
 
 var echo = Method[note, note]{Name: "echo", Callers: keepers}
 
-func echoPair(t *testing.T) *pair {
+func echoPair(t testing.TB) *pair {
 	p := newPair(t)
 	echo.Serve(p.server, func(_ context.Context, from Peer, n note) (note, error) {
 		switch n.Text {
