@@ -84,8 +84,9 @@ type link struct {
 const slowRate = 32 << 10 // bytes a second
 
 func newLink(t testing.TB, to string) *link {
+	ctx := t.Context()
 	listener := assert.Must(net.Listen("tcp", "127.0.0.1:0"))
-	context.AfterFunc(t.Context(), func() { listener.Close() })
+	context.AfterFunc(ctx, func() { listener.Close() })
 	l := &link{addr: listener.Addr().String()}
 	go func() {
 		for {
@@ -94,9 +95,9 @@ func newLink(t testing.TB, to string) *link {
 				return
 			}
 			number := l.accepted.Add(1)
-			context.AfterFunc(t.Context(), func() { near.Close() })
+			context.AfterFunc(ctx, func() { near.Close() })
 			if far, err := net.Dial("tcp", to); err == nil {
-				context.AfterFunc(t.Context(), func() { far.Close() })
+				context.AfterFunc(ctx, func() { far.Close() })
 				go l.relay(number, near, far)
 				go l.relay(number, far, near)
 			}
