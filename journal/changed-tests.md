@@ -545,7 +545,7 @@ These were read, and not played again, unless a row says so.
 | `TestAKeeperWithAnOldFileKnowsOfTheArchive` expects `is not safe in the archive` | Each deletion is still refused, but the words no longer show which archive was demanded. `TestARunIsPurgedOnlyIfItMetWhatEveryKeeperDemands` does |
 | The simulation's detector takes a 404 for a stream that has moved, and all maps must agree in calm | Stricter. But a node's saved map is a variable, which an old disk does not put back. So no seed has a node that returns with an older map than it had |
 
-**Bugs 114, 821 and 1380.** `TestABufferIsDrainedOnlyOnceBothSitesHaveItsPins` restarts both sites' keepers with the edited file, since one site's are no longer enough. So does `TestReplacingAStore`, which first checks that one is not.
+**Bugs 114, 821 and 1380.** `TestReplacingAStore` restarts a keeper at each site with the edited file, and first checks that one is no longer enough.
 `TestAnOldSiteThatHearsNobodyElseIsNotBelieved` moved from the catalog to lab/e2e, and asks for the frame. [Bug 821](bug-821-old-buffer-is-not-asked.md) describes its two.
 
 **`awaitRelease`** returned too soon if the keeper had heard a store, and not yet the buffer. Corbel then got the frame from the buffer, and listed it, rightly. The helper now first waits until the buffer has been heard. No demand changed.

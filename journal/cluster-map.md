@@ -38,8 +38,8 @@ The simulation removed a store just before a copy that it had begun earlier reac
 An attack on real processes found three more. A file from before the first map has no digest in it, so one keeper made it the map, and its `max_frame` refused frames (1380): a map now records when its file was written.
 A buffer that was drained, then cut off, then sent frames, was removed on its earlier word (1381): it must now answer again. And a mistyped name removed a stream of the open run (1382).
 
-A fresh copy of such a file still looked like an edit, and "adding" was not harmless: it could undo a drain, or bring back a stream that then got loss records. No date or digest can tell the two, so a keeper at each site must now have started with the file.
-Two keepers anywhere would not do, since one site may return with all its machines as they once were. The price is that a change beside a dark site needs `cluster apply`. One keeper is still enough to add an archive or raise the grace, which can only keep data.
+A fresh copy of such a file still looked like an edit, and "adding" was not harmless: it could undo a drain, or bring back a stream that then got loss records. No date or digest can tell the two, so a node in another location must now have started with the file too.
+Two keepers anywhere would not do, since one site may return with all its machines as they once were. We first demanded a keeper at each site. But one whose stores are down never reads the ledger, so no stream could then be moved by a restart. One keeper is still enough to add an archive or raise the grace, which can only keep data.
 A relative: a buffer with such a file went by its own lower `max_frame`. An edit can now only raise that.
 
 A store whose own file gave other addresses for its peers kept the status from ever saying `Both sites are up to date`, which procedures wait for (1561). The warning about the files now has that sentence too, when it is true.

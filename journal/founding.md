@@ -33,6 +33,9 @@ To refuse those would stop an emptied buffer from saving while keepers are down,
 
 **Bug 1263.** A keeper that heard only an old buffer vouched for it, and the buffer's new frames then needed `salvage`. We found it by reading, after `TestFramesTakenOnADiskFromBeforeAWipeAreKept` had failed in one play of twelve. That play's log was not kept, so the cause is not proven.
 
+**Bug 1562.** `TestFramesThatStoresFromBeforeAWipeTookAreKept` once ended with the ledger refused. It stops every store a quarter of a second after the founding, and swaps just the disks that the founding had waited for.
+Most likely no other had its stamp yet; the logs do not show stamps. A founding now stamps every store that answers promptly.
+
 **The rest of bug 114.** Both parts need a wipe that kept the name and missed a machine.
 
 - An old buffer could give its last frames to a store that held something and was not stamped yet. Such a store now takes no stamped copy until a keeper has stamped it. That costs a moment at a founding. With all keepers down, it costs the use of a store that was emptied, and first served a restarted buffer.

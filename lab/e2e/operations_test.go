@@ -62,7 +62,7 @@ func TestReplacingAStore(t *testing.T) {
 		s.edit(func(*cluster.Config) { old.Draining = true })
 		must(0, s.StopNode("ridgeway-keeper-0"))
 		s.start(s.Config.Node("ridgeway-keeper-0"))
-		s.eventually(0, "status --site ridgeway", "no keeper at corbel has started with it") // bug 1380
+		s.eventually(0, "status --site ridgeway", "no node in another location has started with it") // bug 1380
 		// The drain begins with the second keeper's restart, and cannot end while the other site has no store.
 		far := s.Config.Select(local.Ridgeway, cluster.Store)
 		s.kill(far...)

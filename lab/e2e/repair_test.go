@@ -64,7 +64,7 @@ func TestABufferIsDrainedOnlyOnceBothSitesHaveItsPins(t *testing.T) {
 	s.eventually(0, status, "6 of 6 recent frames saved")
 
 	s.edit(func(*cluster.Config) { buffers[0].Streams, buffers[1].Streams = nil, []string{"s000", "s001"} })
-	keepers := s.Config.Select("", cluster.Keeper)
+	keepers := s.Config.Select("ridgeway", cluster.Keeper)
 	s.kill(append(keepers, buffers...)...)
 	s.start(append(keepers, buffers...)...)
 	s.eventually(0, status, buffers[0].Name+" is draining")

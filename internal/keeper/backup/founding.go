@@ -26,8 +26,8 @@ var (
 // IsNew reports whether a cluster may be founded on the machines' disks.
 func (a Archive) IsNew() bool { return watch.AskFounding(a.watch, (*catalog.Founding).IsNew) }
 
-// Found has the buffers and a store at each site stamped with a new cluster's incarnation. The other machines are
-// stamped as keepers watch them.
+// Found has a new cluster's incarnation stamped on all machines that answer promptly, and on at least one store at
+// each site. The others are stamped as keepers watch them.
 func (a Archive) Found(ctx context.Context, drawn uint64) error {
 	i := inventory.Incarnation(drawn)
 	a.watch.TellFounding(func(f *catalog.Founding) {
@@ -39,9 +39,11 @@ func (a Archive) Found(ctx context.Context, drawn uint64) error {
 		return nil // the caller asks too, and learns why
 	}
 	// The buffers come first, since a stamped store refuses one that knows itself to be of an unfounded cluster.
-	briefly, cancel := context.WithTimeout(ctx, watch.Promptly)
-	defer cancel()
-	watch.AskAll(briefly, a.Client, protocol.Found, a.Config.Select("", cluster.Buffer), i)
+	for _, role := range []cluster.Role{cluster.Buffer, cluster.Store} {
+		briefly, cancel := context.WithTimeout(ctx, watch.Promptly)
+		watch.AskAll(briefly, a.Client, protocol.Found, a.Config.Select("", role), i)
+		cancel()
+	}
 	for _, site := range a.Config.Sites {
 		if _, err := protocol.Hedge(ctx, a.Config.Select(site, cluster.Store), watch.Promptly,
 			func(ctx context.Context, store *cluster.Node) (protocol.Done, error) {

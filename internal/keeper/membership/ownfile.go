@@ -15,8 +15,8 @@ import (
 // The first keeper to reach a ledger with no map makes its own file the first. Later, a keeper that starts with another
 // file than it last did proposes that file, so that a cluster can also be changed by editing its file and restarting.
 // Nothing in a file tells an edit from an old copy, which a mistake may have left on one machine, or at one site. So a
-// keeper at each site must have started with it, unless all that it does is to guard runs against deletion. A file
-// that takes something away, or that is older than the map's, must be that of every keeper.
+// node in another location must have started with it too, unless all that it does is to guard runs against deletion.
+// A file that takes something away, or that is older than the map's, must be that of every keeper.
 
 // Compared reports whether the keeper's own file has been compared with the map, and has become the map if it may.
 func (m *Manager) Compared() bool { return m.refusal.Load() != nil }
@@ -103,18 +103,24 @@ func (m *Manager) checkConsent(current stored, earlier bool) error {
 	case other != "" && (earlier || current.Applied > 0):
 		return fmt.Errorf("the file may be out of date, and %s has not started with it", other)
 	}
-	otherSite := m.Config.OtherSite(m.Self.Location)
-	if !m.startedAt(otherSite) && !shared.Settings().SameButForDeletion(m.Maps.OwnSettings()) {
-		return fmt.Errorf("the file may be out of date, and no keeper at %s has started with it", otherSite)
+	if !m.seconded() && !shared.Settings().SameButForDeletion(m.Maps.OwnSettings()) {
+		return errors.New("the file may be out of date, and no node in another location has started with it")
 	}
 	return nil
 }
 
-// startedAt reports whether one of a site's keepers has started with this keeper's file.
-func (m *Manager) startedAt(site string) bool {
+// seconded reports whether a keeper, a buffer or a store in another location has started with this keeper's file.
+func (m *Manager) seconded() bool {
 	guardians := m.db.Guardians()
-	return slices.ContainsFunc(m.Config.Select(site, cluster.Keeper), func(keeper *cluster.Node) bool {
-		return guardians[keeper.Name].File == m.digest
+	for _, keeper := range m.Config.Select(m.Config.OtherSite(m.Self.Location), cluster.Keeper) {
+		if guardians[keeper.Name].File == m.digest {
+			return true
+		}
+	}
+	m.watch.Lock()
+	defer m.watch.Unlock()
+	return slices.ContainsFunc(m.watch.View.Sources(), func(s *catalog.Source) bool {
+		return s.Location != m.Self.Location && s.Map.Edited == m.digest
 	})
 }
 
