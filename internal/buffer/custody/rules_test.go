@@ -255,3 +255,21 @@ func TestAStoreThatLeavesTheClusterIsReplacedByOneThatJoins(t *testing.T) {
 	s.lands(0, "ridgeway", frame.Primary)
 	s.expect("0", "0")
 }
+
+// Bug 1522. All of a small buffer's frames were on order at the slow site, so the other had only spare copies to take.
+func TestInASplitAnIdleSiteTakesOverFramesThatHaveNotBegun(t *testing.T) {
+	s := newStory(t)
+	s.siteIs("corbel", 0)
+	s.frame(0, 30)
+	s.frame(1, 30)
+	s.wait(10 * time.Second)
+	s.siteIs("corbel", 1)
+	s.Read(s.now, frame.Key{Stream: "s"}, 1, s.config.Select("ridgeway", cluster.Store)[0])
+	s.wait(0)
+	s.wait(time.Second)
+	for n, site := range []string{"ridgeway", "corbel"} {
+		if o := s.order(uint32(n), site, frame.Primary); !o.Rank.Urgent() {
+			t.Errorf("frame %d is only spare at %s", n, site)
+		}
+	}
+}

@@ -46,6 +46,8 @@ func (s *split) noteLateness(now time.Time, e *entry) {
 // to the quicker site, and a late one to whichever has room for it first.
 func (c *Custody) leftToOther(now time.Time, mine, other *slot) bool {
 	switch {
+	case c.stranded(now, mine), c.stranded(now, other):
+		return mine.live()
 	case mine.live() != other.live():
 		return other.live()
 	case mine.crossing(now) != other.crossing(now):
@@ -54,6 +56,12 @@ func (c *Custody) leftToOther(now time.Time, mine, other *slot) bool {
 		return false
 	}
 	return other.site == c.quickerSite(now, mine.frame)
+}
+
+// stranded reports whether an order has long waited to begin, while the other site has none of this buffer's.
+func (c *Custody) stranded(now time.Time, s *slot) bool {
+	idle := c.routes[1-s.site].lanes[liveCopy].ordered == 0
+	return idle && s.live() && !s.crossing(now) && now.Sub(s.order.sent) > timing.SecondSite
 }
 
 // quickerSite is the stream's first site, unless the other is well ahead.
