@@ -67,7 +67,6 @@ type storeState struct {
 	name     string
 	at       time.Time
 	expected int64 // what it has in flight, or will have once it has used its credit
-	served   int   // scratch for share: how many of Wants fit in the window
 }
 
 // Window is how many bytes may be on their way to the site.
@@ -125,37 +124,42 @@ func (a *Allocator) quickestOfAll(r Report) map[string]int64 {
 // TCP knows nothing of ranks, so a copy that is let in takes the link from all others alike. New frames therefore count one and a half times
 // against older ones. At least two thirds of the room is then in use. With only half, the link idled while the last new frames crossed.
 func (a *Allocator) share(mine *storeState, room int64) (share int64, full bool) {
+	// ahead[i] is what the others' wants weigh that come just before mine.Wants[i], and the last is the rest.
+	ahead, urgent, older := make([]int64, len(mine.Wants)+1), int64(0), false
 	for _, s := range a.stores {
-		s.served = 0
-	}
-	var urgent int64
-	for room > 0 {
-		var best *storeState
-		for _, s := range a.stores {
-			if s.served < len(s.Wants) && (best == nil || s.before(best)) {
-				best = s
+		i := 0
+		for _, want := range s.Wants {
+			if want.Place.Rank.Urgent() {
+				urgent += want.Bytes
+			} else {
+				older = true
+			}
+			if s != mine {
+				i = mine.countBefore(i, want, s.name)
+				ahead[i] += want.Bytes
 			}
 		}
-		if best == nil {
-			return share, false
-		}
-		want := best.Wants[best.served]
-		if !want.Place.Rank.Urgent() {
-			room, urgent = max(room-urgent/2, 0), 0
-		} else {
-			urgent += want.Bytes
-		}
-		if best == mine {
-			share += min(want.Bytes, room)
-		}
-		room -= want.Bytes
-		best.served++
 	}
-	return share, true
+	for i, want := range mine.Wants {
+		if room -= ahead[i]; !want.Place.Rank.Urgent() {
+			room, urgent = room-urgent/2, 0
+		}
+		share += min(want.Bytes, max(room, 0))
+		room -= want.Bytes
+	}
+	if older {
+		room -= urgent / 2
+	}
+	return share, room <= ahead[len(mine.Wants)]
 }
 
-// before reports whether a store's next want comes before another's. Names break ties, the same way at every report.
-func (s *storeState) before(o *storeState) bool {
-	order := s.Wants[s.served].Place.Compare(o.Wants[o.served].Place)
-	return order < 0 || order == 0 && s.name < o.name
+// countBefore is how many of a store's wants come before another store's, given that so many do.
+// Names break ties, the same way at every report.
+func (s *storeState) countBefore(count int, other Want, store string) int {
+	for ; count < len(s.Wants); count++ {
+		if order := s.Wants[count].Place.Compare(other.Place); order > 0 || order == 0 && s.name > store {
+			break
+		}
+	}
+	return count
 }
