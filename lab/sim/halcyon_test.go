@@ -19,6 +19,13 @@ func TestHalcyon(t *testing.T) {
 	if *long {
 		setups["whole-sag"], setups["whole-dark"] = Outage(1.5, 0.4, 30*time.Second), Outage(2.5, 0, 30*time.Second)
 		setups["whole-preemption"] = Preemption(Halcyon(1.2, 2*time.Minute), 2)
+		for name, s := range map[string]Setup{
+			"sized-dark": Outage(1.5, 0, 2*time.Hour).Part(20), "sized-sag": Outage(1.5, 0.4, 20*time.Minute),
+		} {
+			// The stores are as docs/scale.md advises.
+			s.FrameSize, s.DiskSpeed, s.MachineSpeed, s.Poll = 50e3, [2]float64{2.7, 2.7}, 5, 10*time.Second
+			setups[name] = s
+		}
 		for _, link := range []float64{1.2, 1.5, 2.5} {
 			dark := Outage(link, 0, 2*time.Hour).Part(80)
 			dark.Frames = 130 * 60 // the detector stops before the debt is repaid

@@ -8,15 +8,15 @@ settle: 200s
 cluster:
   readout: {nodes: 24, buffer: 15s}
   sites:
-    ridgeway: {stores: 25, workers: 900, slots: 12}
-    corbel: {stores: 24, workers: 900, slots: 12}
+    ridgeway: {stores: 27, workers: 900, slots: 12}
+    corbel: {stores: 23, workers: 900, slots: 12}
 load:
   streams: 72
   period: 1s
   rate: 3600MB/s
   size_sigma: 0.3
   work: {mean: 10s, sigma: 0.3, output: 5%}
-wan: {delay: 25ms, loss: 0.1%, link: 1.5}
+wan: {delay: 25ms, loss: 0.1%, link: 1.5, mtu: 60000}
 faults:
   - {at: 10s, for: 18s, do: sag, target: corbel, to: 40%}
   - {at: 38s, for: 12s, do: preempt, target: [ridgeway/worker, corbel/worker], share: 30%}

@@ -8,15 +8,15 @@ settle: 200s
 cluster:
   readout: {nodes: 80, buffer: 15s}
   sites:
-    ridgeway: {stores: 84, workers: 3000, slots: 12}
-    corbel: {stores: 80, workers: 3000, slots: 12}
+    ridgeway: {stores: 90, workers: 3000, slots: 12}
+    corbel: {stores: 75, workers: 3000, slots: 12}
 load:
   streams: 240
   period: 1s
   rate: 12000MB/s
   size_sigma: 0.3
   work: {mean: 10s, sigma: 0.3, output: 5%}
-wan: {delay: 25ms, loss: 0.1%, link: 1.5}
+wan: {delay: 25ms, loss: 0.1%, link: 1.5, mtu: 60000}
 faults:
   - {at: 10s, for: 18s, do: sag, target: corbel, to: 40%}
   - {at: 38s, for: 12s, do: preempt, target: [ridgeway/worker, corbel/worker], share: 30%}

@@ -1,14 +1,11 @@
-# Workers have hosts of their own. A store's host that also fed workers could not take in enough while Corbel was dark.
-# The buffers and Ridgeway's stores share a zone, so that live frames and backfill share one cap into Corbel.
+# Three tenths of true-rate-80.yaml's hosts, with one cap into Corbel.
 audit_one_in: 128
 groups:
-  - {name: buffer, count: 24, cores: 8, location: readout, zone: west, runs: [buffer]}
-  - {name: ledger, count: 3, cores: 2, location: readout, runs: [ledger]}
-  - {name: rstore, count: 25, cores: 8, location: ridgeway, zone: west, runs: [store]}
-  - {name: rcontrol, count: 3, cores: 4, location: ridgeway, runs: [keeper, ledger]}
-  - {name: robserver, count: 1, cores: 4, location: ridgeway, runs: [observer]}
-  - {name: cstore, count: 24, cores: 8, location: corbel, runs: [store]}
-  - {name: ccontrol, count: 3, cores: 4, location: corbel, runs: [keeper, ledger]}
-  - {name: cobserver, count: 1, cores: 4, location: corbel, runs: [observer]}
-  - {name: rworker, count: 19, cores: 4, location: ridgeway, runs: [worker]}
-  - {name: cworker, count: 15, cores: 4, location: corbel, runs: [worker]}
+  - {name: buffer, count: 24, cores: 3, location: readout, zone: west, runs: [buffer]}
+  - {name: rstore, count: 27, cores: 4, location: ridgeway, zone: west, runs: [store, worker]}
+  - {name: cstore, count: 23, cores: 3, location: corbel, runs: [store, worker]}
+  - {name: ledger, count: 3, cores: 1, location: readout, runs: [ledger]}
+  - {name: rcontrol, count: 3, cores: 3, location: ridgeway, runs: [keeper, ledger]}
+  - {name: ccontrol, count: 3, cores: 3, location: corbel, runs: [keeper, ledger]}
+  - {name: robserver, count: 1, cores: 2, location: ridgeway, runs: [observer]}
+  - {name: cobserver, count: 1, cores: 2, location: corbel, runs: [observer]}
