@@ -1,51 +1,56 @@
 package link
 
 const (
-	// A full window that brings under fullShare of the best rate, over watchedBeats, may be too small.
-	fullShare, watchedBeats = 0.9, 8
+	// A window that has been full for watchedBeats gets a trial, in which it is large enough for trialGain times the
+	// best rate. That lets old copies in, so a trial that fails is followed by a rest.
+	watchedBeats, trialBeats, restBeats, trialGain = 6, 3, 20, 2
+	// A trial must beat the best rate by twice what a beat usually lacks of that, within these bounds.
+	leastProof, mostProof = 1.08, 1.25
 	// A stretch has a margin over the need that was seen. The greatest outlasts all that any source can want.
-	stretchMargin, maxStretch = 1.25, float64(wantTime/horizon + 1)
-	// It lasts for stretchBeats. A probe lets old copies in, so the next waits for restBeats.
-	stretchBeats, restBeats = 128, 24
+	stretchMargin, maxStretch = 1.4, float64(wantTime/horizon + 1)
+	stretchBeats              = 128 // how long it lasts
 )
 
 // A stretch makes a window hold more than a horizon.
 //
-// If copies take longer than the window lasts, each beat brings less than the last, and the window starves itself.
-// That looks just like a sag. Only a probe tells them apart, since it gets no more from a link that is full.
+// If copies take as long as the window lasts, no beat brings more than the last, and the window starves itself.
+// That looks just like a full link. Only a trial tells them apart, since it gets no more from a link that is full.
 type stretch struct {
-	extra, suspected float64 // in horizons: those in force, and those that a probe may show to be needed
-	left, rest       int     // in beats
-	watched          int
-	shares           float64 // the sum over those watched
+	extra float64 // in horizons
+	left  int     // in beats
+	// beats counts up through the rest, which is below zero, then the watch and then the trial.
+	beats int
+	share float64 // the watched beats' mean, of the best rate
+	proof float64 // the rate that wins the trial
 }
 
-func (s *stretch) factor() float64 { return 1 + s.extra }
+func (s *stretch) factor() float64 {
+	if s.beats >= watchedBeats {
+		return min(trialGain*s.need(), probeGain)
+	}
+	return 1 + s.extra
+}
 
-// wantsProbe takes in a beat outside any probe: its share of the best rate,
-// whether the window was full, and whether the link's queue limited it.
-func (s *stretch) wantsProbe(share float64, full, limited bool) bool {
-	s.suspected, s.rest = 0, s.rest-1
+// need is how many horizons would just keep the best rate up, if the window is the limit.
+func (s *stretch) need() float64 { return (1 + s.extra) / s.share }
+
+// see takes in a beat: its rate, the best before it, whether the window was full, and whether a queue limited that.
+func (s *stretch) see(rate, best float64, full, limited bool) {
 	if !limited { // or else the stretch does no harm
-		if s.left--; s.left <= 0 {
-			s.extra = 0
+		if s.left--; s.left == 0 {
+			*s = stretch{}
 		}
 	}
-	if !full || limited || s.rest > 0 || s.watched == watchedBeats {
-		s.watched, s.shares = 0, 0
-		return false
-	}
-	s.watched, s.shares = s.watched+1, s.shares+share
-	if s.watched < watchedBeats || s.shares >= fullShare*watchedBeats {
-		return false
-	}
-	s.suspected, s.rest = min(stretchMargin*s.factor()*watchedBeats/s.shares, maxStretch)-1, restBeats
-	return true
-}
-
-// confirm says that a probe has brought a higher rate.
-func (s *stretch) confirm() {
-	if s.suspected > 0 {
-		s.extra, s.left = s.suspected, stretchBeats
+	switch s.beats++; {
+	case s.beats <= 0:
+	case s.beats <= watchedBeats && (!full || limited):
+		s.beats, s.share = 0, 0
+	case s.beats <= watchedBeats:
+		s.share += rate / max(best, rate) / watchedBeats
+		s.proof = max(best, rate) * min(max(3-2*s.share, leastProof), mostProof)
+	case rate > s.proof:
+		*s = stretch{extra: min(stretchMargin*s.need(), maxStretch) - 1, left: stretchBeats}
+	case s.beats == watchedBeats+trialBeats:
+		s.beats, s.share = -restBeats, 0
 	}
 }

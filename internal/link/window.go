@@ -98,11 +98,8 @@ func (w *window) endBeat(took time.Duration) {
 	w.latest = float64(w.arrived) / took.Seconds()
 	if w.probed++; w.probed <= probeBeats && w.latest > 1.25*w.best {
 		w.probed = 0
-		w.stretch.confirm()
 	}
-	if w.probed >= probeBeats && w.stretch.wantsProbe(w.latest/max(w.best, 1), w.full, w.queue.bytes > 0) {
-		w.probed = 0
-	}
+	w.stretch.see(w.latest, w.best, w.full && w.probed > probeBeats, w.queue.bytes > 0)
 	// A long silence is one piece of news, however long it was.
 	w.best = max(w.latest, w.best*math.Exp2(-min(took.Seconds()/rateHalfLife.Seconds(), 1)))
 
