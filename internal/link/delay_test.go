@@ -75,3 +75,18 @@ func TestOneQuickSourceAmongSlowOnesDoesNotEmptyTheLink(t *testing.T) {
 		t.Errorf("%.2f of the link is used", use)
 	}
 }
+
+// On the testbed some worker's read was always under way, and each store fetched one copy at a time for good.
+func TestAStoreWhoseNetworkSeemsFullStillTriesAnotherCopy(t *testing.T) {
+	const size = 50 * megabyte
+	now := time.Unix(1000, 0)
+	q := &Queue[int]{Disks: []Disk{{Rate: 1000 * megabyte}}, Network: Network{Nearby: 90 * megabyte}}
+	q.Grant(now, Grant{Window: 500 * megabyte})
+	for n := range uint32(10) {
+		q.Add(now, 0, buffer, First, frame.Key{N: n}, 0, size)
+	}
+	q.byNode[buffer].rate, q.intake = 1000*megabyte, size/horizon.Seconds()
+	if wants := q.wants(); len(wants) < 2 {
+		t.Errorf("it wants only %v", wants)
+	}
+}

@@ -6,7 +6,7 @@ groups:
   - {name: buffer-b, count: 40, cores: 3, location: readout, zone: west-b, runs: [buffer]}
   - {name: rstore-a, count: 45, cores: 4, location: ridgeway, zone: west-a, runs: [store, worker]}
   - {name: rstore-b, count: 45, cores: 4, location: ridgeway, zone: west-b, runs: [store, worker]}
-  - {name: cstore, count: 75, cores: 3, location: corbel, runs: [store, worker]}
+  - {name: cstore, count: 75, cores: 4, location: corbel, runs: [store, worker]}
   - {name: ledger, count: 3, cores: 2, location: readout, runs: [ledger]}
   - {name: rcontrol, count: 3, cores: 8, location: ridgeway, runs: [keeper, ledger]}
   - {name: ccontrol, count: 3, cores: 8, location: corbel, runs: [keeper, ledger]}
