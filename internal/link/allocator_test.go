@@ -49,7 +49,7 @@ func TestEachStoreGetsItsPartOfOneSortedLineOfWants(t *testing.T) {
 		}
 		for _, s := range a.stores {
 			if share, full := a.share(s, room); share != shares[s.name] || full != (used >= room) {
-				t.Fatalf("%s gets %d of %d (full: %t), and not %d, from %v", s.name, share, room, full, shares[s.name], line)
+				t.Fatalf("%s gets %d of %d (full: %t), from %v", s.name, share, room, full, line)
 			}
 		}
 	}

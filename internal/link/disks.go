@@ -69,9 +69,9 @@ func (q *Queue[T]) appetite() (bytes int64) {
 		bytes += max(int64(d.Rate*lasts.Seconds()), leastForADisk)
 	}
 	if q.Network != (Network{}) {
-		// A copy wants a horizon of its own rate. With no more than that of its intake, a store could never begin another.
-		const networkLasts = 3 * horizon / 2
-		bytes = min(bytes, max(int64((q.intake+q.Network.Spare)*networkLasts.Seconds()), minWindow))
+		// The copies under way want a horizon of the intake. With no more than that, a store could never begin another.
+		network := q.intake*horizon.Seconds() + (q.intake+q.Network.Spare)*lasts.Seconds()
+		bytes = min(bytes, max(int64(network), minWindow))
 	}
 	return cmp.Or(bytes, math.MaxInt32*frame.MiB)
 }
