@@ -46,6 +46,8 @@ type Update struct {
 	CaughtUp uint64 `cbor:"7,keyasint,omitempty"`
 	// Emptied says that the keeper knew this store under another Boot, and that it then started with empty disks.
 	Emptied bool `cbor:"20,keyasint,omitempty"`
+	// Machine is its node.Env's. Only the first page of a boot has it.
+	Machine string `cbor:"30,keyasint,omitempty"`
 	// Map is what the machine went by when it answered.
 	Map MapInUse `cbor:"21,keyasint"`
 }

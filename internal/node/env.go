@@ -18,6 +18,8 @@ type Env struct {
 	OpenDisk func(dir string, opt disk.Options) (*disk.Disk, error)
 	// RunProgram, if set, processes a worker's frames in place of the programs' commands.
 	RunProgram func(ctx context.Context, name string, f program.Frame) ([]byte, error)
+	// Machine is the host's name, by which keepers know a worker that is beside a store. It may be empty.
+	Machine string
 	// JobCredential, if set, is the file with a batch job's own credential, which stands in for its node's secrets.
 	JobCredential string
 }
@@ -34,4 +36,9 @@ func (e Env) identity(config *cluster.Config, self *cluster.Node) (*auth.Identit
 }
 
 // System is the operating system's network, disks and processes.
-var System = Env{Network: wire.TCP{}, OpenDisk: disk.Open}
+var System = Env{Network: wire.TCP{}, OpenDisk: disk.Open, Machine: hostname()}
+
+func hostname() string {
+	name, _ := os.Hostname() // a machine without one is beside no other
+	return name
+}

@@ -103,6 +103,8 @@ type Heartbeat struct {
 	Reports []Report
 	// Moved says that another keeper now looks after the reported leases.
 	Moved bool
+	// Machine is its host's name, if it knows that.
+	Machine string `cbor:",omitempty"`
 }
 
 // Orders answer a Heartbeat.
@@ -112,10 +114,15 @@ type Orders struct {
 	Drop []string
 }
 
+const maxMachine = 255
+
 // Check refuses a heartbeat that no worker would send.
 func (h Heartbeat) Check() error {
 	if h.Slots < 0 || h.Slots > MaxSlots || len(h.Reports) > maxReports {
 		return fmt.Errorf("%d slots and %d reports are out of bounds", h.Slots, len(h.Reports))
+	}
+	if len(h.Machine) > maxMachine {
+		return errors.New("the machine's name is too long")
 	}
 	if len(h.Programs) > maxPrograms {
 		return fmt.Errorf("%d programs are too many", len(h.Programs))

@@ -308,3 +308,5 @@ func (b resultDB) Commit(_ context.Context, r results.Result) (won bool, _ error
 func (*site) Served(uint64, string) frame.Set                  { return nil }
 func (*site) Output(context.Context, frame.Key) protocol.Input { return protocol.Input{} }
 func (*site) Rolling(results.Pass) map[string]tasks.Rolling    { return nil }
+
+func (s *site) Machines(frame.Key) []string { return nil }

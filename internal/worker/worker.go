@@ -114,6 +114,7 @@ func (w *worker) heartbeat() work.Heartbeat {
 	defer w.mu.Unlock()
 	w.seq++
 	beat := work.Heartbeat{Seq: w.seq, Slots: cap(w.slots), Programs: w.programs.offered()}
+	beat.Machine = w.node.Env.Machine
 	for _, l := range w.leases {
 		beat.Reports = append(beat.Reports, l.report)
 	}

@@ -83,7 +83,8 @@ func (t *Table) offer(w *worker, p *pass, lease work.Lease) *attempt {
 	lease.MAC = macOf(lease, t.config.LeaseKey, w.id)
 	a := t.begin(w, p, work.Report{Lease: lease, State: work.Granted})
 	if w.inReady != nil {
-		t.ready.MoveToBack(w.inReady)
+		t.unlistReady(w)
+		t.listReady(w)
 	}
 	t.actions.Wake = append(t.actions.Wake, w.id)
 	return a

@@ -85,6 +85,8 @@ type Config struct {
 	Deadline time.Duration
 	// Facts must answer from memory.
 	Facts func(frame.Series) Facts
+	// Machines names the hosts that have a raw frame. It too must answer from memory.
+	Machines func(frame.Key) []string
 }
 
 // A KeeperState is what a Table must know of its own keeper at each Step.
@@ -123,8 +125,9 @@ type Table struct {
 	series map[frame.Series]*series
 
 	workers map[WorkerID]*worker
-	roster  []*worker // the same, in order of arrival
-	ready   list.List // those with a free slot; the longest without a grant first
+	roster  []*worker            // the same, in order of arrival
+	ready   list.List            // those with a free slot; the longest without a grant first
+	readyOn map[string][]*worker // the same, by machine
 	// allotted is the slots that the processes of each worker node, and of each NODE/JOB, use up; see slots.go.
 	allotted map[string]int
 	// kept is the free slots of each worker that no further pass may take in this Step; see keepFor.
@@ -147,6 +150,7 @@ func New(config Config) *Table {
 		series:   map[frame.Series]*series{},
 		workers:  map[WorkerID]*worker{},
 		allotted: map[string]int{},
+		readyOn:  map[string][]*worker{},
 		kept:     map[*worker]int{},
 
 		adoptions: map[frame.Key]time.Time{},

@@ -14,6 +14,7 @@ import (
 // A worker is one process, with any number of slots.
 type worker struct {
 	id         WorkerID
+	machine    string
 	seq        uint64
 	joined     time.Time
 	heard      time.Time
@@ -53,6 +54,7 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat work.Heartbeat) bool {
 	w := t.workers[id]
 	if w == nil {
 		w = &worker{id: id, joined: now, byName: map[string]*attempt{}, revoked: map[string]bool{}, probations: map[*pass]*probation{}}
+		w.machine = beat.Machine
 		t.workers[id], t.roster = w, append(t.roster, w)
 	} else if beat.Seq <= w.seq {
 		return false
@@ -159,10 +161,9 @@ func (t *Table) resize(w *worker, slots, busy int) {
 	t.counts.Busy += min(busy, slots) - min(w.busy, w.slots)
 	w.slots, w.busy = slots, busy
 	if free := busy < slots; free && w.inReady == nil {
-		w.inReady = t.ready.PushBack(w)
+		t.listReady(w)
 	} else if !free && w.inReady != nil {
-		t.ready.Remove(w.inReady)
-		w.inReady = nil
+		t.unlistReady(w)
 	}
 }
 
@@ -265,8 +266,7 @@ func (t *Table) workerFor(it *item) *worker {
 		return nil
 	}
 	var again *worker
-	for e := t.ready.Front(); e != nil; e = e.Next() {
-		w := e.Value.(*worker)
+	for w := range t.nearestFirst(it) {
 		if !t.readyFor(w, it.pass) || it.deadly() && !t.fitForTrial(w, it) {
 			continue
 		}

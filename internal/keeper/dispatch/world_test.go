@@ -81,6 +81,7 @@ type keeper struct {
 type process struct {
 	id       WorkerID
 	keeper   *keeper
+	machine  string
 	slots    int
 	programs map[string]string
 	seq      uint64
@@ -329,7 +330,7 @@ func (w *world) control(id PassID, change func(*Facts)) {
 
 func (p *process) heartbeat() work.Heartbeat {
 	p.seq++
-	beat := work.Heartbeat{Seq: p.seq, Slots: p.slots, Programs: p.programs}
+	beat := work.Heartbeat{Seq: p.seq, Slots: p.slots, Programs: p.programs, Machine: p.machine}
 	for _, name := range slices.Sorted(maps.Keys(p.held)) {
 		beat.Reports = append(beat.Reports, *p.held[name])
 	}

@@ -50,6 +50,8 @@ type Site interface {
 	Output(ctx context.Context, key frame.Key) protocol.Input
 	// Holders is the live stores of this site that have a raw frame.
 	Holders(key frame.Key) []*cluster.Node
+	// Machines is the hosts of those Holders.
+	Machines(key frame.Key) []string
 	// Homes is the live stores of this site that would take an output, the best first.
 	Homes(key frame.Key) []*cluster.Node
 	// CopyOutput has a second machine take the output with this key and sum, and returns that machine's description of it.
@@ -142,6 +144,7 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 		beginning: map[uint64]bool{},
 	}
 	d.base = dispatch.Config{Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Facts: d.facts}
+	d.base.Machines = site.Machines
 	d.table = dispatch.New(d.base)
 	d.configure()
 	d.summary.Store(&summary{})

@@ -40,6 +40,8 @@ func (s site) Holders(key frame.Key) (stores []*cluster.Node) {
 	return stores
 }
 
+func (s site) Machines(key frame.Key) []string { return s.watch.Machines(s.Holders(key)) }
+
 func (s site) Homes(key frame.Key) []*cluster.Node { return s.watch.Homes(key, s.Self.Location) }
 
 func (s site) Streams(run uint64) []string { return s.watch.StreamsOf(run) }

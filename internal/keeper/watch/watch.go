@@ -73,6 +73,9 @@ func (w *Watcher) hear(
 		if err := w.checkIncarnation(ctx, source.Node, page); err != nil {
 			return req, err
 		}
+		if page.Machine != "" {
+			w.news.postMachine(source.Node, page.Machine)
+		}
 		if page.More && first {
 			w.paging <- struct{}{}
 			defer func() { <-w.paging }()

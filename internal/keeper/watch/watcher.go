@@ -81,7 +81,9 @@ func New(life context.Context, n *node.Node) *Watcher {
 	w := &Watcher{
 		Node: n, Life: life, paging: make(chan struct{}, maxPaging),
 		View: catalog.NewView(n.Config.Now(), n.Self.Location), founding: catalog.NewFounding(n.Config.Now()),
-		news:  news{up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{}},
+		news: news{
+			up: map[*cluster.Node]bool{}, machines: map[*cluster.Node]string{}, results: map[frame.Series]struct{}{},
+		},
 		peers: map[*cluster.Node]bool{n.Self: true}, resultChanges: map[uint64]uint64{},
 		dividesApart: map[string]bool{},
 		reachedAlike: now, awake: now, ticked: now,
