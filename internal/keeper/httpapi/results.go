@@ -15,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
@@ -87,61 +88,82 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 	if err := wire.Reserve(ctx, page); err != nil {
 		return err
 	}
-	lines, inquiry := json.NewEncoder(l.w), l.Lineage.Inquire(l.target.Run)
-	filesAsked := time.Now()
-	err := l.db.List(
-		ctx,
-		l.target.Run,
-		l.target.Pass,
-		l.cursor.position,
-		follow,
-		func(r results.Result, position string) error {
-			first := l.db.Plan(r.Key.Run, r.Key.Pass).First(r.Key.N)
-			if first >= l.end { // which may have been corrected since
-				if err := l.checkEnd(); err != nil {
-					return err
-				}
-			}
-			next := l.cursor
-			if !next.pass(position, first, l.end) {
-				l.cursor = next
-				return nil
-			}
-			// A follower must not go by old news, nor a long listing remember all.
-			if follow || len(inquiry.Judged) > task.MaxInputs {
-				files := inquiry.Files
-				// A file of this run would be judged anew for every result.
-				if inquiry = l.Lineage.Inquire(l.target.Run); time.Since(filesAsked) < keepAlive {
-					inquiry.Files = files
-				} else {
-					filesAsked = time.Now()
-				}
-			}
-			if err := l.reserveForResult(ctx, r, l.inputs, page+int64(len(inquiry.Judged))*entryMemory); err != nil {
-				return err
-			}
-			if follow {
-				defer func() { inquiry.Judged = nil; _ = wire.Reserve(ctx, 0) }() // giving back cannot fail
-			}
-			result, err := inquiry.Public(ctx, r)
-			if err != nil {
-				return err
-			}
-			if l.inputs {
-				result.Inputs, _ = l.Lineage.InputsOf(ctx, r)
-			}
-			result.Cursor, l.cursor = next.String(), next
-			l.writing.Lock()
-			defer l.writing.Unlock()
-			l.unsent = true
-			defer clock.Wake(l.written)
-			return lines.Encode(result)
-		},
-	)
+	lines := json.NewEncoder(l.w)
+	judge := inquirer{API: l.API, run: l.target.Run, pass: l.target.Pass, follow: follow}
+	write := func(r results.Result, position string) error {
+		next, listed, err := l.advance(r, position)
+		if err != nil || !listed {
+			return err
+		}
+		inquiry := judge.about(position)
+		if err := l.reserveForResult(ctx, r, l.inputs, page+int64(len(inquiry.Judged))*entryMemory); err != nil {
+			return err
+		}
+		if follow {
+			defer func() { inquiry.Forget(); _ = wire.Reserve(ctx, 0) }() // giving back cannot fail
+		}
+		result, err := inquiry.Public(ctx, r)
+		if err != nil {
+			return err
+		}
+		if l.inputs {
+			result.Inputs, _ = l.Lineage.InputsOf(ctx, r)
+		}
+		result.Cursor, l.cursor = next.String(), next
+		l.writing.Lock()
+		defer l.writing.Unlock()
+		l.unsent = true
+		defer clock.Wake(l.written)
+		return lines.Encode(result)
+	}
+	err := l.db.List(ctx, l.target.Run, l.target.Pass, l.cursor.position, follow, write)
 	if err != nil {
 		return l.explain(err)
 	}
 	return l.checkEnd()
+}
+
+// advance gives the cursor that follows a result. It moves the listing there at once if the result is not to be listed.
+func (l *listing) advance(r results.Result, position string) (next cursor, listed bool, _ error) {
+	first := l.db.Plan(r.Key.Run, r.Key.Pass).First(r.Key.N)
+	if first >= l.end { // which may have been corrected since
+		if err := l.checkEnd(); err != nil {
+			return next, false, err
+		}
+	}
+	next = l.cursor
+	if listed = next.pass(position, first, l.end); !listed {
+		l.cursor = next
+	}
+	return next, listed, nil
+}
+
+// An inquirer renews a listing's inquiry, since a follower must not go by old news, nor a long listing remember all.
+// Each new one waits for the view's lock, so results that came together share one.
+type inquirer struct {
+	*API
+	run    uint64
+	pass   string
+	follow bool
+
+	inquiry    *lineage.Inquiry
+	known      uint64 // how many results the pass had when that began
+	filesAsked time.Time
+}
+
+func (i *inquirer) about(position string) *lineage.Inquiry {
+	place, _ := strconv.ParseUint(position, 10, 64) // the DB has just written it
+	last, old := i.inquiry, time.Since(i.filesAsked) >= keepAlive
+	if last != nil && len(last.Judged) <= task.MaxInputs && (!i.follow || place <= i.known && !old) {
+		return last
+	}
+	i.known = i.db.Count(i.run, i.pass)
+	if i.inquiry = i.Lineage.Inquire(i.run); old {
+		i.filesAsked = time.Now()
+	} else {
+		i.inquiry.Files = last.Files // a file of this run would be judged anew for every result
+	}
+	return i.inquiry
 }
 
 // explain gives a status to what ended a listing.

@@ -92,6 +92,9 @@ func (j *Judge) Inquire(run uint64) *Inquiry {
 	}
 }
 
+// Forget gives up the memory of what has been Judged.
+func (q *Inquiry) Forget() { q.Judged = map[frame.Key]soundness{} }
+
 func (q *Inquiry) wholenessOf(ctx context.Context, r results.Result) (wholeness, error) {
 	s, err := q.soundnessOf(ctx, r)
 	if err != nil {
