@@ -195,5 +195,5 @@ func wrap(conn net.Conn, err error) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Conn{Conn: conn}, nil
+	return &Conn{Conn: newSocket(conn)}, nil
 }

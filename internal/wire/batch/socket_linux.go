@@ -1,0 +1,87 @@
+//go:build !race
+
+package batch
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A socket is a TCP connection whose system calls Go's scheduler is not told of. They never block, but a large one
+// lasts long enough to be taken for blocked, and the scheduler would then wake two other threads for each.
+// The race detector needs to see them, and so goes without. See journal/cost-of-a-byte.md.
+type socket struct {
+	net.Conn
+	raw syscall.RawConn
+}
+
+func newSocket(conn net.Conn) net.Conn {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			return &socket{Conn: conn, raw: raw}
+		}
+	}
+	return conn
+}
+
+// NetConn is the *net.TCPConn.
+func (s *socket) NetConn() net.Conn { return s.Conn }
+
+func (s *socket) Read(p []byte) (n int, err error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	var errno unix.Errno
+	err = s.raw.Read(func(fd uintptr) (done bool) {
+		n, errno = move(unix.SYS_READ, fd, p)
+		return errno != unix.EAGAIN
+	})
+	if err = s.explain("read", err, errno); err == nil && n == 0 {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+func (s *socket) Write(p []byte) (written int, err error) {
+	var errno unix.Errno
+	err = s.raw.Write(func(fd uintptr) (done bool) {
+		for errno = 0; errno == 0 && written < len(p); {
+			var n int
+			n, errno = move(unix.SYS_WRITE, fd, p[written:])
+			written += n
+		}
+		return errno != unix.EAGAIN
+	})
+	return written, s.explain("write", err, errno)
+}
+
+func move(call, fd uintptr, p []byte) (int, unix.Errno) {
+	for {
+		n, _, errno := unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))
+		if errno == 0 {
+			return int(n), 0
+		}
+		if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+// explain words a failure as package net would. The error is that of the wait, and errno that of the call.
+func (s *socket) explain(op string, err error, errno unix.Errno) error {
+	switch {
+	case err != nil:
+		err = errors.Unwrap(err)
+	case errno != 0:
+		err = os.NewSyscallError(op, errno)
+	default:
+		return nil
+	}
+	return &net.OpError{Op: op, Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: err}
+}
