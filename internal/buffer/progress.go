@@ -34,7 +34,7 @@ func (p *progress) report(w http.ResponseWriter, work func() error) error {
 	var steps, idle int64
 	return wire.ReportProgress(w, progressEvery, func() bool {
 		idle++
-		if now := p.steps.Load(); now != steps || p.waiting.Load() {
+		if now := p.steps.Load() + wire.Arrived(w); now != steps || p.waiting.Load() {
 			steps, idle = now, 0
 		}
 		return idle <= stepReports

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"io"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -105,7 +104,7 @@ func (c *connection) receivePiece(pieces *protocol.Pieces, asked protocol.Piece)
 	c.queue.Timed(time.Now(), c.link, header.RoundTrip)
 	c.mu.Unlock()
 	piece := disk.NewPiece(length)
-	if _, err := io.ReadFull(pieces, piece.Bytes); err != nil {
+	if err := pieces.ReadFull(piece.Bytes); err != nil {
 		piece.Free()
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/wire/batch"
 )
 
 // clientPatience is how long a transfer may wait on its peer with no byte moving.
@@ -49,8 +51,9 @@ func (p *peer) transfer(ctx context.Context, method, pathAndQuery string, body i
 		cancel(ErrStalled)
 	})
 	finish := func() { dog.stop(); cancel(nil) }
+	var conn net.Conn
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn:        func(info httptrace.GotConnInfo) { dog.follow(info.Conn) },
+		GotConn:        func(info httptrace.GotConnInfo) { conn = info.Conn; dog.follow(conn) },
 		Got1xxResponse: func(int, textproto.MIMEHeader) error { dog.add(0); return nil }, // see StillWorking
 	})
 	done := make(chan struct{})
@@ -76,7 +79,7 @@ func (p *peer) transfer(ctx context.Context, method, pathAndQuery string, body i
 		finish()
 		return nil, err
 	}
-	resp.Body = download{watchedBody{resp.Body, dog}, finish}
+	resp.Body = download{watchBody(resp.Body, resp.ContentLength, batch.Under(conn), dog), finish}
 	return resp, nil
 }
 
@@ -110,6 +113,10 @@ func ReportProgress(w http.ResponseWriter, every time.Duration, advancing func()
 	}()
 	return work()
 }
+
+// Arrived counts the bytes that the kernel has received on a request's connection, or is 0 if it does not say.
+// A large body's reader hears of them only in batches.
+func Arrived(w http.ResponseWriter) int64 { return bytesReceived(w.(*response).socket()) }
 
 // inform sends a status that is not yet the answer. Several goroutines may.
 func (r *response) inform(status int) {

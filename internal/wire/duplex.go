@@ -105,6 +105,12 @@ func (d *Duplex) Read(p []byte) (n int, err error) {
 	return n, d.explain(err)
 }
 
+// ReadFull fills p with bytes that the peer has announced.
+func (d *Duplex) ReadFull(p []byte) error {
+	_, err := io.ReadFull(batch.Under(d.conn).Reader(d, int64(len(p))), p)
+	return err
+}
+
 func (d *Duplex) Write(p []byte) (int, error) {
 	if d.writing != nil {
 		d.writing.add(1)

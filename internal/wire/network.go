@@ -25,3 +25,11 @@ func (TCP) DialContext(ctx context.Context, network, addr string) (net.Conn, err
 func (TCP) Listen(ctx context.Context, addr string) (net.Listener, error) { return Listen(ctx, addr) }
 
 func controlSocket(_, _ string, raw syscall.RawConn) error { return raw.Control(preferBBR) }
+
+// beneath finds the Network's own connection under TLS and the other layers.
+func beneath(conn net.Conn) net.Conn {
+	if layer, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		return beneath(layer.NetConn())
+	}
+	return conn
+}

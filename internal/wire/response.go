@@ -65,9 +65,11 @@ func watchExchange(w http.ResponseWriter, r *http.Request) (*response, *http.Req
 		r.Trailer = http.Header{} // so that copies of the request see the trailers that were not announced
 	}
 	watched := r.WithContext(context.WithValue(r.Context(), responseKey{}, resp))
-	watched.Body = watchedBody{r.Body, resp.dog}
+	watched.Body = watchBody(r.Body, r.ContentLength, resp.conn, resp.dog)
 	return resp, watched
 }
+
+func (r *response) socket() net.Conn { return r.request.Context().Value(connKey{}).(net.Conn) }
 
 func (r *response) setDeadline(t time.Time) {
 	_ = r.control.SetReadDeadline(t) // these fail only on a closed connection

@@ -14,13 +14,11 @@ func AwaitSent(w http.ResponseWriter) error {
 	}
 	r.dog.add(1)
 	defer r.dog.add(-1)
-	return awaitSent(r.request.Context().Value(connKey{}).(net.Conn))
+	return awaitSent(r.socket())
 }
 
 func awaitSent(conn net.Conn) error {
-	switch conn := conn.(type) {
-	case interface{ NetConn() net.Conn }:
-		return awaitSent(conn.NetConn())
+	switch conn := beneath(conn).(type) {
 	case interface{ AwaitSent() error }: // the simulation's
 		return conn.AwaitSent()
 	case *net.TCPConn:

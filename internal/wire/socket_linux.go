@@ -16,39 +16,32 @@ func preferBBR(fd uintptr) {
 // bytesMoved is how many bytes a connection has had acknowledged or has
 // received, or 0 if that is unknown.
 func bytesMoved(conn net.Conn) (n uint64) {
-	if layer, ok := conn.(interface{ NetConn() net.Conn }); ok {
-		return bytesMoved(layer.NetConn())
-	}
-	if simulated, ok := conn.(interface{ BytesMoved() uint64 }); ok {
+	if simulated, ok := beneath(conn).(interface{ BytesMoved() uint64 }); ok {
 		return simulated.BytesMoved()
 	}
-	tcp, ok := conn.(*net.TCPConn)
-	if !ok {
-		return 0
-	}
-	info := tcpInfo(tcp)
+	info := tcpInfo(conn)
 	return info.Bytes_acked + info.Bytes_received
 }
 
-func kernelRoundTrip(conn *net.TCPConn) time.Duration {
+func bytesReceived(conn net.Conn) int64 { return int64(tcpInfo(conn).Bytes_received) }
+
+func kernelRoundTrip(conn net.Conn) time.Duration {
 	return time.Duration(tcpInfo(conn).Rtt) * time.Microsecond
 }
 
 // acknowledgements is the kernel's smoothed round trip, and how many bytes it has had acknowledged, or zeros.
 func acknowledgements(conn net.Conn) (time.Duration, uint64) {
-	switch c := conn.(type) {
-	case interface{ NetConn() net.Conn }:
-		return acknowledgements(c.NetConn())
-	case *net.TCPConn:
-		info := tcpInfo(c)
-		return time.Duration(info.Rtt) * time.Microsecond, info.Bytes_acked
-	}
-	return 0, 0
+	info := tcpInfo(conn)
+	return time.Duration(info.Rtt) * time.Microsecond, info.Bytes_acked
 }
 
-// tcpInfo is all zeros if the connection is closed.
-func tcpInfo(conn *net.TCPConn) (info unix.TCPInfo) {
-	raw, err := conn.SyscallConn()
+// tcpInfo is all zeros if the connection is closed, or is not the kernel's.
+func tcpInfo(conn net.Conn) (info unix.TCPInfo) {
+	tcp, ok := beneath(conn).(*net.TCPConn)
+	if !ok {
+		return info
+	}
+	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return info
 	}

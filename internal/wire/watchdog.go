@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/wire/batch"
 )
 
 // looks is how many times a watchdog must find nothing moved before it acts.
@@ -88,12 +90,18 @@ func (w *watchdog) look() {
 
 // A watchedBody is a body whose reads wait on the peer.
 type watchedBody struct {
-	io.ReadCloser
-	dog *watchdog
+	io.Closer
+	from io.Reader
+	dog  *watchdog
+}
+
+// watchBody is told the body's length, or -1, and the connection if the body has that to itself.
+func watchBody(body io.ReadCloser, length int64, conn *batch.Conn, dog *watchdog) watchedBody {
+	return watchedBody{body, conn.Reader(body, length), dog}
 }
 
 func (b watchedBody) Read(p []byte) (int, error) {
 	b.dog.add(1)
 	defer b.dog.add(-1)
-	return b.ReadCloser.Read(p)
+	return b.from.Read(p)
 }

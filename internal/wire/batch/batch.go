@@ -49,8 +49,9 @@ type Conn struct {
 
 	reading sync.Mutex
 	ahead   *[size]byte
-	unread  []byte // in ahead
-	more    bool   // the last read of the socket was filled, so it likely has more
+	unread  []byte       // in ahead
+	more    bool         // the last read of the socket was filled, so it likely has more
+	due     atomic.Int64 // see Reader
 
 	mu       sync.Mutex
 	behind   *[size]byte // nil unless writes are held
@@ -77,6 +78,9 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
 	if len(c.unread) == 0 {
+		if s, ok := c.Conn.(interface{ wakeAt(int) }); ok {
+			s.wakeAt(worthWaking(c.due.Load()))
+		}
 		if c.more {
 			c.ahead = borrow()
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -19,12 +20,14 @@ import (
 type socket struct {
 	net.Conn
 	raw syscall.RawConn
+	// A read waits until wanted bytes have come. The kernel has last been told mark.
+	wanted, mark int
 }
 
 func newSocket(conn net.Conn) net.Conn {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return &socket{Conn: conn, raw: raw}
+			return &socket{Conn: conn, raw: raw, wanted: 1, mark: 1}
 		}
 	}
 	return conn
@@ -39,7 +42,9 @@ func (s *socket) Read(p []byte) (n int, err error) {
 	}
 	var errno unix.Errno
 	err = s.raw.Read(func(fd uintptr) (done bool) {
-		n, errno = move(unix.SYS_READ, fd, p)
+		if n, errno = move(unix.SYS_READ, fd, p); errno == unix.EAGAIN && s.mark != s.wanted {
+			s.setMark(int(fd))
+		}
 		return errno != unix.EAGAIN
 	})
 	if err = s.explain("read", err, errno); err == nil && n == 0 {
@@ -47,6 +52,22 @@ func (s *socket) Read(p []byte) (n int, err error) {
 	}
 	return n, err
 }
+
+func (s *socket) wakeAt(bytes int) { s.wanted = bytes }
+
+// setMark does nothing if the kernel does not count the bytes that arrive, for a slow peer would then seem stalled.
+func (s *socket) setMark(fd int) {
+	s.mark = s.wanted
+	if !countsBytes.Load() {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err != nil || info.Bytes_received == 0 {
+			return
+		}
+		countsBytes.Store(true)
+	}
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, s.mark)
+}
+
+var countsBytes atomic.Bool
 
 func (s *socket) Write(p []byte) (written int, err error) {
 	var errno unix.Errno
