@@ -136,9 +136,7 @@ func (a *Array) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
 
 // ReadRange is Disk.ReadRange, on the first disk that can give the copy.
 func (a *Array) ReadRange(key frame.Key, sum frame.Sum, offset, length int64) (*Reader, error) {
-	return a.read(key, func(v *Volume) (*Reader, error) {
-		return v.openReader(func() (*Reader, error) { return v.disk.ReadRange(key, sum, offset, length) })
-	})
+	return a.read(key, func(v *Volume) (*Reader, error) { return v.readRange(key, sum, offset, length) })
 }
 
 func (a *Array) read(key frame.Key, open func(*Volume) (*Reader, error)) (*Reader, error) {

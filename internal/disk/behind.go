@@ -60,6 +60,9 @@ func bytesOf(run []part) (all [][]byte) {
 // failed reports whether a write has failed already. The parts after it are dropped.
 func (b *writeBehind) failed() bool { return b != nil && b.broken.Load() }
 
+// hasRoom reports whether another part would be queued at once.
+func (b *writeBehind) hasRoom() bool { return b != nil && len(b.queue) < cap(b.queue) && !b.failed() }
+
 // finish waits for the last part, and returns the first error.
 func (b *writeBehind) finish() error {
 	close(b.queue)

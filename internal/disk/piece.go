@@ -24,9 +24,8 @@ func (p Piece) Free() { p.window.giveBack() }
 
 // Append adds a piece to a copy whose size was declared, and takes over its memory.
 func (w *Writer) Append(p Piece) error {
-	size := w.Size() + int64(len(p.Bytes))
-	isChunk, isEnd := len(p.Bytes) == chunkSize && size < w.declared, size == w.declared
-	if w.err != nil || w.filled > 0 || p.window == nil || !isChunk && !isEnd {
+	isChunk, isEnd := w.takesOver(p)
+	if !isChunk && !isEnd {
 		defer p.Free()
 		_, err := w.ReadFrom(bytes.NewReader(p.Bytes))
 		return err
@@ -40,4 +39,10 @@ func (w *Writer) Append(p Piece) error {
 		}
 	}
 	return w.err
+}
+
+// takesOver reports whether a piece can become the window as it is: as a chunk to spill, or as the copy's end.
+func (w *Writer) takesOver(p Piece) (isChunk, isEnd bool) {
+	size, fits := w.Size()+int64(len(p.Bytes)), w.err == nil && w.filled == 0 && p.window != nil
+	return fits && len(p.Bytes) == chunkSize && size < w.declared, fits && size == w.declared
 }

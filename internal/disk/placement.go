@@ -144,6 +144,13 @@ func (w *ArrayWriter) ReadFrom(r io.Reader) (int64, error) {
 
 // Append is Writer.Append.
 func (w *ArrayWriter) Append(p Piece) error {
+	if w.err == nil && w.volume.Problem() == nil && w.writer.takesAtOnce(p) {
+		if w.writer.Append(p) == nil {
+			w.size, w.sum = w.writer.Size(), w.writer.Sum()
+			return nil
+		}
+		p = Piece{} // a write has just failed, and explaining that needs the disk
+	}
 	var taken atomic.Bool // by the writer, or back from a call that was given up before it began
 	_, err := use(w, func() (none struct{}, _ error) {
 		if taken.Swap(true) {

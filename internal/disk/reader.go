@@ -74,12 +74,16 @@ func (d *Disk) ReadRange(key frame.Key, sum frame.Sum, offset, length int64) (*R
 	if err != nil {
 		return nil, err
 	}
-	r.offset = min(offset, r.end)
-	r.end, r.small = min(r.end, r.offset+length), length < blockSize
+	r.narrow(offset, length)
 	if _, err := r.next(); err != nil && !errors.Is(err, io.EOF) {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
+}
+
+func (r *Reader) narrow(offset, length int64) {
+	r.offset = min(offset, r.end)
+	r.end, r.small = r.offset+min(r.end-r.offset, length), length < blockSize
 }
 
 func (d *Disk) newReader(key frame.Key, sum frame.Sum) (*Reader, error) {
@@ -87,11 +91,16 @@ func (d *Disk) newReader(key frame.Key, sum frame.Sum) (*Reader, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading %s: %w", key, err)
 	}
-	r := &Reader{disk: d, copy: e.copy(key.Series()), entry: e, reading: reading{end: e.Size}}
 	d.mu.Lock()
-	r.recent = d.recents.use(e.At)
-	d.mu.Unlock()
-	return r, nil
+	defer d.mu.Unlock()
+	return d.readerOf(key, e), nil
+}
+
+// readerOf takes over a use of the entry's record. The caller holds mu.
+func (d *Disk) readerOf(key frame.Key, e entry) *Reader {
+	r := &Reader{disk: d, copy: e.copy(key.Series()), entry: e}
+	r.end, r.recent = e.Size, d.recents.use(e.At)
+	return r
 }
 
 // useCopy finds a copy and keeps its record from being reclaimed. Finding may

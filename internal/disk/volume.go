@@ -145,6 +145,11 @@ func (v *Volume) Select(s frame.Series, frames frame.Set) ([]frame.Copy, error) 
 	if present.Empty() {
 		return nil, nil
 	}
+	if present.Len() == 1 {
+		if copies, known := v.disk.statInMemory(s.At(present[0].From)); known {
+			return copies, nil
+		}
+	}
 	copies, err := call(v, func() ([]frame.Copy, error) { return v.disk.Select(s, present) }, nil)
 	if errors.Is(err, ErrOutOfService) {
 		return nil, nil
@@ -154,7 +159,28 @@ func (v *Volume) Select(s frame.Series, frames frame.Set) ([]frame.Copy, error) 
 
 // Read opens a copy, as Disk.Read does. Opening, reading and closing all give up on a hung disk.
 func (v *Volume) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
+	if r := v.readInMemory(key, sum, 0); r != nil {
+		return r, nil
+	}
 	return v.openReader(func() (*Reader, error) { return v.disk.Read(key, sum) })
+}
+
+func (v *Volume) readRange(key frame.Key, sum frame.Sum, offset, length int64) (*Reader, error) {
+	if r := v.readInMemory(key, sum, offset); r != nil {
+		r.narrow(offset, length)
+		return r, nil
+	}
+	return v.openReader(func() (*Reader, error) { return v.disk.ReadRange(key, sum, offset, length) })
+}
+
+func (v *Volume) readInMemory(key frame.Key, sum frame.Sum, offset int64) (r *Reader) {
+	if v.Problem() != nil {
+		return nil
+	}
+	if r = v.disk.readInMemory(key, sum, offset); r != nil {
+		r.volume = v
+	}
+	return r
 }
 
 func (v *Volume) openReader(open func() (*Reader, error)) (*Reader, error) {
