@@ -3,13 +3,19 @@ package buffer
 import (
 	"bytes"
 	"context"
+	"io"
 	"sync"
 
+	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // headBlock is the unit in which a head grows, so that its memory follows what has arrived, and is used again.
 const headBlock = 32 * frame.KiB
+
+// maxHead is the largest frame that is kept in memory while the disk takes it. It is the default max_frame.
+// If the disk fails in the middle of a larger one, its sender must repeat it.
+const maxHead = 1000 * frame.MiB
 
 var headBlocks = sync.Pool{New: func() any { return new(make([]byte, 0, headBlock)) }}
 
@@ -27,8 +33,10 @@ func newHeadBudget(size int64) *headBudget {
 // A head is all that has been read of an upload. A disk can fail, hang or fill at any
 // point of a frame, and what it was given cannot be had back, so the frame is relayed from this.
 type head struct {
-	blocks []*[]byte
-	size   int64
+	// Its start lies in the memory that the disk writes from, as far as that is lent. The rest is copied to blocks.
+	borrowed []disk.Piece
+	blocks   []*[]byte
+	size     int64 // of the blocks
 
 	budget    *headBudget // nil if the upload has reserved its room
 	charged   int
@@ -37,6 +45,45 @@ type head struct {
 	// But once it is the only copy, it waits for memory, for as long as onlyCopy lasts.
 	dropped  bool
 	onlyCopy context.Context
+}
+
+// A tee reads an upload for the disk, and adds it to a head.
+type tee struct {
+	from io.Reader
+	head *head
+}
+
+func (t tee) Read(p []byte) (int, error) {
+	n, err := t.from.Read(p)
+	if n > 0 && !t.head.extend(p[:n]) {
+		if _, err := t.head.Write(p[:n]); err != nil {
+			return n, err
+		}
+	}
+	return n, err
+}
+
+// Borrow makes a tee a disk.Borrower.
+func (t tee) Borrow(p disk.Piece) {
+	if h := t.head; h.size == 0 && !h.dropped {
+		h.borrowed = append(h.borrowed, p)
+	} else {
+		p.Free()
+	}
+}
+
+// extend adds bytes that were read into borrowed memory, just after the others. It reports whether they were.
+func (h *head) extend(p []byte) bool {
+	if len(h.borrowed) == 0 || h.size > 0 {
+		return false
+	}
+	last := &h.borrowed[len(h.borrowed)-1]
+	free := last.Bytes[len(last.Bytes):cap(last.Bytes)]
+	if len(free) < len(p) || &free[0] != &p[0] {
+		return false
+	}
+	last.Bytes = last.Bytes[:len(last.Bytes)+len(p)]
+	return true
 }
 
 func (h *head) Write(p []byte) (int, error) {
@@ -84,6 +131,9 @@ func (h *head) charge() error {
 
 // moveTo empties the head into data, for which it stays charged until it is freed.
 func (h *head) moveTo(data *bytes.Buffer) {
+	for _, p := range h.borrowed {
+		data.Write(p.Bytes)
+	}
 	for _, block := range h.blocks {
 		data.Write(*block)
 	}
@@ -91,11 +141,14 @@ func (h *head) moveTo(data *bytes.Buffer) {
 }
 
 func (h *head) recycle() {
+	for _, p := range h.borrowed {
+		p.Free()
+	}
 	for _, block := range h.blocks {
 		*block = (*block)[:0]
 		headBlocks.Put(block)
 	}
-	h.blocks, h.size = nil, 0
+	h.borrowed, h.blocks, h.size = nil, nil, 0
 }
 
 func (h *head) free() {

@@ -216,15 +216,16 @@ func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum
 	return sum, err
 }
 
-// write puts a frame on the disk, and copies what it reads to head.
-func (b *buffer) write(ctx context.Context, u *upload, head io.Writer, earlier []frame.Copy) (sum frame.Sum, err error) {
+// write puts a frame on the disk, and adds what it reads to head.
+func (b *buffer) write(ctx context.Context, u *upload, head *head, earlier []frame.Copy) (sum frame.Sum, err error) {
 	defer b.turns.take(ctx, u.size)()
 	writer, err := b.storage.Create(u.key, u.size)
 	if err != nil {
 		return sum, err
 	}
 	defer writer.Abort()
-	_, err = writer.ReadFrom(io.TeeReader(u, head))
+	head.dropped = head.dropped || u.size > maxHead
+	_, err = writer.ReadFrom(tee{u, head})
 	if err := u.judge(err, writer.Sum(), earlier); err != nil {
 		return sum, err
 	}

@@ -72,7 +72,8 @@ func (b *buffer) relay(ctx context.Context, u *upload, head *head, earlier []fra
 	// The disk may be back by now. The detector may never send the frame again.
 	u.body = bytes.NewReader(r.data)
 	u.adler.Reset()
-	sum, err := b.write(ctx, u, io.Discard, earlier)
+	head.dropped = true
+	sum, err := b.write(ctx, u, head, earlier)
 	if nowhere := !read && len(earlier) == 0; err == nil || nowhere && errors.Is(err, disk.ErrFull) {
 		return sum, err // a full disk has room for the record of a refusal
 	}

@@ -10,19 +10,36 @@ import (
 // keptSeconds is how much of what it writes a store may keep, and meanSeconds is about how long a rate remembers.
 const keptSeconds, meanSeconds = 1.5, 5
 
+// However fast a node is, it keeps at most so many chunks, and so many bytes of smaller copies. It thus stays under 1 GB.
+const maxKept, maxKeptSmall = 400, 48 * chunkSize
+
 // An allowance bounds the memory of the recent copies on all of a node's disks. A buffer
 // may keep whatever fits. A store's follows its load, so it keeps nothing if nobody reads its new copies.
 type allowance struct {
 	readSoon      bool
-	written, read rate // read counts a copy once, and only if it was still recent
-	kept          atomic.Int64
+	written, read rate         // read counts a copy once, and only if it was still recent
+	kept          atomic.Int64 // chunks
+	keptSmall     atomic.Int64 // the bytes of smaller copies
+}
+
+// earned is how many bytes a store may keep. A site's workers read half of the frames, which earns the most.
+func (a *allowance) earned() int64 {
+	return int64(min(a.written.add(0), 2*a.read.add(0)) * keptSeconds)
+}
+
+// takeSmall reports whether a small copy may be kept, and counts it if so.
+func (a *allowance) takeSmall(size int64) bool {
+	if kept := a.keptSmall.Load() + size; kept > maxKeptSmall || !a.readSoon && kept > a.earned() {
+		return false
+	}
+	a.keptSmall.Add(size)
+	return true
 }
 
 // take reports whether one more chunk may be kept, and counts it if so.
 func (a *allowance) take() bool {
 	if !a.readSoon {
-		// A site's workers read half of the frames, so that earns the whole allowance.
-		limit := int(min(a.written.add(0), 2*a.read.add(0)) * keptSeconds / chunkSize)
+		limit := int(min(a.earned()/chunkSize, maxKept))
 		if int(a.kept.Load()) >= limit {
 			return false
 		}

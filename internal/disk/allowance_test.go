@@ -77,7 +77,7 @@ func TestAFastStoreKeepsMoreThanTheChunksOfItsReadersAndWriters(t *testing.T) {
 				break
 			}
 		}
-		if kept := len(r.chunks) * chunkSize; kept < 1.4e9 || kept > 1.5e9 {
+		if kept := len(r.chunks) * chunkSize; kept <= maxChunks*chunkSize || kept > 0.5e9 {
 			t.Errorf("at 1 GB a second, kept %d bytes", kept)
 		}
 		r.letGo()

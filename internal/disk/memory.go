@@ -44,6 +44,7 @@ var chunks struct {
 	sync.Mutex
 	mapped int
 	free   []window
+	shares map[*byte]int // the further owners of those in use, by their first byte
 }
 
 // growChunks brings the pool up to a total, if it is running short.
@@ -86,6 +87,20 @@ func freeChunks() int {
 	return len(chunks.free)
 }
 
+// share gives a chunk one more owner, who must give it back too. It refuses while chunks are short.
+func (w window) share() bool {
+	chunks.Lock()
+	defer chunks.Unlock()
+	if w.room() != chunkSize || len(chunks.free) < spareChunks {
+		return false
+	}
+	if chunks.shares == nil {
+		chunks.shares = map[*byte]int{}
+	}
+	chunks.shares[&w[0]]++
+	return true
+}
+
 // giveBack returns a window to its pool. It does nothing with a nil window.
 func (w window) giveBack() {
 	switch w.room() {
@@ -94,6 +109,10 @@ func (w window) giveBack() {
 	case chunkSize:
 		chunks.Lock()
 		defer chunks.Unlock()
-		chunks.free = append(chunks.free, w)
+		if chunks.shares[&w[0]] > 0 {
+			decrement(chunks.shares, &w[0])
+		} else {
+			chunks.free = append(chunks.free, w)
+		}
 	}
 }

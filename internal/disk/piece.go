@@ -1,6 +1,9 @@
 package disk
 
-import "bytes"
+import (
+	"bytes"
+	"io"
+)
 
 // A Piece is memory for part of a copy, which a Writer can take over. Bytes that
 // are read into it from the network thus go to the device without being copied.
@@ -21,6 +24,20 @@ func NewPiece(length int64) Piece {
 
 // Free gives the piece's memory back.
 func (p Piece) Free() { p.window.giveBack() }
+
+// A Borrower is a source for ReadFrom that wants to keep the bytes that it gives, without copying them.
+type Borrower interface {
+	io.Reader
+	// Borrow lends the memory that the next reads will fill. What they put there stays until the piece is freed.
+	Borrow(Piece)
+}
+
+// lend offers a new window to a source that is a Borrower.
+func (w *Writer) lend(source io.Reader) {
+	if b, ok := source.(Borrower); ok && w.filled == 0 && w.declared >= 0 && w.window.share() {
+		b.Borrow(Piece{Bytes: w.window[:0:chunkSize], window: w.window})
+	}
+}
 
 // Append adds a piece to a copy whose size was declared, and takes over its memory.
 func (w *Writer) Append(p Piece) error {

@@ -219,6 +219,16 @@ func (r *revocable) Read(p []byte) (int, error) {
 	return r.reader.Read(p)
 }
 
+func (r *revocable) Borrow(p Piece) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if b, ok := r.reader.(Borrower); ok {
+		b.Borrow(p)
+	} else {
+		p.Free()
+	}
+}
+
 func (r *revocable) revoke() {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -1,6 +1,9 @@
 package disk
 
-import "sync/atomic"
+import (
+	"bytes"
+	"sync/atomic"
+)
 
 const (
 	// recentTicks is how many reclaim periods a copy stays in memory, if it is not freed first.
@@ -21,6 +24,7 @@ const (
 // Nothing is evicted to admit a newer copy: the older ones are read first.
 type recent struct {
 	chunks []window
+	small  []byte // in their place, all of a copy that is not worth one
 	users  atomic.Int32
 	age    int
 	read   bool // guarded by the Disk's mu, as age is
@@ -42,8 +46,18 @@ func (r *recent) keep(w window, offset int64) bool {
 	return true
 }
 
+// keepSmall keeps all of a copy that is not worth a chunk, if there is memory to spare.
+func (r *recent) keepSmall(data []byte) {
+	if len(data) > 0 && r.within.takeSmall(int64(len(data))) {
+		r.small = bytes.Clone(data)
+	}
+}
+
 // from gives some bytes from an offset of a copy, or none.
 func (r *recent) from(offset, size int64) []byte {
+	if r != nil && r.small != nil {
+		return r.small[offset:size]
+	}
 	i := offset / chunkSize
 	if r == nil || i >= int64(len(r.chunks)) {
 		return nil
@@ -57,6 +71,7 @@ func (r *recent) letGo() {
 			w.giveBack()
 		}
 		r.within.kept.Add(-int64(len(r.chunks)))
+		r.within.keptSmall.Add(-int64(len(r.small)))
 	}
 }
 
@@ -65,11 +80,9 @@ type recents map[extent]*recent
 
 // add lists a copy even if none of it was kept, since a read of it shows that it should have been.
 func (all recents) add(at extent, r *recent) {
-	if at.Length >= minRecent {
-		all[at] = r
-		r.users.Add(1)
-		r.within.written.add(at.Length)
-	}
+	all[at] = r
+	r.users.Add(1)
+	r.within.written.add(at.Length)
 }
 
 // use gives nil, or a recent that the caller must let go of.

@@ -55,6 +55,7 @@ func (w *Writer) ReadFrom(r io.Reader) (int64, error) {
 		if w.window == nil {
 			w.window = w.nextWindow()
 		}
+		w.lend(r)
 		// If no size was declared, only a byte beyond the window's room shows that the copy does not end there.
 		free := w.window[w.filled : w.window.room()+1]
 		n, err := r.Read(free)
@@ -222,7 +223,9 @@ func (w *Writer) writeEnd(s *segment, at extent, trailerPayload []byte) error {
 	used := len(w.disk.secret.appendEnvelope(end[:w.filled], trailerPayload, at.start().plus(w.Size()), single))
 	clear(end[used:length])
 	_, err := s.file.WriteAt(end[:length], at.Offset+w.spilled)
-	if w.Size() >= minRecent && w.recent.keep(w.window, w.spilled) {
+	if w.Size() < minRecent && w.spilled == 0 {
+		w.recent.keepSmall(w.window[:w.filled])
+	} else if w.recent.keep(w.window, w.spilled) {
 		w.window = nil
 	}
 	return cmp.Or(w.wait(), err)

@@ -14,10 +14,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A socket is a TCP connection whose system calls Go's scheduler is not told of. They never block, but a large one
+// A quietSocket is a TCP connection whose system calls Go's scheduler is not told of. They never block, but a large one
 // lasts long enough to be taken for blocked, and the scheduler would then wake two other threads for each.
 // The race detector needs to see them, and so goes without. See journal/cost-of-a-byte.md.
-type socket struct {
+type quietSocket struct {
 	net.Conn
 	raw syscall.RawConn
 	// A read waits until wanted bytes have come. The kernel has last been told mark.
@@ -27,16 +27,16 @@ type socket struct {
 func newSocket(conn net.Conn) net.Conn {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return &socket{Conn: conn, raw: raw, wanted: 1, mark: 1}
+			return &quietSocket{Conn: conn, raw: raw, wanted: 1, mark: 1}
 		}
 	}
 	return conn
 }
 
 // NetConn is the *net.TCPConn.
-func (s *socket) NetConn() net.Conn { return s.Conn }
+func (s *quietSocket) NetConn() net.Conn { return s.Conn }
 
-func (s *socket) Read(p []byte) (n int, err error) {
+func (s *quietSocket) Read(p []byte) (n int, err error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
@@ -53,10 +53,10 @@ func (s *socket) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
-func (s *socket) wakeAt(bytes int) { s.wanted = bytes }
+func (s *quietSocket) wakeAt(bytes int) { s.wanted = bytes }
 
 // setMark does nothing if the kernel does not count the bytes that arrive, for a slow peer would then seem stalled.
-func (s *socket) setMark(fd int) {
+func (s *quietSocket) setMark(fd int) {
 	s.mark = s.wanted
 	if !countsBytes.Load() {
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err != nil || info.Bytes_received == 0 {
@@ -69,7 +69,7 @@ func (s *socket) setMark(fd int) {
 
 var countsBytes atomic.Bool
 
-func (s *socket) Write(p []byte) (written int, err error) {
+func (s *quietSocket) Write(p []byte) (written int, err error) {
 	var errno unix.Errno
 	err = s.raw.Write(func(fd uintptr) (done bool) {
 		for errno = 0; errno == 0 && written < len(p); {
@@ -95,7 +95,7 @@ func move(call, fd uintptr, p []byte) (int, unix.Errno) {
 }
 
 // explain words a failure as package net would. The error is that of the wait, and errno that of the call.
-func (s *socket) explain(op string, err error, errno unix.Errno) error {
+func (s *quietSocket) explain(op string, err error, errno unix.Errno) error {
 	switch {
 	case err != nil:
 		err = errors.Unwrap(err)
