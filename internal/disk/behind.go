@@ -9,12 +9,18 @@ import (
 // on moving between copies, and a slow one still finishes a write often enough not to be taken for hung.
 const runParts, runTime = 10, 100 * time.Millisecond
 
+// A quick disk is given gatherParts at a time, or what it writes in gatherTime, since each write costs the processor
+// several wake-ups. See journal/cost-of-a-byte.md.
+const gatherParts, gatherTime = 4, 10 * time.Millisecond
+
 // A writeBehind writes the parts of one copy in the background. Those that arrive during
 // one write make the next, so the busier a disk is, the larger its operations. Nothing waits for a timer.
 type writeBehind struct {
-	queue  chan part
-	broken atomic.Bool
-	result chan error
+	disk     *Disk
+	gathered []part
+	queue    chan part
+	broken   atomic.Bool
+	result   chan error
 }
 
 // A part is bytes to write, and the window to give back afterwards, if any.
@@ -24,7 +30,7 @@ type part struct {
 }
 
 func (d *Disk) writeBehind(f file, offset int64) *writeBehind {
-	b := &writeBehind{queue: make(chan part, runParts-1), result: make(chan error, 1)}
+	b := &writeBehind{disk: d, queue: make(chan part, runParts-1), result: make(chan error, 1)}
 	go func() {
 		var err error
 		for first := range b.queue {
@@ -50,6 +56,22 @@ func (d *Disk) writeBehind(f file, offset int64) *writeBehind {
 	return b
 }
 
+// add has a chunk written, with some of those that follow it or at finish.
+func (b *writeBehind) add(p part) {
+	b.gathered = append(b.gathered, p)
+	if n := len(b.gathered); n == gatherParts || b.disk.pace.timeFor(int64((n+1)*chunkSize)) > gatherTime {
+		b.flush()
+	}
+}
+
+func (b *writeBehind) flush() {
+	for _, p := range b.gathered {
+		b.disk.backlog.give(int64(len(p.bytes)))
+		b.queue <- p
+	}
+	b.gathered = b.gathered[:0]
+}
+
 func bytesOf(run []part) (all [][]byte) {
 	for _, p := range run {
 		all = append(all, p.bytes)
@@ -61,10 +83,13 @@ func bytesOf(run []part) (all [][]byte) {
 func (b *writeBehind) failed() bool { return b != nil && b.broken.Load() }
 
 // hasRoom reports whether another part would be queued at once.
-func (b *writeBehind) hasRoom() bool { return b != nil && len(b.queue) < cap(b.queue) && !b.failed() }
+func (b *writeBehind) hasRoom() bool {
+	return b != nil && len(b.gathered)+len(b.queue) < cap(b.queue) && !b.failed()
+}
 
 // finish waits for the last part, and returns the first error.
 func (b *writeBehind) finish() error {
+	b.flush()
 	close(b.queue)
 	return <-b.result
 }

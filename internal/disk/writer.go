@@ -107,8 +107,7 @@ func (w *Writer) spill() (err error) {
 	if w.recent.keep(full, offset) {
 		full = nil
 	}
-	w.disk.backlog.give(int64(len(data)))
-	w.behind.queue <- part{data, full}
+	w.behind.add(part{data, full})
 	return nil
 }
 
