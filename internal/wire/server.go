@@ -168,10 +168,11 @@ func Listen(ctx context.Context, addr string) (net.Listener, error) {
 	config.SetMultipathTCP(false)
 	if host == "localhost" || net.ParseIP(host) != nil {
 		if l, err := config.Listen(ctx, "tcp", addr); !errors.Is(err, syscall.EADDRNOTAVAIL) {
-			return l, err
+			return suitingListener{l}, err
 		}
 	}
-	return config.Listen(ctx, "tcp", ":"+port)
+	l, err := config.Listen(ctx, "tcp", ":"+port)
+	return suitingListener{l}, err
 }
 
 // protocols leaves out HTTP/2. Uploads on one such connection share a window: those that

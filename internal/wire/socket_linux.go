@@ -7,10 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// preferBBR asks for the congestion control that does not take random loss for
-// a full link. Sockets accepted by a listener inherit its choice.
-func preferBBR(fd uintptr) {
-	_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // else the kernel's default will do
+// preferCongestion asks for a congestion control. If that is refused, the socket keeps the one that it has.
+func preferCongestion(fd uintptr, name string) {
+	_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 }
 
 // bytesMoved is how many bytes a connection has had acknowledged or has

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-func preferBBR(uintptr) {}
+func preferCongestion(uintptr, string) {}
 
 func acknowledgements(net.Conn) (time.Duration, uint64) { return 0, 0 }
 
