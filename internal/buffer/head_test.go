@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"io"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -73,5 +76,25 @@ func TestAnUploadOfUnknownLengthCanBeRelayedWhileOthersHoldAllMemory(t *testing.
 	}
 	if onItsWayToDisk.dropped {
 		t.Skip("expected to fail: only the disk has its start, so it gets 500 if that fills")
+	}
+}
+
+func TestAHeadOutlastsTheWriterWhoseMemoryItBorrows(t *testing.T) {
+	d := assert.Must(disk.Open(t.TempDir(), disk.Options{}))
+	defer d.Close()
+	var heads [2]head
+	var sent [2][]byte
+	for i := range heads {
+		sent[i] = bytes.Repeat([]byte{byte(i), 7, 9}, frame.MiB)
+		w := assert.Must(d.Create(frame.Key{Run: 1, Stream: "s"}, 4*frame.MiB))
+		assert.Must(w.ReadFrom(tee{iotest.HalfReader(bytes.NewReader(sent[i])), &heads[i]}))
+		w.Abort()
+	}
+	for i := range heads {
+		copied := heads[i].size
+		var got bytes.Buffer
+		if heads[i].moveTo(&got); copied > 0 || !bytes.Equal(got.Bytes(), sent[i]) {
+			t.Errorf("head %d copied %d bytes, and has %d that may be wrong", i, copied, got.Len())
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/lab/memfs"
 )
@@ -132,4 +133,20 @@ func TestABlockIsReadOnceForAllOfItsSmallRanges(t *testing.T) {
 	if !bytes.Equal(got.Bytes(), content(c)) || *reads != blocks+1 {
 		t.Errorf("%d blocks and the trailer took %d reads, and gave %d bytes", blocks, *reads, got.Len())
 	}
+}
+
+func TestABufferSendsASmallNewCopyFromMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := memfs.New()
+		d, c := openMem(t, fs, eager, Options{ReadSoon: true}), newCopy(raw.At(0), 0, 1000, frame.Primary)
+		play(t, d, newModel(), put(c))
+		assert.Must(d.find(c.Key, c.Sum)) // its page is now in memory
+		reads := countReads(fs)
+		if got, err := read(d, c); err != nil || !bytes.Equal(got, content(c)) || *reads > 0 {
+			t.Errorf("%d reads of the device gave %d bytes: %v", *reads, len(got), err)
+		}
+		if d.recents.expire(recentTicks); d.allowance.keptSmall.Load() != 0 {
+			t.Error("its memory is still counted")
+		}
+	})
 }

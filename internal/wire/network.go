@@ -25,21 +25,24 @@ func (TCP) DialContext(ctx context.Context, network, addr string) (net.Conn, err
 // Listen opens the port of a node's address.
 func (TCP) Listen(ctx context.Context, addr string) (net.Listener, error) { return Listen(ctx, addr) }
 
-// controlSocket has a connection begin with CUBIC. BBR spends a timer on each packet, even after it has been replaced.
+// controlSocket has a connection begin with CUBIC. It costs less than BBR, which paces each packet.
 func controlSocket(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(fd uintptr) { preferCongestion(fd, "cubic") })
 }
 
-// suitDistance gives a connection that may cross a long link BBR, which does not take random loss for a full one.
 func suitDistance(conn net.Conn, err error) (net.Conn, error) {
-	const near = 500 * time.Microsecond
-	if trip := kernelRoundTrip(conn); err != nil || 0 < trip && trip < near {
-		return conn, err
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		suitRoundTrip(tcp, kernelRoundTrip(tcp))
 	}
-	if raw, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
+	return conn, err
+}
+
+// suitRoundTrip gives a connection that may cross a long link BBR, which does not take random loss for a full one.
+func suitRoundTrip(conn *net.TCPConn, trip time.Duration) {
+	const near = 500 * time.Microsecond
+	if raw, err := conn.SyscallConn(); err == nil && (trip == 0 || trip > near) {
 		_ = raw.Control(func(fd uintptr) { preferCongestion(fd, "bbr") })
 	}
-	return conn, nil
 }
 
 type suitingListener struct{ net.Listener }

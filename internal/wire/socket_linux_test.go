@@ -2,6 +2,7 @@ package wire
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
 	"os"
 	"strings"
@@ -24,11 +25,13 @@ func socketPair(t *testing.T) (dialled, accepted *net.TCPConn) {
 	return dialled, accepted
 }
 
-func TestBothEndsUseBBR(t *testing.T) {
+func TestBothEndsUseBBRUnlessTheyAreKnownToBeNear(t *testing.T) {
 	if allowed, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_allowed_congestion_control"); !strings.Contains(string(allowed), "bbr") {
 		t.Skip("this kernel does not offer BBR")
 	}
 	dialled, accepted := socketPair(t)
+	suitRoundTrip(dialled, time.Millisecond)
+	suitRoundTrip(accepted, 0)
 	for _, conn := range []*net.TCPConn{dialled, accepted} {
 		assert.Must(0, assert.Must(conn.SyscallConn()).Control(func(fd uintptr) {
 			if name := assert.Must(unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)); name != "bbr" {
@@ -60,5 +63,28 @@ func TestTheKernelIsAskedThroughEveryLayer(t *testing.T) {
 	assert.Must(dialled.Read([]byte{0}))
 	if bytesMoved(tls.Client(&batch.Conn{Conn: dialled}, nil)) == 0 {
 		t.Error("no progress shows")
+	}
+}
+
+// A reader that waited for a whole batch must still hear of the few bytes that end a body, or follow it.
+func TestTheEndOfALargeBodyWakesItsReader(t *testing.T) {
+	listener := batch.Listener{Listener: assert.Must(Listen(t.Context(), "127.0.0.1:0"))}
+	defer listener.Close()
+	dialled := assert.Must(TCP{}.DialContext(t.Context(), "tcp", listener.Addr().String()))
+	defer dialled.Close()
+	conn := assert.Must(listener.Accept()).(*batch.Conn)
+	defer conn.Close()
+	go func() {
+		for _, size := range []int{300_000, 600_000, 99_999, 1, 5} {
+			time.Sleep(20 * time.Millisecond)
+			_, _ = dialled.Write(make([]byte, size))
+		}
+	}()
+	assert.Must(0, conn.SetReadDeadline(time.Now().Add(time.Minute)))
+	assert.Must(io.ReadFull(conn.Reader(conn, 1e6), make([]byte, 1e6)))
+	assert.Must(io.ReadFull(conn, make([]byte, 5)))
+	assert.Must(0, conn.SetReadDeadline(time.Now()))
+	if _, err := conn.Read([]byte{0}); !os.IsTimeout(err) {
+		t.Errorf("a read after its deadline gave %v", err)
 	}
 }
