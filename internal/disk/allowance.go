@@ -10,7 +10,7 @@ import (
 // keptSeconds is how much of what it writes a store may keep, and meanSeconds is about how long a rate remembers.
 const keptSeconds, meanSeconds = 1.5, 5
 
-// However fast a node is, it keeps at most so many chunks, and so many bytes of smaller copies. It thus stays under 1 GB.
+// A node keeps at most so many chunks, and so many bytes of smaller copies. It thus stays under 1 GB at any rate.
 const maxKept, maxKeptSmall = 400, 48 * chunkSize
 
 // An allowance bounds the memory of the recent copies on all of a node's disks. A buffer

@@ -59,7 +59,8 @@ func (s *quietSocket) wakeAt(bytes int) { s.wanted = bytes }
 func (s *quietSocket) setMark(fd int) {
 	s.mark = s.wanted
 	if !countsBytes.Load() {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err != nil || info.Bytes_received == 0 {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil || info.Bytes_received == 0 {
 			return
 		}
 		countsBytes.Store(true)
