@@ -23,4 +23,5 @@ The figures are the median CPU s/GB of all roles, and the range. **The host's ot
 ## Memory
 
 A buffer kept all of each upload in memory, to relay it if the disk failed meanwhile. It no longer does for a frame above 1,000 MiB, which the default `max_frame` does not admit: its sender then gets 500, and repeats it.
+With one frame of 4 GB, `butterfly-lab bench` then found peaks of 409 MB in the buffer and 315 MB in a store.
 A store kept 1.5 s of what it wrote for its workers, which is 3 GB at 2 GB/s. It now keeps at most 400 MiB, and reads the rest from its disks.
