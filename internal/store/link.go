@@ -109,6 +109,17 @@ func (r *receiver) change(apply func()) {
 
 // step asks for what the queue allows. The caller holds mu.
 func (r *receiver) step() {
+	r.stepNearby()
+	for _, p := range r.queue.Next(time.Now()) {
+		in := p.Transfer.Owner
+		r.connection(p.On).ask(protocol.Piece{
+			Key: in.key, Sum: in.source.Sum, Offset: p.Offset, Length: p.Length, Rank: in.rank,
+		})
+	}
+}
+
+// stepNearby is the cheap part of a step, for which a worker may be waiting.
+func (r *receiver) stepNearby() {
 	r.promote(time.Now())
 	if r.queue.Disks = r.queue.Disks[:0]; r.backlogs != nil {
 		r.backlogs(func(dir string, bytes int64, rate float64) {
@@ -121,12 +132,6 @@ func (r *receiver) step() {
 		r.shares.moved(time.Now(), in.rank.Class(), in.size, in.size)
 		in.over = true
 		clock.Wake(in.changed)
-	}
-	for _, p := range r.queue.Next(time.Now()) {
-		in := p.Transfer.Owner
-		r.connection(p.On).ask(protocol.Piece{
-			Key: in.key, Sum: in.source.Sum, Offset: p.Offset, Length: p.Length, Rank: in.rank,
-		})
 	}
 }
 
@@ -150,6 +155,7 @@ func (r *receiver) beginNearby(rank link.Rank, key frame.Key, size int64) *incom
 	r.change(func() {
 		in.nearby = r.queue.AddNearby(in, rank, key, size)
 		r.enlist(in)
+		r.stepNearby()
 	})
 	clock.Wake(r.wake)
 	return in

@@ -35,19 +35,23 @@ const (
 const (
 	maxTransfers = 8
 	turnLasts    = 500 * time.Millisecond
+	// A small output spends its time waiting for a sync, which many can share. So those have turns of their own.
+	smallOutput, maxSmallOutputs = 64 * frame.KiB, 128
 )
 
-// turn waits until a transfer may begin. The caller calls end when it is over.
-func (w *worker) turn(ctx context.Context) (end func()) {
+type turns chan struct{}
+
+// take waits until a transfer may begin. The caller calls end when it is over.
+func (t turns) take(ctx context.Context) (end func()) {
 	select {
-	case w.transfers <- struct{}{}:
+	case t <- struct{}{}:
 	case <-ctx.Done():
 		return func() {}
 	}
-	overdue := time.AfterFunc(turnLasts, func() { <-w.transfers })
+	overdue := time.AfterFunc(turnLasts, func() { <-t })
 	return func() {
 		if overdue.Stop() {
-			<-w.transfers
+			<-t
 		}
 	}
 }
@@ -193,7 +197,11 @@ func (w *worker) store(ctx context.Context, use *permitUse, described frame.Copy
 			stores = append(stores, n)
 		}
 	}
-	defer w.turn(ctx)()
+	turns := w.transfers
+	if described.Size <= smallOutput {
+		turns = w.smallOutputs
+	}
+	defer turns.take(ctx)()
 	patience := max(putPatience, 3*time.Duration(w.putTook.Load())) + time.Duration(float64(described.Size)/putRate*float64(time.Second))
 	return protocol.Hedge(ctx, stores, patience, func(ctx context.Context, to *cluster.Node) (string, error) {
 		began := time.Now()

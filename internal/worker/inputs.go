@@ -242,7 +242,7 @@ type sink func(size int64, body io.Reader) (frame.Sum, error)
 // fetch gives an input to a sink, from one store after another until the bytes are the right ones.
 func (w *worker) fetch(ctx context.Context, l *lease, in protocol.Input, keep sink) error {
 	return w.withPermit(ctx, l, func(use *permitUse) error {
-		defer w.turn(ctx)()
+		defer w.transfers.take(ctx)()
 		err := fmt.Errorf("no store of this site has %s", in.Key)
 		for _, from := range w.stores(in.Holders) {
 			failure := w.fetchFrom(ctx, from, use, in, keep)

@@ -76,7 +76,7 @@ func (w *worker) dispatch(ctx context.Context, all convoys) {
 }
 
 func (w *worker) fetchTogether(ctx context.Context, c *convoy) {
-	defer w.turn(ctx)()
+	defer w.transfers.take(ctx)()
 	left := c.arrivals
 	for _, from := range w.stores([]string{c.store}) {
 		err := protocol.GetSmallInputs(ctx, w.node.Client, from, c.wanted, func(data []byte) {

@@ -28,18 +28,19 @@ import (
 )
 
 type worker struct {
-	node      *node.Node
-	secret    [16]byte
-	programs  *programs
-	files     files
-	metrics   *metrics
-	slots     chan struct{} // holds a token for each slot of each attempt under way
-	filling   chan struct{} // held by the attempt that is taking slots, so that no two wait with a part each
-	transfers chan struct{} // see turn
-	putTook   atomic.Int64  // see putPatience
-	news      chan struct{} // an attempt has ended, or needs a permit
-	attempts  sync.WaitGroup
-	keeper    atomic.Pointer[contact] // nil while none answers
+	node         *node.Node
+	secret       [16]byte
+	programs     *programs
+	files        files
+	metrics      *metrics
+	slots        chan struct{} // holds a token for each slot of each attempt under way
+	filling      chan struct{} // held by the attempt that is taking slots, so that no two wait with a part each
+	transfers    turns
+	smallOutputs turns
+	putTook      atomic.Int64  // see putPatience
+	news         chan struct{} // an attempt has ended, or needs a permit
+	attempts     sync.WaitGroup
+	keeper       atomic.Pointer[contact] // nil while none answers
 
 	mu     sync.Mutex
 	seq    uint64
@@ -57,14 +58,15 @@ type lease struct {
 
 func newWorker(n *node.Node) *worker {
 	w := &worker{
-		node:      n,
-		programs:  newPrograms(n),
-		slots:     make(chan struct{}, max(n.Self.Slots, 1)),
-		transfers: make(chan struct{}, maxTransfers),
-		filling:   make(chan struct{}, 1),
-		news:      make(chan struct{}, 1),
-		files:     files{copies: map[fileID]*file{}},
-		leases:    map[string]*lease{},
+		node:         n,
+		programs:     newPrograms(n),
+		slots:        make(chan struct{}, max(n.Self.Slots, 1)),
+		transfers:    make(turns, maxTransfers),
+		smallOutputs: make(turns, maxSmallOutputs),
+		filling:      make(chan struct{}, 1),
+		news:         make(chan struct{}, 1),
+		files:        files{copies: map[fileID]*file{}},
+		leases:       map[string]*lease{},
 	}
 	rand.Read(w.secret[:])
 	w.metrics = newMetrics(n.Metrics, w.slots)
