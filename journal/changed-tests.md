@@ -551,3 +551,30 @@ These were read, and not played again, unless a row says so.
 **`awaitRelease`** returned too soon if the keeper had heard a store, and not yet the buffer. Corbel then got the frame from the buffer, and listed it, rightly. The helper now first waits until the buffer has been heard. No demand changed.
 
 **Bug 972.** Its expected failure asked `last:` to fall back, which would break a documented refusal. `TestEachRunTakesTheNewestWholeCalibration` has the same dead buffer with `newest:`, and also checks the file and the note.
+
+## A second reading of the last wrong answers' tests, and of the work on cost
+
+Each was read beside what it replaced, by someone who wrote none of them. No bug was planted.
+
+| Change | As strict? |
+|---|---|
+| The expected failures of bugs 114, 952, 1030, 1080, 1086, 1363, 1380 and 1384 are ordinary tests | Stricter. That of an old site now asks real processes for the frame |
+| Bug 803's mock keeper says `doubt` | Only together with the new test in `lineage`, which shows that a real keeper says it |
+| Bug 214's test is reversed | Rightly. The two builds differed only in their names, and the documents promise the one that most workers offer. It is no mend: a stale build on most workers still wins |
+| Bug 703's table has three verdicts | Stricter. Each store that was refused still is, and two that were let in now wait. A misplaced store that already holds frames runs until it is found out, as before |
+| Bug 821's test moved to `clustermap` and `lab/e2e` | Yes. The old one also accepted a buffer that refuses the frame |
+| In bug 822's test, the store reports its unfinished copy | Yes for the catalog. The test sets that report by hand |
+| Bug 835's late request uses a connection that was opened before the commands | Stricter in its five commands. **Given up:** a request that a proxy sends late on a new connection, which no keeper can tell from a new command |
+| Bug 972's test uses `newest:` | Yes for that form. `last:` still refuses beside a dead buffer |
+| Bug 1400's test no longer reads the alert's file | Yes, with `alerts_test.yml`. It also demands the alarm when no site takes frames |
+| The simulation's excuses for bugs 301, 304 and 1200 went | Stricter on refusals. But the mend is a longer wait, and the simulated detector waits without limit until the calm. Only `patience_test.go` holds the wait to 30 s |
+| In `TestAFrameWaitsLongerOnlyWhileTheBufferKeepsUp`, the frame that is refused has others behind it, and is no longer larger | It follows the new rule. A buffer that falls behind must still refuse after 4 s |
+| `TestBusyMachinesAreNotTakenForAFullLink` uses the whole model | The limits and the lateness are the same. The model gives the kernel's round trip exactly; a test in `wire` has a real one |
+| Bug 808's two tests became `TestConnectionsThatTurnSlowStillFillTheLink` | It demands the effect, 0.8 of the link. **Given up:** that a quick connection is ever forgotten |
+| "A blocked signal" also waits for the signal | Rightly. One that is blocked and never looked at cannot shorten an output |
+| The workers' test runner repeats a task that met a stand-in or was disturbed | Yes. The worker does the same, as often |
+| `awaitRelease`, `TestReplacingAStore`, `TestANewBufferTakesNoRevokedToken`, and the two tests that now accept a doubt | Stricter. Each first demands the new refusal, and then all that it did before |
+| The tests of stalled clients and unknown versions use the channel | Yes, with as many cases |
+| The writer's test allows 60 writes in 3 s, for 40 | **No**, by design: it is two for each round trip. It has no fault |
+| A fast store keeps 0.5 GB at most, for 1.5 | It follows the new bound. It has no fault |
+| The testbed's `true-rate` scenarios have other hosts and an `mtu`, and the wide one went | The load, faults, seeds and expectations are the same. Their results cannot be compared with earlier ones |
