@@ -36,3 +36,6 @@ If a calibration is made of prompt outputs, and one that was taken turns out inc
 Judging such a calibration looks up all the earlier ones, and every prompt result if prompt tasks gather inputs. That was not measured on a long run.
 
 **Tests.** lab/e2e/calibration_test.go and internal/task/rolling_test.go. The simulation has no such file yet.
+
+**Found by another tester.** A calibration whose inputs were all lost passed for whole (bug 1583). One that lacks only some still counts, or a single dead stream would freeze the calibration for good.
+And outputs were decided one to a write, so frames after a gap of 500 spans had no result after 47 s (bug 1584). One write now decides up to 256.

@@ -26,13 +26,13 @@ func (v Validity) taken() frame.Set {
 	return taken
 }
 
-// With decides the tasks from one up to another, unless the first has been decided.
-func (v Validity) With(tasks frame.Range, take bool) Validity {
+// With decides the tasks from one up to another, and takes some, unless the first has been decided.
+func (v Validity) With(tasks frame.Range, take frame.Set) Validity {
 	if v.Decided != tasks.From {
 		return v
 	}
-	if v.Decided = tasks.To; take {
-		v.Taken = v.taken().Union(frame.Set{tasks}).String()
+	if v.Decided = tasks.To; !take.Empty() {
+		v.Taken = v.taken().Union(take).String()
 	}
 	return v
 }

@@ -12,8 +12,9 @@ import (
 
 func TestADecisionIsNeverChanged(t *testing.T) {
 	one := func(n uint32) frame.Range { return frame.Range{From: n, To: n + 1} }
-	v := Validity{}.With(one(0), true).With(frame.Range{From: 1, To: 3}, false).With(one(3), true)
-	if late := v.With(one(1), true).With(one(0), false).With(one(9), true); late != v || v.Taken != "0,3" {
+	v := Validity{}.With(frame.Range{To: 3}, frame.SetOf(0)).With(one(3), frame.SetOf(3))
+	late := v.With(one(1), frame.SetOf(1)).With(one(0), nil).With(one(9), frame.SetOf(9))
+	if late != v || v.Taken != "0,3" {
 		t.Errorf("%+v became %+v", v, late)
 	}
 }

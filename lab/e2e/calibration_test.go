@@ -134,6 +134,20 @@ func TestACalibrationServesTheLaterFramesOfItsRun(t *testing.T) {
 	}
 }
 
+// Bugs 1583 and 1584.
+func TestCalibrationsOfLostFramesAreQuicklyPassedOver(t *testing.T) {
+	s := newCalibrated(t, cluster.Pass{Span: new(uint32(2))}, 5*time.Minute)
+	s.expect(0, "run start 1")
+	for _, stream := range []string{"s000", "s001"} {
+		s.send(1, stream, 0, 2)
+		s.send(1, stream, 100, 1)
+	}
+	s.eventually(0, "run end 1 --frames 104 --force")
+	s.eventually(0, "get 1 s000 100 --pass prompt", "1/0:4")
+	s.takeAndEnd(2, 1)
+	s.expectCalibrations(2, "1/100:2")
+}
+
 // followCures runs the commands that `wait` prints, until the prompt pass is whole.
 func (s *shift) followCures(run int) {
 	s.t.Helper()

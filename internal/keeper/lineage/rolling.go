@@ -70,7 +70,7 @@ func (q *Inquiry) newestFiles(ctx context.Context, plan task.Plan, n uint32) (ma
 }
 
 // Calibration is the output that a task offers as a file: its own, or its replacement. It has none if it has no result,
-// has failed, awaits a redo, or rests on two contents under one name.
+// has failed, had no input at all, awaits a redo, or rests on two contents under one name.
 func (q *Inquiry) Calibration(ctx context.Context, key frame.Key) (output frame.Key, ok bool, _ error) {
 	r, found, err := q.lookUp(ctx, key)
 	if err != nil || !found {
@@ -80,8 +80,18 @@ func (q *Inquiry) Calibration(ctx context.Context, key frame.Key) (output frame.
 	if output = key; result.ReplacedIn != "" {
 		output.Pass = result.ReplacedIn
 	}
-	_, failed := q.db.Done(output.Series())
-	return output, err == nil && result.Redo == "" && !result.Conflict && !failed.Has(key.N), err
+	if err != nil || result.Redo != "" || result.Conflict {
+		return output, false, err
+	}
+	if r, found, err = q.lookUp(ctx, output); err != nil || !found || r.Failed {
+		return output, false, err
+	}
+	for in := range q.planNow(output.Pass).Inputs(r.Key, r.Scope) {
+		if !in.Missing {
+			return output, true, nil
+		}
+	}
+	return output, false, nil
 }
 
 // Stands reports whether a file is known to be sound, and is in no doubt.

@@ -28,7 +28,7 @@ func (b *Board) postRolling(p results.Pass) {
 	}
 }
 
-// decideNext has a rolling file's next output judged, once losing a site would not lose it. If frames have waited long
+// decideNext has a rolling file's next outputs judged, once both sites have them. If frames have waited long
 // enough, it does with one site's copy, or passes over what is not there. The caller holds the view's lock.
 func (b *Board) decideNext(prompt task.Plan, r task.Rolling) {
 	last, _ := r.Source.Task(max(b.reached(prompt).End(), 1) - 1)
@@ -41,13 +41,14 @@ func (b *Board) decideNext(prompt task.Plan, r task.Rolling) {
 		overdue = awaited
 	}
 	done, failed := b.db.Done(r.Outputs)
-	summary, next := b.watch.View.Summary(r.Outputs), r.Decided
+	summary := b.watch.View.Summary(r.Outputs)
 	here := summary.Here.Intersect(done)
-	switch safe := summary.There.Has(next) || !b.otherSiteAnswers(); {
-	case failed.Has(next), here.Has(next) && (safe || overdue.Has(next)):
-		b.decide(r.Outputs, frame.Range{From: next, To: next + 1}, true)
-	case overdue.Has(next):
-		b.decide(r.Outputs, overdue.Minus(here)[0], false)
+	ready := here
+	if b.otherSiteAnswers() {
+		ready = here.Intersect(summary.There.Union(overdue))
+	}
+	if decidable := ready.Union(failed).Union(overdue).Intersect(awaited); decidable.Has(r.Decided) {
+		b.decide(r.Outputs, decidable[0], ready.Minus(failed))
 	}
 }
 
@@ -57,21 +58,27 @@ func (b *Board) otherSiteAnswers() bool {
 	})
 }
 
-// decide has the ledger pass over some outputs, or take one if it is whole. Every keeper tries, and the first wins.
-// The caller holds the view's lock.
-func (b *Board) decide(outputs frame.Series, tasks frame.Range, take bool) {
+// decide has the ledger take those of some outputs that are ready and whole, and pass over the rest. Every keeper
+// tries, and the first wins. The caller holds the view's lock.
+func (b *Board) decide(outputs frame.Series, tasks frame.Range, ready frame.Set) {
+	const atOnce = 256
+	tasks.To = min(tasks.To, tasks.From+atOnce)
 	b.deciding[outputs] = true
 	b.watch.Background.Go(func() {
 		ctx, cancel := context.WithTimeout(b.watch.Life, timing.LedgerSession)
 		defer cancel()
-		var err error
-		if take {
-			var offered frame.Key
-			offered, take, err = b.lineage.Inquire(outputs.Run).Calibration(ctx, outputs.At(tasks.From))
-			take = take && offered.Pass == outputs.Pass
-		}
-		if err != nil {
-			b.Log.Warn("cannot tell whether a calibration is whole", "outputs", outputs.String(), "error", err)
+		var take frame.Set
+		q := b.lineage.Inquire(outputs.Run)
+		for n := range ready.Intersect(frame.Set{tasks}).All() {
+			offered, whole, err := q.Calibration(ctx, outputs.At(n))
+			if err != nil {
+				b.Log.Warn("cannot tell whether a calibration is whole", "outputs", outputs.String(), "error", err)
+				tasks.To = n + 1
+				break
+			}
+			if whole && offered.Pass == outputs.Pass {
+				take = take.With(n)
+			}
 		}
 		ctx, cancel = context.WithTimeout(b.watch.Life, timing.LedgerSession)
 		defer cancel()
