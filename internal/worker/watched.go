@@ -3,6 +3,7 @@ package worker
 import (
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/family"
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
@@ -31,15 +32,15 @@ var errDisturbed = &handBack{text: "it may not have worked as it would have unwa
 func (p *process) note(e watch.Event) {
 	switch p.family.Note(e); e.Kind {
 	case watch.Inspects:
-		if p.space.work.NoteLook(e.Path) {
-			p.halt(e.Thread)
+		if p.space.work.MayBeAStandIn(e.Path) {
+			p.lookUp(e, p.space.work.NoteLook)
 		}
 	case watch.Lists:
-		p.space.work.NoteListing(e.Path)
+		p.lookUp(e, func(path string) bool { p.space.work.NoteListing(path); return false })
 	case watch.Writes:
-		p.space.work.NoteWrite(e.Path)
+		p.lookUp(e, func(path string) bool { p.space.work.NoteWrite(path); return false })
 	case watch.WritesShort:
-		if !family.Handles(e.Thread, e.Signal) && e.Signal == syscall.SIGCHLD { // unwatched, it would not have woken
+		if e.Signal == syscall.SIGCHLD && !family.Handles(e.Thread, e.Signal) { // unwatched, it would not have woken
 			p.abandon(e.Thread, 1)
 		}
 	case watch.Starts:
@@ -48,6 +49,22 @@ func (p *process) note(e watch.Event) {
 		}
 	case watch.Unobservable:
 		p.abandon(e.Thread, maxDisturbed)
+	}
+}
+
+// lookUp follows an event's path, and halts the program if it is told to. The path may be on a FUSE filesystem whose
+// server is one of the program's own processes, and that may be waiting for the worker.
+func (p *process) lookUp(e watch.Event, mustHalt func(path string) bool) {
+	const deadlockedAfter = 10 * time.Second
+	answer := make(chan bool, 1)
+	go func() { answer <- mustHalt(e.Path) }()
+	select {
+	case halt := <-answer:
+		if halt {
+			p.halt(e.Thread)
+		}
+	case <-time.After(deadlockedAfter):
+		p.abandon(e.Thread, 1)
 	}
 }
 

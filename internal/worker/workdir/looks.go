@@ -3,8 +3,10 @@ package workdir
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,6 +35,16 @@ func (d *Dir) NoteLook(path string) (standIn bool) {
 		d.looked.Store(inode, nil)
 	}
 	return standIn
+}
+
+// MayBeAStandIn goes by a path's last name alone. If it is false, NoteLook need not be told.
+func (d *Dir) MayBeAStandIn(path string) bool { return d.source.names.of(path).Load() }
+
+// standInNames has a mark for the name of each stand-in that was ever made. Many names share a mark.
+type standInNames [1 << 13]atomic.Bool
+
+func (all *standInNames) of(path string) *atomic.Bool {
+	return &all[maphash.String(seed, filepath.Base(path))%uint64(len(all))]
 }
 
 func standInAt(path string) (inode uint64, is bool) {

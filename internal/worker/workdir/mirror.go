@@ -300,6 +300,7 @@ func (d *Dir) link(e *entry) error {
 	modified := int64(untouched)
 	if e.isImprovable() {
 		modified = improvable
+		d.source.names.of(place).Store(true)
 	}
 	err := markUntouched(place, modified)
 	e.made, e.standIn = stampOf(unix.Lstat, place), e.feigned && d.small.leaves(e.source)

@@ -44,6 +44,7 @@ type Source struct {
 	surveyed, enlarged atomic.Pointer[survey]
 	used               sync.Map // has as keys the large entries that a task has used
 	last               lastVersion
+	names              standInNames
 	swept              atomic.Bool // see checkNotSwept
 
 	mu        sync.Mutex

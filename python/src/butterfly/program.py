@@ -106,7 +106,7 @@ def _output(process: Process, task: Task) -> bytes:
     if os.getpid() != pid:
         _end_fork("a fork of a program's function must exit, and this one returned\n")
     try:
-        return memoryview(output).tobytes()
+        return output if type(output) is bytes else memoryview(output).tobytes()
     except TypeError:
         raise TypeError(f"a program's function must return bytes, not {type(output).__name__}") from None
 
