@@ -42,7 +42,7 @@ The table of obstacles above is gone with the looks, and so are the pidfds. A pr
 **A first version gave wrong answers (bug 1520).** It used seccomp's listener in place of `ptrace`. A call that waits for a listener fails with EINTR if a handler without `SA_RESTART` runs meanwhile. We knew, and took it for too rare to matter.
 Within minutes a tester had dash miss 18 of 600 files, and Python with a timer 39 of 20,000, all `ok`. A tracer's stop cannot be interrupted. `TestAProgramWorksAsIfItWereNotWatched` has both cases.
 
-Tracing has one such effect of its own: an ignored SIGCHLD wakes its process, and can cut a long `write` short. The worker sees that in the registers, and repeats the task. After three in a row, the build is no longer watched.
+Tracing has one such effect of its own: an ignored SIGCHLD wakes its process, and can cut a long `write` short. A tester found five more such calls (bug 1580). The worker sees it in the registers. It lets `epoll_wait` start again, and otherwise repeats the task. After three in a row, the build is no longer watched.
 
 `TestAPythonProgramThatCatchesKeyboardInterruptIsHeld` was expected to fail, and passes. `TestAShellThatHidesAChildsDeathIsHeld` has three more cases, with no `sleep`.
 The case "a blocked signal" of `TestWhichProgramsMayHideAStop` now also asks for the signal: a program that only blocks it cannot be cut short by it.

@@ -21,5 +21,5 @@ They include what four workers cost while idle.
 
 A resident or shared program reads a pipe or a socket, so it would have had to change. With `vmsplice`, its own `read` makes the only copy. Shared memory also gets no huge pages on most machines.
 
-Lent pages are the danger: a relay can pass them on without copying them. So memory is used again only when the program has answered and its pipe is empty, or all its processes are gone. Otherwise it is unmapped, which leaves the pages as they are.
+Lent pages are the danger: a relay can pass them on without copying them. So memory is used again only when the program has answered, its pipe is empty, and the watch has seen no `splice` or the like. At first it was enough that its processes were gone, and a tester's slow service then read the next frame (bug 1582). Otherwise it is unmapped, which leaves the pages as they are.
 Each program has its own memory. `program.Serve` cannot use a frame's memory again, since a function may keep it.

@@ -47,17 +47,11 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 	}
 	t.process = proc
 	delivery := handover.Send(proc.stdin, nil, t.Data, t.memory)
-	defer func() {
-		if proc.stop(); proc.gone && err == nil {
-			delivery.Outlived()
-		}
-	}()
+	defer delivery.CloseAfter()()
+	defer proc.stop()
+	defer proc.tookFrame(delivery)
 	defer context.AfterFunc(ctx, proc.stop)()
 	defer proc.keepFresh()()
-	go func() {
-		_ = delivery.Wait() // a program need not read all of its frame
-		proc.stdin.Close()
-	}()
 
 	if toFile {
 		output, err = proc.outputAt(ctx, dir, p.maxOutput(in.name))

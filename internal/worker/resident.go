@@ -66,7 +66,7 @@ func (r *resident) feed(ctx context.Context, t *task, maxOutput int64) ([]byte, 
 	}
 	if _, refused := errors.AsType[refusal](err); err == nil || refused {
 		failure := delivery.Wait()
-		delivery.Answered()
+		r.tookFrame(delivery)
 		if err := r.checkTurn(err, spared() && failure == nil, named, used); err != nil {
 			return nil, err
 		}

@@ -169,7 +169,7 @@ func (h *sharedProcess) feed(ctx context.Context, t *task, maxOutput int64, seeO
 	}
 	defer line.Close()
 	if err == nil {
-		delivery.Answered()
+		h.tookFrame(delivery)
 	}
 	if err == nil && hasSurplus(answers, line) {
 		return nil, errSurplus

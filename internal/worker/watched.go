@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/family"
+	"github.com/halcyon-daq/butterfly/internal/worker/handover"
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
 
@@ -39,8 +40,10 @@ func (p *process) note(e watch.Event) {
 		p.lookUp(e, func(path string) bool { p.space.work.NoteListing(path); return false })
 	case watch.Writes:
 		p.lookUp(e, func(path string) bool { p.space.work.NoteWrite(path); return false })
-	case watch.WritesShort:
-		if e.Signal == syscall.SIGCHLD && !family.Handles(e.Thread, e.Signal) { // unwatched, it would not have woken
+	case watch.Forwards:
+		p.forwards.Store(true)
+	case watch.Wakes:
+		if family.Ignores(e.Thread, e.Signal) {
 			p.abandon(e.Thread, 1)
 		}
 	case watch.Starts:
@@ -49,6 +52,13 @@ func (p *process) note(e watch.Event) {
 		}
 	case watch.Unobservable:
 		p.abandon(e.Thread, maxDisturbed)
+	}
+}
+
+// tookFrame is told when a process has given its output for a frame.
+func (p *process) tookFrame(frame *handover.Delivery) {
+	if p.watched && !p.forwards.Load() {
+		frame.Copied()
 	}
 }
 

@@ -2,9 +2,13 @@ package worker
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
@@ -27,6 +31,15 @@ func TestAProgramWorksAsIfItWereNotWatched(t *testing.T) {
 			"reader = subprocess.Popen('sleep 0.4; wc -c >&2', shell=True, stdin=subprocess.PIPE)",
 			"brief = subprocess.Popen(['sleep', '0.2'])",
 			"if os.write(reader.stdin.fileno(), bytes(1 << 20)) == 1 << 20: print('right')"),
+		"a child ends during a wait (bug 1580)": python(
+			"libc, brief = ctypes.CDLL(None), subprocess.Popen(['sleep', '0.1'])",
+			"if libc.epoll_wait(libc.epoll_create(1), bytes(99), 1, 400) == 0: print('right')"),
+		"a child ends while it waits for all": python(
+			"import socket; ours, theirs = socket.socketpair()",
+			"slow = subprocess.Popen('printf ri; sleep 0.4; printf ght', shell=True, stdout=theirs)",
+			"brief = subprocess.Popen(['sleep', '0.2']); print(ours.recv(5, socket.MSG_WAITALL).decode())"),
+		"a thread becomes another program (bug 1581)": python(
+			"import threading; threading.Thread(target=os.execvp, args=('echo', ['echo', 'right'])).start()"),
 		"a stopped child stays so": script(
 			`sleep 0.1 & kill -STOP $!; sleep 0.5; grep -qi 'State:.t' /proc/$!/status && echo right
 			kill -CONT $!; wait`),
@@ -42,6 +55,29 @@ func TestAProgramWorksAsIfItWereNotWatched(t *testing.T) {
 				t.Errorf("the output is %q: %v", output, err)
 			}
 		})
+	}
+}
+
+// Bug 1582.
+func TestPagesThatAProgramPassedOnKeepTheirFrame(t *testing.T) {
+	t.Parallel()
+	service := filepath.Join(t.TempDir(), "service")
+	assert.Must(0, syscall.Mkfifo(service, 0o600))
+	slow := assert.Must(os.OpenFile(service, os.O_RDWR, 0))
+	defer slow.Close()
+	spec := python(fmt.Sprintf("os.splice(0, os.open(%q, 1), 1)", service), "while os.read(0, 1 << 20): pass")
+	spec.Dir = t.TempDir()
+	p := allowing(t, spec)
+	for _, first := range []byte("ab") {
+		task := frameOf("")
+		task.memory = assert.Must(p.allowed()["p"].frames.Take(1 << 20))
+		task.Data, task.memory.Bytes[0] = task.memory.Bytes, first
+		assert.Must(p.run(t.Context(), "p", task))
+		task.memory.Release()
+	}
+	got := make([]byte, 2)
+	if assert.Must(slow.Read(got)); string(got) != "ab" {
+		t.Errorf("the service read %q", got)
 	}
 }
 

@@ -37,8 +37,11 @@ func (f *Family) Note(e watch.Event) {
 	}
 }
 
-// Handles reports whether a process has a handler for a signal.
-func Handles(pid int, signal syscall.Signal) bool { return statusOf(pid).caught.has(signal) }
+// Ignores reports whether Linux would have dropped a signal, had the process not been watched.
+func Ignores(pid int, signal syscall.Signal) bool {
+	s, byDefault := statusOf(pid), []syscall.Signal{syscall.SIGCHLD, syscall.SIGURG, syscall.SIGWINCH, syscall.SIGCONT}
+	return s.ignored.has(signal) || !s.caught.has(signal) && slices.Contains(byDefault, signal)
+}
 
 // noteOutput looks where a process's standard output leads. The caller holds mu.
 func (f *Family) noteOutput(pid int) {

@@ -33,5 +33,5 @@ func Sweep() {}
 // OpenFiles knows of none here.
 func (*Family) OpenFiles() []string { return nil }
 
-// Handles cannot tell here.
-func Handles(int, syscall.Signal) bool { return false }
+// Ignores cannot tell here.
+func Ignores(int, syscall.Signal) bool { return false }

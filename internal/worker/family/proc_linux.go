@@ -27,8 +27,8 @@ func (m mask) has(signal syscall.Signal) bool { return m>>(signal-1)&1 == 1 }
 
 // A status is a part of /proc/PID/status.
 type status struct {
-	asleep, dead    bool
-	pending, caught mask
+	asleep, dead             bool
+	pending, caught, ignored mask
 }
 
 func statusOf(pid int) status {
@@ -43,7 +43,7 @@ func statusOf(pid int) status {
 		return mask(set)
 	}
 	is := func(state string) bool { return strings.HasPrefix(field("State"), state) }
-	return status{is("S"), is("Z"), signals("ShdPnd"), signals("SigCgt")}
+	return status{is("S"), is("Z"), signals("ShdPnd"), signals("SigCgt"), signals("SigIgn")}
 }
 
 func childrenOf(pid int) (children []int) {

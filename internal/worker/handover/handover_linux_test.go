@@ -38,7 +38,7 @@ func TestFramesArriveWholeInMemoryThatIsUsedAgain(t *testing.T) {
 			if err := d.Wait(); err != nil || !bytes.Equal(got, append([]byte("head"), b.Bytes...)) {
 				t.Fatalf("%d bytes did not arrive: %v", size, err)
 			}
-			d.Answered()
+			d.Copied()
 			b.Release()
 		}
 		if len(p.free) != 1 {
@@ -54,7 +54,7 @@ func TestAFrameThatIsStillUnreadIsNotOverwritten(t *testing.T) {
 		d, want, got := Send(to, nil, b.Bytes, b), slices.Clone(b.Bytes), make([]byte, large)
 		assert.Must(io.ReadFull(from, got[:large-100]))
 		assert.Must(0, d.Wait())
-		d.Answered()
+		d.Copied()
 		b.Release()
 		random(&p, large)
 		if assert.Must(io.ReadFull(from, got[large-100:])); !bytes.Equal(got, want) {

@@ -65,17 +65,23 @@ func (d *Delivery) Wait() error {
 	return d.err
 }
 
-// Answered says that the program has given its whole output. If it has read all of the frame too, the frame's memory
-// may be used again. That is not so any sooner, since a relay may have passed the pages on without copying them.
-func (d *Delivery) Answered() {
-	if d.lent != nil && d.Ended() && d.err == nil && drained(d.to) {
-		d.lent.loans.Add(-1)
+// CloseAfter closes the pipe once all has been written, or cannot be. Copied works until end is called.
+func (d *Delivery) CloseAfter() (end func()) {
+	pipe := d.to
+	if d.lent != nil {
+		d.to = otherEnd(pipe)
 	}
+	go func() {
+		<-d.done
+		pipe.Close()
+	}()
+	return func() { d.to.Close() }
 }
 
-// Outlived takes the place of Answered, if none of the program's processes is left.
-func (d *Delivery) Outlived() {
-	if d.lent != nil {
+// Copied says that the reader has copied what it took, and has passed no page on.
+// If it has taken all, the frame's memory may then be used again.
+func (d *Delivery) Copied() {
+	if d.lent != nil && d.Ended() && d.err == nil && drained(d.to) {
 		d.lent.loans.Add(-1)
 	}
 }

@@ -39,6 +39,11 @@ func callOf(thread int) Event {
 	} else if n.architecture != ownArchitecture {
 		return e
 	}
+	return n.explain(e)
+}
+
+// explain fills in an event that is Unobservable so far.
+func (n *call) explain(e Event) Event {
 	var err error
 	switch n.number {
 	case unix.SYS_CLONE: // as LeakSanitizer starts its debugger
@@ -49,6 +54,8 @@ func callOf(thread int) Event {
 	case unix.SYS_RT_SIGACTION:
 		e.Signal = syscall.Signal(uint32(n.arguments[0]))
 		e.Kind, err = n.action(n.arguments[1])
+	case unix.SYS_SPLICE, unix.SYS_TEE, unix.SYS_SENDFILE, unix.SYS_IO_URING_SETUP:
+		e.Kind = Forwards
 	case unix.SYS_RT_SIGPENDING:
 		e.Kind = Catches
 	case unix.SYS_RT_SIGTIMEDWAIT:

@@ -10,6 +10,9 @@ const (
 // There are no such calls.
 const sysLstat, sysReadlink, sysOpen, sysCreat = 1 << 20, 1 << 21, 1 << 22, 1 << 23
 
-func lastCall(r *unix.PtraceRegs) (number, thirdArgument, result uint64) {
-	return r.Regs[8], r.Regs[2], r.Regs[0]
+func lastCall(r *unix.PtraceRegs) endedCall {
+	return endedCall{int64(r.Regs[8]), int64(r.Regs[0]), -1, int64(r.Regs[1]), int64(r.Regs[2]), int64(r.Regs[3])}
 }
+
+// resumeWait cannot be done here.
+func resumeWait(int, *unix.PtraceRegs) bool { return false }

@@ -63,6 +63,7 @@ func filter(extras Extras) check {
 	add(ifFlag(2, unix.AT_SYMLINK_NOFOLLOW), unix.SYS_STATX)
 	add(ifFlag(3, unix.AT_SYMLINK_NOFOLLOW), unix.SYS_NEWFSTATAT)
 	add(ifFlag(0, unix.CLONE_UNTRACED), unix.SYS_CLONE)
+	add(check{tell}, unix.SYS_SPLICE, unix.SYS_TEE, unix.SYS_SENDFILE, unix.SYS_IO_URING_SETUP)
 	opening := uint32(unix.O_NOFOLLOW)
 	if extras.Writes {
 		opening |= writing

@@ -62,6 +62,9 @@ func next(note func(Event)) bool {
 	c := (*change)(unsafe.Pointer(&info))
 	if thread := int(c.thread); c.code == trapped {
 		request, signal := stopped(thread, int(c.status>>8), syscall.Signal(c.status&0xff), note)
+		if c.status>>8 == unix.PTRACE_EVENT_EXEC { // if it has taken its leader's number, Linux insists on this
+			_ = unix.Waitid(unix.P_PID, thread, nil, unix.WSTOPPED|unix.WNOHANG|ownTracees, nil)
+		}
 		_ = ptrace(request, thread, 0, uintptr(signal)) // it may have been killed
 	} else {
 		note(Event{Kind: Ends, Thread: thread})
@@ -77,8 +80,8 @@ func stopped(thread, event int, signal syscall.Signal, note func(Event)) (reques
 		if slices.Contains(preempt.Signals, os.Signal(signal)) {
 			note(Event{Kind: Gets, Thread: thread, Signal: signal})
 		}
-		if wroteShort(thread) {
-			note(Event{Kind: WritesShort, Thread: thread, Signal: signal})
+		if signal != unix.SIGPIPE && endedEarly(thread) {
+			note(Event{Kind: Wakes, Thread: thread, Signal: signal})
 		}
 		return unix.PTRACE_CONT, signal
 	case unix.PTRACE_EVENT_STOP:
@@ -93,14 +96,4 @@ func stopped(thread, event int, signal syscall.Signal, note func(Event)) (reques
 		note(Event{Kind: Starts, Thread: thread})
 	}
 	return unix.PTRACE_CONT, 0
-}
-
-// wroteShort reports whether the signal at which a thread has stopped may have ended a write before its last byte.
-func wroteShort(thread int) bool {
-	var registers unix.PtraceRegs
-	if unix.PtraceGetRegs(thread, &registers) != nil {
-		return false
-	}
-	number, count, result := lastCall(&registers)
-	return int64(result) > 0 && (number == unix.SYS_WRITE && result < count || number == unix.SYS_WRITEV)
 }

@@ -17,7 +17,8 @@ const (
 	Gets                         // it gets Signal
 	Catches                      // it installs a handler for Signal (never SIGINT), or asks whether one has come
 	Uncatches                    // preempt.Uncatch removes the handler for Signal that Go's runtime has installed
-	WritesShort                  // Signal has cut a write short. In a traced process, even an ignored one does
+	Wakes                        // Signal has cut a call short. In a traced process, even an ignored one does
+	Forwards                     // it passes pages on, perhaps those of its frame, without copying them
 	Inspects                     // it asks what is at Path, and will not follow a link there
 	Lists                        // it reads the directory at Path
 	Writes                       // it opens Path for writing
