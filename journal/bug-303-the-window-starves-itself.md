@@ -40,7 +40,7 @@ Each row adds one change. The model is that of `internal/link`'s tests, and its 
 
 The drill now passes on five cores, and so do two sevenths of it on three full cores, which had failed. Two outages in turn with little to spare passed too, with a link use of 0.94.
 
-The stretch replaces the doubt, which took minutes, and which also lowered the figure in a long sag.
+[The testbed](twelve-gigabytes.md) later gave every full window a trial. The stretch replaces the doubt, which took minutes, and which also lowered the figure in a long sag.
 [Bug 808](bug-808-a-dead-stores-connection-counts.md)'s two tests named the doubt. Their successor is `TestConnectionsThatTurnSlowStillFillTheLink`, in which the keeper never forgets the quick connection.
 `TestBusyMachinesAreNotTakenForAFullLink` now uses the whole model, since its own had no kernel. Its lateness and its limits are the same.
 

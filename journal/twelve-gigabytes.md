@@ -8,3 +8,35 @@
 2. Does the new scheduler recover at 3.6 GB/s, where the old one stuck?
 3. Does 12 GB/s pass?
 4. After the first play at 3.6 GB/s: is it the window or the stores' own bound that keeps Corbel's link at 0.4? It shows only where a worker's read is slow, as it is through a tunnel. That takes 27 hosts.
+
+## The hosts
+
+We had believed that a host moves 400 MB/s, in and out together. That was with packets of 9,000 bytes. With 60,000, thirteen hosts that all sent to each other moved 540 to 1,210 MB/s each,
+and their tunnels took two cores for it. So 256 hosts will do, with the workers beside the stores. Packets so large make 0.1% loss gentler than it would be at 9,000.
+
+## The plays
+
+| Play | Hosts; cores | Outcome |
+|---|---|---|
+| 0.6 GB/s | 15; 47 | [Passed](../docs/scale/true-rate-4.json) |
+| 3.6 GB/s | 85; 274 | [Failed](../docs/scale/true-rate-24-half-empty-link.json). None was refused, but Corbel took 2,000 of its link's 5,400 MB/s until the detector stopped. The network's faults came 3 s late. We ended it at 185 s, before its audit, which is why the report finds no frame |
+| 1.2 GB/s for 45 s, with one cut, not judged | 27; 98 | After the cut Corbel took 850 to 1,620 of 1,800 MB/s, and its window was seldom full |
+| The same, with the two mends below | the same | 1,740 to 1,920 MB/s |
+| 3.6 GB/s, at `067b6d94` | 85; 297 | [Passed](../docs/scale/true-rate-24.json). Corbel's stores also had four cores in place of three. After the cut it took 4,900 to 5,560 MB/s |
+
+Link use is a share of what plain TCP got, which was 5,700 MB/s through a cap that was set to 5,400.
+
+## What was mended
+
+**A store's bound on its wants starved it.** It wanted 0.3 s of what it was taking in, plus what its network seemed to have to spare. That is nothing while any worker's read is under way, and through a tunnel one nearly always is.
+But a copy wants its whole size, which is 0.6 s of its rate. So no store ever began a second copy, and each stayed at the 90 MB/s of one. The bound now has 0.6 s of the intake on top.
+The simulation hides this, since a read there is slow only on a machine that is really full. We first blamed the window, as [the last time](three-tenths-of-the-rate.md#a-wrong-guess-the-window), because it stood at just 0.6 s of the rate. It always does.
+Tripling the spare part too let a buffer reach 100% in `TestLargeOutputsCostNoFrameOnMachinesWithLittleToSpare`, against 80% before and 62% now.
+
+**Every full window gets a trial.** [Bug 303's stretch](bug-303-the-window-starves-itself.md) waited for the rate to fall short of its best, and the sum over many stores is too smooth for that.
+The trial is now a doubling, and the smoother the rate, the smaller the gain that wins it. In the model with one quick source, use went from 0.87 to 0.94.
+On the testbed it chose 1.8 horizons. We did not play it apart from the first mend, so it may gain nothing there.
+
+**The keeper's work for a report** grew with the stores times all their wants. At 90 stores that was 560 µs under one lock, 3,600 times a second. It is now one pass, of 57 µs, and at 400 stores 0.24 ms in place of 16 (`BenchmarkAllocate`, once each, on busy cores).
+
+**What gained nothing.** Working out the placement for 90 stores takes a node 0.2 s. Keeping each visit's own weight in a table left it at 0.14 to 0.21.
