@@ -2,15 +2,11 @@ package httpapi
 
 import (
 	"encoding/json"
-	"errors"
 	"net/http"
 	"net/url"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/locate"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -22,10 +18,6 @@ func (a *API) redirect(w http.ResponseWriter, r *http.Request, key request.Targe
 		return err
 	}
 	c, err := a.Locator.Locate(r, key)
-	for began := time.Now(); errors.Is(err, locate.ErrUnderWay) && time.Since(began) < watch.CatchUpWait &&
-		clock.Sleep(r.Context(), watch.Tick/2); {
-		c, err = a.Locator.Locate(r, key)
-	}
 	if err == nil {
 		err = a.refuseIncomplete(r, key)
 	}

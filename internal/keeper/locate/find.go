@@ -8,8 +8,10 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
@@ -126,6 +128,16 @@ var ErrUnderWay = errors.New("no store that has it can be reached yet")
 // Locate finds the copy to serve. Of outputs it is the one that the ledger names, so a losing one is never seen.
 // The key is the public one, which has a task's first frame. The copy's has the task's number.
 func (l *Locator) Locate(r *http.Request, key frame.Key) (Copy, error) {
+	for began := time.Now(); ; {
+		c, err := l.locate(r, key)
+		underWay := errors.Is(err, ErrUnderWay) && time.Since(began) < watch.CatchUpWait
+		if !underWay || !clock.Sleep(r.Context(), watch.Tick/2) {
+			return c, err
+		}
+	}
+}
+
+func (l *Locator) locate(r *http.Request, key frame.Key) (Copy, error) {
 	if key.Pass != "" && r.URL.Query().Has("checksum") {
 		return Copy{}, wire.Errorf(http.StatusBadRequest, "only a frame can be asked for by its checksum")
 	}
@@ -185,7 +197,7 @@ func (l *Locator) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy
 	local := r.URL.Query().Get("local") == "true"
 	for _, site := range l.SitesToRead(r) {
 		stores := l.watch.Holders(key, site)
-		if local && len(stores) == 0 && key.Pass == "" { // a store may have it, and be late to say so
+		if local && len(stores) == 0 { // a store may have it, and be late to say so
 			stores = l.watch.Homes(key, site)
 		}
 		copies, silent := l.Find(r.Context(), protocol.StatRequest{Key: key, Reader: wire.Bearer(r)}, stores)
