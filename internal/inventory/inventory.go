@@ -162,7 +162,7 @@ func (inv *Inventory) Hold(s frame.Series, h frame.Holding) {
 	}
 	delete(inv.withheld, s)
 	entry := inv.touchSeries(s)
-	if (s.Raw() || s.File()) && h.Bytes > entry.Holding.Bytes {
+	if s.Pass != frame.Prompt && h.Bytes > entry.Holding.Bytes {
 		inv.urgent = inv.version
 	}
 	entry.Holding = h

@@ -12,7 +12,7 @@ import (
 // A Pace says how soon after a keeper's question a machine may answer it. Changes gather meanwhile.
 type Pace struct {
 	_ struct{} `cbor:",toarray"`
-	// Urgent is for what work waits for: a new raw frame or file, or a run's record. Other is for the rest.
+	// Urgent is for a run's record, or any new copy but of a prompt output. Other is for the rest.
 	Urgent, Other time.Duration
 }
 
