@@ -25,3 +25,8 @@ The figures are the median CPU s/GB of all roles, and the range. **The host's ot
 A buffer kept all of each upload in memory, to relay it if the disk failed meanwhile. It no longer does for a frame above 1,000 MiB, which the default `max_frame` does not admit: its sender then gets 500, and repeats it.
 With one frame of 4 GB, `butterfly-lab bench` then found peaks of 409 MB in the buffer and 315 MB in a store.
 A store kept 1.5 s of what it wrote for its workers, which is 3 GB at 2 GB/s. It now keeps at most 400 MiB, and reads the rest from its disks.
+
+## One fast store
+
+A store stopped asking while 64 MiB of pieces had overtaken earlier ones. In the simulation, with a round trip of 50 ms and 2.1 GB/s offered (`SweepPoint -point streams=42,stores=1,outage=0,after=0`), one store took 0.93 GB/s.
+With 256 MiB it took all, with a median transit of 0.8 s. That limit now follows the intake, so that slower stores keep the old one. No real store has been tried at that rate and distance.

@@ -13,6 +13,8 @@ const (
 	// maxEarly bounds a store's memory for pieces that are not yet written: they have overtaken an earlier one of their
 	// copy, or wait for its disk. Each further disk adds earlyForADisk, so that a slow one leaves some to the rest.
 	maxEarly, earlyForADisk = 64 * frame.MiB, 16 * frame.MiB
+	// A fast store may instead keep what it takes in earlyTime, up to mostEarly.
+	earlyTime, mostEarly = 150 * time.Millisecond, 256 * frame.MiB
 	// leastQueued is how much of a copy may wait for even a slow disk before no more of it is asked for.
 	leastQueued = 4 * frame.MiB
 	// maxBreaks is how many new connections to a source may break in a row before it is taken to be gone.
@@ -185,7 +187,9 @@ func (q *Queue[T]) mayAsk(t *Transfer[T]) bool {
 	return len(t.again) > 0 || t.asked < t.size && !q.heldUp(t) && !q.memoryFull()
 }
 
-func (q *Queue[T]) memory() int64 { return maxEarly + earlyForADisk*int64(q.FurtherDisks) }
+func (q *Queue[T]) memory() int64 {
+	return max(maxEarly+earlyForADisk*int64(q.FurtherDisks), min(int64(q.intake*earlyTime.Seconds()), mostEarly))
+}
 
 func (q *Queue[T]) memoryFull() bool { return q.early >= q.memory() }
 
