@@ -1,5 +1,14 @@
 package client
 
+import (
+	"context"
+	"net/http"
+	"net/url"
+)
+
+// Archived is why a site has no copy of a saved frame, if its archive has. Recall brings it back.
+const Archived = "archived"
+
 // An ArchiveStatus is how one site's archiving stands.
 type ArchiveStatus struct {
 	Site string `json:"site"`
@@ -8,4 +17,53 @@ type ArchiveStatus struct {
 	EvictableBytes  int64 `json:"evictable_bytes"`
 	// Problem says why copying or eviction is stuck.
 	Problem string `json:"problem,omitempty"`
+}
+
+// A Recall is how far one site has come with bringing frames back.
+type Recall struct {
+	Site string `json:"site"`
+	// Missing counts the frames that the site's stores still lack, and Unreadable those that the other's lack too.
+	Missing    int `json:"missing"`
+	Unreadable int `json:"unreadable"`
+	// Problem says why the last try failed. The site goes on trying.
+	Problem string `json:"problem,omitempty"`
+}
+
+// An ArchiveCheck is what a site has just found of a run's evicted frames in its archive.
+type ArchiveCheck struct {
+	Site string `json:"site"`
+	// Intact and Problems are by stream.
+	Intact   map[string]Ranges `json:"intact"`
+	Problems map[string]string `json:"problems"`
+}
+
+func recallPath(run uint64, streams []string) string {
+	return runPath(run) + "/recall?" + url.Values{"stream": streams}.Encode()
+}
+
+// Recall asks both sites to bring back a run's evicted frames, and returns at once.
+// Streams may have * as in a shell. None means all.
+func (c *Client) Recall(ctx context.Context, run uint64, streams ...string) (progress Recall, err error) {
+	err = c.call(ctx, http.MethodPut, recallPath(run, streams), nil, &progress)
+	return progress, err
+}
+
+// RecallProgress says how far that has come. Use At to choose the site.
+func (c *Client) RecallProgress(ctx context.Context, run uint64, streams ...string) (Recall, error) {
+	return get[Recall](ctx, c, recallPath(run, streams))
+}
+
+// PinRun keeps a run's frames on the stores of both sites, and brings back those that were evicted.
+func (c *Client) PinRun(ctx context.Context, run uint64) error {
+	return c.call(ctx, http.MethodPost, runPath(run)+"/pin", nil, nil)
+}
+
+// UnpinRun undoes PinRun.
+func (c *Client) UnpinRun(ctx context.Context, run uint64) error {
+	return c.call(ctx, http.MethodPost, runPath(run)+"/unpin", nil, nil)
+}
+
+// CheckArchive has a site check a run's evicted frames in its archive. Use At to choose the site.
+func (c *Client) CheckArchive(ctx context.Context, run uint64) (ArchiveCheck, error) {
+	return get[ArchiveCheck](ctx, c, runPath(run)+"/archive")
 }

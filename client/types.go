@@ -61,7 +61,7 @@ type StreamCatalog struct {
 	// Unsaved lists the frames below Known that this site cannot call saved.
 	Unsaved []Gap `json:"unsaved"`
 	// Missing lists the frames below Known that this site cannot serve itself. The
-	// reason is at_other_site, in_buffer, lost, not_in_run or unknown.
+	// reason is archived, at_other_site, in_buffer, lost, not_in_run or unknown.
 	Missing []Gap `json:"missing"`
 	// Conflicts are frames under whose name different bytes were sent. All are kept.
 	Conflicts Ranges `json:"conflicts,omitempty"`
@@ -366,6 +366,10 @@ type Run struct {
 	// Owed is, for each site, the frames that exist and that it does not have.
 	Owed      map[string]int   `json:"owed"`
 	OwedBytes map[string]int64 `json:"owed_bytes"`
+	// Archived counts the frames in each site's own archive, and Evicted those of them that it has dropped.
+	Archived map[string]int `json:"archived,omitempty"`
+	Evicted  map[string]int `json:"evicted,omitempty"`
+	Pinned   bool           `json:"pinned,omitempty"`
 
 	Passes []Pass `json:"passes"`
 	// PassesStale says that the passes were left out, or that the keeper is not following the ledger, and so may lack passes and results.

@@ -93,7 +93,8 @@ func gapsOf(catalog client.Catalog) []gap {
 		for _, state := range states {
 			for _, place := range partition(all, stream.Missing, "") {
 				frames := state.frames.Intersect(place.frames)
-				fine := state.state == client.NotInRun || state.state == client.Saved && place.reason == ""
+				fine := state.state == client.NotInRun ||
+					state.state == client.Saved && (place.reason == "" || place.reason == client.Archived)
 				if !frames.Empty() && !fine {
 					gaps = append(gaps, gap{stream.Stream, frames, state.state, state.reason, place.reason})
 				}
@@ -129,9 +130,12 @@ func partition(all frame.Set, listed []client.Gap, others string) []gap {
 }
 
 func printGaps(w io.Writer, catalog client.Catalog, gaps []gap) {
-	known := 0
+	known, where := 0, "here"
 	for _, stream := range catalog.Streams {
 		known += stream.Expected().Len()
+		if slices.ContainsFunc(stream.Missing, func(g client.Gap) bool { return g.Reason == client.Archived }) {
+			where = "here or archived"
+		}
 	}
 	asOf := "as of " + catalog.AsOf.Local().Format(time.TimeOnly)
 	if catalog.AsOf.Unix() == 0 {
@@ -142,7 +146,7 @@ func printGaps(w io.Writer, catalog client.Catalog, gaps []gap) {
 	}
 	fmt.Fprintf(w, "Run %d at %s, %s: ", catalog.Run, catalog.Site, asOf)
 	if len(gaps) == 0 {
-		fmt.Fprintf(w, "all %d frames are saved and here.\n", known)
+		fmt.Fprintf(w, "all %d frames are saved and %s.\n", known, where)
 		return
 	}
 	fmt.Fprintf(w, "%d frames are known.\n\n", known)

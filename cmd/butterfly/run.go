@@ -26,6 +26,9 @@ func init() {
 	cmd.AddCommand(runStartCommand(), runEndCommand(), runListCommand(), runDeleteCommand(), runRestoreCommand(),
 		runChangeCommand("reopen", "Withdraw the end of a run that was ended by mistake", "open", (*client.Client).ReopenRun),
 		runChangeCommand("undelete", "Bring back a deleted run and its results, while its grace lasts", "kept", (*client.Client).UndeleteRun))
+	cmd.AddCommand(runRecallCommand(),
+		runChangeCommand("pin", "Keep a run's frames in the stores", "pinned", (*client.Client).PinRun),
+		runChangeCommand("unpin", "Let a pinned run's frames be evicted", "unpinned", (*client.Client).UnpinRun))
 	root.AddCommand(cmd)
 }
 
@@ -206,9 +209,9 @@ func runState(r client.Run) string {
 	case !r.Deleted.IsZero():
 		return "deleted"
 	case r.Settled:
-		return "settled"
+		return "settled" + archiveState(r)
 	case r.Ended:
-		return "ended"
+		return "ended" + archiveState(r)
 	case r.Opened.IsZero():
 		return "never opened"
 	}

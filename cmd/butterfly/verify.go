@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -50,6 +52,9 @@ func printVerdict(w io.Writer, v audit.Verdict) {
 		fmt.Fprintf(w, "%s: %s\n  cure: %s\n", d.Name, d.Problem, d.Cure)
 	}
 	fmt.Fprintf(w, "Run %d: %d frames and %d outputs (%s) are identical at both sites.\n", v.Run, v.Frames, v.Outputs, cli.Size(v.Bytes))
+	for _, site := range slices.Sorted(maps.Keys(v.Archived)) {
+		fmt.Fprintf(w, "%d frames are archived at %s, and were checked in its archive.\n", v.Archived[site], site)
+	}
 	if v.Open {
 		fmt.Fprintln(w, "The run has not ended, so this is only what it has so far.")
 	}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -42,6 +43,8 @@ type Verdict struct {
 	Frames  int   `json:"frames"`
 	Outputs int   `json:"outputs"`
 	Bytes   int64 `json:"bytes"`
+	// Archived counts the frames that each site has evicted, and that were found intact in its archive.
+	Archived map[string]int `json:"archived,omitempty"`
 	// Results counts the results, over all passes. Failed ones have no output.
 	Results int `json:"results"`
 	// Lost counts the frames that have a loss record, which are not differences.
@@ -79,9 +82,24 @@ func Verify(ctx context.Context, c *client.Client, run client.Run, progress func
 	return v.verdict, nil
 }
 
+// frames begins again if frames that it missed may have been evicted meanwhile.
 func (v *verifier) frames(ctx context.Context, run uint64) error {
-	streams, err := survey(ctx, v.client, run)
-	if err != nil {
+	blank := v.verdict
+	sameArchived := func(a, b *stream) bool { return maps.EqualFunc(a.archived, b.archived, frame.Set.Equal) }
+	for before := []*stream(nil); ; {
+		streams, err := survey(ctx, v.client, run)
+		if err != nil || slices.EqualFunc(streams, before, sameArchived) {
+			return err
+		}
+		v.verdict, before = blank, streams
+		if err := v.streams(ctx, run, streams); err != nil || len(v.verdict.Differences) == 0 {
+			return err
+		}
+	}
+}
+
+func (v *verifier) streams(ctx context.Context, run uint64, streams []*stream) error {
+	if err := v.checkArchives(ctx, streams); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -107,7 +125,7 @@ func (v *verifier) stream(ctx context.Context, s *stream) error {
 			v.differ(name, "different bytes were sent under this name; all are kept",
 				"find what sent it twice; `"+where(name)+"` lists each checksum")
 		}
-		if err := v.compare(ctx, sites, name, ""); err != nil {
+		if err := v.frame(ctx, sites, s, name); err != nil {
 			return err
 		}
 	}
@@ -119,6 +137,8 @@ type stream struct {
 	name                       string
 	expected                   frame.Set
 	lost, conflicts, beyondEnd frame.Set
+	// By site, archived is what its catalog calls so, and checked what its archive was asked for.
+	archived, checked map[string]frame.Set
 }
 
 func survey(ctx context.Context, c *client.Client, run uint64) ([]*stream, error) {
@@ -132,10 +152,10 @@ func survey(ctx context.Context, c *client.Client, run uint64) ([]*stream, error
 		for _, entry := range catalog.Streams {
 			s := byName[entry.Stream]
 			if s == nil {
-				s = &stream{name: entry.Stream}
+				s = &stream{name: entry.Stream, archived: map[string]frame.Set{}, checked: map[string]frame.Set{}}
 				streams, byName[s.name] = append(streams, s), s
 			}
-			s.expected = s.expected.Union(entry.Expected())
+			s.expected, s.archived[site] = s.expected.Union(entry.Expected()), archivedIn(entry)
 			for _, gap := range entry.Unsaved {
 				if gap.State == client.Lost {
 					s.lost = s.lost.Union(frame.Span(gap.From, gap.To))
@@ -264,7 +284,7 @@ func (v *verifier) compare(ctx context.Context, sites rereaders, name client.Nam
 		switch status := client.StatusOf(err); {
 		case err == nil:
 			sums, size = append(sums, sum), n
-		case status == http.StatusNotFound || status == http.StatusGone || errors.Is(err, client.ErrChecksum):
+		case noGoodCopy(err):
 			bad = append(bad, site)
 		case status == http.StatusConflict:
 			v.differ(name, "nothing shows which content came first", "`butterfly get --checksum` fetches either")
@@ -286,6 +306,11 @@ func (v *verifier) compare(ctx context.Context, sites rereaders, name client.Nam
 		v.identical(name, size)
 	}
 	return nil
+}
+
+func noGoodCopy(err error) bool {
+	status := client.StatusOf(err)
+	return status == http.StatusNotFound || status == http.StatusGone || errors.Is(err, client.ErrChecksum)
 }
 
 func (v *verifier) read(

@@ -7,10 +7,12 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"net/url"
 	"os"
 	"path"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -31,12 +33,14 @@ type File struct {
 	Adler32 string
 }
 
-// An Archive checks that a site's storage has some bundles. Only a positive answer about
-// each counts: silence, an error, or an answer that leaves something out is a failure.
+// An Archive is a site's storage for bundles. Only a positive answer about a file
+// counts: silence, an error, or an answer that leaves something out is a failure.
 type Archive struct {
 	config cluster.Archive
 	ca     []byte
 	http   *http.Client
+	// staging has the requests to the tape that are under way, by the first of their paths and their number.
+	staging sync.Map
 }
 
 // OpenArchive checks that the files which the settings name can be read.
@@ -68,7 +72,7 @@ func (a *Archive) ask(ctx context.Context, method, address string, body []byte) 
 	if err != nil {
 		return nil, err
 	}
-	return request{a.http, method, address, token, body}.ask(ctx)
+	return request{client: a.http, method: method, address: address, token: token, body: bodyOf(body)}.ask(ctx)
 }
 
 // Close ends the connections.
@@ -88,18 +92,12 @@ func (a *Archive) Check(ctx context.Context, files []File, readBack func(context
 			return err
 		}
 	}
-	err = checkEach(ctx, onDisk, func(ctx context.Context, f File) (err error) {
-		r := ReadBack{File: f, URL: a.address(f), CA: a.ca}
-		if r.Token, err = a.credential(); err != nil {
+	err = checkEach(ctx, onDisk, func(ctx context.Context, f File) error {
+		access, err := a.access(ctx, http.MethodGet, f.Path, nil)
+		if err != nil {
 			return err
 		}
-		if a.config.S3Region != "" {
-			if r.URL, err = a.presign(ctx, f, r.Token); err != nil {
-				return err
-			}
-			r.Token = ""
-		}
-		return readBack(ctx, r)
+		return readBack(ctx, ReadBack{f, access})
 	})
 	if err != nil || a.config.DiskOnly || len(onDisk) == 0 {
 		return err
@@ -141,34 +139,52 @@ func (a *Archive) checkDigest(ctx context.Context, f File) error {
 	return errors.New("the archive does not give its adler32")
 }
 
+var errDiffers = errors.New("it differs")
+
 func (f File) compare(size int64, adler uint32) error {
 	if size != f.Size || frame.FormatAdler(adler) != f.Adler32 {
-		return fmt.Errorf("the archive has %d bytes with adler32 %s, not %d with %s", size, frame.FormatAdler(adler), f.Size, f.Adler32)
+		return fmt.Errorf("%w: the archive has %d bytes with adler32 %s, not %d with %s",
+			errDiffers, size, frame.FormatAdler(adler), f.Size, f.Adler32)
 	}
 	return nil
 }
 
-// presign makes an address at which a store can read a file from S3 without the archive's credential.
-func (a *Archive) presign(ctx context.Context, f File, credential string) (string, error) {
-	id, key, ok := strings.Cut(credential, ":")
-	if !ok {
-		return "", fmt.Errorf("%s should hold ACCESS_KEY:SECRET_KEY", a.config.Credential)
-	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, a.address(f)+"?X-Amz-Expires=900", nil)
-	if err != nil {
-		return "", err
-	}
-	address, _, err := signer.NewSigner().PresignHTTP(ctx, aws.Credentials{AccessKeyID: id, SecretAccessKey: key}, req,
-		"UNSIGNED-PAYLOAD", "s3", a.config.S3Region, time.Now(), func(o *signer.SignerOptions) { o.DisableURIPathEscaping = true })
-	return address, err
-}
-
-// A ReadBack asks a store to read a whole file from an archive, so that its bytes pass through no keeper.
-type ReadBack struct {
-	File
+// An Access lets a store make one kind of request for one file, so that its bytes pass through no keeper.
+type Access struct {
 	URL   string
 	CA    []byte
 	Token string // the archive's, unless the address is signed
+}
+
+func (x Access) request(c *http.Client, method string) request {
+	return request{client: c, method: method, address: x.URL, token: x.Token}
+}
+
+// access signs the address if it is S3's, so that no store sees the key. Only S3 has a query.
+func (a *Archive) access(ctx context.Context, method, path string, query url.Values) (x Access, err error) {
+	x = Access{URL: a.address(File{Path: path}), CA: a.ca}
+	if x.Token, err = a.credential(); err != nil || a.config.S3Region == "" {
+		return x, err
+	}
+	id, key, ok := strings.Cut(x.Token, ":")
+	if !ok {
+		return Access{}, fmt.Errorf("%s should hold ACCESS_KEY:SECRET_KEY", a.config.Credential)
+	}
+	req, err := http.NewRequestWithContext(ctx, method, x.URL+"?X-Amz-Expires=900&"+query.Encode(), nil)
+	if err != nil {
+		return Access{}, err
+	}
+	x.Token = ""
+	x.URL, _, err = signer.NewSigner().PresignHTTP(ctx, aws.Credentials{AccessKeyID: id, SecretAccessKey: key}, req,
+		"UNSIGNED-PAYLOAD", "s3", a.config.S3Region, time.Now(),
+		func(o *signer.SignerOptions) { o.DisableURIPathEscaping = true })
+	return x, err
+}
+
+// A ReadBack asks a store to read a whole file from an archive.
+type ReadBack struct {
+	File
+	Access
 }
 
 // Do returns nil if the file is the bundle that its name says, and has every frame intact.
@@ -176,7 +192,7 @@ type ReadBack struct {
 func (r ReadBack) Do(ctx context.Context, pace func(io.Reader) io.Reader) error {
 	c := newClient(r.CA)
 	defer c.CloseIdleConnections()
-	resp, err := request{c, http.MethodGet, r.URL, r.Token, nil}.ask(ctx)
+	resp, err := r.request(c, http.MethodGet).ask(ctx)
 	if err != nil {
 		return err
 	}

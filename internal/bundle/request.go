@@ -1,15 +1,16 @@
 package bundle
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -36,7 +37,7 @@ func newClient(ca []byte) *http.Client {
 	leaveToFollow := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &http.Client{CheckRedirect: leaveToFollow, Transport: httpsOnly{&http.Transport{
 		TLSClientConfig: config, TLSHandshakeTimeout: answerWait, ResponseHeaderTimeout: answerWait,
-		MaxIdleConnsPerHost: checksAtOnce, DisableCompression: true,
+		MaxIdleConnsPerHost: checksAtOnce, DisableCompression: true, ExpectContinueTimeout: time.Second,
 	}}}
 }
 
@@ -47,21 +48,82 @@ func (t httpsOnly) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.URL.Scheme != "https" {
 		return nil, fmt.Errorf("the archive leads to %s, which is not HTTPS", r.URL.Host)
 	}
+	if other, ok := r.Context().Value(transportKey{}).(http.RoundTripper); ok {
+		return other.RoundTrip(r)
+	}
 	return t.Transport.RoundTrip(r)
 }
 
-// A request is one question to an archive. None changes anything there, so each can be repeated.
+type transportKey struct{}
+
+// WithTransport sends all requests to archives through t. A simulation brings archives of its own.
+func WithTransport(ctx context.Context, t http.RoundTripper) context.Context {
+	return context.WithValue(ctx, transportKey{}, t)
+}
+
+// A request is one message to an archive. Each can be repeated.
 type request struct {
 	client                 *http.Client
 	method, address, token string
-	body                   []byte
+	header                 http.Header
+	body                   Body
 }
 
-// ask returns an answer of 200, from something other than Butterfly. It asks again while the archive is busy.
+// A Body is so many bytes, which Write gives anew each time that it is called.
+type Body struct {
+	Size  int64
+	Write func(context.Context, io.Writer) error
+}
+
+func bodyOf(data []byte) Body {
+	return Body{int64(len(data)), func(_ context.Context, w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	}}
+}
+
+// open gives the bytes for one try. It calls stalled if the archive stops taking them.
+func (b Body) open(ctx context.Context, stalled context.CancelCauseFunc) io.ReadCloser {
+	from, to := io.Pipe()
+	go func() { to.CloseWithError(b.Write(ctx, watchedWriter{to, stalled})) }()
+	return from
+}
+
+type watchedWriter struct {
+	io.Writer
+	cancel context.CancelCauseFunc
+}
+
+func (w watchedWriter) Write(p []byte) (int, error) {
+	giveUp := func() { w.cancel(fmt.Errorf("the archive has taken nothing for %v", stallWait)) }
+	defer time.AfterFunc(stallWait, giveUp).Stop()
+	return w.Writer.Write(p)
+}
+
+// A statusError is an archive's refusal.
+type statusError int
+
+func (e statusError) Error() string {
+	return fmt.Sprintf("the archive answers %d %s", int(e), http.StatusText(int(e)))
+}
+
+// ErrAbsent says that the archive has no such file.
+const ErrAbsent = statusError(http.StatusNotFound)
+
+// do is ask for an answer whose body says nothing.
+func (r request) do(ctx context.Context) (http.Header, error) {
+	resp, err := r.ask(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return resp.Header, resp.Body.Close()
+}
+
+// ask returns a successful answer, from something other than Butterfly. It asks again while the archive is busy.
 func (r request) ask(ctx context.Context) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	resp, err := backoff.Retry(ctx, func() (*http.Response, error) {
-		resp, err := r.follow(ctx)
+		resp, err := r.follow(ctx, cancel)
 		if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 			return nil, err // a busy server may hang up without an answer
 		} else if err != nil {
@@ -82,13 +144,14 @@ func (r request) ask(ctx context.Context) (*http.Response, error) {
 
 // refusal is what is wrong with an answer, in a form that says whether and when to ask again.
 func refusal(resp *http.Response) error {
-	err := fmt.Errorf("the archive answers %s", resp.Status)
-	switch resp.StatusCode {
-	case http.StatusOK:
-		if resp.Header.Get(Header) == "" {
-			return nil
+	if succeeded(resp) {
+		if resp.Header.Get(Header) != "" {
+			return backoff.Permanent(errors.New("the archive's address leads back to Butterfly"))
 		}
-		err = errors.New("the archive's address leads back to Butterfly")
+		return nil
+	}
+	err := statusError(resp.StatusCode)
+	switch resp.StatusCode {
 	case http.StatusTooManyRequests, http.StatusInternalServerError, http.StatusBadGateway,
 		http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		if seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After")); seconds > 0 {
@@ -99,17 +162,25 @@ func refusal(resp *http.Response) error {
 	return backoff.Permanent(err)
 }
 
+func succeeded(resp *http.Response) bool {
+	if method := resp.Request.Method; method != http.MethodGet && method != http.MethodHead {
+		return slices.Contains([]int{http.StatusOK, http.StatusCreated, http.StatusNoContent}, resp.StatusCode)
+	}
+	return resp.StatusCode == http.StatusOK ||
+		resp.StatusCode == http.StatusPartialContent && resp.Request.Header.Get("Range") != ""
+}
+
 // follow goes where the archive's redirects lead. net/http would turn a POST into a GET, and never show the token to
 // another host. Some data servers need the token, and S3 refuses one beside a signed address, so another host is shown
 // the token once it has refused the request without it.
-func (r request) follow(ctx context.Context) (*http.Response, error) {
+func (r request) follow(ctx context.Context, cancel context.CancelCauseFunc) (*http.Response, error) {
 	token := r.token
 	for range maxRedirects {
-		resp, err := r.send(ctx)
+		resp, err := r.send(ctx, cancel)
 		if err == nil && resp.StatusCode/100 == 4 && r.token != token {
 			resp.Body.Close()
 			r.token = token
-			resp, err = r.send(ctx)
+			resp, err = r.send(ctx, cancel)
 		}
 		if err != nil {
 			return nil, err
@@ -130,15 +201,19 @@ func (r request) redirected(by *http.Response, to *url.URL) request {
 		r.token = ""
 	}
 	if by.StatusCode == http.StatusSeeOther && r.method == http.MethodPost {
-		r.method, r.body = http.MethodGet, nil
+		r.method, r.body = http.MethodGet, Body{}
 	}
 	return r
 }
 
-func (r request) send(ctx context.Context) (*http.Response, error) {
-	req, err := http.NewRequestWithContext(ctx, r.method, r.address, bytes.NewReader(r.body))
+func (r request) send(ctx context.Context, cancel context.CancelCauseFunc) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, r.method, r.address, nil)
 	if err != nil {
 		return nil, err
+	}
+	if r.body.Size > 0 {
+		req.ContentLength, req.Body = r.body.Size, r.body.open(ctx, cancel)
+		req.GetBody = func() (io.ReadCloser, error) { return r.body.open(ctx, cancel), nil }
 	}
 	req.Header.Set("Cache-Control", "no-cache")
 	switch r.method {
@@ -147,7 +222,10 @@ func (r request) send(ctx context.Context) (*http.Response, error) {
 	case http.MethodPost:
 		req.Header.Set("Content-Type", "application/json")
 		req.Header["Idempotency-Key"] = nil // net/http then sends it again if an idle connection had been closed
+	case http.MethodPut:
+		req.Header.Set("Expect", "100-continue") // a door may send it on to a data server
 	}
+	maps.Copy(req.Header, r.header)
 	if r.token != "" {
 		req.Header.Set("Authorization", "Bearer "+r.token)
 	}

@@ -31,15 +31,10 @@ func (a *Archive) askJSON(ctx context.Context, method, address string, body []by
 
 // checkTape asks WLCG's Tape REST API, and returns the files that are on disk as well as on tape.
 func (a *Archive) checkTape(ctx context.Context, files []File) (onDisk []File, _ error) {
-	base, err := url.Parse(a.config.URL)
+	api, pathOf, err := a.tapeAPI(ctx)
 	if err != nil {
 		return nil, err
 	}
-	api, err := a.findTapeAPI(ctx, base.Host)
-	if err != nil { // an API that is down looks like none, so only the cluster file can say that there is no tape
-		return nil, fmt.Errorf("its Tape REST API cannot be found (if it has no tape, set archive.disk_only): %w", err)
-	}
-	pathOf := func(f File) string { return path.Join("/", base.Path, f.Path) }
 	for batch := range slices.Chunk(files, tapeBatch) {
 		var paths []string
 		for _, f := range batch {
@@ -56,6 +51,19 @@ func (a *Archive) checkTape(ctx context.Context, files []File) (onDisk []File, _
 		}
 	}
 	return onDisk, nil
+}
+
+// tapeAPI gives the API's address, and the path by which it knows a file.
+func (a *Archive) tapeAPI(ctx context.Context) (api string, pathOf func(File) string, _ error) {
+	base, err := url.Parse(a.config.URL)
+	if err != nil {
+		return "", nil, err
+	}
+	// An API that is down looks like none, so only the cluster file can say that there is no tape.
+	if api, err = a.findTapeAPI(ctx, base.Host); err != nil {
+		err = fmt.Errorf("its Tape REST API cannot be found (if it has no tape, set archive.disk_only): %w", err)
+	}
+	return api, func(f File) string { return path.Join("/", base.Path, f.Path) }, err
 }
 
 func (a *Archive) findTapeAPI(ctx context.Context, host string) (string, error) {

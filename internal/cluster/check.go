@@ -119,11 +119,19 @@ func (c checker) issuer() {
 func (c checker) archive() {
 	c.must(c.config.BundleSize > 0, "bundle_size", "must be more than 0")
 	if a := c.config.Archive; a != nil {
-		address, err := url.Parse(a.URL)
-		c.must(err == nil && address.Scheme == "https" && address.Host != "" && !strings.ContainsAny(a.URL, "?#@"), "archive.url", "must be an https:// address, with no query or password")
-		c.must(a.S3Region == "" || a.DiskOnly, "archive.disk_only", "must be true for S3, which cannot say whether a file is on tape")
-		c.must(a.S3Region == "" || a.Credential != "", "archive.credential", "missing; S3 needs a file with ACCESS_KEY:SECRET_KEY")
+		c.archiveAt("archive", a)
 	}
+	c.retention()
+}
+
+func (c checker) archiveAt(key string, a *Archive) {
+	address, err := url.Parse(a.URL)
+	c.must(err == nil && address.Scheme == "https" && address.Host != "" && !strings.ContainsAny(a.URL, "?#@"),
+		key+".url", "must be an https:// address, with no query or password")
+	c.must(a.S3Region == "" || a.DiskOnly,
+		key+".disk_only", "must be true for S3, which cannot say whether a file is on tape")
+	c.must(a.S3Region == "" || a.Credential != "",
+		key+".credential", "missing; S3 needs a file with ACCESS_KEY:SECRET_KEY")
 }
 
 func (c checker) node(key string, n *Node) {

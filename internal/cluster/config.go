@@ -68,6 +68,8 @@ type Config struct {
 	// That keeps a deletion from taking the last copies; there is no gain to measure. It is unset because only the site knows its archive. Set it
 	// before the first real run is deleted. See journal/archive.md.
 	Archive *Archive `yaml:"archive,omitempty"`
+	// Retention archives runs and frees their room, unasked.
+	Retention Retention `yaml:"retention,omitempty"`
 
 	// Programs are all that workers will run, by name. The prompt pass runs "prompt".
 	Programs map[string]Program `yaml:"programs,omitempty"`
@@ -180,7 +182,7 @@ type OIDC struct {
 	CA string `yaml:"ca,omitempty"`
 }
 
-// An Archive is the storage to which a site's own tools copy bundles. Butterfly only reads from it.
+// An Archive is storage outside the cluster that keeps bundles.
 type Archive struct {
 	// URL is the address below which a bundle lies at RUN/STREAM/NAME.
 	URL string `yaml:"url"`
@@ -220,6 +222,7 @@ func Defaults() *Config {
 		StoreGrace:  10 * time.Minute,
 		DeleteGrace: 24 * time.Hour,
 		BundleSize:  10e9,
+		Retention:   defaultRetention(),
 
 		StandbyCount: 1,
 	}

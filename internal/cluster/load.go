@@ -57,8 +57,10 @@ func (c *Config) complete(base string) {
 	if c.OIDC != nil {
 		c.OIDC.CA = resolve(base, c.OIDC.CA)
 	}
-	if a := c.Archive; a != nil {
-		a.Credential, a.CA = resolve(base, a.Credential), resolve(base, a.CA)
+	for _, a := range []*Archive{c.Archive, c.Retention.Archives[c.Sites[0]], c.Retention.Archives[c.Sites[1]]} {
+		if a != nil {
+			a.Credential, a.CA = resolve(base, a.Credential), resolve(base, a.CA)
+		}
 	}
 	for _, n := range c.Nodes {
 		n.Machine = cmp.Or(n.Machine, machineOf(n))

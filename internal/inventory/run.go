@@ -69,7 +69,8 @@ type RunRecord struct {
 	// Joined has the After of each Join that was taken, in order.
 	Joined []uint64 `cbor:"71,keyasint,omitempty"`
 
-	Deletion Deletion `cbor:"15,keyasint,omitzero"`
+	Deletion  Deletion  `cbor:"15,keyasint,omitzero"`
+	Retention Retention `cbor:"80,keyasint,omitzero"`
 
 	// Queued travels with the copies, and is never in the ledger. It is the requests that the record does not answer.
 	Queued []RunRequest `cbor:"57,keyasint,omitempty"`

@@ -17,6 +17,7 @@
 //   - progress: summaries of runs and passes
 //   - passes: beginning and controlling passes, their files, and redos
 //   - runs: opening, ending, ordering, bundling and deleting runs
+//   - archiving: copying runs to the site's archive, evicting and recalling them
 //   - monitor: status, health and metrics
 //   - httpapi: the routes, and the requests that only read
 //
@@ -34,6 +35,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/archiving"
 	"github.com/halcyon-daq/butterfly/internal/keeper/backup"
 	"github.com/halcyon-daq/butterfly/internal/keeper/credit"
 	"github.com/halcyon-daq/butterfly/internal/keeper/deletion"
@@ -84,6 +86,8 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 	purger := deletion.New(watcher, db)
 	tracker := progress.New(watcher, db, locator, judge, board, workers, purger)
 	passManager := passes.New(watcher, db, locator, judge, board, tracker)
+	runManager := runs.New(watcher, db, judge, board, purger, tracker, passManager)
+	archiver := archiving.New(watcher, db, runManager)
 	monitoring := monitor.New(watcher, db, locator, board, workers, upkeeper, tracker)
 	watcher.Connect(db, watch.Listeners{
 		Changed: func(names []frame.Series) func() {
@@ -106,6 +110,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 		PermitKey: board.Dispatcher.PermitKey,
 	})
 	monitoring.FileRefusal = members.Refusal
+	monitoring.Archives, locator.Archived = archiver.Status, archiver.Copies
 	board.TooLargeChanged = tracker.Outdate
 
 	watcher.ServePeers()
@@ -113,13 +118,14 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 	credit.Serve(ctx, n)
 	httpapi.Serve(watcher, db, httpapi.Parts{
 		Locator: locator, Lineage: judge, Tasks: board, Progress: tracker, Passes: passManager, Monitor: monitoring,
-		Runs:     runs.New(watcher, db, judge, board, purger, tracker, passManager),
+		Runs: runManager, Archiving: archiver,
 		Restorer: backup.NewRestorer(watcher, db),
 	})
 
 	for _, loop := range []func(context.Context){
 		upkeeper.Run, purger.Follow, members.Run, tracker.FindUrgent, passManager.RedoOutputs,
 		passManager.RetrySuspects, passManager.BeginCalibrated, workers.Run, workers.Remember, monitoring.Run,
+		archiver.Run,
 	} {
 		watcher.Background.Go(func() { loop(ctx) })
 	}

@@ -248,5 +248,6 @@ func Batch(frames map[frame.Series]frame.Set) (batches []Selections) {
 // witnesses itself, and drops only what both have as Primary.
 type DropRequest struct {
 	Selection
-	Here, There string // a store of the same site, and one of the other
+	// Here is a store of the same site, and There one of the other. That is empty if the other has evicted the frames.
+	Here, There string
 }

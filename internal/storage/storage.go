@@ -226,8 +226,10 @@ func (h *Host) Note(records inventory.Records) error {
 	}
 	err := h.write(news)
 	if err != nil {
-		// A purge is for good wherever it is recorded, and may be all that can make room for its own record here.
-		maps.DeleteFunc(news.Runs, func(_ uint64, r inventory.RunRecord) bool { return !r.Purged() || !errors.Is(err, disk.ErrFull) })
+		// A purge or an eviction is durable elsewhere, and may be all that can make room for its own record here.
+		maps.DeleteFunc(news.Runs, func(_ uint64, r inventory.RunRecord) bool {
+			return !r.Purged() && !r.Retention.Evicts() || !errors.Is(err, disk.ErrFull)
+		})
 		news = inventory.Records{Runs: news.Runs}
 	}
 	h.Remember(news)

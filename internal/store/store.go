@@ -122,6 +122,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.Shown.Serve(n.Server, s.shown)
 	protocol.Offer.Serve(n.Server, s.offer)
 	protocol.ReadBack.Serve(n.Server, s.readBack)
+	protocol.Upload.Serve(n.Server, s.upload)
+	protocol.Evict.Serve(n.Server, s.evict)
+	protocol.Retrieve.Serve(n.Server, s.retrieve)
 	n.Server.Public("GET /v1/runs/{run}/bundles/{stream}/{bundle}", auth.None, s.downloadBundle)
 	n.Server.Public("GET /v1/files/{checksum}", auth.None, s.download)
 	n.Server.Public("GET /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.None, s.download)
@@ -218,7 +221,10 @@ func (s *store) drop(ctx context.Context, _ wire.Peer, req protocol.DropRequest)
 	if err != nil {
 		return protocol.Done{}, err
 	}
-	there, err := s.copiesAt(ctx, req.There, s.Config.OtherSite(s.Self.Location), req.Selection)
+	there := s.evictedThere(here)
+	if req.There != "" {
+		there, err = s.copiesAt(ctx, req.There, s.Config.OtherSite(s.Self.Location), req.Selection)
+	}
 	if err != nil {
 		return protocol.Done{}, err
 	}

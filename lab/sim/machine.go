@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/halcyon-daq/butterfly/internal/buffer"
+	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/clustermap"
 	"github.com/halcyon-daq/butterfly/internal/keeper"
@@ -134,6 +135,9 @@ func (p *process) main(ctx context.Context) error {
 	go n.Gossip.Run(ctx)
 	if p.Dir != "" {
 		go n.Config.Follow(ctx, func(*cluster.Config) { p.savedMap, _ = n.Maps.Current() })
+	}
+	if p.world.Archives > 0 && p.location != readout {
+		ctx = bundle.WithTransport(ctx, p.world.archives[p.location])
 	}
 	switch p.Role {
 	case cluster.Buffer:

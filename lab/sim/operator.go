@@ -26,6 +26,9 @@ const (
 	DeleteRun   Verb = "delete"
 	DeleteNow   Verb = "delete-now"
 	UndeleteRun Verb = "undelete"
+	RecallRun   Verb = "recall"
+	PinRun      Verb = "pin"
+	UnpinRun    Verb = "unpin"
 )
 
 // What is done to a pass. All but the first are the last words of their paths.
@@ -177,7 +180,9 @@ func (w *world) request(r *runHistory, c Command) (method, path string, body []b
 	case EndRun:
 		end := client.RunEnd{Frames: r.lengthIn(c), Force: c.Force}
 		return http.MethodPost, runPath + "/end", value(json.Marshal(end))
-	case ReopenRun, UndeleteRun:
+	case RecallRun:
+		return http.MethodPut, runPath + "/recall", nil
+	case ReopenRun, UndeleteRun, PinRun, UnpinRun:
 		return http.MethodPost, runPath + "/" + string(c.Verb), nil
 	case DeleteRun, DeleteNow:
 		return http.MethodDelete, fmt.Sprintf("%s?force=%t&now=%t", runPath, c.Force, c.Verb == DeleteNow), nil

@@ -15,13 +15,14 @@ import (
 
 // A runHistory is what the operator has done to one run. Of the detector's run, it has only the later passes.
 type runHistory struct {
-	number     uint64
-	sent       uint32 // frames of each stream
-	frames     []*sentFrame
-	calls      []*call
-	results    map[frame.Key]client.Result // as first listed
-	lastWorker string                      // that of the result which was last added to those
-	purged     bool                        // a deletion has taken copies of it
+	number               uint64
+	sent                 uint32 // frames of each stream
+	frames               []*sentFrame
+	calls                []*call
+	results              map[frame.Key]client.Result // as first listed
+	lastWorker           string                      // that of the result which was last added to those
+	purged               bool                        // a deletion has taken copies of it
+	wasEvicted, cameBack bool                        // see roundTrip
 }
 
 // A sentFrame is one PUT of a frame of an operator's run.
@@ -76,7 +77,18 @@ func (w *world) isFrame(key frame.Key, sum frame.Sum) bool {
 }
 
 // copiesOf counts a frame's sound copies at each location.
-func (w *world) copiesOf(f *sentFrame) (count [3]int) {
+// A site's archive is a part of it.
+func (w *world) copiesOf(f *sentFrame) [3]int {
+	count := w.onDisks(f)
+	for site, a := range w.archives {
+		if a.has(f) {
+			count[site]++
+		}
+	}
+	return count
+}
+
+func (w *world) onDisks(f *sentFrame) (count [3]int) {
 	for _, m := range w.byName[f.key.Stream].writers {
 		if slices.ContainsFunc(m.disks, func(v *volume) bool { return v.has(f.key, f.sum) && !v.rotten[f.key] }) {
 			count[m.location]++
@@ -112,6 +124,8 @@ func (w *world) checkKept(m *machine, c frame.Copy) {
 			w.figures.Purged++
 		case f.owed() && w.copiesOf(f) == [3]int{} && !w.mayBeDeleted(r, f):
 			w.broken(2, "%s has removed the last copy of %s, which no deletion by the majority covers", m.Name, f.key)
+		case m.location != readout && c.Mark == frame.Primary:
+			w.checkEvicted(m, f)
 		}
 	}
 }
@@ -168,6 +182,9 @@ func (w *world) runFinished(r *runHistory) *Violation {
 		} else if state != first {
 			return w.inCalm(3, "run %d is %s at one keeper, and %s at %s", r.number, first, state, m.Name)
 		}
+	}
+	if first == "settled" && w.Archives > 0 {
+		return w.roundTrip(r)
 	}
 	return nil
 }

@@ -95,9 +95,9 @@ func (v *View) addDebt(r *run, s *series, kept frame.Set) {
 	}
 	due = due.Intersect(kept).Minus(sum.Lost)
 	for i, site := range v.config.Sites {
-		has := sum.There
+		has := sum.KeptThere()
 		if site == v.site {
-			has = sum.Here
+			has = sum.KeptHere()
 		}
 		debt, lacks, others := &r.debt.Sites[i], due.Minus(has).Len(), 0
 		if s.name.Raw() {
@@ -134,8 +134,9 @@ func (s *series) doubledAt(site string) (doubled frame.Set) {
 // exposed picks out the saved frames that are in fewer than two locations, and those that no answering machine has.
 // A silent store is taken to have what it had until it is Gone. A buffer has no such grace, since nothing replaces its copies.
 func (v *View) exposed(s *series, saved frame.Set) (alone, unreachable frame.Set) {
-	var here, there, buffered frame.Set
-	unreachable = saved
+	var buffered frame.Set
+	here, there := v.summary(s.name, s).ArchivedHere, v.summary(s.name, s).ArchivedThere
+	unreachable = saved.Minus(here).Minus(there)
 	for _, h := range s.holders {
 		if h.Holding == &noCopies {
 			continue

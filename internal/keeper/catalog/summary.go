@@ -30,6 +30,8 @@ type Summary struct {
 	InBuffer frame.Set // in the buffer, when last heard
 	Twice    frame.Set // at two stores of one site
 	Doubled  frame.Set // with different bytes under one name on one machine, when last heard
+	// A site's archive has what it has Evicted. Archived is that, and what else its archive has and no store does.
+	EvictedHere, EvictedThere, ArchivedHere, ArchivedThere frame.Set
 	// Conflicts is the frames that are Doubled, or have ever been found with different bytes.
 	Conflicts frame.Set
 	// BeyondEnd is the frames from Known on that were sent all the same. They are kept or lost like any other,
@@ -82,9 +84,9 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 			twice, sum.There = twice.Union(sum.There.Intersect(good)), sum.There.Union(good)
 		}
 	}
-	stored := sum.Here.Union(sum.There).Union(exists)
-	exists = stored.Union(sum.InBuffer)
 	sum.Twice, sum.Conflicts = twice, sum.Doubled.Union(v.Record(name).Lost(inventory.Conflicted))
+	stored := v.noteArchives(name, sum).Union(sum.Here).Union(sum.There).Union(exists)
+	exists = stored.Union(sum.InBuffer)
 	sum.MeanSize = bytes / max(copies, 1)
 
 	if v.purged(name.Run) { // nothing more is owed to it, and nothing is said of its late frames but where they are
@@ -183,7 +185,8 @@ func framesIn(d, period time.Duration) uint64 { return uint64(min(max(d/period, 
 
 // Unreadable is those of some outputs that no store which is answering has.
 func (v *View) Unreadable(name frame.Series, outputs frame.Set) frame.Set {
-	outputs = outputs.Minus(v.Summary(name).Here)
+	sum := v.Summary(name)
+	outputs = outputs.Minus(sum.KeptHere()).Minus(sum.ArchivedThere) // a pass that needs those has them recalled
 	for _, h := range v.Holders(name) {
 		if h.Up && !outputs.Empty() {
 			outputs = outputs.Minus(h.Good()).Minus(h.Marked[frame.Pending])
@@ -237,7 +240,8 @@ func (s *Summary) Catalog(name string) client.StreamCatalog {
 	missing := gaps{rest: all.Minus(s.Here)}
 	missing.explain(s.Absent, client.Gap{Reason: client.NotInRun})
 	missing.explain(s.Lost, client.Gap{Reason: client.Lost})
-	missing.explain(s.There, client.Gap{Reason: "at_other_site"})
+	missing.explain(s.ArchivedHere, client.Gap{Reason: client.Archived})
+	missing.explain(s.KeptThere(), client.Gap{Reason: "at_other_site"})
 	missing.explain(s.InBuffer, client.Gap{Reason: "in_buffer"})
 	missing.explain(all, client.Gap{Reason: client.Unknown})
 

@@ -168,6 +168,9 @@ func NewView(config *cluster.Config, site string) *View {
 // Site is the site whose view this is.
 func (v *View) Site() string { return v.site }
 
+// OtherSite is the site whose view this is not.
+func (v *View) OtherSite() string { return v.config.OtherSite(v.site) }
+
 // Sources lists every store, then every buffer. The list is never changed, and may be read without the view's lock.
 func (v *View) Sources() []*Source { return *v.listed.Load() }
 

@@ -5,6 +5,7 @@ package httpapi
 import (
 	"sync"
 
+	"github.com/halcyon-daq/butterfly/internal/keeper/archiving"
 	"github.com/halcyon-daq/butterfly/internal/keeper/backup"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
 	"github.com/halcyon-daq/butterfly/internal/keeper/locate"
@@ -20,14 +21,15 @@ import (
 
 // Parts are the parts of a keeper that answer requests.
 type Parts struct {
-	Locator  *locate.Locator
-	Lineage  *lineage.Judge
-	Tasks    *tasks.Board
-	Progress *progress.Tracker
-	Passes   *passes.Manager
-	Runs     *runs.Manager
-	Monitor  *monitor.Monitor
-	Restorer *backup.Restorer
+	Locator   *locate.Locator
+	Lineage   *lineage.Judge
+	Tasks     *tasks.Board
+	Progress  *progress.Tracker
+	Passes    *passes.Manager
+	Runs      *runs.Manager
+	Monitor   *monitor.Monitor
+	Archiving *archiving.Service
+	Restorer  *backup.Restorer
 }
 
 // API answers clients.

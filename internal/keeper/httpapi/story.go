@@ -77,10 +77,10 @@ func (a *API) state(key frame.Key) (state, why string) {
 	defer a.watch.Unlock()
 	s := a.watch.View.Summary(key.Series())
 	var lacking []string
-	if !s.Here.Has(key.N) {
+	if !s.KeptHere().Has(key.N) {
 		lacking = append(lacking, a.Self.Location)
 	}
-	if !s.There.Has(key.N) {
+	if !s.KeptThere().Has(key.N) {
 		lacking = append(lacking, a.Config.OtherSite(a.Self.Location))
 	}
 	owed := strings.Join(lacking, " and ")
@@ -91,6 +91,8 @@ func (a *API) state(key frame.Key) (state, why string) {
 	case s.Conflicts.Has(key.N) && s.Saved.Has(key.N):
 		return client.Saved,
 			"different bytes were sent under this name: all are kept, and the earliest are served, if known"
+	case s.ArchivedHere.Union(s.ArchivedThere).Has(key.N):
+		return client.Saved, fmt.Sprintf("evicted to an archive; `butterfly run recall %d` brings it back", key.Run)
 	case s.Saved.Has(key.N) && owed == "":
 		return client.Saved, ""
 	case s.Saved.Has(key.N):

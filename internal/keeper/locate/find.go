@@ -197,7 +197,7 @@ func (l *Locator) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy
 	local := r.URL.Query().Get("local") == "true"
 	for _, site := range l.SitesToRead(r) {
 		stores := l.watch.Holders(key, site)
-		if local && len(stores) == 0 { // a store may have it, and be late to say so
+		if local && len(stores) == 0 && !l.evicted(key) { // a store may have it, and be late to say so
 			stores = l.watch.Homes(key, site)
 		}
 		copies, silent := l.Find(r.Context(), protocol.StatRequest{Key: key, Reader: wire.Bearer(r)}, stores)
@@ -215,6 +215,9 @@ func (l *Locator) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy
 // explainAbsence is the answer when no store has given a copy.
 func (l *Locator) explainAbsence(r *http.Request, key frame.Key) error {
 	local := r.URL.Query().Get("local") == "true"
+	if archived, _ := l.onlyArchived(key.Series()); archived.Has(key.N) && !local {
+		return errArchived(key)
+	}
 	l.watch.Lock()
 	seen, lost := l.watch.View.Record(key.Series()).Seen.Has(key.N), l.watch.View.Summary(key.Series()).Lost.Has(key.N)
 	l.watch.Unlock()
@@ -246,7 +249,10 @@ func (l *Locator) lookup(ctx context.Context, _ wire.Peer, key frame.Key) ([]fra
 	if err := l.watch.UpToDate(ctx, watch.Heard(watch.OnFrames)); err != nil {
 		return nil, err
 	}
-	var copies []frame.Copy
+	copies, err := l.archivedCopies(ctx, key.Series(), frame.SetOf(key.N))
+	if err != nil || len(copies) > 0 {
+		return copies, err
+	}
 	atSite, _ := l.Find(ctx, protocol.StatRequest{Key: key}, l.watch.Holders(key, l.Self.Location))
 	if len(atSite) == 0 { // a frame that was relayed is forgotten before any keeper has heard of it
 		atSite, _ = l.search(ctx, protocol.StatRequest{Key: key}, l.watch.Homes(key, l.Self.Location))

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
@@ -71,7 +72,8 @@ func (l *Locator) holdingsAt(sites []string, name frame.Series) (bySite map[stri
 	bySite = map[string][]holding{}
 	for _, h := range l.watch.View.Holders(name) {
 		if slices.Contains(sites, h.Location) && h.Up {
-			bySite[h.Location], all = append(bySite[h.Location], holding{h.Node, h.Good()}), all.Union(h.Good())
+			good := h.Good().Minus(l.watch.View.Evicted(name, h.Location))
+			bySite[h.Location], all = append(bySite[h.Location], holding{h.Node, good}), all.Union(good)
 		}
 	}
 	return bySite, all
@@ -81,6 +83,32 @@ func (l *Locator) holdingsAt(sites []string, name frame.Series) (bySite map[stri
 // only for those that no store of an earlier site has listed. It fails if one that is due is left out.
 // kept is the bytes that the caller keeps of each.
 func (l *Locator) EachCopy(
+	ctx context.Context, name frame.Series, sites []string, due frame.Set, kept int64, yield func(frame.Copy) error,
+) error {
+	archived, err := l.archivedCopies(ctx, name, due)
+	if err != nil {
+		return err
+	}
+	frames := bundle.Contents{Copies: archived}.Frames()
+	archived = slices.CompactFunc(archived, func(a, b frame.Copy) bool { return a.Key == b.Key })
+	yieldBelow := func(n uint32) (err error) {
+		for ; err == nil && len(archived) > 0 && archived[0].Key.N < n; archived = archived[1:] {
+			err = yield(archived[0])
+		}
+		return err
+	}
+	if err := l.eachStored(ctx, name, sites, due.Minus(frames), kept, func(c frame.Copy) error {
+		if err := yieldBelow(c.Key.N); err != nil || frames.Has(c.Key.N) {
+			return err
+		}
+		return yield(c)
+	}); err != nil {
+		return err
+	}
+	return yieldBelow(frame.MaxN + 1)
+}
+
+func (l *Locator) eachStored(
 	ctx context.Context, name frame.Series, sites []string, due frame.Set, kept int64, yield func(frame.Copy) error,
 ) error {
 	var holdings map[string][]holding

@@ -2,8 +2,11 @@
 package locate
 
 import (
+	"context"
+
 	"golang.org/x/sync/singleflight"
 
+	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/node"
@@ -13,6 +16,9 @@ import (
 // A Locator finds the copies of frames, outputs and files.
 type Locator struct {
 	*node.Node
+	// Archived describes the frames of a stream that the site's archive has.
+	Archived func(context.Context, frame.Series) ([]frame.Copy, error)
+
 	watch *watch.Watcher
 	db    *resultdb.DB
 

@@ -118,6 +118,11 @@ func weakens(now, next *cluster.Config) string {
 	case len(removedPrograms(now, next)) > 0:
 		return "removes a program"
 	}
+	for site, archive := range now.Retention.Archives {
+		if archive.Demand() != next.Retention.Archives[site].Demand() {
+			return "changes a site's archive"
+		}
+	}
 	for name, pass := range now.Passes {
 		if !reflect.DeepEqual(pass, next.Passes[name]) {
 			return "changes a pass"

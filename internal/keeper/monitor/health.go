@@ -110,7 +110,7 @@ func (mo *Monitor) sampleRun(run uint64, onStandby map[string]string) (streams [
 		s.Unheard = onStandby[name.Stream] == "" && slices.ContainsFunc(silentBuffers, func(b *catalog.Source) bool {
 			return slices.Contains(b.Now().Streams, name.Stream)
 		})
-		s.Exposed = s.Unsaved.Minus(summary.Held).Minus(summary.Here.Intersect(summary.There))
+		s.Exposed = s.Unsaved.Minus(summary.Held).Minus(summary.KeptHere().Intersect(summary.KeptThere()))
 		s.Unknown = s.Exposed.Minus(summary.Buffered)
 		if opening.Opened != 0 {
 			s.Age = clock.Now().Sub(time.UnixMilli(opening.Opened))

@@ -24,6 +24,8 @@ type Monitor struct {
 	*node.Node
 	// FileRefusal says why the changes in the keeper's own cluster file are not made, or is empty.
 	FileRefusal func() string
+	// Archives says how each site's archiving stands.
+	Archives func() []client.ArchiveStatus
 
 	watch    *watch.Watcher
 	db       *resultdb.DB

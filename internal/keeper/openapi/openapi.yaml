@@ -183,6 +183,23 @@ components:
         check: {type: boolean, description: "Refuse a length that is not that of the longest stream. If it is, correct an earlier end"}
         force: {type: boolean, description: Take the length whatever has been seen. Frames that never arrive are recorded as lost}
 
+    Recall:
+      type: object
+      required: [site, missing, unreadable]
+      properties:
+        site: {type: string}
+        missing: {type: integer, description: The archived frames that this site's stores lack}
+        unreadable: {type: integer, description: Those that the other site's lack too}
+        problem: {type: string, description: Why the last try failed}
+
+    ArchiveCheck:
+      type: object
+      required: [site, intact, problems]
+      properties:
+        site: {type: string}
+        intact: {type: object, additionalProperties: {$ref: "#/components/schemas/Ranges"}, description: By stream}
+        problems: {type: object, additionalProperties: {type: string}, description: By stream}
+
     Run:
       type: object
       required: [run, ended, settled, known, saved, held, buffered, lost, owed, owed_bytes, passes]
@@ -195,6 +212,9 @@ components:
         frames: {$ref: "#/components/schemas/FrameCount", description: "The length of each stream, once the run has ended"}
         settled: {type: boolean, description: "The run has ended, and every frame is saved or lost"}
         deleted: {$ref: "#/components/schemas/Time"}
+        archived: {type: object, additionalProperties: {type: integer}, description: The frames in each site's own archive}
+        evicted: {type: object, additionalProperties: {type: integer}, description: Those of them that the site has dropped from its stores}
+        pinned: {type: boolean}
         grace_s: {type: number, description: For about how much longer the deletion can be undone}
         purged: {type: boolean, description: It can no longer be undone}
         archive: {type: string, description: "Of a deleted run, whether the archive was checked or the check was skipped, and by whom"}
@@ -251,7 +271,7 @@ components:
         from: {$ref: "#/components/schemas/FrameNumber"}
         to: {$ref: "#/components/schemas/FrameCount"}
         state: {$ref: "#/components/schemas/FrameState"}
-        reason: {type: string, description: "Why they were lost. Under `missing` it is at_other_site, in_buffer, lost, not_in_run or unknown"}
+        reason: {type: string, description: "Why they were lost. Under `missing` it is archived, at_other_site, in_buffer, lost, not_in_run or unknown"}
         lost_at: {$ref: "#/components/schemas/Time"}
 
     Rereading:
@@ -600,6 +620,37 @@ paths:
   /v1/runs/{run}/undelete:
     parameters: *run
     post: {operationId: undeleteRun, summary: Undo a deletion while its grace lasts, security: *admin, parameters: &versioned [{$ref: "#/components/parameters/version"}], responses: *ofRunChange}
+
+  /v1/runs/{run}/pin:
+    parameters: *run
+    post: {operationId: pinRun, summary: Keep a run's frames in the stores, security: *admin, parameters: *versioned, responses: *ofRunChange}
+
+  /v1/runs/{run}/unpin:
+    parameters: *run
+    post: {operationId: unpinRun, summary: Let a pinned run's frames be evicted, security: *admin, parameters: *versioned, responses: *ofRunChange}
+
+  /v1/runs/{run}/recall:
+    parameters: &someStreams
+      - {$ref: "#/components/parameters/run"}
+      - {name: stream, in: query, description: "Only these streams, in which * matches as in a shell", schema: {type: array, items: {type: string}}}
+    put:
+      operationId: recallRun
+      summary: Ask both sites to bring evicted frames back
+      security: [{token: [process]}]
+      responses:
+        <<: *ofChange
+        "200": &recall {description: How far this site has come, content: {application/json: {schema: {$ref: "#/components/schemas/Recall"}}}}
+    get: {operationId: getRecall, summary: Count the evicted frames that are not yet back, security: *read, responses: {<<: *ofRun, "200": *recall}}
+
+  /v1/runs/{run}/archive:
+    parameters: *someStreams
+    get:
+      operationId: checkArchive
+      summary: Check a run's evicted frames in this site's archive
+      security: *read
+      responses:
+        <<: *ofRun
+        "200": {description: What was found, content: {application/json: {schema: {$ref: "#/components/schemas/ArchiveCheck"}}}}
 
   /v1/runs/{run}/catalog:
     parameters: *run

@@ -140,6 +140,7 @@ func (tr *Tracker) sumUp(id uint64) *client.Run {
 			run.Late, run.LateFrames[stream] = run.Late+frames.Len(), frames.String()
 		}
 	}
+	sumUpArchives(run, record)
 	if record.Period != 0 {
 		run.Period = record.Period.String()
 	}
@@ -155,7 +156,7 @@ func (tr *Tracker) sumUp(id uint64) *client.Run {
 		run.LostBeyondEnd += s.BeyondEnd.Intersect(s.Lost).Len()
 		run.Rejected += s.Rejected.Len()
 		exists := tr.watch.View.Record(name).Seen.Minus(s.Lost)
-		for site, has := range map[string]frame.Set{here: s.Here, there: s.There} {
+		for site, has := range map[string]frame.Set{here: s.KeptHere(), there: s.KeptThere()} {
 			owed := exists.Minus(has).Len()
 			run.Owed[site] += owed
 			run.OwedBytes[site] += int64(owed) * s.MeanSize
@@ -178,4 +179,18 @@ func (tr *Tracker) DeletedRuns() []client.Run {
 	})
 	tr.watch.Unlock()
 	return tr.SummariesOf(deleted)
+}
+
+func sumUpArchives(run *client.Run, record inventory.RunRecord) {
+	run.Pinned = record.Retention.Pinned
+	if record.Retention.Archived == nil {
+		return
+	}
+	run.Archived, run.Evicted = map[string]int{}, map[string]int{}
+	for site, streams := range record.Retention.Archived {
+		for _, a := range streams {
+			run.Archived[site] += a.Frames.Len()
+			run.Evicted[site] += a.Dropped().Len()
+		}
+	}
 }

@@ -121,12 +121,17 @@ func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs
 		here.primaryDown = nil
 	}
 
+	evictedThere := view.Evicted(name, view.OtherSite())
+	there.down, there.primaryUp = there.down.Union(evictedThere), there.primaryUp.Union(evictedThere)
+	there.up = there.up.Minus(evictedThere)
+
 	var silent frame.Set
 	if name.Raw() {
 		silent = here.primaryDown.Minus(here.up).Intersect(there.up)
 	}
 
-	inHand := buffered.Union(here.pending)
+	evicted := view.Evicted(name, view.Site())
+	inHand := buffered.Union(here.pending).Union(evicted)
 	lacking := here.up.Union(there.up).Minus(here.primaryUp).Minus(here.primaryDown).Minus(inHand)
 	wantedTwice := here.up.Minus(there.up).Minus(there.down).Minus(there.pending)
 	if name.Stream == frame.PackStream {
@@ -134,8 +139,8 @@ func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs
 	}
 	return needs{
 		fetch:       lacking.Minus(here.up),
-		undelivered: deliverable.Minus(here.up).Minus(here.primaryDown),
-		silent:      silent,
+		undelivered: deliverable.Minus(here.up).Minus(here.primaryDown).Minus(evicted),
+		silent:      silent.Minus(evicted),
 		restore:     lacking.Intersect(here.up),
 		double:      wantedTwice.Minus(here.upTwice).Minus(inHand).Minus(lacking),
 		drop:        here.spare.Intersect(here.primaryUp).Intersect(there.primaryUp),

@@ -79,6 +79,7 @@ type Request struct {
 	Frames frame.Set // one frame, but for Drop and Decide
 	To     *cluster.Node
 	// From has the bytes. For a Drop, From and Witness are the primary copies' stores here and there.
+	// There is no Witness if the other site has evicted the frames.
 	From, Witness *cluster.Node
 	Mark          frame.Mark // what the copy, or the winning output, is to become
 	Size          int64      // an estimate

@@ -151,6 +151,9 @@ func (p *Planner) batches(kind Kind, name frame.Series, frames frame.Set) []Requ
 			if witnessed.Empty() || near.Node == h.Node || near.Now().Draining {
 				continue
 			}
+			archived := witnessed.Intersect(p.view.Evicted(name, p.view.OtherSite()))
+			add(Request{To: h.Node, From: near.Node, Frames: archived})
+			left = left.Minus(archived)
 			for _, far := range there {
 				if both := witnessed.Intersect(left).Intersect(far.Marked[frame.Primary]); !far.Now().Draining {
 					add(Request{To: h.Node, From: near.Node, Witness: far.Node, Frames: both})

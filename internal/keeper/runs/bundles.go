@@ -13,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -34,6 +35,11 @@ func (m *Manager) BundledRun(ctx context.Context, id uint64) (bundle.Run, error)
 		return bundle.Run{}, wire.Errorf(http.StatusConflict,
 			"run %d has no bundles yet: it is open, or has frames that are neither saved nor lost", id)
 	}
+	return m.describe(ctx, summary)
+}
+
+func (m *Manager) describe(ctx context.Context, summary client.Run) (bundle.Run, error) {
+	id := summary.Run
 	if summary.Queued {
 		return bundle.Run{}, wire.Errorf(http.StatusServiceUnavailable,
 			"the bundles of run %d describe its opening and its end, which the ledger has yet to confirm", id)
@@ -81,6 +87,36 @@ func (m *Manager) Gather(ctx context.Context, name frame.Series, r frame.Range, 
 	if err != nil {
 		return err
 	}
+	m.watch.Lock()
+	s := m.watch.View.Summary(name)
+	m.watch.Unlock()
+	if !s.ArchivedHere.Union(s.ArchivedThere).Minus(s.Here).Minus(s.There).Empty() {
+		return wire.Errorf(http.StatusConflict,
+			"%s is archived, and in no store: `butterfly run recall %d` brings it back", name, name.Run)
+	}
+	notLost := func(s *catalog.Summary) frame.Set { return s.Expected().Union(s.BeyondEnd).Minus(s.Lost) }
+	return m.gather(ctx, run, name, r, []string{m.Self.Location, m.Config.OtherSite(m.Self.Location)}, notLost, use)
+}
+
+// GatherHere is Gather for some frames that this site's stores have. Their run need not have settled.
+func (m *Manager) GatherHere(ctx context.Context, name frame.Series, frames frame.Set) (g Gathered, _ error) {
+	summary, err := m.progress.Summary(name.Run)
+	if err != nil {
+		return g, err
+	}
+	run, err := m.describe(ctx, summary)
+	if err != nil {
+		return g, err
+	}
+	these, keep := func(*catalog.Summary) frame.Set { return frames }, func(all Gathered) error { g = all; return nil }
+	err = m.gather(ctx, run, name, EveryFrame, []string{m.Self.Location}, these, keep)
+	return g, err
+}
+
+func (m *Manager) gather(
+	ctx context.Context, run bundle.Run, name frame.Series, r frame.Range, sites []string,
+	pick func(*catalog.Summary) frame.Set, use func(Gathered) error,
+) error {
 	if !slices.Contains(run.Streams, name.Stream) {
 		return wire.Errorf(http.StatusNotFound, "run %d has no stream %s", name.Run, name.Stream)
 	}
@@ -91,7 +127,7 @@ func (m *Manager) Gather(ctx context.Context, name frame.Series, r frame.Range, 
 	var holdings []holding
 	m.watch.Lock()
 	summary, holders := m.watch.View.Summary(name), m.watch.View.Holders(name)
-	for _, site := range []string{m.Self.Location, m.Config.OtherSite(m.Self.Location)} {
+	for _, site := range sites {
 		for _, h := range holders {
 			if h.Location == site && h.Up {
 				holdings = append(holdings, holding{h.Node, h.Good()})
@@ -112,10 +148,7 @@ func (m *Manager) Gather(ctx context.Context, name frame.Series, r frame.Range, 
 		},
 		Holders: map[uint32][]string{},
 	}
-	wanted := summary.Expected().
-		Union(summary.BeyondEnd).
-		Minus(summary.Lost).
-		Intersect(frame.Span(r.From, r.To))
+	wanted := pick(summary).Intersect(frame.Span(r.From, r.To))
 	for _, h := range holdings {
 		for left := h.frames.Intersect(wanted); !left.Empty(); {
 			page := left.Lowest(protocol.MaxSelection)
@@ -216,7 +249,7 @@ func (m *Manager) archivedFrames(ctx context.Context, id uint64) ([]inventory.Ex
 	archive, err := bundle.OpenArchive(*m.Config.Now().Archive)
 	if err == nil {
 		defer archive.Close()
-		err = archive.Check(ctx, files, m.readBack)
+		err = archive.Check(ctx, files, m.ReadBack)
 	}
 	if err != nil {
 		return nil, wire.Errorf(http.StatusConflict, "run %d is not safe in the archive at %s: %v", id,
@@ -225,8 +258,8 @@ func (m *Manager) archivedFrames(ctx context.Context, id uint64) ([]inventory.Ex
 	return frames, nil
 }
 
-// readBack has one of the site's stores read a file from the archive.
-func (m *Manager) readBack(ctx context.Context, req bundle.ReadBack) error {
+// ReadBack has one of the site's stores read a file from the archive.
+func (m *Manager) ReadBack(ctx context.Context, req bundle.ReadBack) error {
 	stores := m.watch.UpStores(m.Config.Select(m.Self.Location, cluster.Store))
 	if len(stores) == 0 {
 		return fmt.Errorf("no store of %s answers, to read it back", m.Self.Location)

@@ -52,10 +52,11 @@ func (u *Service) repair(ctx context.Context) {
 // perform carries out a Drop or a copy.
 func (u *Service) perform(ctx context.Context, r repair.Request) (err error) {
 	if r.Kind == repair.Drop {
-		selection := protocol.Selection{Series: r.Series, Frames: r.Frames}
-		_, err = protocol.Drop.Call(ctx, u.Client, r.To, protocol.DropRequest{
-			Selection: selection, Here: r.From.Name, There: r.Witness.Name,
-		})
+		drop := protocol.DropRequest{Here: r.From.Name}
+		if drop.Series, drop.Frames = r.Series, r.Frames; r.Witness != nil {
+			drop.There = r.Witness.Name
+		}
+		_, err = protocol.Drop.Call(ctx, u.Client, r.To, drop)
 		return err
 	}
 	_, err = protocol.Take.Call(ctx, u.Client, r.To, protocol.TakeRequest{

@@ -15,9 +15,9 @@ import (
 
 // A Subject is something that commands change, and whose version counts them.
 type Subject struct {
-	Run      uint64
-	Pass     string
-	Deletion bool
+	Run           uint64
+	Pass          string
+	Deletion, Pin bool
 }
 
 // EndOf is the subject of a run's ends and reopenings.
@@ -25,6 +25,9 @@ func EndOf(run uint64) Subject { return Subject{Run: run} }
 
 // DeletionOf is the subject of a run's deletions and undeletions.
 func DeletionOf(run uint64) Subject { return Subject{Run: run, Deletion: true} }
+
+// PinOf is the subject of pinning a run, and unpinning it.
+func PinOf(run uint64) Subject { return Subject{Run: run, Pin: true} }
 
 // ControlOf is the subject of a pass's pauses, resumptions and the like.
 func ControlOf(run uint64, pass string) Subject { return Subject{Run: run, Pass: pass} }
@@ -51,6 +54,7 @@ func (c *commands) hear(subject Subject, ledger int, version uint64) {
 
 func (c *commands) hearRun(run uint64, record inventory.RunRecord) {
 	c.hear(EndOf(run), record.Version.Ledger, record.EndVersion)
+	c.hear(PinOf(run), record.Version.Ledger, record.Retention.PinVersion)
 	c.hear(DeletionOf(run), record.Version.Ledger, uint64(record.Deletion.Step))
 }
 

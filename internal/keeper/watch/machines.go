@@ -45,6 +45,9 @@ func (w *Watcher) MissedStores() int {
 func (w *Watcher) Holders(key frame.Key, site string) []*cluster.Node {
 	w.Lock()
 	defer w.Unlock()
+	if w.View.Evicted(key.Series(), site).Has(key.N) {
+		return nil
+	}
 	var stores []*cluster.Node
 	for _, h := range w.View.Holders(key.Series()) {
 		if h.Location == site && h.Up && h.Has(key.N) {

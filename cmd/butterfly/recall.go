@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+)
+
+// recallPatience is for how long every site may be failing before the command gives up.
+const recallPatience = time.Minute
+
+func runRecallCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "recall RUN",
+		Short: "Bring a run's evicted frames back from the archives, and wait until they can be read",
+		Long: `Bring a run's evicted frames back from the archives, under their own names, and wait until
+they can be read. It exits 3 if neither site can do so. The sites go on trying even then.`,
+		Args: cobra.ExactArgs(1),
+	}
+	streams := cmd.Flags().StringSlice("streams", nil, "only these streams; * matches as in a shell (default all)")
+	timeout := cmd.Flags().Duration("timeout", 0, "stop waiting, with exit code 3, after this long (default never)")
+	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
+		if _, err := s.client.Recall(ctx, run, *streams...); err != nil {
+			return err
+		}
+		if err := s.awaitRecall(ctx, run, *streams, *timeout); err != nil {
+			return err
+		}
+		return s.print(map[string]any{"run": run, "state": "recalled"}, func(w io.Writer) {
+			fmt.Fprintf(w, "Run %d is recalled, and its frames can be read.\n", run)
+		})
+	})
+}
+
+func (s *session) awaitRecall(ctx context.Context, run uint64, streams []string, timeout time.Duration) error {
+	for began, hopeful, said := time.Now(), time.Now(), ""; ; {
+		r := s.recallAtBothSites(ctx, run, streams)
+		if problems := strings.Join(r.problems, "\n"); problems != said && problems != "" {
+			said = problems
+			fmt.Fprintln(s.notes, said)
+		}
+		if r.working {
+			hopeful = time.Now()
+		}
+		late := timeout > 0 && time.Since(began) > timeout
+		switch {
+		case r.answered && r.unreadable == 0 && (!r.working || late):
+			return nil
+		case late, time.Since(hopeful) > recallPatience:
+			return cli.Exit(exitUnfinished, errors.New("the frames are not back yet"))
+		case !clock.Sleep(ctx, waitPoll):
+			return ctx.Err()
+		}
+	}
+}
+
+type recallState struct {
+	answered, working bool // at either site
+	unreadable        int
+	problems          []string
+}
+
+func (s *session) recallAtBothSites(ctx context.Context, run uint64, streams []string) (r recallState) {
+	for _, site := range s.client.Sites() {
+		at := s.client.At(site)
+		at.Patience = 0
+		progress, err := at.RecallProgress(ctx, run, streams...)
+		if err != nil {
+			r.problems = append(r.problems, site+" does not say how far it has come.")
+			continue
+		}
+		r.answered, r.unreadable = true, max(r.unreadable, progress.Unreadable)
+		if progress.Missing > 0 && progress.Problem != "" {
+			r.problems = append(r.problems, site+" is stuck "+progress.Problem)
+		}
+		r.working = r.working || progress.Missing > 0 && progress.Problem == ""
+	}
+	return r
+}
+
+// archiveState is what `run list` adds to a run's state.
+func archiveState(r client.Run) (text string) {
+	evicted := slices.DeleteFunc(slices.Sorted(maps.Keys(r.Evicted)), func(at string) bool { return r.Evicted[at] == 0 })
+	state, sites := "evicted", evicted
+	if len(evicted) == 0 {
+		state, sites = "archived", slices.Sorted(maps.Keys(r.Archived))
+	}
+	if len(sites) > 0 {
+		text = ", " + state
+	}
+	if len(sites) == 1 {
+		text += " at " + sites[0]
+	}
+	if r.Pinned {
+		text += ", pinned"
+	}
+	return text
+}

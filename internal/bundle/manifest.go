@@ -1,0 +1,175 @@
+package bundle
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/adler32"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	// manifests is the archive's directory for all that is no bundle.
+	manifests = "manifests/"
+	// maxManifest is room for a stream of ten million frames.
+	maxManifest = 1 << 30
+	// LeftOut stands in an index for a frame that is in another bundle, or was not yet saved.
+	LeftOut = "left_out"
+)
+
+var manifestEncoding = assert.Must(cbor.EncOptions{Sort: cbor.SortCanonical, Time: cbor.TimeRFC3339NanoUTC}.EncMode())
+
+// A Manifest is all that an archive has of one stream. The bundles' names and bytes follow from it.
+type Manifest struct {
+	Bundles []Contents
+}
+
+// File says where a bundle belongs in an archive.
+func (c Contents) File() File {
+	b := c.Lay()
+	return File{fmt.Sprintf("%d/%s/%s", c.Run.Number, c.Stream, b.Name), b.Size, frame.FormatAdler(b.Adler)}
+}
+
+// Frames is the numbers of the bundle's members.
+func (c Contents) Frames() frame.Set {
+	var numbers []frame.Range
+	for _, f := range c.Copies {
+		numbers = append(numbers, frame.Range{From: f.Key.N, To: f.Key.N + 1})
+	}
+	return frame.Join(numbers)
+}
+
+// Frames is the numbers of all the bundles' members.
+func (m Manifest) Frames() (frames frame.Set) {
+	for _, c := range m.Bundles {
+		frames = frames.Union(c.Frames())
+	}
+	return frames
+}
+
+// Lacking picks those of some copies whose bytes no bundle has under their names.
+func (m Manifest) Lacking(copies []frame.Copy) []frame.Copy {
+	has := map[uint32][]frame.Sum{}
+	for _, c := range m.Bundles {
+		for _, f := range c.Copies {
+			has[f.Key.N] = append(has[f.Key.N], f.Sum)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(copies), func(f frame.Copy) bool {
+		return slices.Contains(has[f.Key.N], f.Sum)
+	})
+}
+
+func (m Manifest) encode() []byte { return assert.Must(manifestEncoding.Marshal(m)) }
+
+// Sum is the checksum by which a manifest is found.
+func (m Manifest) Sum() frame.Sum { return frame.SumOf(m.encode()) }
+
+// Copies lists all the bundles' members.
+func (m Manifest) Copies() (copies []frame.Copy) {
+	for _, c := range m.Bundles {
+		copies = append(copies, c.Copies...)
+	}
+	return copies
+}
+
+// Having picks the bundles that have any of some frames.
+func (m Manifest) Having(frames frame.Set) Manifest {
+	none := func(c Contents) bool { return c.Frames().Intersect(frames).Empty() }
+	return Manifest{slices.DeleteFunc(slices.Clone(m.Bundles), none)}
+}
+
+// Files lists the bundles' files.
+func (m Manifest) Files() (files []File) {
+	for _, c := range m.Bundles {
+		files = append(files, c.File())
+	}
+	return files
+}
+
+// Of is the contents with only some of their copies. Every other expected frame is listed as LeftOut, or as lost.
+func (c Contents) Of(copies []frame.Copy, expected frame.Set) Contents {
+	c.Copies, c.Lost = copies, slices.Clone(c.Lost)
+	rest := expected.Minus(c.Frames())
+	for _, l := range c.Lost {
+		rest = rest.Minus(frame.Span(l.From, l.To))
+	}
+	for _, r := range rest {
+		c.Lost = append(c.Lost, Loss{r, LeftOut})
+	}
+	slices.SortFunc(c.Lost, func(a, b Loss) int { return cmp.Compare(a.From, b.From) })
+	return c
+}
+
+func manifestPath(stream frame.Series, sum frame.Sum) string {
+	return fmt.Sprintf("%s%d/%s.%s.cbor", manifests, stream.Run, stream.Stream, sum)
+}
+
+func fileOf(path string, data []byte) File {
+	return File{path, int64(len(data)), frame.FormatAdler(adler32.Checksum(data))}
+}
+
+func senderOf(data []byte) Sender {
+	return func(ctx context.Context, u Upload) (string, error) {
+		return u.Do(ctx, bodyOf(data[u.Offset:][:u.Size]))
+	}
+}
+
+// PutManifest makes sure that the archive has a manifest. With proof, that is as in Check.
+func (a *Archive) PutManifest(ctx context.Context, stream frame.Series, m Manifest, proof bool) error {
+	data := m.encode()
+	sum := frame.SumOf(data)
+	f := fileOf(manifestPath(stream, sum), data)
+	if err := a.Ensure(ctx, f, senderOf(data)); err != nil || !proof {
+		return err
+	}
+	return a.Check(ctx, []File{f}, func(ctx context.Context, r ReadBack) error {
+		_, err := a.readManifest(ctx, r.Access, sum)
+		if err != nil {
+			err = errors.Join(err, a.Put(ctx, f, senderOf(data)))
+		}
+		return err
+	})
+}
+
+// Manifest reads one. It may be ErrStaging.
+func (a *Archive) Manifest(ctx context.Context, stream frame.Series, sum frame.Sum) (Manifest, error) {
+	f := File{Path: manifestPath(stream, sum)}
+	if err := a.Stage(ctx, []File{f}); err != nil {
+		return Manifest{}, err
+	}
+	access, err := a.ReadAccess(ctx, f)
+	if err != nil {
+		return Manifest{}, err
+	}
+	m, err := a.readManifest(ctx, access, sum)
+	if err != nil {
+		return m, fmt.Errorf("%s: %w", f.Path, err)
+	}
+	return m, nil
+}
+
+func (a *Archive) readManifest(ctx context.Context, access Access, sum frame.Sum) (m Manifest, _ error) {
+	resp, err := access.request(a.http, http.MethodGet).ask(ctx)
+	if err != nil {
+		return m, err
+	}
+	defer resp.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(resp.Body, maxManifest))
+	if err != nil {
+		return m, err
+	}
+	if frame.SumOf(data) != sum {
+		return m, errors.New("it is damaged")
+	}
+	err = cbor.Unmarshal(data, &m)
+	return m, err
+}

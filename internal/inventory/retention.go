@@ -1,0 +1,75 @@
+package inventory
+
+import (
+	"maps"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// Retention is the part of a run's record that says what the sites' archives have, and what must stay on disk.
+type Retention struct {
+	// Pinned keeps the run from being evicted. PinVersion counts the commands that have set it.
+	Pinned     bool   `cbor:"1,keyasint,omitempty"`
+	PinVersion uint64 `cbor:"2,keyasint,omitempty"`
+	// Recalled says when each stream was last recalled, in Unix milliseconds.
+	Recalled map[string]int64 `cbor:"3,keyasint,omitempty"`
+	// Archived is by site, and then by stream.
+	Archived map[string]map[string]Archived `cbor:"4,keyasint,omitempty"`
+}
+
+// Archived is what one site has copied of one stream to its archive.
+type Archived struct {
+	Frames frame.Set `cbor:"1,keyasint"`
+	// Manifest is the checksum of the file in the archive that lists their bundles.
+	Manifest frame.Sum `cbor:"2,keyasint"`
+	// Evicted says that the archive was proven to have them, and that the site's stores need not.
+	Evicted bool `cbor:"3,keyasint,omitempty"`
+	// FrameSize is the mean, which says how much room a recall needs.
+	FrameSize int64 `cbor:"4,keyasint"`
+}
+
+// Dropped is the frames that are evicted.
+func (a Archived) Dropped() frame.Set {
+	if !a.Evicted {
+		return nil
+	}
+	return a.Frames
+}
+
+// With is a copy in which some of a site's streams are as given.
+func (r Retention) With(site string, changed map[string]Archived) Retention {
+	sites, streams := map[string]map[string]Archived{}, map[string]Archived{}
+	maps.Copy(sites, r.Archived)
+	maps.Copy(streams, r.Archived[site])
+	maps.Copy(streams, changed)
+	sites[site], r.Archived = streams, sites
+	return r
+}
+
+// Evicts reports whether any frame is evicted.
+func (r Retention) Evicts() bool {
+	for _, streams := range r.Archived {
+		for _, a := range streams {
+			if a.Evicted {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (r Retention) size() (size int) {
+	if r.PinVersion > 0 || r.Recalled != nil || r.Archived != nil {
+		size = 5 * numberBytes
+	}
+	for stream := range r.Recalled {
+		size += 2*numberBytes + len(stream)
+	}
+	for site, streams := range r.Archived {
+		size += 2*numberBytes + len(site)
+		for stream, a := range streams {
+			size += 4*numberBytes + len(stream) + len(a.Manifest) + rangeBytes*len(a.Frames)
+		}
+	}
+	return size
+}

@@ -1,0 +1,174 @@
+package archiving
+
+import (
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+// crowded is the share of the stores beyond which even frames that are in use are evicted, unless evict_above is
+// higher. Nothing is recalled beyond it. So no pass and no recall can make the detector lose a frame.
+const crowded = 0.8
+
+// A site is all that the choice of work rests on.
+type site struct {
+	hasArchive     bool
+	evictAbove     float64
+	used, capacity int64
+	recalledAfter  int64 // an earlier recall has lapsed
+	// anySilent says that a buffer or a store is, and otherHeard that none of the other site's is expected back.
+	anySilent, otherHeard bool
+	runs                  []run // the oldest first
+}
+
+type run struct {
+	id, sequence              uint64
+	ended, settled, receiving bool
+	streams                   []stream
+	// noRoom says that the evicted ones among the streams are wanted back, and do not fit.
+	noRoom bool
+}
+
+type stream struct {
+	name      frame.Series
+	archived  inventory.Archived
+	frameSize int64
+	// stored is those of the saved frames that the site's answering stores have.
+	saved, stored, conflicts frame.Set
+	// absent frames should be in the stores, and must come from the archive. A store that may return has the silent ones.
+	absent, silent frame.Set
+	// doubts are names under which the archive may have other bytes than the stores.
+	doubts frame.Set
+
+	// These are the reasons to keep it in the stores.
+	pinned, buffered bool
+	recalled         int64
+	unread, awaited  bool      // by a pass, and by one that is not paused
+	owed             frame.Set // to the other site, which has them neither in its stores nor in its archive
+	// returns says that it is evicted, and is to come back.
+	returns bool
+}
+
+func (st stream) bytes(frames frame.Set) int64 { return int64(frames.Len()) * st.frameSize }
+func (st stream) uncopied() frame.Set          { return st.stored.Minus(st.archived.Frames) }
+
+// atRest reports whether the stream is evicted, and nothing about it can become due until its run changes.
+func (st stream) atRest() bool {
+	return st.archived.Evicted && st.stored.Union(st.owed).Union(st.doubts).Empty() &&
+		!st.pinned && !st.awaited && st.recalled == 0
+}
+
+// evictable reports whether all that the stores have of a stream has been copied.
+func (st stream) evictable() bool {
+	return !st.pinned && !st.archived.Evicted && !st.stored.Empty() && st.uncopied().Empty()
+}
+
+func (s site) asked(st stream) bool { return st.pinned || st.recalled > s.recalledAfter }
+func (s site) inUse(st stream) bool {
+	return s.asked(st) || st.unread || st.buffered || !st.owed.Empty()
+}
+
+func (s site) room() int64 { return int64(max(s.evictAbove, crowded)*float64(s.capacity)) - s.used }
+
+// pick lists the runs that have such streams, each with only those.
+func (s site) pick(such func(run, stream) bool) (picked []run) {
+	for _, r := range s.runs {
+		part := r
+		part.streams = nil
+		for _, st := range r.streams {
+			if such(r, st) {
+				part.streams = append(part.streams, st)
+			}
+		}
+		if len(part.streams) > 0 {
+			picked = append(picked, part)
+		}
+	}
+	return picked
+}
+
+// total adds up the bytes of some frames of each stream.
+func total(runs []run, frames func(stream) frame.Set) (bytes int64) {
+	for _, r := range runs {
+		for _, st := range r.streams {
+			bytes += st.bytes(frames(st))
+		}
+	}
+	return bytes
+}
+
+func stored(st stream) frame.Set  { return st.stored }
+func dropped(st stream) frame.Set { return st.archived.Dropped() }
+
+// toCopy waits for a stream to be whole, unless a silent machine or a lack of room may keep it from becoming so.
+func (s site) toCopy() []run {
+	return s.pick(func(r run, st stream) bool {
+		whole := r.settled && st.saved.Minus(st.archived.Frames).Minus(st.stored).Empty()
+		due := whole || s.anySilent && !r.receiving || s.room() < 0
+		return s.hasArchive && r.ended && due && !st.archived.Evicted && !st.uncopied().Empty()
+	})
+}
+
+// toEvict begins with copies that have turned up in evicted streams. Streams that are in use come last.
+func (s site) toEvict() []run {
+	if !s.hasArchive {
+		return nil
+	}
+	due := s.pick(func(r run, st stream) bool {
+		strays := st.archived.Evicted && !st.stored.Minus(st.conflicts).Empty()
+		return r.ended && strays && !st.pinned && (!s.inUse(st) || s.room() < 0)
+	})
+	wanted := s.pick(func(_ run, st stream) bool { return st.archived.Evicted && s.wantedBack(st) })
+	coming := total(s.runs, s.toRetrieve)
+	if i := slices.IndexFunc(wanted, s.withinShare); i >= 0 {
+		coming += total(wanted[i:i+1], dropped)
+	}
+	if float64(s.used+coming) > s.evictAbove*float64(s.capacity) {
+		due = append(due, s.pick(func(r run, st stream) bool { return r.ended && st.evictable() && !s.inUse(st) })...)
+	}
+	if s.room() < 0 {
+		due = append(due, s.pick(func(r run, st stream) bool { return r.ended && st.evictable() && s.inUse(st) })...)
+	}
+	return due
+}
+
+// wantedBack says why an evicted stream must return. What is owed to the other site is in one location only.
+func (s site) wantedBack(st stream) bool {
+	return s.asked(st) || st.awaited || s.otherHeard && !st.owed.Intersect(st.archived.Frames).Empty()
+}
+
+// withinShare keeps what passes have yet to read to a third of the stores, or one run. A pass over a year's runs would
+// otherwise fill them, and new frames would evict what had only just been recalled.
+func (s site) withinShare(r run) bool {
+	unread := total(s.pick(func(_ run, st stream) bool { return st.awaited }), func(st stream) frame.Set {
+		return st.stored.Union(st.absent)
+	})
+	return slices.ContainsFunc(r.streams, func(st stream) bool { return s.asked(st) || !st.owed.Empty() }) ||
+		unread == 0 || unread+total([]run{r}, dropped) <= s.capacity/3
+}
+
+// toRetrieve is the frames of a stream that are to come from the archive now.
+func (s site) toRetrieve(st stream) frame.Set {
+	if s.asked(st) {
+		return st.absent
+	}
+	return st.absent.Minus(st.silent)
+}
+
+// toRecall leaves in each stream's absent only what is to be retrieved.
+func (s site) toRecall() []run {
+	due := s.pick(func(_ run, st stream) bool {
+		return st.archived.Evicted && s.wantedBack(st) || !s.toRetrieve(st).Union(st.doubts).Empty()
+	})
+	room := s.room() - total(s.runs, s.toRetrieve)
+	for i, r := range due {
+		needs := total(due[i:i+1], dropped)
+		due[i].noRoom = needs > 0 && (needs > room || !s.withinShare(r))
+		for j, st := range r.streams {
+			r.streams[j].absent = s.toRetrieve(st)
+			r.streams[j].returns = st.archived.Evicted && s.wantedBack(st)
+		}
+	}
+	return due
+}

@@ -1,0 +1,182 @@
+package archiving
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"path"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// streamsOf lists those of a run's streams that a request names.
+func (s *Service) streamsOf(r *http.Request, run uint64) (named []string, _ error) {
+	if err := s.watch.CheckHeardOf(run); err != nil {
+		return nil, err
+	}
+	all, patterns := s.watch.StreamsOf(run), r.URL.Query()["stream"]
+	if len(patterns) == 0 {
+		return all, nil
+	}
+	for _, pattern := range patterns {
+		matching := slices.DeleteFunc(slices.Clone(all), func(stream string) bool {
+			matches, _ := path.Match(pattern, stream) // a malformed one matches nothing
+			return !matches
+		})
+		if len(matching) == 0 {
+			return nil, wire.Errorf(http.StatusBadRequest, "run %d has no stream %.80q", run, pattern)
+		}
+		named = inventory.Union(named, matching)
+	}
+	return named, nil
+}
+
+// Recall records that some streams are wanted at both sites.
+func (s *Service) Recall(w http.ResponseWriter, r *http.Request, t request.Target) error {
+	streams, err := s.streamsOf(r, t.Run)
+	if err != nil {
+		return err
+	}
+	if len(s.Config.Now().Retention.Archives) == 0 {
+		return wire.Errorf(http.StatusConflict, "the cluster file names no archive under `retention`")
+	}
+	if err := s.command(r.Context(), t.Run, func(kept *inventory.Retention) error {
+		recalled := map[string]int64{}
+		maps.Copy(recalled, kept.Recalled)
+		for _, stream := range streams {
+			recalled[stream] = clock.Now().UnixMilli()
+		}
+		kept.Recalled = recalled
+		return nil
+	}); err != nil {
+		return err
+	}
+	return s.GetRecall(w, r, t)
+}
+
+// GetRecall counts the frames of some streams that are in an archive, and not yet back.
+func (s *Service) GetRecall(w http.ResponseWriter, r *http.Request, t request.Target) error {
+	streams, err := s.streamsOf(r, t.Run)
+	if err != nil {
+		return err
+	}
+	progress := client.Recall{Site: s.Self.Location}
+	s.watch.Lock()
+	for _, stream := range streams {
+		name := frame.Series{Run: t.Run, Stream: stream}
+		here, there := s.watch.View.Archived(name)
+		sum := s.watch.View.Summary(name)
+		missing := here.Frames.Union(there.Frames).Minus(sum.Here)
+		progress.Missing += missing.Len()
+		for _, h := range s.watch.View.Holders(name) {
+			if h.Up && h.Location == s.watch.View.OtherSite() {
+				missing = missing.Minus(h.Good().Minus(sum.EvictedThere))
+			}
+		}
+		progress.Unreadable += missing.Len()
+	}
+	s.watch.Unlock()
+	s.mu.Lock()
+	progress.Problem = s.reports[s.Self.Location].Recalls[t.Run]
+	if s.Config.Now().Retention.Archives[s.Self.Location] == nil { // it gets them from the other site
+		progress.Problem = cmp.Or(progress.Problem, s.reports[s.Config.OtherSite(s.Self.Location)].Recalls[t.Run])
+	}
+	s.mu.Unlock()
+	return wire.WriteJSON(w, http.StatusOK, progress)
+}
+
+// Pin answers a request to pin a run, or to unpin it.
+func (s *Service) Pin(pinned bool) request.Handler {
+	return func(w http.ResponseWriter, r *http.Request, t request.Target) error {
+		p, err := request.PremiseOf(w, r, s.watch, watch.PinOf(t.Run))
+		if err := cmp.Or(err, s.watch.CheckHeardOf(t.Run)); err != nil {
+			return err
+		}
+		if err := s.command(r.Context(), t.Run, func(kept *inventory.Retention) error {
+			if p.HoldsAt(kept.PinVersion) {
+				kept.Pinned, kept.PinVersion = pinned, kept.PinVersion+1
+			} else if p.Asks || kept.Pinned != pinned {
+				return p.Refuse(w, kept.PinVersion)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		s.watch.AnnounceCommand(r.Context(), watch.PinOf(t.Run))
+		return s.runs.GetRun(w, r, t)
+	}
+}
+
+func (s *Service) command(ctx context.Context, run uint64, change func(*inventory.Retention) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timing.OpenConfirm)
+	defer cancel()
+	err := s.watch.DecideRun(ctx, run, func(record inventory.RunRecord) (inventory.RunRecord, error) {
+		record = s.watch.Begin(record)
+		err := change(&record.Retention)
+		return record, err
+	})
+	if errors.Is(err, watch.ErrUndecided) {
+		return wire.Errorf(http.StatusServiceUnavailable, "%w", err)
+	}
+	return err
+}
+
+// CheckArchive checks all of a run that only the site's archive has, as was done before it was evicted.
+// Checks take turns, stream by stream, since their bytes count against no reader's limit.
+func (s *Service) CheckArchive(w http.ResponseWriter, r *http.Request, t request.Target) error {
+	streams, err := s.streamsOf(r, t.Run)
+	if err != nil {
+		return err
+	}
+	found := client.ArchiveCheck{Site: s.Self.Location, Intact: map[string]frame.Set{}, Problems: map[string]string{}}
+	request.ShowingLife(w, func() {
+		for len(streams) > 0 {
+			streams = slices.DeleteFunc(streams, func(stream string) bool {
+				frames, err := s.check(r.Context(), frame.Series{Run: t.Run, Stream: stream})
+				switch {
+				case errors.Is(err, bundle.ErrStaging):
+					return false
+				case err != nil:
+					found.Problems[stream] = err.Error()
+				case !frames.Empty():
+					found.Intact[stream] = frames
+				}
+				return true
+			})
+			if len(streams) > 0 && !clock.Sleep(r.Context(), timing.Heartbeat) {
+				return
+			}
+		}
+	})
+	if err := r.Context().Err(); err != nil {
+		return err
+	}
+	return wire.WriteJSON(w, http.StatusOK, found)
+}
+
+func (s *Service) check(ctx context.Context, name frame.Series) (frame.Set, error) {
+	s.watch.Lock()
+	frames := s.watch.View.Summary(name).ArchivedHere
+	s.watch.Unlock()
+	if frames.Empty() {
+		return nil, nil
+	}
+	return frames, s.checking.do(ctx, func() error {
+		archive, manifest, err := s.manifest(ctx, name)
+		if err != nil {
+			return err
+		}
+		return archive.Check(ctx, manifest.Having(frames).Files(), s.runs.ReadBack)
+	})
+}

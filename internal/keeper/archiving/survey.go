@@ -1,0 +1,127 @@
+package archiving
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+)
+
+// surveyed is kept until its run changes, since a year has a quarter of a million streams.
+type surveyed struct {
+	version watch.RunVersion
+	streams []stream
+}
+
+// survey is what the site has now.
+func (s *Service) survey() site {
+	settings := s.Config.Now().Retention
+	now := site{evictAbove: settings.EvictAbove, hasArchive: settings.Archives[s.Self.Location] != nil, otherHeard: true}
+	now.recalledAfter = clock.Now().Add(-settings.KeepRecalled).UnixMilli()
+	s.watch.Lock()
+	for _, m := range s.watch.View.Sources() {
+		now.count(m, m.Location == s.Self.Location)
+	}
+	ids := s.watch.View.Runs()
+	s.watch.Unlock()
+	for _, id := range ids {
+		if r := s.surveyRun(id); len(r.streams) > 0 {
+			now.runs = append(now.runs, r)
+		}
+	}
+	slices.SortStableFunc(now.runs, func(a, b run) int { return cmp.Compare(a.sequence, b.sequence) })
+	return now
+}
+
+func (s *site) count(m *catalog.Source, here bool) {
+	s.anySilent = s.anySilent || !m.Up
+	switch {
+	case m.Role != cluster.Store:
+	case !here:
+		s.otherHeard = s.otherHeard && (m.Up || m.Gone)
+	case m.Up && m.Leaving():
+		s.used += m.Gauges.Used
+	case m.Up:
+		s.used, s.capacity = s.used+m.Gauges.Used, s.capacity+m.Gauges.Capacity
+	}
+}
+
+func (s *Service) surveyRun(id uint64) run {
+	s.watch.Lock()
+	defer s.watch.Unlock()
+	record, _ := s.watch.View.Run(id)
+	if record.Deleted() || !record.Ended && record.Retention.Archived == nil {
+		delete(s.surveyed, id)
+		return run{}
+	}
+	if version := s.watch.VersionOf(id); s.surveyed[id].version != version {
+		var streams []stream
+		for _, name := range s.watch.View.Series(id, "") {
+			streams = append(streams, s.surveyStream(name, record))
+		}
+		s.noteReaders(id, streams)
+		s.surveyed[id] = surveyed{version, slices.DeleteFunc(streams, stream.atRest)}
+	}
+	return run{
+		id: id, sequence: record.Sequence, ended: record.Ended, settled: record.Settled,
+		receiving: s.watch.View.Receiving(id, time.Now()), streams: s.surveyed[id].streams,
+	}
+}
+
+// surveyStream needs the view's lock.
+func (s *Service) surveyStream(name frame.Series, record inventory.RunRecord) stream {
+	view, sum := s.watch.View, s.watch.View.Summary(name)
+	here, there := view.Archived(name)
+	var stored, silent, buffered frame.Set
+	for _, h := range view.Holders(name) {
+		switch {
+		case h.Role == cluster.Buffer && h.Up:
+			buffered = buffered.Union(h.Good())
+		case h.Location == s.Self.Location && h.Up:
+			stored = stored.Union(h.Good())
+		case h.Role == cluster.Store && !h.Up:
+			silent = silent.Union(h.Good())
+		}
+	}
+	st := stream{
+		name: name, archived: here, frameSize: cmp.Or(here.FrameSize, sum.MeanSize),
+		saved: sum.Saved, stored: stored.Intersect(sum.Saved), conflicts: sum.Conflicts,
+		pinned: record.Retention.Pinned, recalled: record.Retention.Recalled[name.Stream],
+		buffered: !buffered.Empty(), owed: sum.Saved.Minus(sum.There).Minus(there.Frames),
+	}
+	// Repair brings what the other site has, and waits for a silent store. A person who has asked does not.
+	st.absent = here.Frames.Minus(here.Dropped()).Minus(stored).Minus(sum.There.Minus(silent))
+	st.silent = st.absent.Intersect(silent)
+	retaken := view.Record(name).Lost(inventory.Retaken).Minus(here.Dropped())
+	st.doubts = here.Frames.Intersect(sum.Conflicts.Union(retaken)).Minus(sum.Doubled)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	st.doubts = st.doubts.Minus(s.compared[name])
+	return st
+}
+
+// noteReaders finds the frames that passes have yet to read. It needs the view's lock.
+func (s *Service) noteReaders(id uint64, streams []stream) {
+	for _, pass := range s.db.PassesWithPrompt(id) {
+		control := s.db.Control(id, pass.Name)
+		if control.Cancelled || pass.Input != "" {
+			continue
+		}
+		plan := s.db.PlanOf(pass).WithStreams(s.watch.Streams(id))
+		for i := range streams {
+			st := &streams[i]
+			inRun := st.saved.Minus(s.watch.View.Summary(st.name).BeyondEnd)
+			frames, group := plan.Reads(st.name.Stream, inRun)
+			done, _ := s.db.Done(frame.Series{Run: id, Pass: pass.Name, Stream: group})
+			frames = frames.Minus(plan.Spans(done))
+			st.unread = st.unread || !frames.Empty()
+			st.awaited = st.awaited || !control.Paused && !frames.Intersect(st.archived.Frames).Empty()
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package catalog
+
+import (
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+// A site's archive counts as a part of that site. What it has is never called lost, and what the site has evicted is
+// not owed to it.
+
+// Archived is what each site's archive has of a series.
+func (v *View) Archived(name frame.Series) (here, there inventory.Archived) {
+	if r := v.runs[name.Run]; r != nil && name.Raw() && r.record.Retention.Archived != nil && !r.record.Purged() {
+		bySite := r.record.Retention.Archived
+		return bySite[v.site][name.Stream], bySite[v.config.OtherSite(v.site)][name.Stream]
+	}
+	return here, there
+}
+
+// noteArchives amends a summary, and returns all that the archives have. A copy that turns up under an evicted name
+// does not count, since it may have other bytes. Once that is on record as a conflict, the frame is no longer evicted.
+func (v *View) noteArchives(name frame.Series, sum *Summary) frame.Set {
+	here, there := v.Archived(name)
+	if here.Frames.Empty() && there.Frames.Empty() {
+		return nil
+	}
+	sum.EvictedHere, sum.EvictedThere = here.Dropped().Minus(sum.Conflicts), there.Dropped().Minus(sum.Conflicts)
+	sum.Here, sum.There = sum.Here.Minus(sum.EvictedHere), sum.There.Minus(sum.EvictedThere)
+	onDisk := sum.Here.Union(sum.There)
+	sum.ArchivedHere = sum.EvictedHere.Union(here.Frames.Minus(onDisk))
+	sum.ArchivedThere = sum.EvictedThere.Union(there.Frames.Minus(onDisk))
+	return here.Frames.Union(there.Frames)
+}
+
+// KeptHere is the frames that this site does not lack.
+func (s *Summary) KeptHere() frame.Set { return s.Here.Union(s.ArchivedHere) }
+
+// KeptThere is the frames that the other site does not lack.
+func (s *Summary) KeptThere() frame.Set { return s.There.Union(s.ArchivedThere) }
+
+// Evicted is the frames of which a site's stores are to have no copy.
+func (v *View) Evicted(name frame.Series, site string) frame.Set {
+	switch here, there := v.Archived(name); {
+	case site == v.site && here.Evicted:
+		return v.Summary(name).EvictedHere
+	case site != v.site && there.Evicted:
+		return v.Summary(name).EvictedThere
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package locate
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// onlyArchived is the frames that an archive has, and no store. here is those of them in this site's archive.
+func (l *Locator) onlyArchived(name frame.Series) (all, here frame.Set) {
+	l.watch.Lock()
+	defer l.watch.Unlock()
+	sum := l.watch.View.Summary(name)
+	all = sum.ArchivedHere.Union(sum.ArchivedThere).Minus(sum.Here).Minus(sum.There)
+	return all, all.Intersect(sum.ArchivedHere)
+}
+
+func errArchived(key frame.Key) error {
+	return wire.Errorf(http.StatusConflict,
+		"%s is archived, and in no store: `butterfly run recall %d` brings it back", key, key.Run)
+}
+
+// archivedCopies describes those of some frames that are only in an archive, in order.
+func (l *Locator) archivedCopies(ctx context.Context, name frame.Series, frames frame.Set) ([]frame.Copy, error) {
+	all, here := l.onlyArchived(name)
+	if frames = frames.Intersect(all); frames.Empty() {
+		return nil, nil
+	}
+	if elsewhere := frames.Minus(here); !elsewhere.Empty() {
+		return nil, errArchived(name.At(elsewhere[0].From))
+	}
+	if err := wire.Reserve(ctx, int64(here.Len())*copyMemory); err != nil {
+		return nil, err
+	}
+	copies, err := l.Archived(ctx, name)
+	if errors.Is(err, bundle.ErrAbsent) {
+		return nil, errArchived(name.At(frames[0].From))
+	} else if err != nil {
+		return nil, wire.Errorf(http.StatusServiceUnavailable, "%s is archived, and its list cannot be read: %v", name, err)
+	}
+	slices.SortFunc(copies, func(a, b frame.Copy) int { return a.Key.Compare(b.Key) })
+	return slices.DeleteFunc(copies, func(c frame.Copy) bool { return !frames.Has(c.Key.N) }), nil
+}
+
+func (l *Locator) evicted(key frame.Key) bool {
+	l.watch.Lock()
+	defer l.watch.Unlock()
+	return l.watch.View.Evicted(key.Series(), l.Self.Location).Has(key.N)
+}

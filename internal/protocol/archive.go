@@ -1,0 +1,23 @@
+package protocol
+
+import (
+	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// What a keeper has its site's stores do for the site's archive.
+var (
+	// Upload sends a bundle there, and answers with its ETag.
+	Upload = method[UploadRequest, string]("upload", cluster.Keeper)
+	// Evict deletes copies that the archive has just been proven to have.
+	Evict = method[[]frame.Copy, Done]("evict", cluster.Keeper)
+	// Retrieve takes frames back.
+	Retrieve = method[bundle.Retrieval, Done]("retrieve", cluster.Keeper)
+)
+
+// An UploadRequest says what a bundle holds, and where which part of it is to go.
+type UploadRequest struct {
+	Bundle BundleOffer
+	To     bundle.Upload
+}

@@ -1,0 +1,100 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/storage"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// upload sends a bundle to the site's archive. Its frames are read as a client's are, behind all live work.
+func (s *store) upload(ctx context.Context, _ wire.Peer, req protocol.UploadRequest) (string, error) {
+	laid := layout{req.Bundle.Contents.Lay(), req.Bundle.Holders}
+	if laid.Name != req.Bundle.Name {
+		return "", wire.Errorf(http.StatusConflict, "this store and the keeper lay %s out differently", laid.Name)
+	}
+	etag, err := req.To.Do(ctx, bundle.Body{Size: req.To.Size, Write: func(ctx context.Context, to io.Writer) error {
+		from := &bundleReader{ctx: ctx, store: s, layout: laid}
+		defer from.close()
+		_, err := io.CopyBuffer(to, io.NewSectionReader(from, req.To.Offset, req.To.Size), make([]byte, frame.MiB))
+		return err
+	}})
+	if err != nil {
+		return "", wire.Errorf(http.StatusBadGateway, "%w", err)
+	}
+	return etag, nil
+}
+
+// evict deletes copies, if the store's own copy of the run's record says that its site has evicted them.
+func (s *store) evict(_ context.Context, _ wire.Peer, copies []frame.Copy) (protocol.Done, error) {
+	var own []frame.Copy
+	for _, c := range copies {
+		archived := s.storage.Run(c.Key.Run).Retention.Archived[s.Self.Location][c.Key.Stream]
+		if !c.Key.Series().Raw() || c.Sum == (frame.Sum{}) || !archived.Dropped().Has(c.Key.N) {
+			return protocol.Done{}, wire.Errorf(http.StatusConflict, "%s is not on record as evicted", c.Key)
+		}
+		if kept, err := s.storage.Find(c.Key, c.Sum); err == nil {
+			own = append(own, kept)
+		}
+	}
+	if err := s.storage.Foreign(); err != nil { // the record may be from one disk, and the copies on another
+		return protocol.Done{}, err
+	}
+	return protocol.Done{}, s.storage.Disk.Delete(own...)
+}
+
+// retrieve takes frames back from the site's archive, with the times and origins that they had.
+func (s *store) retrieve(ctx context.Context, _ wire.Peer, req bundle.Retrieval) (protocol.Done, error) {
+	err := req.Do(ctx, func(c frame.Copy, body io.Reader) error { return s.keepRetrieved(ctx, c, body) })
+	if err != nil && wire.Status(err) != http.StatusInsufficientStorage {
+		err = wire.Errorf(http.StatusBadGateway, "%v", err)
+	}
+	return protocol.Done{}, err
+}
+
+func (s *store) keepRetrieved(ctx context.Context, c frame.Copy, body io.Reader) error {
+	t, err := s.awaitTurn(ctx, protocol.TakeRequest{Key: c.Key, Rank: link.Background})
+	if err != nil {
+		return err
+	}
+	defer s.endTurn(c.Key, t)
+	if _, err := s.storage.Find(c.Key, c.Sum); !errors.Is(err, disk.ErrNotFound) {
+		return err // repair may have brought it from the other site
+	}
+	flow, err := s.gate.beginIntake(ctx, link.Background, c.Size)
+	if err != nil {
+		return err
+	}
+	defer flow.end()
+	writer, err := s.allocate(c.Key, cluster.FrameReserve, c.Size)
+	if err != nil {
+		return storage.Explain(c.Key, err)
+	}
+	defer writer.Abort()
+	if _, err := writer.ReadFrom(gatedReader{body, flow}); err != nil {
+		return storage.Explain(c.Key, err)
+	}
+	c.Mark = frame.Primary
+	_, err = commit(writer, c)
+	return err
+}
+
+// evictedThere stands in for the other site's witness to a drop. It is those of some copies that its archive has.
+func (s *store) evictedThere(copies []frame.Copy) (evicted []frame.Copy) {
+	for _, c := range copies {
+		archived := s.storage.Run(c.Key.Run).Retention.Archived[s.Config.OtherSite(s.Self.Location)][c.Key.Stream]
+		if c.Key.Series().Raw() && archived.Dropped().Has(c.Key.N) {
+			evicted = append(evicted, c)
+		}
+	}
+	return evicted
+}
