@@ -91,7 +91,8 @@ func (s *session) recallAtBothSites(ctx context.Context, run uint64, streams []s
 
 // archiveState is what `run list` adds to a run's state.
 func archiveState(r client.Run) (text string) {
-	evicted := slices.DeleteFunc(slices.Sorted(maps.Keys(r.Evicted)), func(at string) bool { return r.Evicted[at] == 0 })
+	none := func(site string) bool { return r.Evicted[site] == 0 }
+	evicted := slices.DeleteFunc(slices.Sorted(maps.Keys(r.Evicted)), none)
 	state, sites := "evicted", evicted
 	if len(evicted) == 0 {
 		state, sites = "archived", slices.Sorted(maps.Keys(r.Archived))

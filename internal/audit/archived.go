@@ -34,7 +34,8 @@ func (v *verifier) checkArchives(ctx context.Context, streams []*stream) error {
 			s.checked[site] = found.Intact[s.name]
 			v.verdict.Archived[site] += found.Intact[s.name].Len()
 			if problem := found.Problems[s.name]; problem != "" {
-				v.differ(client.Name{Run: run, Stream: s.name}, "the stream is not safe in "+site+"'s archive: "+problem,
+				v.differ(client.Name{Run: run, Stream: s.name},
+					"the stream is not safe in "+site+"'s archive: "+problem,
 					fmt.Sprintf("if it is lost there, `butterfly run recall %d` gets it from the other site", run))
 				s.checked[site] = s.archived[site]
 			}
@@ -45,7 +46,9 @@ func (v *verifier) checkArchives(ctx context.Context, streams []*stream) error {
 
 // frame is compare for a raw frame. It is not read at a site that has evicted it.
 func (v *verifier) frame(ctx context.Context, sites rereaders, s *stream, name client.Name) error {
-	onDisk := slices.DeleteFunc(slices.Clone(sites), func(at *rereader) bool { return s.checked[at.site].Has(name.Frame) })
+	onDisk := slices.DeleteFunc(slices.Clone(sites), func(at *rereader) bool {
+		return s.checked[at.site].Has(name.Frame)
+	})
 	if len(onDisk) == len(sites) {
 		return v.compare(ctx, sites, name, "")
 	}

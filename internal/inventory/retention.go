@@ -26,6 +26,8 @@ type Archived struct {
 	Evicted bool `cbor:"3,keyasint,omitempty"`
 	// FrameSize is the mean, which says how much room a recall needs.
 	FrameSize int64 `cbor:"4,keyasint"`
+	// Spent is the stream's Recalled when it was last evicted. That recall does not bring it back again.
+	Spent int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Dropped is the frames that are evicted.
@@ -68,7 +70,7 @@ func (r Retention) size() (size int) {
 	for site, streams := range r.Archived {
 		size += 2*numberBytes + len(site)
 		for stream, a := range streams {
-			size += 4*numberBytes + len(stream) + len(a.Manifest) + rangeBytes*len(a.Frames)
+			size += 5*numberBytes + len(stream) + len(a.Manifest) + rangeBytes*len(a.Frames)
 		}
 	}
 	return size

@@ -49,7 +49,8 @@ func (u user) startSiteArchive(tape bool) *siteArchive {
 	door := httptest.NewTLSServer(mux)
 	u.t.Cleanup(door.Close)
 	a.Archive = cluster.Archive{URL: door.URL + "/raw", CA: filepath.Join(u.t.TempDir(), "ca"), DiskOnly: !tape}
-	must(0, os.WriteFile(a.CA, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: door.Certificate().Raw}), 0o600))
+	ca := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: door.Certificate().Raw})
+	must(0, os.WriteFile(a.CA, ca, 0o600))
 	return a
 }
 

@@ -53,7 +53,16 @@ func newUnattended(t *testing.T) *shift {
 	shape := leanShape()
 	shape.Buffers, shape.Sites[0].Stores, shape.Sites[1].Stores = 2, 2, 2
 	shape.Programs[client.Prompt] = cluster.Program{Command: []string{"cksum"}}
-	shape.Tune = func(c *cluster.Config) { c.BundleSize = 4 * yearFrameSize }
+	shape.Programs["fit"] = cluster.Program{Command: []string{"sh", "-c", `echo "$BUTTERFLY_RUN"`}}
+	shape.Tune = func(c *cluster.Config) {
+		c.BundleSize, c.CalibrationWait = 4*yearFrameSize, new(3*time.Second)
+		c.Passes = map[string]cluster.Pass{
+			client.Prompt: {Files: map[string]string{"gains": "newest:cal"}},
+			"cal": {
+				Program: "fit", Input: client.Prompt, Groups: map[string][]string{"all": {"*"}}, Span: new(uint32(0)),
+			},
+		}
+	}
 	s := newOperator(t, shape)
 	for _, n := range s.Config.Select("", cluster.Store) {
 		s.kill(n)
@@ -92,14 +101,13 @@ func (s *shift) takeThirtyRuns(atCorbel cluster.Archive) {
 		s.takeAsDetector(uint64(run), senders, sent)
 	}
 	s.readEveryRunBack(sent)
+	s.expect(0, fmt.Sprint("pass show ", yearRuns, " prompt"), "/passes/cal/")
 }
 
 func (s *shift) checkStoresHoldFiveRuns() {
 	for _, n := range must(s.client.Status(s.t.Context())).Nodes {
 		if runs := float64(n.CapacityBytes) / (yearFrames * yearFrameSize); n.Role == "store" && runs > 5.5 {
 			s.t.Fatalf("the stores hold %.1f runs", runs)
-		} else {
-			s.t.Log(n.Name, runs)
 		}
 	}
 }

@@ -139,6 +139,9 @@ func (s *Service) shipStream(ctx context.Context, sh *shipment, prove bool) (err
 		return err
 	}
 	sh.next = inventory.Archived{Frames: manifest.Frames(), Manifest: manifest.Sum(), Evicted: prove}
+	if sh.next.Spent = sh.archived.Spent; prove {
+		sh.next.Spent = sh.recalled
+	}
 	copies := manifest.Copies()
 	for _, c := range copies {
 		sh.next.FrameSize += c.Size

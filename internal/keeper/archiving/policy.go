@@ -1,6 +1,8 @@
 package archiving
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -36,7 +38,7 @@ type stream struct {
 	frameSize int64
 	// stored is those of the saved frames that the site's answering stores have.
 	saved, stored, conflicts frame.Set
-	// absent frames should be in the stores, and must come from the archive. A store that may return has the silent ones.
+	// absent frames should be in the stores, and must come from the archive. Silent stores have some of them.
 	absent, silent frame.Set
 	// doubts are names under which the archive may have other bytes than the stores.
 	doubts frame.Set
@@ -56,7 +58,7 @@ func (st stream) uncopied() frame.Set          { return st.stored.Minus(st.archi
 // atRest reports whether the stream is evicted, and nothing about it can become due until its run changes.
 func (st stream) atRest() bool {
 	return st.archived.Evicted && st.stored.Union(st.owed).Union(st.doubts).Empty() &&
-		!st.pinned && !st.awaited && st.recalled == 0
+		!st.pinned && !st.awaited && st.recalled == st.archived.Spent
 }
 
 // evictable reports whether all that the stores have of a stream has been copied.
@@ -64,7 +66,26 @@ func (st stream) evictable() bool {
 	return !st.pinned && !st.archived.Evicted && !st.stored.Empty() && st.uncopied().Empty()
 }
 
-func (s site) asked(st stream) bool { return st.pinned || st.recalled > s.recalledAfter }
+// recalledAt is when a stream was recalled, or 0 if that no longer counts.
+func (s site) recalledAt(st stream) int64 {
+	if st.recalled <= s.recalledAfter || st.recalled == st.archived.Spent {
+		return 0
+	}
+	return st.recalled
+}
+
+// claim ranks a run's right to the room: a pass's is the best, and a later recall's is better than an earlier one's.
+func (s site) claim(r run) (best int64) {
+	for _, st := range r.streams {
+		if best = max(best, s.recalledAt(st)); st.unread && !st.archived.Evicted || st.pinned {
+			return math.MaxInt64
+		}
+	}
+	return best
+}
+
+func (s site) asked(st stream) bool { return st.pinned || s.recalledAt(st) > 0 }
+
 func (s site) inUse(st stream) bool {
 	return s.asked(st) || st.unread || st.buffered || !st.owed.Empty()
 }
@@ -101,6 +122,11 @@ func total(runs []run, frames func(stream) frame.Set) (bytes int64) {
 func stored(st stream) frame.Set  { return st.stored }
 func dropped(st stream) frame.Set { return st.archived.Dropped() }
 
+// evictable is the bytes that the site could drop.
+func (s site) evictable() int64 {
+	return total(s.pick(func(_ run, st stream) bool { return st.evictable() }), stored)
+}
+
 // toCopy waits for a stream to be whole, unless a silent machine or a lack of room may keep it from becoming so.
 func (s site) toCopy() []run {
 	return s.pick(func(r run, st stream) bool {
@@ -119,18 +145,32 @@ func (s site) toEvict() []run {
 		strays := st.archived.Evicted && !st.stored.Minus(st.conflicts).Empty()
 		return r.ended && strays && !st.pinned && (!s.inUse(st) || s.room() < 0)
 	})
-	wanted := s.pick(func(_ run, st stream) bool { return st.archived.Evicted && s.wantedBack(st) })
-	coming := total(s.runs, s.toRetrieve)
-	if i := slices.IndexFunc(wanted, s.withinShare); i >= 0 {
-		coming += total(wanted[i:i+1], dropped)
-	}
+	next := s.nextBack()
+	coming := total(s.runs, s.toRetrieve) + total([]run{next}, dropped)
 	if float64(s.used+coming) > s.evictAbove*float64(s.capacity) {
 		due = append(due, s.pick(func(r run, st stream) bool { return r.ended && st.evictable() && !s.inUse(st) })...)
 	}
-	if s.room() < 0 {
-		due = append(due, s.pick(func(r run, st stream) bool { return r.ended && st.evictable() && s.inUse(st) })...)
+	return append(due, s.lastResort(next, coming)...)
+}
+
+// lastResort is the streams in use that must go: any for the detector's sake, and earlier recalls for a later one's.
+func (s site) lastResort(next run, coming int64) []run {
+	if s.room() >= coming {
+		return nil
 	}
-	return due
+	due := s.pick(func(r run, st stream) bool { return r.ended && st.evictable() && s.inUse(st) })
+	slices.SortStableFunc(due, func(a, b run) int { return cmp.Compare(s.claim(a), s.claim(b)) })
+	return slices.DeleteFunc(due, func(r run) bool { return s.room() >= 0 && s.claim(r) >= s.claim(next) })
+}
+
+// nextBack is the evicted run for which room is made first, if any is wanted.
+func (s site) nextBack() run {
+	wanted := s.pick(func(_ run, st stream) bool { return st.archived.Evicted && s.wantedBack(st) })
+	slices.SortStableFunc(wanted, func(a, b run) int { return cmp.Compare(s.claim(b), s.claim(a)) })
+	if i := slices.IndexFunc(wanted, s.withinShare); i >= 0 {
+		return wanted[i]
+	}
+	return run{}
 }
 
 // wantedBack says why an evicted stream must return. What is owed to the other site is in one location only.
@@ -140,7 +180,11 @@ func (s site) wantedBack(st stream) bool {
 
 // withinShare keeps what passes have yet to read to a third of the stores, or one run. A pass over a year's runs would
 // otherwise fill them, and new frames would evict what had only just been recalled.
+// Nor is room made for a run that cannot fit.
 func (s site) withinShare(r run) bool {
+	if total([]run{r}, dropped) > s.room()+s.evictable() {
+		return false
+	}
 	unread := total(s.pick(func(_ run, st stream) bool { return st.awaited }), func(st stream) frame.Set {
 		return st.stored.Union(st.absent)
 	})
@@ -161,10 +205,14 @@ func (s site) toRecall() []run {
 	due := s.pick(func(_ run, st stream) bool {
 		return st.archived.Evicted && s.wantedBack(st) || !s.toRetrieve(st).Union(st.doubts).Empty()
 	})
+	slices.SortStableFunc(due, func(a, b run) int { return cmp.Compare(s.claim(b), s.claim(a)) })
 	room := s.room() - total(s.runs, s.toRetrieve)
 	for i, r := range due {
 		needs := total(due[i:i+1], dropped)
 		due[i].noRoom = needs > 0 && (needs > room || !s.withinShare(r))
+		if s.withinShare(r) { // so that no lesser claim takes the room that is being made for it
+			room -= needs
+		}
 		for j, st := range r.streams {
 			r.streams[j].absent = s.toRetrieve(st)
 			r.streams[j].returns = st.archived.Evicted && s.wantedBack(st)

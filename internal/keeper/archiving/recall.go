@@ -102,7 +102,8 @@ func (s *Service) placesFor(key frame.Key) []*cluster.Node {
 func (s *Service) retrieveAtOne(ctx context.Context, stores []*cluster.Node, req bundle.Retrieval) error {
 	err := protocol.ErrNoStore
 	for _, store := range stores {
-		if _, err = protocol.Retrieve.Call(ctx, s.Client, store, req); wire.Status(err) != http.StatusInsufficientStorage {
+		_, err = protocol.Retrieve.Call(ctx, s.Client, store, req)
+		if wire.Status(err) != http.StatusInsufficientStorage {
 			break
 		}
 	}

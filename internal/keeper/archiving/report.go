@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/bundle"
@@ -34,7 +35,7 @@ func (s *Service) report(ctx context.Context, _ wire.Peer, _ protocol.Done) (rep
 	r := report{Recalls: map[uint64]string{}, ArchiveStatus: client.ArchiveStatus{
 		Site:            s.Self.Location,
 		UnarchivedBytes: total(now.runs, stream.uncopied),
-		EvictableBytes:  total(now.pick(func(_ run, st stream) bool { return st.evictable() }), stored),
+		EvictableBytes:  now.evictable(),
 	}}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -44,7 +45,7 @@ func (s *Service) report(ctx context.Context, _ wire.Peer, _ protocol.Done) (rep
 		case errors.Is(err, bundle.ErrStaging), errors.Is(err, errOvertaken):
 		case c.verb == recalling:
 			r.Recalls[c.run] = err.Error()
-		default:
+		case s.setbacks[c].pause > 2*time.Second: // it has failed three times
 			r.Problem = cmp.Or(r.Problem, err.Error())
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"path"
@@ -71,14 +72,16 @@ func (s *Service) GetRecall(w http.ResponseWriter, r *http.Request, t request.Ta
 	if err != nil {
 		return err
 	}
-	progress := client.Recall{Site: s.Self.Location}
+	progress, recalled := client.Recall{Site: s.Self.Location}, s.watch.RunRecord(t.Run).Retention.Recalled
 	s.watch.Lock()
 	for _, stream := range streams {
 		name := frame.Series{Run: t.Run, Stream: stream}
 		here, there := s.watch.View.Archived(name)
 		sum := s.watch.View.Summary(name)
 		missing := here.Frames.Union(there.Frames).Minus(sum.Here)
-		progress.Missing += missing.Len()
+		if progress.Missing += missing.Len(); here.Evicted && here.Spent == recalled[stream] {
+			progress.Problem = fmt.Sprintf("recalling run %d: it is evicted, and has not been recalled since", t.Run)
+		}
 		for _, h := range s.watch.View.Holders(name) {
 			if h.Up && h.Location == s.watch.View.OtherSite() {
 				missing = missing.Minus(h.Good().Minus(sum.EvictedThere))
@@ -88,7 +91,7 @@ func (s *Service) GetRecall(w http.ResponseWriter, r *http.Request, t request.Ta
 	}
 	s.watch.Unlock()
 	s.mu.Lock()
-	progress.Problem = s.reports[s.Self.Location].Recalls[t.Run]
+	progress.Problem = cmp.Or(progress.Problem, s.reports[s.Self.Location].Recalls[t.Run])
 	if s.Config.Now().Retention.Archives[s.Self.Location] == nil { // it gets them from the other site
 		progress.Problem = cmp.Or(progress.Problem, s.reports[s.Config.OtherSite(s.Self.Location)].Recalls[t.Run])
 	}

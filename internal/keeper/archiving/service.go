@@ -155,10 +155,13 @@ func (s *Service) noteOutcome(c chore, err error) {
 		delete(s.setbacks, c)
 		return
 	}
-	if before.pause < longestPause && !errors.Is(err, bundle.ErrStaging) {
+	if before.pause < longestPause && !errors.Is(err, bundle.ErrStaging) && !errors.Is(err, errNoRoom) {
 		s.Log.Warn("cannot yet finish "+c.verb+" a run", "run", c.run, "error", err)
 	}
 	pause := min(max(2*before.pause, time.Second), longestPause)
+	if errors.Is(err, errNoRoom) { // which is found without asking the archive
+		pause = time.Second
+	}
 	s.setbacks[c] = setback{fmt.Errorf("%s run %d: %w", c.verb, c.run, err), pause, time.Now().Add(pause)}
 }
 

@@ -22,7 +22,8 @@ type surveyed struct {
 // survey is what the site has now.
 func (s *Service) survey() site {
 	settings := s.Config.Now().Retention
-	now := site{evictAbove: settings.EvictAbove, hasArchive: settings.Archives[s.Self.Location] != nil, otherHeard: true}
+	now := site{evictAbove: settings.EvictAbove, otherHeard: true}
+	now.hasArchive = settings.Archives[s.Self.Location] != nil
 	now.recalledAfter = clock.Now().Add(-settings.KeepRecalled).UnixMilli()
 	s.watch.Lock()
 	for _, m := range s.watch.View.Sources() {

@@ -41,7 +41,8 @@ func (l *Locator) archivedCopies(ctx context.Context, name frame.Series, frames 
 	if errors.Is(err, bundle.ErrAbsent) {
 		return nil, errArchived(name.At(frames[0].From))
 	} else if err != nil {
-		return nil, wire.Errorf(http.StatusServiceUnavailable, "%s is archived, and its list cannot be read: %v", name, err)
+		return nil, wire.Errorf(http.StatusServiceUnavailable,
+			"%s is archived, and its list cannot be read: %v", name, err)
 	}
 	slices.SortFunc(copies, func(a, b frame.Copy) int { return a.Key.Compare(b.Key) })
 	return slices.DeleteFunc(copies, func(c frame.Copy) bool { return !frames.Has(c.Key.N) }), nil
