@@ -25,6 +25,9 @@ const (
 	LeftOut = "left_out"
 )
 
+// ErrNoManifest will not pass by itself.
+var ErrNoManifest = errors.New("the archive has lost this manifest, or has it damaged")
+
 var manifestEncoding = assert.Must(cbor.EncOptions{Sort: cbor.SortCanonical, Time: cbor.TimeRFC3339NanoUTC}.EncMode())
 
 // A Manifest is all that an archive has of one stream. The bundles' names and bytes follow from it.
@@ -159,7 +162,9 @@ func (a *Archive) Manifest(ctx context.Context, stream frame.Series, sum frame.S
 
 func (a *Archive) readManifest(ctx context.Context, access Access, sum frame.Sum) (m Manifest, _ error) {
 	resp, err := access.request(a.http, http.MethodGet).ask(ctx)
-	if err != nil {
+	if errors.Is(err, errAbsent) {
+		return m, ErrNoManifest
+	} else if err != nil {
 		return m, err
 	}
 	defer resp.Body.Close()
@@ -168,7 +173,7 @@ func (a *Archive) readManifest(ctx context.Context, access Access, sum frame.Sum
 		return m, err
 	}
 	if frame.SumOf(data) != sum {
-		return m, errors.New("it is damaged")
+		return m, ErrNoManifest
 	}
 	err = cbor.Unmarshal(data, &m)
 	return m, err

@@ -107,8 +107,8 @@ func (e statusError) Error() string {
 	return fmt.Sprintf("the archive answers %d %s", int(e), http.StatusText(int(e)))
 }
 
-// ErrAbsent says that the archive has no such file.
-const ErrAbsent = statusError(http.StatusNotFound)
+// errAbsent says that the archive has no such file.
+const errAbsent = statusError(http.StatusNotFound)
 
 // do is ask for an answer whose body says nothing.
 func (r request) do(ctx context.Context) (http.Header, error) {

@@ -36,7 +36,7 @@ func (a *Archive) Ensure(ctx context.Context, f File, send Sender) error {
 		check = a.checkSize
 	}
 	err := check(ctx, f)
-	if errors.Is(err, ErrAbsent) || errors.Is(err, errDiffers) {
+	if errors.Is(err, errAbsent) || errors.Is(err, errDiffers) {
 		err = a.Put(ctx, f, send)
 	}
 	if err != nil {
@@ -72,7 +72,7 @@ func (a *Archive) Put(ctx context.Context, f File, send Sender) error {
 // makeDirectory tries to. Servers differ in how they say that it is there already, so only a PUT shows if it worked.
 func (a *Archive) makeDirectory(ctx context.Context, dir string) error {
 	_, err := a.do(ctx, "MKCOL", strings.TrimPrefix(dir, "."), nil)
-	if dir != "." && (errors.Is(err, statusError(http.StatusConflict)) || errors.Is(err, ErrAbsent)) {
+	if dir != "." && (errors.Is(err, statusError(http.StatusConflict)) || errors.Is(err, errAbsent)) {
 		if err = a.makeDirectory(ctx, path.Dir(dir)); err == nil {
 			_, err = a.do(ctx, "MKCOL", dir, nil)
 		}
@@ -110,7 +110,7 @@ func (a *Archive) checkUnclaimed(ctx context.Context, other string) error {
 	switch _, err := a.do(ctx, http.MethodHead, manifests+"site-"+other, nil); {
 	case err == nil:
 		return fmt.Errorf("it has the file %ssite-%s, and so seems to be %[2]s's archive too", manifests, other)
-	case errors.Is(err, ErrAbsent):
+	case errors.Is(err, errAbsent):
 		return nil
 	default:
 		return err

@@ -164,7 +164,7 @@ func (s *Service) plan(ctx context.Context, sh *shipment) (bundle.Manifest, erro
 		return next, nil
 	}
 	last, err := sh.archive.Manifest(ctx, sh.name, sh.archived.Manifest)
-	if hasAll && errors.Is(err, bundle.ErrAbsent) {
+	if hasAll && errors.Is(err, bundle.ErrNoManifest) {
 		return next, nil
 	}
 	if err := cmp.Or(err, s.checkSameBytes(sh, last)); err != nil {

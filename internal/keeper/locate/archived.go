@@ -38,7 +38,7 @@ func (l *Locator) archivedCopies(ctx context.Context, name frame.Series, frames 
 		return nil, err
 	}
 	copies, err := l.Archived(ctx, name)
-	if errors.Is(err, bundle.ErrAbsent) {
+	if errors.Is(err, bundle.ErrNoManifest) {
 		return nil, errArchived(name.At(frames[0].From))
 	} else if err != nil {
 		return nil, wire.Errorf(http.StatusServiceUnavailable,

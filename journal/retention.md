@@ -1,0 +1,24 @@
+# Retention: archive, evict and recall
+
+**The problem.** Nothing freed room. Over five runs on small disks, the fourth lost 29 of 96 frames and the fifth lost all. Deleting a run took its outputs too, and it came back only under a new number.
+
+**The design** is that of repair: no queue, only what a site should have against what it has (`keeper/archiving`). The unit is one stream of one run at one site.
+The run's record has its archived frames, the checksum of its manifest, and whether it is evicted. In the catalog, a site's archive counts as a part of that site.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where do evicted frames' checksums and times stay? | In the ledger; on the stores, as buffers keep released frames; in a manifest in the archive | The manifest. A full run has 8.6 million frames, which is too many for the ledger, and a store's list goes with its disk |
+| When is the archive proven? | After copying; before evicting; both | Before evicting. Days can lie between the two, and one reading back is already as much traffic as the copy |
+| Who deletes? | Each store, by the record, as after a purge; the keeper, by checksum | The keeper names the very copies that it has proven, and the store also wants the record. A store that returns with evicted frames causes a new proof |
+| How is a file written? | `PUT` in place; `PUT` and `MOVE` | `MOVE`. A keeper that was paused could otherwise truncate a file after its successor had evicted the frames |
+| What of a frame that comes after its stream was copied? | Write the stream again; add a bundle | Add one. The earlier frames may be gone from the stores |
+| How do the archives differ? | Compare their addresses; have each site leave a mark | Both, since two names can lead to one server |
+| What if a pass needs evicted frames? | Refuse it; stall it; recall them | Recall. The same rule serves pins, the redo of a lost output, and a site that lost a disk before it had archived |
+
+**Wrong guesses.**
+
+- A recall first kept its room for all of `keep_recalled`. Reading thirty runs back then stuck at the third. A later recall now displaces an earlier one.
+- A manifest that the archive had spoiled kept its stream from ever being evicted. The simulation showed that in 2 of 9 schedules. If the stores have the whole stream, it is now written anew.
+
+**Tests.** `TestThirtyRunsPassThroughStoresThatHoldFive` has a calibration chain, two XRootD servers, a dark site, a dead buffer and an archive's outage.
+In `TestRetention`, the simulation's archives lose answers and spoil a tenth of what they are sent, and each copy that a store drops must be readable from its own site's archive.
