@@ -1,6 +1,11 @@
 package sim
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/lab/sim/lockstep"
+)
 
 func TestRetention(t *testing.T) {
 	t.Parallel()
@@ -13,4 +18,22 @@ func TestRetention(t *testing.T) {
 	if len(played) >= 40 && (evicted < 3*len(played) || spoiled < len(played)/2) {
 		t.Error("too little happened to prove anything")
 	}
+}
+
+func TestAnEvictionWithoutProofIsCaught(t *testing.T) {
+	needs(t, full, "the bug needs a build of its own: use -full")
+	t.Parallel()
+	skipsProof := lockstep.Edit{File: "internal/keeper/archiving/copy.go", Old: "err == nil && prove", New: "false"}
+	planted := New(t.TempDir(), skipsProof)
+	for seed := range uint64(30) {
+		outcome, err := planted.Run(Retained(seed))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if v := outcome.Violation; v != nil && strings.Contains(v.What, "its site's archive lacks") {
+			t.Logf("seed %d: %v", seed, v)
+			return
+		}
+	}
+	t.Error("no schedule showed it")
 }

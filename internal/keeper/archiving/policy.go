@@ -27,6 +27,7 @@ type site struct {
 type run struct {
 	id, sequence              uint64
 	ended, settled, receiving bool
+	begun                     bool // its prompt pass, which its bundles describe
 	streams                   []stream
 	// noRoom says that the evicted ones among the streams are wanted back, and do not fit.
 	noRoom bool
@@ -131,7 +132,7 @@ func (s site) evictable() int64 {
 func (s site) toCopy() []run {
 	return s.pick(func(r run, st stream) bool {
 		whole := r.settled && st.saved.Minus(st.archived.Frames).Minus(st.stored).Empty()
-		due := whole || s.anySilent && !r.receiving || s.room() < 0
+		due := (whole || s.anySilent && !r.receiving) && (r.begun || s.used > s.capacity/2) || s.room() < 0
 		return s.hasArchive && r.ended && due && !st.archived.Evicted && !st.uncopied().Empty()
 	})
 }

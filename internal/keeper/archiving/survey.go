@@ -69,8 +69,9 @@ func (s *Service) surveyRun(id uint64) run {
 		s.noteReaders(id, streams)
 		s.surveyed[id] = surveyed{version, slices.DeleteFunc(streams, stream.atRest)}
 	}
+	_, begun := s.db.Pass(id, frame.Prompt)
 	return run{
-		id: id, sequence: record.Sequence, ended: record.Ended, settled: record.Settled,
+		id: id, begun: begun, sequence: record.Sequence, ended: record.Ended, settled: record.Settled,
 		receiving: s.watch.View.Receiving(id, time.Now()), streams: s.surveyed[id].streams,
 	}
 }

@@ -3,6 +3,7 @@ package runs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/tasks"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -35,17 +37,18 @@ func (m *Manager) BundledRun(ctx context.Context, id uint64) (bundle.Run, error)
 		return bundle.Run{}, wire.Errorf(http.StatusConflict,
 			"run %d has no bundles yet: it is open, or has frames that are neither saved nor lost", id)
 	}
-	return m.describe(ctx, summary)
+	return m.describe(ctx, summary, true)
 }
 
-func (m *Manager) describe(ctx context.Context, summary client.Run) (bundle.Run, error) {
+// describe does without the prompt pass's files if they are not yet chosen, unless the description must be final.
+func (m *Manager) describe(ctx context.Context, summary client.Run, final bool) (bundle.Run, error) {
 	id := summary.Run
 	if summary.Queued {
 		return bundle.Run{}, wire.Errorf(http.StatusServiceUnavailable,
 			"the bundles of run %d describe its opening and its end, which the ledger has yet to confirm", id)
 	}
 	record, err := m.tasks.WithTruePrompt(ctx, id, m.watch.RunRecord(id))
-	if err != nil {
+	if err != nil && (final || !errors.Is(err, tasks.ErrUncalibrated)) {
 		return bundle.Run{}, wire.Errorf(http.StatusServiceUnavailable,
 			"the bundles of run %d describe its prompt pass, which only the ledger knows: %v", id, err)
 	}
@@ -104,7 +107,7 @@ func (m *Manager) GatherHere(ctx context.Context, name frame.Series, frames fram
 	if err != nil {
 		return g, err
 	}
-	run, err := m.describe(ctx, summary)
+	run, err := m.describe(ctx, summary, false)
 	if err != nil {
 		return g, err
 	}

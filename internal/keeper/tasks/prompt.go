@@ -38,6 +38,9 @@ func WithPrompt(record inventory.RunRecord, spec client.PassSpec) inventory.RunR
 	return record
 }
 
+// ErrUncalibrated says that a prompt pass's files have yet to be chosen.
+var ErrUncalibrated = errors.New("its prompt pass is waiting for a calibration")
+
 // WithTruePrompt is a run's record with the prompt pass that the run has, or else is about to get.
 // Only a record of one opening, which the ledger confirmed, is sure to have that already.
 func (b *Board) WithTruePrompt(
@@ -57,7 +60,7 @@ func (b *Board) WithTruePrompt(
 	case begun && (chosen || !SameSpec(running, asked)):
 		return WithPrompt(record, running.PassSpec), nil
 	case chosen:
-		return record, errors.New("its prompt pass is waiting for a calibration")
+		return record, ErrUncalibrated
 	case record.Opened == 0:
 		return WithPrompt(record, asked.PassSpec), nil
 	}
