@@ -19,6 +19,8 @@ The run's record has its archived frames, the checksum of its manifest, and whet
 
 - A recall first kept its room for all of `keep_recalled`. Reading thirty runs back then stuck at the third. A later recall now displaces an earlier one.
 - A manifest that the archive had spoiled kept its stream from ever being evicted. The simulation showed that in 2 of 9 schedules. If the stores have the whole stream, it is now written anew.
+- The test of thirty runs first had 400 kB frames. An open data file and the room for backups then took nearly all of each store, which held two runs and not five. It now has 2 MB frames.
+  That mistake showed two faults. A prompt pass that waited for its calibration kept its run from the archive, and the room for backups was counted as free.
 
 **Tests.** `TestThirtyRunsPassThroughStoresThatHoldFive` has a calibration chain, two XRootD servers, a dark site, a dead buffer and an archive's outage.
 In `TestRetention`, the simulation's archives lose answers and spoil a tenth of what they are sent, and each copy that a store drops must be readable from its own site's archive.

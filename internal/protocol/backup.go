@@ -82,3 +82,7 @@ func GetBackups(ctx context.Context, c *wire.Client, store *cluster.Node) (backu
 	}
 	return backups, list.Enlisted, nil
 }
+
+// BackupRoom is the free space without which a store takes no backup. Backups
+// never cease, and would use up the room that a full disk keeps for records.
+const BackupRoom = 8 << 20

@@ -14,10 +14,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// backupRoom is the free space without which a store takes no backup. Backups
-// never cease, and would use up the room that a full disk keeps for records.
-const backupRoom = 8 << 20
-
 // The names of notes. A backup is ledger/KEEPER/NUMBER, or if it has several parts ledger/KEEPER/NUMBER/SUM/PART/PARTS.
 const (
 	backupPrefix = "ledger/"
@@ -41,7 +37,7 @@ func (s *store) putBackup(_ context.Context, from wire.Peer, b protocol.BackupPa
 	name := fmt.Sprint(backupPrefix, from.Name, "/", b.Number)
 	// A full backup may arrive after newer incremental ones, so its marks must not replace theirs.
 	marks := fmt.Sprint(marksPrefix, from.Name, "/", min(b.Number, 1))
-	if _, free := s.storage.Disk.Usage(); free < backupRoom+2*int64(len(b.Data)*(b.Parts-b.Part)) {
+	if _, free := s.storage.Disk.Usage(); free < protocol.BackupRoom+2*int64(len(b.Data)*(b.Parts-b.Part)) {
 		return done, wire.Errorf(http.StatusInsufficientStorage, "%s has no room for a backup of the ledger",
 			s.Self.Name)
 	}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -14,12 +15,13 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // A run of the unattended tests is two streams of ten frames. Each site has two stores, which hold five runs together.
 const (
 	yearRuns, yearFrames = 30, 10
-	yearFrameSize        = 400_000
+	yearFrameSize        = 2_000_000
 	yearPeriod           = 600 * time.Millisecond
 	yearStore            = 5*yearFrames*yearFrameSize + storeOverhead
 	// storeOverhead is what a disk keeps for its log.
@@ -89,7 +91,7 @@ func (s *shift) takeThirtyRuns(atCorbel cluster.Archive) {
 		12: func() { s.kill(buffer) }, 20: func() { revive(buffer) },
 		24: func() { tape.shut.Store(true) }, 26: func() { tape.shut.Store(false) },
 	}
-	senders, sent := map[string]*client.Sender{}, map[string][]byte{}
+	senders, sent := map[string]*client.Sender{}, map[string]frame.Sum{}
 	for _, stream := range s.Config.Streams() {
 		senders[stream] = s.client.NewSender(stream, 1<<30)
 		defer senders[stream].Close()
@@ -112,15 +114,16 @@ func (s *shift) checkStoresHoldFiveRuns() {
 	}
 }
 
-func (s *shift) takeAsDetector(run uint64, senders map[string]*client.Sender, sent map[string][]byte) {
+func (s *shift) takeAsDetector(run uint64, senders map[string]*client.Sender, sent map[string]frame.Sum) {
 	ctx, clock := s.t.Context(), time.NewTicker(yearPeriod)
 	defer clock.Stop()
 	errs := []error{s.client.StartRun(ctx, run, client.RunSpec{Period: yearPeriod.String()})}
 	for n := range uint32(yearFrames) {
 		<-clock.C
 		for stream, sender := range senders {
-			data, name := noise(yearFrameSize), fmt.Sprint(run, " ", stream)
-			errs, sent[name] = append(errs, sender.Send(ctx, run, n, data, 0)), append(sent[name], data...)
+			data, name := make([]byte, yearFrameSize), fmt.Sprint(run, " ", stream, " ", n)
+			rand.Read(data)
+			errs, sent[name] = append(errs, sender.Send(ctx, run, n, data, 0)), frame.SumOf(data)
 		}
 	}
 	if err := errors.Join(append(errs, s.client.EndRun(ctx, run, yearFrames))...); err != nil {
@@ -128,7 +131,7 @@ func (s *shift) takeAsDetector(run uint64, senders map[string]*client.Sender, se
 	}
 }
 
-func (s *shift) readEveryRunBack(sent map[string][]byte) {
+func (s *shift) readEveryRunBack(sent map[string]frame.Sum) {
 	for run := uint64(1); run <= yearRuns; run++ {
 		s.awaitRun(run, "saved, processed and in both archives", func(r client.Run) bool {
 			all := 2 * yearFrames
@@ -139,8 +142,12 @@ func (s *shift) readEveryRunBack(sent map[string][]byte) {
 	for run := 1; run <= yearRuns; run++ {
 		s.expect(0, fmt.Sprint("run recall ", run))
 		for _, stream := range s.Config.Streams() {
-			name := fmt.Sprint(run, " ", stream)
-			s.reads(fmt.Sprintf("get %s 0-%d", name, yearFrames-1), string(sent[name]))
+			got := []byte(s.expect(0, fmt.Sprintf("get %d %s 0-%d", run, stream, yearFrames-1)))
+			for n := range yearFrames {
+				if frame.SumOf(got[n*yearFrameSize:][:yearFrameSize]) != sent[fmt.Sprint(run, " ", stream, " ", n)] {
+					s.t.Errorf("frame %d of %s has come back to run %d with other bytes", n, stream, run)
+				}
+			}
 		}
 	}
 }

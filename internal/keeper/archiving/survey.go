@@ -11,6 +11,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
 // surveyed is kept until its run changes, since a year has a quarter of a million streams.
@@ -48,8 +49,8 @@ func (s *site) count(m *catalog.Source, here bool) {
 		s.otherHeard = s.otherHeard && (m.Up || m.Gone)
 	case m.Up && m.Leaving():
 		s.used += m.Gauges.Used
-	case m.Up:
-		s.used, s.capacity = s.used+m.Gauges.Used, s.capacity+m.Gauges.Capacity
+	case m.Up: // without room for backups no result is shown, and no pass lets go of its frames
+		s.used, s.capacity = s.used+m.Gauges.Used, s.capacity+max(m.Gauges.Capacity-protocol.BackupRoom, 0)
 	}
 }
 
