@@ -17,7 +17,8 @@ func siteOf(evictAbove float64, others int64, changes ...func(*stream)) site {
 		st := stream{frameSize: 1, saved: ten, stored: ten, archived: inventory.Archived{Frames: ten}}
 		change(&st)
 		s.used += st.bytes(st.stored)
-		s.runs = append(s.runs, run{id: uint64(i + 1), ended: true, settled: true, streams: []stream{st}})
+		r := run{id: uint64(i + 1), ended: true, settled: true, begun: true, streams: []stream{st}}
+		s.runs = append(s.runs, r)
 	}
 	return s
 }
