@@ -44,6 +44,7 @@ mon data = %[3]s/mon
 mon data avail crit = 0
 osd data = %[3]s/osd
 osd objectstore = memstore
+memstore device bytes = 4294967296
 osd pool default size = 1
 osd pool default pg num = 1
 osd crush chooseleaf type = 0

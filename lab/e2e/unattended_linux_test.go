@@ -1,3 +1,6 @@
+// The race detector slows the nodes several times over, and a detector does not wait for them.
+//go:build !race
+
 package e2e
 
 import (
