@@ -4,7 +4,7 @@ import (
 	"maps"
 )
 
-// NewestPrefix, before the name of one of the cluster file's passes, stands for its newest whole output.
+// NewestPrefix comes before the name of one of the cluster file's passes, and stands for its newest whole output.
 const NewestPrefix = "newest:"
 
 // A Newest is a prompt pass's file that the cluster chooses. The choice is among the Files once the pass has begun,

@@ -46,3 +46,5 @@ A store that hears nobody at all loses little by waiting, since one machine alon
 
 **What remains.** Sites that are that near, and name no networks, are taken on trust, as every rehearsal on one machine must be. lab/known/frames/store_listed_at_the_wrong_site.py is such a case, and still fails.
 A store that stands far from both sites is let in, since its copies are not at the other site.
+
+**Bug 1585 came of this mend.** A refusal from another address of the same machine passed for a near machine's, so two new stores on one host waited for each other for good. The independent check's cluster did not start.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -25,13 +26,12 @@ func RoundTrip(ctx context.Context, addr string) time.Duration {
 	var began time.Time
 	dialer := net.Dialer{FallbackDelay: -1, Control: func(_, resolved string, _ syscall.RawConn) error {
 		peer, _ := netip.ParseAddrPort(resolved)
-		local, began = peer.Addr().IsLoopback(), time.Now()
+		local, began = isOwn(peer.Addr()), time.Now()
 		return nil
 	}}
 	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	if err == nil {
 		defer conn.Close()
-		local = local || conn.RemoteAddr().(*net.TCPAddr).IP.Equal(conn.LocalAddr().(*net.TCPAddr).IP)
 	}
 	switch {
 	case local:
@@ -42,4 +42,12 @@ func RoundTrip(ctx context.Context, addr string) time.Duration {
 		return Refused
 	}
 	return 0
+}
+
+func isOwn(address netip.Addr) bool {
+	own, _ := net.InterfaceAddrs() // without them, this machine passes for a near one
+	return address.IsLoopback() || slices.ContainsFunc(own, func(a net.Addr) bool {
+		network, ok := a.(*net.IPNet)
+		return ok && network.IP.Equal(address.AsSlice())
+	})
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"net"
+	"net/netip"
 	"testing"
 )
 
@@ -25,5 +26,21 @@ func TestTheKernelTimesAHandshakeButThisMachineHasNoDistance(t *testing.T) {
 	l.Close()
 	if trip := RoundTrip(t.Context(), l.Addr().String()); trip != SameMachine {
 		t.Errorf("while nothing listens, this machine is %v away", trip)
+	}
+}
+
+// Bug 1585.
+func TestEveryAddressOfThisMachineIsItsOwn(t *testing.T) {
+	addresses, err := net.InterfaceAddrs()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, a := range addresses {
+		if !isOwn(netip.MustParsePrefix(a.String()).Addr()) {
+			t.Errorf("%s is taken for another machine", a)
+		}
+	}
+	if isOwn(netip.MustParseAddr("203.0.113.77")) {
+		t.Error("an address that is kept for documents is taken for this machine's")
 	}
 }
