@@ -50,6 +50,10 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Broken programs](broken-programs.md) | The live run goes first; a failure is committed only among successes | 11 of 600 failures committed, where all were (simulated) |
 | [Blame and builds](blame.md) | A frame fails at its third strike, once the program has got past it; most workers choose the build | 0 of 600 failures committed in a breakdown, and a burst needs nobody at 240 streams (simulated) |
 | [Suspect failures](suspect-failures.md) | A doubtful failure is committed in time, marked, and redone | No result changes, and no pack is rewritten |
+| [Doubt](doubt.md) | It is inherited, and only a person clears it | `wait` exits 3 until then |
+| [The calibration loop](calibration-loop.md) | A run opens at once, and the ledger fixes each choice of file | 960 of 960 results named the bytes that were read |
+| [Retention](retention.md) | Each site evicts only what its own archive is proven to have | Thirty runs through stores that hold five |
+| [When the disks will be full](room-forecast.md) | A forecast in the status, and two alerts | |
 | [A retry budget](retry-budget.md) | It lost, so blame stays | It failed a sound frame in 31 of 40 schedules of preemption, against none |
 | [One result](one-result.md) | The first entry in a log, not a key for each frame | 86 kB/s against 120, at 240 results a second; a year is 0.4 MB |
 | [etcd over the WAN](ledger.md) | Embedded, with its leader at the readout | A commit takes 115 ms; a dark site pauses them for under 0.8 s |
@@ -115,6 +119,13 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Honest measures of links](drill-honest-measures.md) | The WAN lowers TCP's receive window; link use counts each byte once | Slow connections use 0.71 of the link, where plain TCP uses 0.99 |
 | [The benchmark's floor](bench-floor.md) | A bare relay, with TLS records batched | 3.4 CPU s/GB for 50 MB frames |
 | [The cost of a gigabyte](cost-of-a-gigabyte.md) | Batched TLS records; large uploads take turns | 1.23 times the floor's CPU, from 1.55; 0.78 of its rate, short of 0.8 |
+| [The cost of a byte](cost-of-a-byte.md) | Fewer wake-ups and hand-overs on the bulk path | Copying 50 MB frames went from 7.8 to 6.8 CPU s/GB |
+| [What a worker costs](the-workers-cost.md) | Frames are lent to programs from reused memory | A 50 MB frame costs a worker 61 ms, where it cost 116 |
+| [Calls without HTTP/2](cheap-calls.md) | Chunks on one TLS connection | A call costs about 185 µs, where it cost 266 to 366 |
+| [What keepers and the ledger cost](keepers-cost.md) | Events in place of timers | A quarter less CPU in steady.yaml |
+| [Asking others, in place of waiting](quick-failover.md) | A member stands once most have lost the leader | A new leader in about a second |
+| [Verify, and send from a pipe](verify-and-send.md) | The stores reread, and only checksums travel | No frame crosses the network |
+| [Twelve gigabytes a second](twelve-gigabytes.md) | No decision: the record of the large plays | |
 | [What the redesigns cost](cost-of-the-redesigns.md) | No decision: a comparison with f8cda1f | Workers use 74% more CPU in steady.yaml, and the other roles the same |
 | [What the control plane costs](control-plane-cost.md) | No change: two savings showed no gain | A keeper uses 0.4 cores at Halcyon's counts; overload still collapses |
 
@@ -363,3 +374,6 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [1141](bug-1141-a-crash-cost-a-copy.md): each crash of a resident program cost a copy of its directory (mended)
 - [1388](bug-1388-a-rolling-upgrade-lost-frames.md): an upgrade of one node at a time made the buffers refuse frames
 - [1400](bug-1400-a-gap-raised-a-false-alarm.md): a skipped frame raised the alarm that frames are not being saved
+- [1200](bug-1200-small-frames-hide-a-full-network.md): small frames hid a store's full network (mended)
+- [1420](bug-1420-a-relayed-frame-passed-for-copied.md): a relayed frame passed for copied (mended)
+- [1522](bug-1522-frames-stranded-at-a-slow-site.md): a full buffer waited for the slow site (mended)

@@ -31,3 +31,11 @@ incompressible, no block repeats, and any frame can be made again to compare wit
 
 **Rounds.** Three copies of a long run would fill a laptop. So a run is cut into rounds of 2.5 GB, floor and Butterfly in turn, each removed as it ends.
 The price: no round lasts long enough to show a store that has been filling for hours.
+
+## The whole job
+
+The benchmark had no workers, so it left out a third of the cost. Each round is now played twice: for copying alone, which the peers do too, and for the whole job.
+In that, a resident program hashes each frame, the round ends with the last result, and every output is checked. The floor's whole job has a fourth hop, to a receiver that only hashes.
+With `--process-each` the program is `cksum`. `wc -c` would not do, since it need not read a file to count it.
+
+The floor now passes on 256 KiB at a time, and writes 4 MiB from huge pages while it receives the next. It had waited for each MiB's write. Sizes are uneven by default.

@@ -64,6 +64,7 @@ func play(t *testing.T, setup Setup) Outcome {
 		err = outcome.Violation
 	}
 	if err != nil {
+		log.Printf("%s has failed: %v", t.Name(), err) // go test says so only when the last seed has ended
 		t.Fatalf("%v\n%s\nreplay: %s", err, describe(setup), replay(t, setup))
 	}
 	return outcome
