@@ -112,7 +112,7 @@ func (g Gauges) Diskless() bool { return g.Disks > 0 && len(g.DisksOut) == g.Dis
 // version, so that keepers can ask for what is new to them.
 type Inventory struct {
 	version  uint64
-	urgent   uint64 // the version of the last change that is urgent; see Pace
+	urgent   uint64
 	caughtUp uint64
 	series   map[frame.Series]*list.Element
 	runs     map[uint64]*list.Element
@@ -134,6 +134,16 @@ func New() *Inventory {
 
 // Version rises with every change.
 func (inv *Inventory) Version() uint64 { return inv.version }
+
+// A Pace says how soon after a keeper's question a machine may answer it. Changes gather meanwhile.
+type Pace struct {
+	_ struct{} `cbor:",toarray"`
+	// Urgent is for a run's record, or any new copy but of a prompt output. Other is for the rest.
+	Urgent, Other time.Duration
+}
+
+// Urgent is the Version of the last change that is urgent; see Pace.
+func (inv *Inventory) Urgent() uint64 { return inv.urgent }
 
 // Empty reports whether the inventory has no series and no run.
 func (inv *Inventory) Empty() bool { return inv.changes.Len() == 0 }

@@ -63,7 +63,7 @@ type Host struct {
 
 	mu        sync.RWMutex
 	inventory *inventory.Inventory
-	bell      inventory.Bell
+	bell      Bell
 	service   service
 }
 

@@ -18,7 +18,10 @@ import (
 func (rs *Restorer) noteJoin(ctx context.Context) error {
 	machines, taken := watch.AskFounding(rs.watch, (*catalog.Founding).Unfounded), map[uint64]frame.Set{}
 	read := func(n *cluster.Node) ([]inventory.Entry, error) { return rs.readInventory(ctx, n) }
-	for answer := range watch.Ask(machines, read) {
+	for answer, err := range watch.Ask(machines, read) {
+		if err != nil {
+			rs.Log.Warn("cannot read what a machine has taken, and joining the others", "error", err)
+		}
 		for _, e := range answer.Value {
 			if frames := e.Record.Seen.Union(e.Holding.All()); e.Series.Raw() && !frames.Empty() {
 				taken[e.Series.Run] = taken[e.Series.Run].Union(frames)

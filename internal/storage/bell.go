@@ -1,4 +1,4 @@
-package inventory
+package storage
 
 import (
 	"context"
@@ -6,17 +6,11 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
-// A Pace says how soon after a keeper's question a machine may answer it. Changes gather meanwhile.
-type Pace struct {
-	_ struct{} `cbor:",toarray"`
-	// Urgent is for a run's record, or any new copy but of a prompt output. Other is for the rest.
-	Urgent, Other time.Duration
-}
-
-// A Bell wakes the keepers who wait for an Inventory to change. It is safe for concurrent use.
+// A Bell wakes the keepers who wait for an inventory to change. It is safe for concurrent use.
 type Bell struct {
 	mu          sync.Mutex
 	any, urgent latch
@@ -37,15 +31,15 @@ func (l *latch) raise(version uint64) {
 }
 
 // Ring must follow each change of the inventory, under the lock that guards it.
-func (b *Bell) Ring(inv *Inventory) {
+func (b *Bell) Ring(inv *inventory.Inventory) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.any.raise(inv.version)
-	b.urgent.raise(inv.urgent)
+	b.any.raise(inv.Version())
+	b.urgent.raise(inv.Urgent())
 }
 
 // Await returns once a keeper that has heard a version is due an answer. That is after a Heartbeat at the latest.
-func (b *Bell) Await(ctx context.Context, heard uint64, pace Pace) {
+func (b *Bell) Await(ctx context.Context, heard uint64, pace inventory.Pace) {
 	asked := time.Now()
 	b.await(ctx, &b.urgent, heard, min(pace.Other, timing.Heartbeat))
 	clock.Pace(ctx, asked, min(pace.Urgent, timing.Heartbeat))
