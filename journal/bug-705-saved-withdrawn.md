@@ -36,3 +36,6 @@ The cost is that such a site's catalog waits for one more record, and is a 503 i
 What is left needs a silent buffer too, or a frame that repair saved, of which its buffer knows nothing.
 
 **Standbys narrow the case.** A keeper that sees a buffer fall silent tells its standby what is saved. So the site must now go before it has noticed, and the script kills it first.
+
+**Bug 1524: a slow buffer passed for one with nothing to say.** The keeper gave the buffers half a second, and went on without those that had not answered. A change in the keepers' timing made seed 11 of `TestAKeeperThatIsApartWithdrawsNothingWhenAStoreFails` show it.
+It now waits, or answers 503, for each buffer that it has heard in the last 20 s, unless the call fails outright. So with a keeper and a store missing, a buffer that is cut off costs that site's catalog 20 s.

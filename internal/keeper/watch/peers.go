@@ -3,7 +3,6 @@ package watch
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -76,14 +75,16 @@ func (w *Watcher) agreeThroughStores(ctx context.Context, run uint64) error {
 	w.Lock()
 	unrecorded := w.View.Shown(run, req.Incarnation).Saved
 	w.Unlock()
-	askBuffers := sync.OnceFunc(func() { w.addSavedAtBuffers(ctx, req, unrecorded) })
+	buffers := w.buffersLatelyHeard()
 	return Await(ctx, func() error {
 		answers, err := w.adoptFromStores(ctx, req)
 		if err != nil {
 			return err
 		}
 		if len(answers) < len(w.Config.Select(w.Self.Location, cluster.Store)) {
-			askBuffers()
+			if buffers = w.addSavedAtBuffers(ctx, buffers, req, unrecorded); len(buffers) > 0 {
+				return errCatchingUp
+			}
 		}
 		for _, stream := range req.Streams {
 			lacking := unrecorded[stream]
@@ -98,16 +99,35 @@ func (w *Watcher) agreeThroughStores(ctx context.Context, run uint64) error {
 	})
 }
 
-// addSavedAtBuffers adds the frames that the buffers call saved, of those buffers that answer promptly.
-func (w *Watcher) addSavedAtBuffers(ctx context.Context, req protocol.SavedRequest, to map[string]frame.Set) {
-	ctx, cancel := context.WithTimeout(ctx, Promptly)
+// buffersLatelyHeard includes those that have only just been taken for down, since their answers may merely be late.
+func (w *Watcher) buffersLatelyHeard() (buffers []*cluster.Node) {
+	w.Lock()
+	defer w.Unlock()
+	for _, s := range w.View.Sources() {
+		if s.Role == cluster.Buffer && (s.Up || time.Since(s.Asked) < timing.UnseenLoss) {
+			buffers = append(buffers, s.Node)
+		}
+	}
+	return buffers
+}
+
+// addSavedAtBuffers adds the frames that some buffers call saved, and returns those that must be asked again.
+// A buffer that fails is passed over, but not one that is slow.
+func (w *Watcher) addSavedAtBuffers(
+	ctx context.Context, buffers []*cluster.Node, req protocol.SavedRequest, to map[string]frame.Set,
+) (slow []*cluster.Node) {
+	ctx, cancel := context.WithTimeout(ctx, CatchUpWait)
 	defer cancel()
-	answers, _ := AskAll(ctx, w.Client, protocol.Saved, w.UpStores(w.Config.Select("", cluster.Buffer)), req)
+	answers, silent := AskAll(ctx, w.Client, protocol.Saved, buffers, req)
 	for _, saved := range answers {
 		for stream, frames := range saved.Value {
 			to[stream] = to[stream].Union(frames)
 		}
 	}
+	if ctx.Err() != nil {
+		return silent
+	}
+	return nil
 }
 
 // adoptFromStores shows all of a run that the site's stores have recorded as saved by now, and returns their answers.
