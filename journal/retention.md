@@ -21,6 +21,8 @@ The run's record has its archived frames, the checksum of its manifest, and whet
 - A manifest that the archive had spoiled kept its stream from ever being evicted. The simulation showed that in 2 of 9 schedules. If the stores have the whole stream, it is now written anew.
 - The test of thirty runs first had 400 kB frames. An open data file and the room for backups then took nearly all of each store, which held two runs and not five. It now has 2 MB frames.
   That mistake showed two faults. A prompt pass that waited for its calibration kept its run from the archive, and the room for backups was counted as free.
+- A tester found that a mistyped address was applied without a word (bug 1586), and that `gaps` and `status` stayed green after `verify` had found bundles gone (bug 1587).
+  The record now says what an archive lacks. Forgetting those frames was rejected: a wrong address would then have lost a year's manifests, and written loss records.
 
 **Tests.** `TestThirtyRunsPassThroughStoresThatHoldFive` has a calibration chain, two XRootD servers, a dark site, a dead buffer and an archive's outage.
 In `TestRetention`, the simulation's archives lose answers and spoil a tenth of what they are sent, and each copy that a store drops must be readable from its own site's archive.

@@ -91,11 +91,12 @@ func (s *session) recallAtBothSites(ctx context.Context, run uint64, streams []s
 
 // archiveState is what `run list` adds to a run's state.
 func archiveState(r client.Run) (text string) {
-	none := func(site string) bool { return r.Evicted[site] == 0 }
-	evicted := slices.DeleteFunc(slices.Sorted(maps.Keys(r.Evicted)), none)
-	state, sites := "evicted", evicted
-	if len(evicted) == 0 {
-		state, sites = "archived", slices.Sorted(maps.Keys(r.Archived))
+	having := func(frames map[string]int) []string {
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(frames)), func(site string) bool { return frames[site] == 0 })
+	}
+	state, sites := "evicted", having(r.Evicted)
+	if len(sites) == 0 {
+		state, sites = "archived", having(r.Archived)
 	}
 	if len(sites) > 0 {
 		text = ", " + state

@@ -36,8 +36,8 @@ func (v *verifier) checkArchives(ctx context.Context, streams []*stream) error {
 			if problem := found.Problems[s.name]; problem != "" {
 				v.differ(client.Name{Run: run, Stream: s.name},
 					"the stream is not safe in "+site+"'s archive: "+problem,
-					fmt.Sprintf("if it is lost there, `butterfly run recall %d` gets it from the other site", run))
-				s.checked[site] = s.archived[site]
+					"what is lost there is copied again unasked, if the other site has it: see `butterfly status`")
+				s.checked[site], v.archiveFailed = s.archived[site], true
 			}
 		}
 	}

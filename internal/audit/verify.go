@@ -59,6 +59,8 @@ type verifier struct {
 	progress func()
 	lost     map[string]frame.Set // by stream
 
+	archiveFailed bool
+
 	mu      sync.Mutex
 	verdict Verdict
 }
@@ -92,7 +94,7 @@ func (v *verifier) frames(ctx context.Context, run uint64) error {
 			return err
 		}
 		v.verdict, before = blank, streams
-		if err := v.streams(ctx, run, streams); err != nil || len(v.verdict.Differences) == 0 {
+		if err := v.streams(ctx, run, streams); err != nil || len(v.verdict.Differences) == 0 || v.archiveFailed {
 			return err
 		}
 	}

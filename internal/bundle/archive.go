@@ -141,6 +141,14 @@ func (a *Archive) checkDigest(ctx context.Context, f File) error {
 
 var errDiffers = errors.New("it differs")
 
+// IsLost reports whether an archive has clearly shown that it lacks a file, or has it damaged.
+func IsLost(err error) bool {
+	return errors.Is(err, errAbsent) || errors.Is(err, errDiffers) || errors.Is(err, ErrNoManifest)
+}
+
+// Place is that of the archive's settings.
+func (a *Archive) Place() uint32 { return a.config.Place() }
+
 func (f File) compare(size int64, adler uint32) error {
 	if size != f.Size || frame.FormatAdler(adler) != f.Adler32 {
 		return fmt.Errorf("%w: the archive has %d bytes with adler32 %s, not %d with %s",
@@ -197,9 +205,29 @@ func (r ReadBack) Do(ctx context.Context, pace func(io.Reader) io.Reader) error 
 		return err
 	}
 	defer resp.Body.Close()
+	answer := &breakable{Reader: pace(resp.Body)}
+	if err = r.check(answer); err != nil && !answer.broke && !IsLost(err) {
+		return fmt.Errorf("%w: %w", errDiffers, err)
+	}
+	return err
+}
+
+// A breakable tells an answer that broke off from one whose bytes are wrong.
+type breakable struct {
+	io.Reader
+	broke bool
+}
+
+func (b *breakable) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	b.broke = b.broke || err != nil && err != io.EOF
+	return n, err
+}
+
+func (r ReadBack) check(answer io.Reader) error {
 	adler := frame.NewAdler()
 	// An answer in chunks has no length, so its bytes are counted.
-	body := &io.LimitedReader{R: io.TeeReader(pace(resp.Body), adler), N: math.MaxInt64}
+	body := &io.LimitedReader{R: io.TeeReader(answer, adler), N: math.MaxInt64}
 	read, err := NewReader(body)
 	if err != nil {
 		return err

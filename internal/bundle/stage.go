@@ -1,6 +1,7 @@
 package bundle
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -51,7 +52,9 @@ func (a *Archive) Stage(ctx context.Context, files []File) error {
 	if err := a.askJSON(ctx, http.MethodPost, api+"/archiveinfo", question, &said); err != nil {
 		return err
 	}
-	if paths, err = offline(paths, said); err != nil || len(paths) == 0 {
+	if paths, err = offline(paths, said); err != nil { // its words for a file that it lacks are its own
+		return cmp.Or(checkEach(ctx, files, a.exists), err)
+	} else if len(paths) == 0 {
 		return err
 	}
 	id, err := a.requestStage(ctx, api, paths)
@@ -60,6 +63,11 @@ func (a *Archive) Stage(ctx context.Context, files []File) error {
 	}
 	a.staging.Store(key, id)
 	return ErrStaging
+}
+
+func (a *Archive) exists(ctx context.Context, f File) error {
+	_, err := a.do(ctx, http.MethodHead, f.Path, nil)
+	return err
 }
 
 func (a *Archive) requestStage(ctx context.Context, api string, paths []string) (id string, _ error) {

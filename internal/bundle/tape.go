@@ -23,7 +23,7 @@ const (
 func (a *Archive) askJSON(ctx context.Context, method, address string, body []byte, answer any) error {
 	resp, err := a.ask(ctx, method, address, body)
 	if err != nil {
-		return err
+		return fmt.Errorf("%v", err) // not wrapped: the API's own 404 says nothing of a file
 	}
 	defer resp.Body.Close()
 	return json.NewDecoder(io.LimitReader(resp.Body, maxIndex)).Decode(answer)
@@ -93,6 +93,9 @@ func (a *Archive) checkLocality(ctx context.Context, api string, paths []string)
 			return nil, fmt.Errorf("its Tape REST API: %w", err)
 		}
 		for _, f := range answers {
+			if f.Locality == "LOST" {
+				return nil, fmt.Errorf("%s is not on tape: the archive says \"LOST\": %w", f.Path, errDiffers)
+			}
 			if f.Error != "" || f.Locality != "TAPE" && f.Locality != diskAndTape {
 				says := strings.TrimSpace(f.Locality + " " + f.Error)
 				return nil, fmt.Errorf("%s is not on tape: the archive says %q", f.Path, says)

@@ -29,14 +29,18 @@ func (u Upload) Do(ctx context.Context, body Body) (etag string, _ error) {
 	return header.Get("ETag"), err
 }
 
-// Ensure is Put, unless the archive says that it has the file.
-func (a *Archive) Ensure(ctx context.Context, f File, send Sender) error {
-	check := a.checkDigest
+// Has returns nil if the archive says that it has a file.
+func (a *Archive) Has(ctx context.Context, f File) error {
 	if a.config.S3Region != "" {
-		check = a.checkSize
+		return a.checkSize(ctx, f)
 	}
-	err := check(ctx, f)
-	if errors.Is(err, errAbsent) || errors.Is(err, errDiffers) {
+	return a.checkDigest(ctx, f)
+}
+
+// Ensure is Put, unless the archive Has the file.
+func (a *Archive) Ensure(ctx context.Context, f File, send Sender) error {
+	err := a.Has(ctx, f)
+	if IsLost(err) {
 		err = a.Put(ctx, f, send)
 	}
 	if err != nil {

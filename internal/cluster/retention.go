@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
@@ -24,6 +25,14 @@ func defaultRetention() Retention { return Retention{EvictAbove: 0.8, KeepRecall
 func (r Retention) IsZero() bool {
 	d := defaultRetention()
 	return len(r.Archives) == 0 && r.EvictAbove == d.EvictAbove && r.KeepRecalled == d.KeepRecalled
+}
+
+// Place is a checksum of an archive's address, or 0 if there is none.
+func (a *Archive) Place() uint32 {
+	if a == nil {
+		return 0
+	}
+	return crc32.ChecksumIEEE([]byte(strings.TrimRight(a.URL, "/")))
 }
 
 func (c checker) retention() {

@@ -28,14 +28,21 @@ type Archived struct {
 	FrameSize int64 `cbor:"4,keyasint"`
 	// Spent is the stream's Recalled when it was last evicted. That recall does not bring it back again.
 	Spent int64 `cbor:"5,keyasint,omitempty"`
+	// Lacks is those of the Frames that the archive was since found to lack. They may yet turn up there again.
+	Lacks frame.Set `cbor:"6,keyasint,omitempty"`
+	// Place is a checksum of the address at which the archive was last looked at.
+	Place uint32 `cbor:"7,keyasint,omitempty"`
 }
+
+// Has is the frames that the archive is taken to have.
+func (a Archived) Has() frame.Set { return a.Frames.Minus(a.Lacks) }
 
 // Dropped is the frames that are evicted.
 func (a Archived) Dropped() frame.Set {
 	if !a.Evicted {
 		return nil
 	}
-	return a.Frames
+	return a.Has()
 }
 
 // With is a copy in which some of a site's streams are as given.
@@ -70,7 +77,7 @@ func (r Retention) size() (size int) {
 	for site, streams := range r.Archived {
 		size += 2*numberBytes + len(site)
 		for stream, a := range streams {
-			size += 5*numberBytes + len(stream) + len(a.Manifest) + rangeBytes*len(a.Frames)
+			size += 7*numberBytes + len(stream) + len(a.Manifest) + rangeBytes*(len(a.Frames)+len(a.Lacks))
 		}
 	}
 	return size

@@ -55,7 +55,9 @@ func (s *store) evict(_ context.Context, _ wire.Peer, copies []frame.Copy) (prot
 // retrieve takes frames back from the site's archive, with the times and origins that they had.
 func (s *store) retrieve(ctx context.Context, _ wire.Peer, req bundle.Retrieval) (protocol.Done, error) {
 	err := req.Do(ctx, func(c frame.Copy, body io.Reader) error { return s.keepRetrieved(ctx, c, body) })
-	if err != nil && wire.Status(err) != http.StatusInsufficientStorage {
+	if bundle.IsLost(err) || wire.Status(err) == http.StatusBadRequest { // which is how commit refuses other bytes
+		err = wire.Errorf(http.StatusGone, "%v", err)
+	} else if err != nil && wire.Status(err) != http.StatusInsufficientStorage {
 		err = wire.Errorf(http.StatusBadGateway, "%v", err)
 	}
 	return protocol.Done{}, err

@@ -38,7 +38,10 @@ func (s *store) offer(_ context.Context, _ wire.Peer, o protocol.BundleOffer) (s
 func (s *store) readBack(ctx context.Context, _ wire.Peer, req bundle.ReadBack) (protocol.Done, error) {
 	flow := s.gate.begin(ctx, link.Background)
 	defer flow.end()
-	if err := req.Do(ctx, func(body io.Reader) io.Reader { return gatedReader{body, flow} }); err != nil {
+	err := req.Do(ctx, func(body io.Reader) io.Reader { return gatedReader{body, flow} })
+	if bundle.IsLost(err) {
+		return protocol.Done{}, wire.Errorf(http.StatusGone, "%w", err)
+	} else if err != nil {
 		return protocol.Done{}, wire.Errorf(http.StatusConflict, "%w", err)
 	}
 	return protocol.Done{}, nil

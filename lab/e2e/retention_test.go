@@ -268,3 +268,37 @@ func TestAnEvictedFrameKeepsItsName(t *testing.T) {
 		s.atBothSites(0, fmt.Sprint("get 1 s000 1 --local --checksum ", frame.SumOf([]byte(content))))
 	}
 }
+
+// Bugs 1586 and 1587.
+func TestWhatAnArchiveHasLostNoLongerCountsAsArchived(t *testing.T) {
+	s := newRetainer(t, 1)
+	a, b := s.startSiteArchive(false), s.startSiteArchive(false)
+	s.retain(0, &a.Archive, &b.Archive)
+	s.takeWhole(1)
+	s.atBothSites(exitRefused, "get 1 s000 0", "run recall 1")
+	files := a.bundles(1)
+	must(0, os.Remove(files[0]))
+	flip(files[3], frameSize)
+	s.expect(exitUnfinished, "verify 1", "not safe in ridgeway's archive")
+	s.eventually(0, "verify 1", "8 frames are archived at ridgeway", "8 frames are archived at corbel")
+
+	mistyped := a.Archive
+	mistyped.URL += "-typo"
+	move := func(to *cluster.Archive) {
+		s.edit(func(c *cluster.Config) { c.Retention.Archives = map[string]*cluster.Archive{local.Ridgeway: to} })
+	}
+	move(&mistyped)
+	s.expect(exitRefused, s.applying(""), "--give-up ridgeway-archive")
+	s.expect(0, s.applying("--give-up ridgeway-archive,corbel-archive"))
+	s.eventually(0, "status --json", "its archive lacks")
+	s.atBothSites(exitUnfinished, "gaps 1", "no: unknown")
+	until(t, func() error {
+		if said := s.expect(0, "status"); strings.Contains(said, "Data is safe") {
+			return fmt.Errorf("no archive has the frames, but: %s", said)
+		}
+		return nil
+	})
+	move(&a.Archive)
+	s.expect(0, s.applying(""))
+	s.eventually(0, "verify 1", "8 frames are archived at ridgeway")
+}

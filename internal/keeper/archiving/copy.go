@@ -108,7 +108,7 @@ func (s *Service) record(ctx context.Context, r run, next map[string]inventory.A
 			now := kept.Archived[s.Self.Location][st.name.Stream]
 			wanted := kept.Pinned || kept.Recalled[st.name.Stream] != st.recalled || !record.Ended
 			if record.Deleted() || now.Manifest != st.archived.Manifest || now.Evicted != st.archived.Evicted ||
-				wanted && next[st.name.Stream].Evicted {
+				wanted && !next[st.name.Stream].Dropped().Minus(now.Dropped()).Intersect(st.stored).Empty() {
 				return record, errOvertaken
 			}
 		}
@@ -130,6 +130,9 @@ func (s *Service) shipStream(ctx context.Context, sh *shipment, prove bool) (err
 	}
 	needed := manifest.Having(sh.stored)
 	err = sh.transfers.each(ctx, needed, func(ctx context.Context, c bundle.Contents) error {
+		if !c.Frames().Intersect(sh.archived.Lacks).Empty() { // a damaged file may still have the right adler32
+			return sh.archive.Put(ctx, c.File(), s.sender(sh, c))
+		}
 		return sh.archive.Ensure(ctx, c.File(), s.sender(sh, c))
 	})
 	if err == nil && prove {
@@ -141,6 +144,10 @@ func (s *Service) shipStream(ctx context.Context, sh *shipment, prove bool) (err
 	sh.next = inventory.Archived{Frames: manifest.Frames(), Manifest: manifest.Sum(), Evicted: prove}
 	if sh.next.Spent = sh.archived.Spent; prove {
 		sh.next.Spent = sh.recalled
+	}
+	sh.next.Lacks, sh.next.Place = sh.archived.Lacks.Minus(sh.stored), sh.archived.Place
+	if sh.next.Frames.Equal(sh.stored) || sh.archived.Frames.Empty() {
+		sh.next.Place = sh.archive.Place()
 	}
 	copies := manifest.Copies()
 	for _, c := range copies {

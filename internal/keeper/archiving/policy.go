@@ -43,6 +43,7 @@ type stream struct {
 	absent, silent frame.Set
 	// doubts are names under which the archive may have other bytes than the stores.
 	doubts frame.Set
+	moved  bool // the archive has another address by now
 
 	// These are the reasons to keep it in the stores.
 	pinned, buffered bool
@@ -54,17 +55,18 @@ type stream struct {
 }
 
 func (st stream) bytes(frames frame.Set) int64 { return int64(frames.Len()) * st.frameSize }
-func (st stream) uncopied() frame.Set          { return st.stored.Minus(st.archived.Frames) }
+func (st stream) uncopied() frame.Set          { return st.stored.Minus(st.archived.Has()) }
 
 // atRest reports whether the stream is evicted, and nothing about it can become due until its run changes.
 func (st stream) atRest() bool {
-	return st.archived.Evicted && st.stored.Union(st.owed).Union(st.doubts).Empty() &&
-		!st.pinned && !st.awaited && st.recalled == st.archived.Spent
+	return st.archived.Evicted && st.stored.Union(st.owed).Union(st.doubts).Union(st.archived.Lacks).Empty() &&
+		!st.moved && !st.pinned && !st.awaited && st.recalled == st.archived.Spent
 }
 
 // evictable reports whether all that the stores have of a stream has been copied.
 func (st stream) evictable() bool {
-	return !st.pinned && !st.archived.Evicted && !st.stored.Empty() && st.uncopied().Empty()
+	return !st.pinned && !st.archived.Evicted && !st.stored.Empty() &&
+		st.uncopied().Empty()
 }
 
 // recalledAt is when a stream was recalled, or 0 if that no longer counts.
@@ -88,7 +90,7 @@ func (s site) claim(r run) (best int64) {
 func (s site) asked(st stream) bool { return st.pinned || s.recalledAt(st) > 0 }
 
 func (s site) inUse(st stream) bool {
-	return s.asked(st) || st.unread || st.buffered || !st.owed.Empty()
+	return s.asked(st) || st.unread || st.buffered || !st.owed.Union(st.archived.Lacks).Empty()
 }
 
 func (s site) room() int64 { return int64(max(s.evictAbove, crowded)*float64(s.capacity)) - s.used }
@@ -131,7 +133,7 @@ func (s site) evictable() int64 {
 // toCopy waits for a stream to be whole, unless a silent machine or a lack of room may keep it from becoming so.
 func (s site) toCopy() []run {
 	return s.pick(func(r run, st stream) bool {
-		whole := r.settled && st.saved.Minus(st.archived.Frames).Minus(st.stored).Empty()
+		whole := r.settled && st.saved.Minus(st.archived.Has()).Minus(st.stored).Empty()
 		due := (whole || s.anySilent && !r.receiving) && (r.begun || s.used > s.capacity/2) || s.room() < 0
 		return s.hasArchive && r.ended && due && !st.archived.Evicted && !st.uncopied().Empty()
 	})
@@ -144,7 +146,7 @@ func (s site) toEvict() []run {
 	}
 	due := s.pick(func(r run, st stream) bool {
 		strays := st.archived.Evicted && !st.stored.Minus(st.conflicts).Empty()
-		return r.ended && strays && !st.pinned && (!s.inUse(st) || s.room() < 0)
+		return r.ended && strays && st.archived.Lacks.Empty() && !st.pinned && (!s.inUse(st) || s.room() < 0)
 	})
 	next := s.nextBack()
 	coming := total(s.runs, s.toRetrieve) + total([]run{next}, dropped)
@@ -175,8 +177,10 @@ func (s site) nextBack() run {
 }
 
 // wantedBack says why an evicted stream must return. What is owed to the other site is in one location only.
+// A stream that the archive has lost a part of is made whole in the stores, and copied again.
 func (s site) wantedBack(st stream) bool {
-	return s.asked(st) || st.awaited || s.otherHeard && !st.owed.Intersect(st.archived.Frames).Empty()
+	return s.asked(st) || st.awaited || !st.archived.Lacks.Empty() ||
+		s.otherHeard && !st.owed.Intersect(st.archived.Has()).Empty()
 }
 
 // withinShare keeps what passes have yet to read to a third of the stores, or one run. A pass over a year's runs would
@@ -220,4 +224,11 @@ func (s site) toRecall() []run {
 		}
 	}
 	return due
+}
+
+// toAudit picks what is to be looked for again in the archive.
+func (s site) toAudit() []run {
+	return s.pick(func(_ run, st stream) bool {
+		return s.hasArchive && (st.moved || !st.archived.Lacks.Minus(st.stored).Empty())
+	})
 }

@@ -82,6 +82,9 @@ func (s *Service) GetRecall(w http.ResponseWriter, r *http.Request, t request.Ta
 		if progress.Missing += missing.Len(); here.Evicted && here.Spent == recalled[stream] {
 			progress.Problem = fmt.Sprintf("recalling run %d: it is evicted, and has not been recalled since", t.Run)
 		}
+		if !missing.Minus(here.Has()).Minus(there.Has()).Minus(sum.There).Empty() {
+			progress.Problem = fmt.Sprintf("recalling run %d: no archive has all of %s", t.Run, stream)
+		}
 		for _, h := range s.watch.View.Holders(name) {
 			if h.Up && h.Location == s.watch.View.OtherSite() {
 				missing = missing.Minus(h.Good().Minus(sum.EvictedThere))
@@ -175,11 +178,5 @@ func (s *Service) check(ctx context.Context, name frame.Series) (frame.Set, erro
 	if frames.Empty() {
 		return nil, nil
 	}
-	return frames, s.checking.do(ctx, func() error {
-		archive, manifest, err := s.manifest(ctx, name)
-		if err != nil {
-			return err
-		}
-		return archive.Check(ctx, manifest.Having(frames).Files(), s.runs.ReadBack)
-	})
+	return frames, s.checking.do(ctx, func() error { return s.audit(ctx, name, true) })
 }

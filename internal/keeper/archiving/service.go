@@ -76,6 +76,7 @@ const (
 	copying   = "copying"
 	evicting  = "evicting"
 	recalling = "recalling"
+	auditing  = "checking"
 )
 
 type setback struct {
@@ -90,6 +91,7 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Go(func() { s.loop(ctx, copying, site.toCopy, s.copyStreams) })
 	loops.Go(func() { s.loop(ctx, evicting, site.toEvict, s.evictStreams) })
 	loops.Go(func() { s.loop(ctx, recalling, site.toRecall, s.recallStreams) })
+	loops.Go(func() { s.loop(ctx, auditing, site.toAudit, s.auditStreams) })
 	loops.Go(func() { s.gatherReports(ctx) })
 	loops.Wait()
 }

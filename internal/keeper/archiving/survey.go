@@ -17,6 +17,7 @@ import (
 // surveyed is kept until its run changes, since a year has a quarter of a million streams.
 type surveyed struct {
 	version watch.RunVersion
+	place   uint32
 	streams []stream
 }
 
@@ -62,13 +63,14 @@ func (s *Service) surveyRun(id uint64) run {
 		delete(s.surveyed, id)
 		return run{}
 	}
-	if version := s.watch.VersionOf(id); s.surveyed[id].version != version {
+	version, place := s.watch.VersionOf(id), s.place()
+	if s.surveyed[id].version != version || s.surveyed[id].place != place {
 		var streams []stream
 		for _, name := range s.watch.View.Series(id, "") {
 			streams = append(streams, s.surveyStream(name, record))
 		}
 		s.noteReaders(id, streams)
-		s.surveyed[id] = surveyed{version, slices.DeleteFunc(streams, stream.atRest)}
+		s.surveyed[id] = surveyed{version, place, slices.DeleteFunc(streams, stream.atRest)}
 	}
 	_, begun := s.db.Pass(id, frame.Prompt)
 	return run{
@@ -96,13 +98,14 @@ func (s *Service) surveyStream(name frame.Series, record inventory.RunRecord) st
 		name: name, archived: here, frameSize: cmp.Or(here.FrameSize, sum.MeanSize),
 		saved: sum.Saved, stored: stored.Intersect(sum.Saved), conflicts: sum.Conflicts,
 		pinned: record.Retention.Pinned, recalled: record.Retention.Recalled[name.Stream],
-		buffered: !buffered.Empty(), owed: sum.Saved.Minus(sum.There).Minus(there.Frames),
+		buffered: !buffered.Empty(), owed: sum.Saved.Minus(sum.There).Minus(there.Has()),
 	}
+	st.moved = !here.Frames.Empty() && here.Place != s.place()
 	// Repair brings what the other site has, and waits for a silent store. A person who has asked does not.
-	st.absent = here.Frames.Minus(here.Dropped()).Minus(stored).Minus(sum.There.Minus(silent))
+	st.absent = here.Has().Minus(here.Dropped()).Minus(stored).Minus(sum.There.Minus(silent))
 	st.silent = st.absent.Intersect(silent)
 	retaken := view.Record(name).Lost(inventory.Retaken).Minus(here.Dropped())
-	st.doubts = here.Frames.Intersect(sum.Conflicts.Union(retaken)).Minus(sum.Doubled)
+	st.doubts = here.Has().Intersect(sum.Conflicts.Union(retaken)).Minus(sum.Doubled)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	st.doubts = st.doubts.Minus(s.compared[name])

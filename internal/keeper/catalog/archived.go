@@ -12,13 +12,20 @@ import (
 func (v *View) Archived(name frame.Series) (here, there inventory.Archived) {
 	if r := v.runs[name.Run]; r != nil && name.Raw() && r.record.Retention.Archived != nil && !r.record.Purged() {
 		bySite := r.record.Retention.Archived
-		return bySite[v.site][name.Stream], bySite[v.config.OtherSite(v.site)][name.Stream]
+		at := func(site string) inventory.Archived {
+			a := bySite[site][name.Stream]
+			if v.config.Retention.Archives[site] == nil { // it has been given up
+				a.Lacks = a.Frames
+			}
+			return a
+		}
+		return at(v.site), at(v.OtherSite())
 	}
 	return here, there
 }
 
-// noteArchives amends a summary, and returns all that the archives have. A copy that turns up under an evicted name
-// does not count, since it may have other bytes. Once that is on record as a conflict, the frame is no longer evicted.
+// noteArchives amends a summary, and returns all that the archives may have. A copy that turns up under an evicted
+// name does not count, since it may have other bytes. Once that is on record as a conflict, the frame is not evicted.
 func (v *View) noteArchives(name frame.Series, sum *Summary) frame.Set {
 	here, there := v.Archived(name)
 	if here.Frames.Empty() && there.Frames.Empty() {
@@ -27,8 +34,8 @@ func (v *View) noteArchives(name frame.Series, sum *Summary) frame.Set {
 	sum.EvictedHere, sum.EvictedThere = here.Dropped().Minus(sum.Conflicts), there.Dropped().Minus(sum.Conflicts)
 	sum.Here, sum.There = sum.Here.Minus(sum.EvictedHere), sum.There.Minus(sum.EvictedThere)
 	onDisk := sum.Here.Union(sum.There)
-	sum.ArchivedHere = sum.EvictedHere.Union(here.Frames.Minus(onDisk))
-	sum.ArchivedThere = sum.EvictedThere.Union(there.Frames.Minus(onDisk))
+	sum.ArchivedHere = sum.EvictedHere.Union(here.Has().Minus(onDisk))
+	sum.ArchivedThere = sum.EvictedThere.Union(there.Has().Minus(onDisk))
 	return here.Frames.Union(there.Frames)
 }
 

@@ -108,7 +108,8 @@ func (m *Manager) plan(
 		}
 	}
 	givenUp := func(s *catalog.Source) bool { return slices.Contains(req.GiveUp, s.Name) }
-	if err := cmp.Or(m.check(ctx, next, givenUp), m.checkOpenRuns(next, req.GiveUp)); err != nil {
+	if err := cmp.Or(m.check(ctx, next, givenUp), m.checkOpenRuns(next, req.GiveUp),
+		m.checkArchives(next, req.GiveUp)); err != nil {
 		return outcome, err
 	}
 	if req.Signature == nil && !before.SamePrograms(after) {

@@ -189,7 +189,7 @@ func sumUpArchives(run *client.Run, record inventory.RunRecord) {
 	run.Archived, run.Evicted = map[string]int{}, map[string]int{}
 	for site, streams := range record.Retention.Archived {
 		for _, a := range streams {
-			run.Archived[site] += a.Frames.Len()
+			run.Archived[site] += a.Has().Len()
 			run.Evicted[site] += a.Dropped().Len()
 		}
 	}
