@@ -143,6 +143,14 @@ func (s *shift) awaitRun(id uint64, what string, holds func(client.Run) bool) {
 	})
 }
 
+// awaitEvicted waits until neither site has a frame of run 1.
+func (s *shift) awaitEvicted() {
+	s.t.Helper()
+	for _, stream := range s.Config.Streams() {
+		s.atBothSites(exitRefused, "get 1 "+stream+" 0", "run recall 1")
+	}
+}
+
 func (s *shift) reads(line, want string) {
 	s.t.Helper()
 	if s.expect(0, line) != want {
@@ -171,7 +179,7 @@ func TestARunIsArchivedEvictedAndRecalled(t *testing.T) {
 
 	tape.migrated.Store(true)
 	s.expect(0, "run unpin 1")
-	s.atBothSites(exitRefused, "get 1 s000 0", "run recall 1")
+	s.awaitEvicted()
 	s.atBothSites(0, "gaps 1", "all 8 frames are saved")
 	s.expect(0, "verify 1", "8 frames are archived at corbel", "8 frames are archived at ridgeway", "8 outputs")
 	s.reads("get 1 s000 0-3 --pass prompt", sent)
@@ -242,7 +250,7 @@ func TestAnEvictedFrameKeepsItsName(t *testing.T) {
 	archives := []*siteArchive{s.startSiteArchive(false), s.startSiteArchive(false)}
 	s.retain(0, &archives[0].Archive, &archives[1].Archive)
 	sent := s.takeWhole(1)
-	s.atBothSites(exitRefused, "get 1 s000 0", "run recall 1")
+	s.awaitEvicted()
 	buffer, o := s.Config.Select("", cluster.Buffer)[0], s.outsider()
 	s.destroy(buffer)
 	s.start(buffer)
@@ -275,7 +283,7 @@ func TestWhatAnArchiveHasLostNoLongerCountsAsArchived(t *testing.T) {
 	a, b := s.startSiteArchive(false), s.startSiteArchive(false)
 	s.retain(0, &a.Archive, &b.Archive)
 	s.takeWhole(1)
-	s.atBothSites(exitRefused, "get 1 s000 0", "run recall 1")
+	s.awaitEvicted()
 	files := a.bundles(1)
 	must(0, os.Remove(files[0]))
 	flip(files[3], frameSize)
