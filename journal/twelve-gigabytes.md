@@ -37,6 +37,10 @@ Tripling the spare part too let a buffer reach 100% in `TestLargeOutputsCostNoFr
 The trial is now a doubling, and the smoother the rate, the smaller the gain that wins it. In the model with one quick source, use went from 0.87 to 0.94.
 On the testbed it chose 1.8 horizons. We did not play it apart from the first mend, so it may gain nothing there.
 
+**No trial just after a cut.** It began all the waiting frames at once, and `TestLinksWhoseRouteGrowsLonger` failed with a live p99 of 3.6 s, where 3.5 are allowed. With a rest after any silence, eight seeds give 2.7 to 3.1 s.
+We first tried five other things, none of which gained beyond the seeds' spread: deeper new connections; a source's rate restored after a silence; no learning from a piece that waited out the cut;
+no copy begun on credit that another left over; and no loss of the best rate as a link resumes. All five on top of the rest gave 2.6 to 3.0 s.
+
 **The keeper's work for a report** grew with the stores times all their wants. At 90 stores that was 560 µs under one lock, 3,600 times a second. It is now one pass, of 57 µs, and at 400 stores 0.24 ms in place of 16 (`BenchmarkAllocate`, once each, on busy cores).
 
 **What gained nothing.** Working out the placement for 90 stores takes a node 0.2 s. Keeping each visit's own weight in a table left it at 0.14 to 0.21.

@@ -51,6 +51,9 @@ func (s *stretch) see(rate, best float64, full, limited bool) {
 	case rate > s.proof:
 		*s = stretch{extra: min(stretchMargin*s.need(), maxStretch) - 1, left: stretchBeats}
 	case s.beats == watchedBeats+trialBeats:
-		s.beats, s.share = -restBeats, 0
+		s.rest()
 	}
 }
+
+// rest puts the next trial off.
+func (s *stretch) rest() { s.beats, s.share = -restBeats, 0 }

@@ -79,6 +79,7 @@ func (w *window) count(now time.Time, store string, arrived map[string]int64, wa
 	for source, bytes := range arrived {
 		if now.Sub(w.heard) > silence {
 			w.resumed = now
+			w.stretch.rest() // a trial would begin all the frames that have waited at once, and the oldest would crawl
 		}
 		w.heard = now
 		w.byMachine[source] += bytes
