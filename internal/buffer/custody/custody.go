@@ -39,6 +39,10 @@ type Custody struct {
 	// pinsOut is set when the pins have run out, until all have cleared. Handing
 	// each freed pin to the next frame would cut the held frames into many short gaps.
 	pinsOut bool
+	// crowdedSince is when the buffer, in its present spell of being crowded, first heard a store. See decidePinsDue.
+	crowdedSince time.Time
+	deadline     time.Duration
+	pinsDue      bool
 
 	frames list.List // of *entry, in order of arrival
 	added  int64     // how many there have ever been
@@ -112,6 +116,7 @@ func New(config *cluster.Config, self *cluster.Node) *Custody {
 // SetConfig takes up a new map of the cluster. The word of a store that has left it no longer holds.
 func (c *Custody) SetConfig(config *cluster.Config, self *cluster.Node) {
 	c.streams, c.placement, c.pinShare = config.Entry(self).Streams, config.Placement(), config.PinShare
+	c.deadline = config.Deadline
 	for n, known := range c.stores {
 		if config.Node(n.Name) != n {
 			known.boot = 0
@@ -282,7 +287,8 @@ type Actions struct {
 func (c *Custody) Step(now time.Time) Actions {
 	var actions Actions
 	storesChanged := c.countStores(now)
-	if splitChanged := c.decideSplit(now); storesChanged || splitChanged {
+	splitChanged := c.decideSplit(now)
+	if pinsChanged := c.decidePinsDue(now); storesChanged || splitChanged || pinsChanged {
 		for e := range c.all() {
 			c.touch(e)
 		}

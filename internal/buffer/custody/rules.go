@@ -37,10 +37,29 @@ func (c *Custody) primaryWanted(now time.Time, e *entry, site int) kind {
 			return noCopy
 		}
 		return spareCopy
-	case e.Mark == frame.Pinned && c.crowded() && (c.split.on || c.routes[1-site].down()):
-		return spareCopy // one site can free the other frames' room, but not this one's
+	case c.givesWay(e, site):
+		return spareCopy
 	}
 	return liveCopy
+}
+
+// givesWay reports whether a frame is pinned in a crowded buffer, whose other frames one site alone can free.
+func (c *Custody) givesWay(e *entry, site int) bool {
+	due := c.pinsDue && e.sites == noSite
+	return e.Mark == frame.Pinned && !due && c.crowded() && (c.split.on || c.routes[1-site].down())
+}
+
+// decidePinsDue ends that after two thirds of the deadline, since no worker can read a frame that no site has.
+// It reports whether anything has changed.
+func (c *Custody) decidePinsDue(now time.Time) bool {
+	if !c.crowded() {
+		c.crowdedSince = time.Time{}
+	} else if c.crowdedSince.IsZero() && c.HearsAStore() {
+		c.crowdedSince = now
+	}
+	was := c.pinsDue
+	c.pinsDue = c.deadline > 0 && !c.crowdedSince.IsZero() && now.Sub(c.crowdedSince) > c.deadline*2/3
+	return c.pinsDue != was
 }
 
 // noteSkip decides whether the buffer has stopped waiting for a site to take a frame that the other has.

@@ -273,3 +273,16 @@ func TestInASplitAnIdleSiteTakesOverFramesThatHaveNotBegun(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1422.
+func TestAPinnedFrameStopsGivingWayBeforeItsResultIsDue(t *testing.T) {
+	s := newStory(t)
+	s.deadline = time.Minute
+	s.siteIs("corbel", 0)
+	s.frame(0, 10)
+	s.frame(1, 60)
+	s.wait(39 * time.Second)
+	s.hasOnOrder(0, "ridgeway spare")
+	s.wait(2 * time.Second)
+	s.hasOnOrder(0, "ridgeway live")
+}
