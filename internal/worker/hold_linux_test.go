@@ -100,3 +100,12 @@ func isWholeAfterASignal(t *testing.T, program string) bool {
 	key := raw.At(0).InPass(frame.Prompt)
 	return s.awaitResults()[key].Sum == key.SumOf([]byte("whole\n"))
 }
+
+func TestAHandlerThatAnotherThreadUncatchesHoldsNothing(t *testing.T) {
+	t.Parallel()
+	task := frameOf("uncatch")
+	_, err := allowing(t, goProgram(t, true)).run(t.Context(), "p", task)
+	if err != nil || task.process.mayHideAStop() {
+		t.Errorf("its success is held: %v", err)
+	}
+}

@@ -9,11 +9,13 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -21,6 +23,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/preempt"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
 	"github.com/halcyon-daq/butterfly/program"
 )
@@ -45,6 +48,12 @@ func TestMain(m *testing.M) {
 						return []byte(strconv.Itoa(os.Getpid())), err
 					}
 				}
+			case "uncatch": // as a command line's subcommand does, which may be on another thread by then
+				runtime.LockOSThread()
+				var other sync.WaitGroup
+				other.Go(func() { signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM) })
+				other.Wait()
+				preempt.Uncatch()
 			case "collect":
 				runtime.GC()
 				time.Sleep(100 * time.Millisecond) // for finalizers

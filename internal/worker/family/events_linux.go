@@ -1,6 +1,7 @@
 package family
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -30,11 +31,18 @@ func (f *Family) Note(e watch.Event) {
 		f.stopped = true
 	case watch.Catches:
 		if len(f.handlers) < maxHandlers {
-			f.handlers[handler{e.Thread, e.Signal}] = true
+			f.handlers[handler{f.processOf(e.Thread), e.Signal}] = true
 		}
 	case watch.Uncatches:
-		delete(f.handlers, handler{e.Thread, e.Signal})
+		delete(f.handlers, handler{f.processOf(e.Thread), e.Signal})
 	}
+}
+
+func (f *Family) processOf(thread int) int {
+	if thread == f.first {
+		return thread
+	}
+	return cmp.Or(statusOf(thread).process, thread)
 }
 
 // Ignores reports whether Linux would have dropped a signal, had the process not been watched.

@@ -32,8 +32,8 @@ type Family struct {
 }
 
 type handler struct {
-	thread int
-	signal syscall.Signal
+	process int
+	signal  syscall.Signal
 }
 
 // MayHideAStop reports whether the first process could exit with status 0 though preemption had cut the work short.

@@ -27,6 +27,7 @@ func (m mask) has(signal syscall.Signal) bool { return m>>(signal-1)&1 == 1 }
 
 // A status is a part of /proc/PID/status.
 type status struct {
+	process                  int
 	asleep, dead             bool
 	pending, caught, ignored mask
 }
@@ -43,7 +44,8 @@ func statusOf(pid int) status {
 		return mask(set)
 	}
 	is := func(state string) bool { return strings.HasPrefix(field("State"), state) }
-	return status{is("S"), is("Z"), signals("ShdPnd"), signals("SigCgt"), signals("SigIgn")}
+	process, _ := strconv.Atoi(field("Tgid"))
+	return status{process, is("S"), is("Z"), signals("ShdPnd"), signals("SigCgt"), signals("SigIgn")}
 }
 
 func childrenOf(pid int) (children []int) {
