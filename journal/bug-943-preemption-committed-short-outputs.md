@@ -46,3 +46,6 @@ Tracing has one such effect of its own: an ignored SIGCHLD wakes its process, an
 
 `TestAPythonProgramThatCatchesKeyboardInterruptIsHeld` was expected to fail, and passes. `TestAShellThatHidesAChildsDeathIsHeld` has three more cases, with no `sleep`.
 The case "a blocked signal" of `TestWhichProgramsMayHideAStop` now also asks for the signal: a program that only blocks it cannot be cut short by it.
+
+**A handler alone no longer holds a result.** The benchmark's program catches SIGTERM, as ROOT does, and a lone frame took 1,122 ms in place of 70. A tracer sees each signal before its handler runs, so that wait proved nothing.
+It stays where the tracer is blind: for `sigwait` and `signalfd`, and for a program with a handler that connects to another process, which may be doing its work. Five cases of `TestWhichProgramsMayHideAStop` now also get their signal, and four are new.
