@@ -20,7 +20,8 @@ func TestHalcyon(t *testing.T) {
 		setups["whole-sag"], setups["whole-dark"] = Outage(1.5, 0.4, 30*time.Second), Outage(2.5, 0, 30*time.Second)
 		setups["whole-preemption"] = Preemption(Halcyon(1.2, 2*time.Minute), 2)
 		for name, s := range map[string]Setup{
-			"sized-dark": Outage(1.5, 0, 2*time.Hour).Part(20), "sized-sag": Outage(1.5, 0.4, 20*time.Minute),
+			"sized-dark": Outage(1.5, 0, 2*time.Hour).Part(40),
+			"sized-sag":  Outage(1.5, 0.4, 20*time.Minute).Part(2),
 		} {
 			// The stores are as docs/scale.md advises.
 			s.FrameSize, s.DiskSpeed, s.MachineSpeed, s.Poll = 50e3, [2]float64{2.7, 2.7}, 5, 10*time.Second
