@@ -125,7 +125,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [What keepers and the ledger cost](keepers-cost.md) | Events in place of timers | A quarter less CPU in steady.yaml |
 | [Asking others, in place of waiting](quick-failover.md) | A member stands once most have lost the leader | A new leader in about a second |
 | [Verify, and send from a pipe](verify-and-send.md) | The stores reread, and only checksums travel | No frame crosses the network |
-| [Twelve gigabytes a second](twelve-gigabytes.md) | No decision: the record of the large plays | |
+| [Twelve gigabytes a second](twelve-gigabytes.md) | No decision: the record of the large plays | 3.6 GB/s passed, and 12 GB/s lost 398 of 28,800 frames |
 | [What the redesigns cost](cost-of-the-redesigns.md) | No decision: a comparison with f8cda1f | Workers use 74% more CPU in steady.yaml, and the other roles the same |
 | [What the control plane costs](control-plane-cost.md) | No change: two savings showed no gain | A keeper uses 0.4 cores at Halcyon's counts; overload still collapses |
 
@@ -377,3 +377,5 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [1200](bug-1200-small-frames-hide-a-full-network.md): small frames hid a store's full network (mended)
 - [1420](bug-1420-a-relayed-frame-passed-for-copied.md): a relayed frame passed for copied (mended)
 - [1522](bug-1522-frames-stranded-at-a-slow-site.md): a full buffer waited for the slow site (mended)
+- [1422](bug-1422-pinned-frames-gave-way-past-their-deadline.md): pinned frames gave way past their deadline (mended)
+- [1440](bug-1440-busy-sites-bar-a-split.md): busy sites bar a split

@@ -39,3 +39,14 @@ In that, a resident program hashes each frame, the round ends with the last resu
 With `--process-each` the program is `cksum`. `wc -c` would not do, since it need not read a file to count it.
 
 The floor now passes on 256 KiB at a time, and writes 4 MiB from huge pages while it receives the next. It had waited for each MiB's write. Sizes are uneven by default.
+
+Its first comparison was of b53d9993 with f8cda1f, which had been given the same benchmark, in three alternating runs on 32 quiet cores.
+
+| | f8cda1f | b53d9993 | The floor |
+|---|---|---|---|
+| The whole job, 50 MB, in s/GB | 20.2, 15.3, 15.3 | 12.1, 11.7, 12.2 | 8.4 to 8.8 |
+| The whole job, 4 kB, in ms a frame | 9.8, 10.8, 10.3 | **14.2, 15.3, 14.4** | 0.7 |
+| A lone frame of 50 MB, in ms | 253, 240, 267 | **1,282, 1,293, 1,301** | |
+
+So it found a fault at once. Its program catches SIGTERM, as every ROOT program does, and the worker held each result for 1.1 s. 311a4f2a ended that.
+The floor for copying cost 6.2 to 6.7, where the old one had cost 6.9 on such a machine, so it has become only a little leaner.
