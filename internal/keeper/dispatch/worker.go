@@ -174,6 +174,7 @@ func (t *Table) expireWorkers() {
 	t.roster = slices.DeleteFunc(t.roster, func(w *worker) bool {
 		if t.since(w.heard) > lateAfter || w.disconnected() {
 			t.charge(w, 0) // it gets nothing new, and its successor may be waiting
+			t.doubtGrants(w)
 		}
 		if t.since(w.heard) <= timing.LeaseExpiry && !w.disconnected() {
 			t.count(w)
@@ -195,6 +196,16 @@ func (t *Table) expireWorkers() {
 		delete(t.workers, w.id)
 		return true
 	})
+}
+
+// doubtGrants stops counting on the leases that a late worker has never reported. It has hardly begun those.
+func (t *Table) doubtGrants(w *worker) {
+	for _, a := range w.attempts {
+		if a.State == work.Granted && a.item != nil {
+			a.overdue = true
+			a.item.wake()
+		}
+	}
 }
 
 // count adds a worker to the table's Counts.
