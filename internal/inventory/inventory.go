@@ -32,12 +32,12 @@ type Entry struct {
 type Update struct {
 	// Boot names one life of the process, and changes too when a disk goes out of service. Under
 	// a new one, the disks may be empty or old, and nothing heard from the node before counts.
-	Boot    uint64               `cbor:"1,keyasint"`
-	Version uint64               `cbor:"2,keyasint"`
-	More    bool                 `cbor:"3,keyasint,omitempty"`
-	Entries []Entry              `cbor:"4,keyasint,omitempty"`
-	Runs    map[uint64]RunRecord `cbor:"5,keyasint,omitempty"`
-	Gauges  Gauges               `cbor:"6,keyasint"`
+	Boot    uint64     `cbor:"1,keyasint"`
+	Version uint64     `cbor:"2,keyasint"`
+	More    bool       `cbor:"3,keyasint,omitempty"`
+	Entries Entries    `cbor:"4,keyasint,omitempty"`
+	Runs    RunRecords `cbor:"5,keyasint,omitempty"`
+	Gauges  Gauges     `cbor:"6,keyasint"`
 	// Unreadable is the frames of which it keeps a copy that its disk will not give, and that may be intact. It is whole in every update.
 	Unreadable []SeriesFrames `cbor:"11,keyasint,omitempty"`
 	// Incarnation is that of the node's disks. Under another than its own, a keeper believes none of the rest.
