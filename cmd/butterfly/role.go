@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/store"
+	"github.com/halcyon-daq/butterfly/internal/thrift"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -19,7 +21,19 @@ import (
 func init() {
 	addRole(cluster.Buffer, "Run a readout node, which takes frames from the detector", buffer.Run)
 	addRole(cluster.Store, "Run a storage machine of a site", runStore)
-	addRole(cluster.Keeper, "Run a site's public interface, catalog, repair and leases", keeper.Run)
+	addRole(cluster.Keeper, "Run a site's public interface, catalog, repair and leases", thrifty(keeper.Run))
+}
+
+// thrifty is for the roles that move no frames.
+func thrifty(run func(context.Context, *node.Node) error) func(context.Context, *node.Node) error {
+	return func(ctx context.Context, n *node.Node) error {
+		var saving sync.WaitGroup
+		defer saving.Wait()
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		saving.Go(func() { thrift.Run(ctx) })
+		return run(ctx, n)
+	}
 }
 
 // runStore makes sure of a store's location before the store claims its disks for it.
