@@ -58,6 +58,7 @@ type View struct {
 	corrected []uint64  // since the last call of Corrected
 	toConfirm []*series // see Conclude
 	queue     []*run    // see review
+	movements int       // of sources that have come or gone since the last
 	// epoch rises when a source's coming or going may have changed every summary.
 	epoch        uint64
 	outputLosses []uint64 // see OutputLosses
@@ -213,7 +214,10 @@ func (v *View) setState(s *Source, up, gone bool) {
 	}
 	s.Up, s.Gone = up, gone
 	v.upheaval()
-	v.ChangeAll()
+	// Machines come and go by the hundred, so all but the first few since the last review share the next.
+	if v.movements++; v.movements <= fewMovements {
+		v.ChangeAll()
+	}
 }
 
 // MergeRun takes in a copy of a run's record.
