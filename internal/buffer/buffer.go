@@ -11,7 +11,6 @@
 package buffer
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -78,6 +77,7 @@ type buffer struct {
 	followed map[*cluster.Node]context.CancelFunc
 	relaying map[frame.Key]*relayed
 	takings  takings
+	parities map[*custody.Group][]madeParity
 	stoodIn  map[string]time.Time      // when it last took a frame of each stream as a standby
 	unkept   map[frame.Series]struct{} // have saved frames that the disk does not know of
 	taken    int64                     // bytes from the detector
@@ -104,7 +104,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	b.deletedSums = assert.Must(lru.New[frame.Key, frame.Sum](relaysRemembered))
 	b.firstCopies.waiting = map[frame.Key][]chan struct{}{}
 	b.witness.Store(&inventory.Witness{})
-	b.stoodIn = map[string]time.Time{}
+	b.stoodIn, b.parities = map[string]time.Time{}, map[*custody.Group][]madeParity{}
 	b.metrics = newMetrics(b)
 	_, diskChanged := h.Hello()
 	if err := b.recover(); err != nil {
@@ -206,6 +206,7 @@ func (b *buffer) drive(ctx context.Context) {
 			b.send(ctx, order)
 		}
 		b.cancel(actions.Cancel)
+		b.tendParities(actions)
 		if len(actions.Release) > 0 {
 			b.offerRoom()
 			onDisk := b.endRelays(actions.Release)
@@ -294,8 +295,10 @@ func (b *buffer) read(by wire.Peer, p protocol.Piece) (protocol.PieceSource, err
 	b.custody.Read(time.Now(), key, p.Offset+p.Length, b.Config.Node(by.Name))
 	b.mu.Unlock()
 	if r != nil && r.copy.Sum == sum {
-		rest := r.data[min(p.Offset, r.copy.Size):]
-		return relayReader{bytes.NewReader(rest[:min(p.Length, int64(len(rest)))]), r.copy}, nil
+		return pieceOf(r.copy, r.data, p), nil
+	}
+	if key.Series().Parity() {
+		return b.readParity(p)
 	}
 	source, err := b.storage.ReadPiece(p)
 	if wire.Status(err) == http.StatusNotFound {

@@ -17,6 +17,7 @@
 //	keeper         store          Reread   check these copies on your disks
 //	keeper         store          Decide   the ledger has named these outputs' winners
 //	keeper         store          Drop     these extra copies may have become needless
+//	keeper         store          Rebuild  work out this frame from its group's parity, which DropParity later frees
 //	keeper         store          BackUp   keep this backup of the ledger
 //	keeper         store          Backups  list your backups, whose parts BackupParts reads
 //	keeper         store          Enlist   note that you have lost no backup beyond these marks

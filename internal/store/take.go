@@ -76,6 +76,9 @@ func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequ
 	if err == nil && kept != found {
 		err = s.storage.Disk.Mark(kept)
 	}
+	if err == nil && req.Key.Series().Parity() { // so that keepers hear of it before the buffer lets its frames go
+		err = s.storage.ListParity(kept)
+	}
 	if err == nil && req.Closed > found.Closed && s.storage.Run(req.Key.Run).Deletion.Removes(found) {
 		err = wire.Errorf(http.StatusServiceUnavailable, "the purge of its run may have taken the copy that was here: ask again")
 	}

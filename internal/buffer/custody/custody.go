@@ -9,6 +9,7 @@ package custody
 import (
 	"container/list"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
@@ -36,6 +37,7 @@ type Custody struct {
 	// short is how much of the capacity the disk has no room for.
 	short    int64
 	pinShare float64
+	hold     cluster.Hold
 	// pinsOut is set when the pins have run out, until all have cleared. Handing
 	// each freed pin to the next frame would cut the held frames into many short gaps.
 	pinsOut bool
@@ -79,6 +81,10 @@ type entry struct {
 	relayed        bool
 	cleared        int64 // its part of Custody's
 
+	groups   [2]*Group // its latest at each site
+	pooled   time.Time // when it first waited for one
+	copyOnly bool      // parity has been given up for it
+
 	changed, underWay bool // it is in Custody's list of that name
 }
 
@@ -116,7 +122,7 @@ func New(config *cluster.Config, self *cluster.Node) *Custody {
 // SetConfig takes up a new map of the cluster. The word of a store that has left it no longer holds.
 func (c *Custody) SetConfig(config *cluster.Config, self *cluster.Node) {
 	c.streams, c.placement, c.pinShare = config.Entry(self).Streams, config.Placement(), config.PinShare
-	c.deadline = config.Deadline
+	c.deadline, c.hold = config.Deadline, config.Hold
 	for n, known := range c.stores {
 		if config.Node(n.Name) != n {
 			known.boot = 0
@@ -258,6 +264,7 @@ func (c *Custody) discard(match func(*entry) bool) []*Order {
 	var actions Actions
 	for e := range c.all() {
 		if match(e) {
+			e.copyOnly = true // its group cannot count on it
 			c.forget(e, &actions)
 		}
 	}
@@ -279,6 +286,8 @@ type Actions struct {
 	Order  []*Order // send these, and report each one's end to Taken or Refused
 	Cancel []*Order // stop waiting for these
 	Saved  []frame.Key
+	// Encode are groups whose parities are to be made, and given to Encoded. Those of Ended groups may go.
+	Encode, Ended []*Group
 	// Release are frames whose bytes may go. Their room is already counted as free.
 	Release []frame.Copy
 }
@@ -286,14 +295,16 @@ type Actions struct {
 // Step decides what to do next. It is called after every event, and a few times a second.
 func (c *Custody) Step(now time.Time) Actions {
 	var actions Actions
-	storesChanged := c.countStores(now)
-	splitChanged := c.decideSplit(now)
-	if pinsChanged := c.decidePinsDue(now); storesChanged || splitChanged || pinsChanged {
+	changes := []bool{c.countStores(now), c.decideSplit(now), c.decidePinsDue(now), c.decideParity(now)}
+	if slices.Contains(changes, true) {
 		for e := range c.all() {
 			c.touch(e)
 		}
 	}
-	if now.Sub(c.looked) >= lookEvery {
+	c.tend(now, &c.routes[0], &actions)
+	c.tend(now, &c.routes[1], &actions)
+	looks := now.Sub(c.looked) >= lookEvery
+	if looks {
 		for _, e := range c.underWay {
 			e.underWay = false
 			c.touch(e)
@@ -307,7 +318,9 @@ func (c *Custody) Step(now time.Time) Actions {
 	}
 	c.changed = nil
 	for site := range c.sites {
-		c.fill(now, site, &actions)
+		if c.fill(now, site, &actions); looks {
+			c.gather(now, site, &actions)
+		}
 	}
 	return actions
 }
@@ -330,7 +343,7 @@ func (c *Custody) step(now time.Time, e *entry, actions *Actions) {
 	c.noteSkip(now, &e.primary[1], &e.primary[0])
 	for site := range c.sites {
 		c.want(now, &e.primary[site], c.primaryWanted(now, e, site), actions)
-		c.want(now, &e.extra[site], c.extraWanted(e, site), actions)
+		c.want(now, &e.extra[site], c.extraWanted(now, e, site), actions)
 	}
 }
 
@@ -368,9 +381,10 @@ func (c *Custody) has(s *slot) bool {
 
 func (c *Custody) at(e *entry, site int) bool { return c.has(&e.primary[site]) }
 
-// held reports whether two machines of a site have the frame.
+// held reports whether a site has the frame, and would still have it without any one of its machines.
 func (c *Custody) held(e *entry, site int) bool {
-	return c.at(e, site) && c.has(&e.extra[site]) && e.extra[site].store != e.primary[site].store
+	twice := c.has(&e.extra[site]) && e.extra[site].store != e.primary[site].store
+	return c.at(e, site) && (twice || c.complete(e.groups[site]))
 }
 
 // saved is promise 1: two locations have the frame, and that will stay so. The
@@ -393,7 +407,8 @@ func (c *Custody) assertSafeWithoutBuffer(e *entry) {
 			machines[s.store], sites[s.store.Location] = true, true
 		}
 	}
-	assert.That(len(machines) >= 2, "a buffer lets go only of a frame that two stores have", &e.Key)
+	withParity := len(machines) == 1 && max(c.survives(e.groups[0]), c.survives(e.groups[1])) > 0
+	assert.That(len(machines) >= 2 || withParity, "a buffer lets go only of a frame that outlasts any store", &e.Key)
 	assert.That(!e.saved || len(sites) == 2, "a saved frame stays in two locations", &e.Key)
 }
 

@@ -27,10 +27,11 @@ const (
 type kind uint8
 
 const (
-	noCopy    kind = iota
-	extraCopy      // a neighbour's, of a frame that the other site skips
-	liveCopy       // a site's own
-	spareCopy      // the same, if the site has time to spare
+	noCopy     kind = iota
+	extraCopy       // a neighbour's, of a frame that the other site skips
+	liveCopy        // a site's own
+	spareCopy       // the same, if the site has time to spare
+	parityCopy      // a group's parity, in the place of its frames' extra copies
 	kinds
 )
 
@@ -84,16 +85,26 @@ type Order struct {
 
 // A lane is the copies of one kind at one site.
 type lane struct {
-	waiting line
-	ordered int
-	// finished counts the orders that were carried out, as of finishedAt. Each fades in about a second.
-	finished   float64
-	finishedAt time.Time
-	front      time.Time // when the latest of them had been sent, or the lane was last empty
+	waiting  line
+	ordered  int
+	finished fading    // the orders that were carried out in about the last second
+	front    time.Time // when the latest of them had been sent, or the lane was last empty
 }
 
-func (l *lane) lately(now time.Time) float64 {
-	return l.finished * math.Exp(-now.Sub(l.finishedAt).Seconds())
+func (l *lane) lately(now time.Time) float64 { return l.finished.value(now, time.Second) }
+
+// A fading is a sum whose parts are forgotten with time.
+type fading struct {
+	sum float64
+	at  time.Time
+}
+
+func (f *fading) value(now time.Time, memory time.Duration) float64 {
+	return f.sum * math.Exp(-now.Sub(f.at).Seconds()/memory.Seconds())
+}
+
+func (f *fading) add(now time.Time, part float64, memory time.Duration) {
+	f.sum, f.at = f.value(now, memory)+part, now
 }
 
 // lag is about how long the lane's oldest order has waited.
@@ -188,8 +199,15 @@ func (c *Custody) order(now time.Time, s *slot, why kind, actions *Actions) {
 	if o.To, o.Insist = c.pick(now, o); o.To == nil {
 		return
 	}
-	if s.order = o; why != extraCopy {
-		s.asked = o.To
+	if c.split.on && why == liveCopy {
+		e.primary[1-s.site].leaveLine()
+	}
+	c.issue(now, o, actions)
+}
+
+func (c *Custody) issue(now time.Time, o *Order, actions *Actions) {
+	if o.slot.order = o; o.kind != extraCopy {
+		o.slot.asked = o.To
 	}
 	c.ordered++
 	o.Number = c.ordered
@@ -197,10 +215,10 @@ func (c *Custody) order(now time.Time, s *slot, why kind, actions *Actions) {
 	if l.ordered++; l.ordered == 1 {
 		l.front = now
 	}
-	if c.split.on && why == liveCopy {
-		e.primary[1-s.site].leaveLine()
+	c.stores[o.To].ordered[o.kind] += o.Copy.Size
+	if o.kind == liveCopy {
+		c.stores[o.To].given.add(now, float64(o.Copy.Size), gatherFor)
 	}
-	c.stores[o.To].ordered[why] += o.Copy.Size
 	actions.Order = append(actions.Order, o)
 }
 
@@ -239,7 +257,7 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 	s, l := o.slot, c.laneOf(o)
 	*s = slot{frame: s.frame, site: s.site, store: o.To, boot: boot, taken: now, retry: now.Add(retryAfter)}
 	c.touch(s.frame)
-	l.finished, l.finishedAt = l.lately(now)+1, now
+	l.finished.add(now, 1, time.Second)
 	c.move(now)
 	if o.sent.After(l.front) {
 		l.front = o.sent

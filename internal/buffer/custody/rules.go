@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -113,9 +114,17 @@ func (c *Custody) spareSource(s *slot) *cluster.Node {
 }
 
 // extraWanted has a site hold the frames that the other skips. A pinned frame's second copy is the buffer's own.
-func (c *Custody) extraWanted(e *entry, site int) kind {
-	if e.primary[1-site].skipped && e.Mark != frame.Pinned && !c.held(e, site) {
-		return extraCopy
+func (c *Custody) extraWanted(now time.Time, e *entry, site int) kind {
+	if !e.primary[1-site].skipped || e.Mark == frame.Pinned || c.held(e, site) {
+		return noCopy
 	}
-	return noCopy
+	c.routes[site].leftAlone = now
+	switch {
+	case c.grouped(e, site):
+		return noCopy
+	case e.extra[site].order == nil && c.wantsParity(e, site):
+		e.pooled = cmp.Or(e.pooled, now)
+		return parityCopy
+	}
+	return extraCopy
 }

@@ -63,6 +63,8 @@ type View struct {
 	epoch        uint64
 	outputLosses []uint64 // see OutputLosses
 
+	groups groups
+
 	moments   []moment // the last few, oldest first; see arrived
 	upheavals uint64
 }
@@ -110,6 +112,9 @@ type Source struct {
 	// held is how many series it is a holder of, and stale how many of those it has
 	// not mentioned in this life. Deleted runs can leave both too high.
 	held, stale int
+	// groups are those of which it has a parity. relisting says that it has yet to list them all in this life.
+	groups    map[*group]struct{}
+	relisting bool
 }
 
 // Boot names the life in which the source last spoke.
@@ -213,6 +218,8 @@ func (v *View) setState(s *Source, up, gone bool) {
 		v.epoch++
 	}
 	s.Up, s.Gone = up, gone
+	v.groups.touchSource(s)
+	v.assessGroups()
 	v.upheaval()
 	// Machines come and go by the hundred, so all but the first few since the last review share the next.
 	if v.movements++; v.movements <= fewMovements {
