@@ -179,7 +179,7 @@ func countRuns(data []byte) (count int) {
 		for run < len(data) && data[run] == data[0] {
 			run++
 		}
-		if run >= long && data[0] != 0 && data[0] != filler {
+		if run >= long && !slices.Contains([]byte{filler, 0, '0', 'A'}, data[0]) { // the last three are ways to write zeros
 			count += run
 		}
 		data = data[run:]
