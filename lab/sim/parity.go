@@ -138,7 +138,7 @@ func (w *world) checkHeld(k *process, s *stream, held frame.Set) {
 }
 
 // heldAgain reports whether a further store may be destroyed although the other site is still away. That is so once
-// all that the last damage may have touched would outlast any one store.
+// all that the last damage may have touched would outlast any one store of that site.
 func (w *world) heldAgain(hit []*machine) bool {
 	if w.Hold == "" || len(hit) > 1 || hit[0].Role != cluster.Store || w.now() < w.damage.at+2*noticeWithin {
 		return false
@@ -147,10 +147,13 @@ func (w *world) heldAgain(hit []*machine) bool {
 	for _, buffer := range w.machines[:w.Buffers] {
 		d = append(d, buffer.disks...)
 	}
+	safe := func(key frame.Key) bool {
+		return w.copies(key, w.now())[1-hit[0].location] > 0 || w.outlastsAny(key, d, 1)
+	}
 	for _, s := range w.streams {
 		for n := range frame.Span(0, w.closedBy(w.damage.at+noticeWithin)).Intersect(s.taken).Minus(s.doomed).All() {
 			hasOutput := s.done.Minus(s.doomedOutputs).Has(n)
-			if !w.outlastsAny(s.raw().At(n), d, 1) || hasOutput && !w.outlastsAny(s.outputs().At(n), d, 1) {
+			if !safe(s.raw().At(n)) || hasOutput && !safe(s.outputs().At(n)) {
 				return false
 			}
 		}
