@@ -30,11 +30,11 @@ func (g Group) Encode(open Opener) ([][]byte, error) {
 	parities, shards := make([][]byte, g.Parities), make([][]byte, g.Parities)
 	for i := range parities {
 		header := assert.Must(cbor.Marshal(Header{Group: g, Index: i}))
-		parities[i] = make([]byte, 4+int64(len(header))+g.length())
+		parities[i] = make([]byte, 4+int64(len(header))+g.Length())
 		binary.LittleEndian.PutUint32(parities[i], uint32(len(header)))
 		shards[i] = parities[i][4+copy(parities[i][4:], header):]
 	}
-	code, scratch := g.code(), make([]byte, min(chunk, g.length()+1))
+	code, scratch := g.code(), make([]byte, min(chunk, g.Length()+1))
 	for _, p := range g.places() {
 		r, err := open(p.Key, p.Sum, 0)
 		if err != nil {
@@ -101,7 +101,7 @@ func NewRebuilder(
 		if r.shards == nil && !r.useRows(h.Group, lost, has, open) || h.ID() != r.group.ID() {
 			return nil, fmt.Errorf("the parity %s is not of the group of %s", sum, lost)
 		}
-		whole := frame.Copy{Key: parityKey, Sum: sum, Size: h.size + h.length()}
+		whole := frame.Copy{Key: parityKey, Sum: sum, Size: h.size + h.Length()}
 		r.shards[len(h.Rows)+h.Index] = &shard{open: open, rest: []frame.Copy{whole}, offset: h.size + r.lost.offset}
 		if used := slices.DeleteFunc(slices.Clone(r.shards), (*shard).unused); len(used) == len(h.Rows) {
 			return r, nil

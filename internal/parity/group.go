@@ -39,8 +39,8 @@ func (g Group) Key() frame.Key { return frame.ParityKey(g.Rows[0][0].Key) }
 // ID tells the group from every other.
 func (g Group) ID() frame.Sum { return frame.SumOf(assert.Must(cbor.Marshal(g))) }
 
-// length is that of the longest row.
-func (g Group) length() (longest int64) {
+// Length is that of the longest row.
+func (g Group) Length() (longest int64) {
 	for _, row := range g.Rows {
 		var bytes int64
 		for _, member := range row {

@@ -82,6 +82,7 @@ type entry struct {
 	cleared        int64 // its part of Custody's
 
 	groups   [2]*Group // its latest at each site
+	waitsOn  [2]*store // see joinRow
 	pooled   time.Time // when it first waited for one
 	copyOnly bool      // parity has been given up for it
 
@@ -432,6 +433,7 @@ func (c *Custody) forget(e *entry, actions *Actions) {
 	}
 	for _, s := range e.slots() {
 		s.leaveLine()
+		e.leaveRow(s.site)
 		c.cancel(s, actions)
 	}
 }

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,9 +15,9 @@ const (
 	// A rebuild reads that many times what was lost. With fewer than leastRows stores for frames, a site makes copies.
 	groupRatio, leastRows = 8, 4
 	// A frame waits for others for gatherFor, or until they fill one part in gatherShare of the buffer.
-	gatherFor, gatherShare = 4 * time.Second, 4
-	// A parity is only in the buffer's memory. So few groups are under way, and a row ends once it has rowBytes.
-	maxGroups, rowBytes = 4, 64 * frame.MiB
+	gatherFor, gatherShare = 6 * time.Second, 3
+	// A parity is only in the buffer's memory. So few groups are under way, and it is no longer than rowFrames frames.
+	maxGroups, rowFrames = 4, 4
 	// A keeper knows of each frame of a group. That is not worth its memory for one of under leastForParity.
 	leastForParity = 128 * frame.KiB
 
@@ -62,44 +63,123 @@ func (c *Custody) wantsParity(e *entry, site int) bool {
 // gather forms groups of the frames that wait for one at a site.
 func (c *Custody) gather(now time.Time, site int, actions *Actions) {
 	r := &c.routes[site]
-	for pool := &r.lanes[parityCopy].waiting; len(*pool) > 0 && len(r.groups) < maxGroups; {
-		g, bytes, longest := c.propose(site)
-		ratio := float64(bytes) / float64(max(longest, 1))
-		full := ratio >= min(groupRatio, 0.75*float64(c.rows(r))) || len(*pool) >= 2*len(g.members)
-		if !full && bytes < c.room()/gatherShare && now.Sub(g.members[0].frame.pooled) < gatherFor {
+	for len(r.lanes[parityCopy].waiting) > 0 && len(r.groups) < maxGroups {
+		pool := poolOf(r.lanes[parityCopy].waiting)
+		best := pool.bestRows(c.rows(r))
+		full := best.ratio() >= min(groupRatio, 0.8*float64(c.rows(r))) || pool.overflows
+		if !full && pool.bytes < c.room()/gatherShare && now.Sub(pool.since) < gatherFor {
 			return
 		}
-		for _, m := range g.members {
-			m.frame.groups[site] = g
-			m.frame.extra[site].leaveLine()
+		if g := c.form(site, best); best.ratio() < 2 && g.Parities == 1 {
+			c.giveUp(g) // copies cost the disks little more, and the link nothing
+		} else {
+			r.groups, actions.Encode = append(r.groups, g), append(actions.Encode, g)
 		}
-		if ratio < 2 && g.Parities == 1 { // copies cost the disks little more, and the link nothing
-			c.giveUp(g)
-			continue
-		}
-		r.groups, actions.Encode = append(r.groups, g), append(actions.Encode, g)
 	}
 }
 
-// propose makes a group of the oldest waiting frames. It gives their bytes, and those of its longest row.
-func (c *Custody) propose(site int) (g *Group, bytes, longest int64) {
-	r := &c.routes[site]
-	g = &Group{site: site, Group: parity.Group{Parities: c.parities()}}
-	var stores []*cluster.Node
-	var lengths [parity.MaxRows + 1]int64
-	pool := slices.SortedFunc(slices.Values(r.lanes[parityCopy].waiting), byAge)
-	for _, s := range pool[:min(len(pool), parity.MaxMembers)] {
-		e, primary := s.frame, s.frame.primary[site]
-		row := slices.Index(append(stores, primary.store), primary.store)
-		if e.Key.Run != pool[0].frame.Key.Run || row == c.rows(r) || lengths[row] >= rowBytes {
+func (c *Custody) form(site int, of rows) *Group {
+	g := &Group{site: site, Group: parity.Group{Parities: c.parities(), Rows: make([][]frame.Copy, len(of))}}
+	for i, row := range of {
+		for _, e := range row.frames {
+			g.members, g.Rows[i] = append(g.members, e.primary[site]), append(g.Rows[i], e.Copy)
+			e.groups[site] = g
+			e.extra[site].leaveLine()
+			e.leaveRow(site)
+		}
+	}
+	return g
+}
+
+// A row is frames on one store, the oldest first.
+type row struct {
+	frames []*entry
+	bytes  int64
+}
+
+func (r *row) add(e *entry) { r.frames, r.bytes = append(r.frames, e), r.bytes+e.Size }
+
+// within leaves out the frames that would make the row longer than a length.
+func (r row) within(length int64) (short row) {
+	for _, e := range r.frames {
+		if short.bytes+e.Size <= length {
+			short.add(e)
+		}
+	}
+	return short
+}
+
+type rows []row
+
+// ratio is their bytes over those of their parity.
+func (all rows) ratio() float64 {
+	var bytes, longest int64
+	for _, r := range all {
+		bytes, longest = bytes+r.bytes, max(longest, r.bytes)
+	}
+	return float64(bytes) / float64(max(longest, 1))
+}
+
+// A pool is the frames that could be in one group with the oldest that waits. That one begins the first row.
+type pool struct {
+	rows
+	bytes     int64
+	since     time.Time
+	overflows bool // more frames wait than a group can have
+}
+
+func poolOf(waiting line) (p pool) {
+	slots := slices.SortedFunc(slices.Values(waiting), byAge)
+	p.since, p.overflows = slots[0].frame.pooled, len(slots) > parity.MaxMembers
+	places := map[*cluster.Node]int{}
+	for _, s := range slots[:min(len(slots), parity.MaxMembers)] {
+		e, store := s.frame, s.frame.primary[s.site].store
+		if e.Key.Run != slots[0].frame.Key.Run {
 			continue
 		}
-		if row == len(stores) {
-			stores, g.Rows = append(stores, primary.store), append(g.Rows, nil)
+		if _, known := places[store]; !known {
+			places[store], p.rows = len(p.rows), append(p.rows, row{})
 		}
-		g.members, g.Rows[row] = append(g.members, primary), append(g.Rows[row], e.Copy)
-		lengths[row] += e.Size
-		bytes, longest = bytes+e.Size, max(longest, lengths[row])
+		p.rows[places[store]].add(e)
+		p.bytes += e.Size
 	}
-	return g, bytes, longest
+	return p
+}
+
+// bestRows tries each length at which a frame ends, and takes the rows whose parity is the smallest share of them.
+func (p pool) bestRows(most int) (best rows) {
+	oldest := p.rows[0].frames[0]
+	for _, r := range p.rows {
+		var length int64
+		for _, e := range r.frames[:min(len(r.frames), rowFrames)] {
+			length += e.Size
+			if cut := p.cut(max(length, oldest.Size), most); best == nil || cut.ratio() > best.ratio() {
+				best = cut
+			}
+		}
+	}
+	return best
+}
+
+// cut shortens the rows to a length, and keeps the first and the fullest of the others.
+func (p pool) cut(length int64, most int) (cut rows) {
+	for _, r := range p.rows {
+		if r = r.within(length); len(r.frames) > 0 {
+			cut = append(cut, r)
+		}
+	}
+	slices.SortStableFunc(cut[1:], func(a, b row) int { return cmp.Compare(b.bytes, a.bytes) })
+	return cut[:min(len(cut), most)]
+}
+
+// joinRow counts a frame as waiting on a store, until it has a group or is let go. New frames go to the shortest rows.
+func (e *entry) joinRow(site int, on *store) {
+	e.leaveRow(site)
+	e.waitsOn[site], on.ungrouped = on, on.ungrouped+e.Size
+}
+
+func (e *entry) leaveRow(site int) {
+	if on := e.waitsOn[site]; on != nil {
+		e.waitsOn[site], on.ungrouped = nil, on.ungrouped-e.Size
+	}
 }

@@ -1,6 +1,9 @@
 package custody
 
 import (
+	"cmp"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -77,6 +80,53 @@ func TestParityIsForBusyStoresAndNotForSmallSites(t *testing.T) {
 		s := darkStory(t, c.stores, c.hold, c.busy)
 		if len(s.routes[0].groups) > 0 != c.parity || len(s.open) > 0 == c.parity {
 			t.Errorf("%+v: %d groups, and %d extra copies", c, len(s.routes[0].groups), len(s.open))
+		}
+	}
+}
+
+// parityShare plays ten dark minutes of a buffer's streams, whose frames have the given mean sizes in MB. Each copy takes
+// up to two seconds. It gives the bytes of all parities and extra copies, over those of the frames.
+func parityShare(t *testing.T, stores int, seconds float64, means ...float64) float64 {
+	var capacity float64
+	for _, mean := range means {
+		capacity += mean * 1e6 * seconds
+	}
+	s := storyOf(t, stores, cluster.Size(capacity), &cluster.Config{Hold: cluster.HoldByParity})
+	s.siteIs("corbel", 0)
+	random, due, bytes := rand.New(rand.NewPCG(1, 2)), map[*Order]int{}, map[frame.Mark]float64{}
+	for tick := range 6000 {
+		if stream := tick % 10; stream < len(means) {
+			s.frame(uint32(tick), int64(means[stream]*1e6*math.Exp(0.3*random.NormFloat64()-0.045)))
+		}
+		s.wait(100 * time.Millisecond)
+		for _, g := range s.routes[0].groups {
+			if g.parities == nil {
+				s.Encoded(g, []frame.Copy{{Key: g.Key(), Size: g.Length()}})
+			}
+		}
+		s.open = slices.DeleteFunc(s.open, func(o *Order) bool {
+			if due[o] = cmp.Or(due[o], tick+3+random.IntN(17)); tick == due[o] {
+				s.Taken(s.now, o, 1)
+				bytes[o.Copy.Mark] += float64(o.Copy.Size)
+			}
+			return tick == due[o]
+		})
+	}
+	return bytes[frame.Extra] / bytes[frame.Primary]
+}
+
+func TestParitiesAreASmallShareOfTheirFrames(t *testing.T) {
+	for _, c := range []struct {
+		stores        int
+		seconds, most float64
+		means         []float64
+	}{
+		{32, 90, 0.16, []float64{50, 50, 50}}, {10, 15, 0.19, []float64{0.95, 0.67, 0.55}},
+		{10, 15, 0.23, []float64{2.8, 0.95, 0.7}}, {6, 90, 0.34, []float64{50, 50, 50}}, {32, 90, 0.25, []float64{50}},
+	} {
+		share := parityShare(t, c.stores, c.seconds, c.means...)
+		if t.Logf("%+v: %.3f", c, share); share > c.most {
+			t.Fail()
 		}
 	}
 }

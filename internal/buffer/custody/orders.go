@@ -85,26 +85,16 @@ type Order struct {
 
 // A lane is the copies of one kind at one site.
 type lane struct {
-	waiting  line
-	ordered  int
-	finished fading    // the orders that were carried out in about the last second
-	front    time.Time // when the latest of them had been sent, or the lane was last empty
+	waiting line
+	ordered int
+	// finished counts the orders that were carried out, as of finishedAt. Each fades in about a second.
+	finished   float64
+	finishedAt time.Time
+	front      time.Time // when the latest of them had been sent, or the lane was last empty
 }
 
-func (l *lane) lately(now time.Time) float64 { return l.finished.value(now, time.Second) }
-
-// A fading is a sum whose parts are forgotten with time.
-type fading struct {
-	sum float64
-	at  time.Time
-}
-
-func (f *fading) value(now time.Time, memory time.Duration) float64 {
-	return f.sum * math.Exp(-now.Sub(f.at).Seconds()/memory.Seconds())
-}
-
-func (f *fading) add(now time.Time, part float64, memory time.Duration) {
-	f.sum, f.at = f.value(now, memory)+part, now
+func (l *lane) lately(now time.Time) float64 {
+	return l.finished * math.Exp(-now.Sub(l.finishedAt).Seconds())
 }
 
 // lag is about how long the lane's oldest order has waited.
@@ -216,9 +206,6 @@ func (c *Custody) issue(now time.Time, o *Order, actions *Actions) {
 		l.front = now
 	}
 	c.stores[o.To].ordered[o.kind] += o.Copy.Size
-	if o.kind == liveCopy {
-		c.stores[o.To].given.add(now, float64(o.Copy.Size), gatherFor)
-	}
 	actions.Order = append(actions.Order, o)
 }
 
@@ -257,7 +244,10 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 	s, l := o.slot, c.laneOf(o)
 	*s = slot{frame: s.frame, site: s.site, store: o.To, boot: boot, taken: now, retry: now.Add(retryAfter)}
 	c.touch(s.frame)
-	l.finished.add(now, 1, time.Second)
+	if o.kind == liveCopy && s.frame.Mark != frame.Pinned {
+		s.frame.joinRow(s.site, c.stores[o.To])
+	}
+	l.finished, l.finishedAt = l.lately(now)+1, now
 	c.move(now)
 	if o.sent.After(l.front) {
 		l.front = o.sent

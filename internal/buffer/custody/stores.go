@@ -26,8 +26,9 @@ type store struct {
 	busy    bool
 	said    time.Time // when it last said whether it is
 	// ordered is the bytes of this buffer's that it has yet to take.
-	ordered [kinds]int64
-	given   fading // the bytes of the new frames that it has lately been asked for
+	ordered   [kinds]int64
+	ungrouped int64 // see joinRow
+
 }
 
 // A route is the way to one site.
@@ -161,7 +162,7 @@ func (c *Custody) load(now time.Time, o *Order, n *cluster.Node) int64 {
 		bytes += o.Copy.Size
 	}
 	if c.makesRows(now, o) {
-		bytes += int64(known.given.value(now, gatherFor))
+		bytes += known.ungrouped
 	}
 	return bytes
 }
