@@ -21,7 +21,8 @@ func (s shelf) open(_ frame.Key, sum frame.Sum, offset int64) (io.ReadCloser, er
 
 // groupOf makes a group of random frames of the given sizes.
 func groupOf(parities int, sizes ...[]int) (Group, shelf) {
-	g, s, random := Group{Parities: parities, Rows: make([][]frame.Copy, len(sizes))}, shelf{}, rand.NewChaCha8([32]byte{})
+	random := rand.NewChaCha8([32]byte{})
+	g, s := Group{Parities: parities, Rows: make([][]frame.Copy, len(sizes))}, shelf{}
 	for row := range sizes {
 		for i, size := range sizes[row] {
 			data := make([]byte, size)
@@ -42,10 +43,11 @@ func (s shelf) encode(g Group) (sums []frame.Sum) {
 
 func (s shelf) rebuild(g Group, key frame.Key, parities []frame.Sum, lostRows ...int) ([]byte, error) {
 	has := func(k frame.Key) bool { return !slices.Contains(lostRows, int(k.N/100)) }
-	r, err := NewRebuilder(key, g.Key(), parities, has, func(k frame.Key, sum frame.Sum, at int64) (io.ReadCloser, error) {
+	open := func(k frame.Key, sum frame.Sum, at int64) (io.ReadCloser, error) {
 		assert.That(k.Series().Parity() || has(k), "a lost frame is not read", k)
 		return s.open(k, sum, at)
-	})
+	}
+	r, err := NewRebuilder(key, g.Key(), parities, has, open)
 	if err != nil {
 		return nil, err
 	}

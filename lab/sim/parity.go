@@ -182,7 +182,7 @@ func countRuns(data []byte) (count int) {
 		for run < len(data) && data[run] == data[0] {
 			run++
 		}
-		if run >= long && !slices.Contains([]byte{filler, 0, '0', 'A'}, data[0]) { // the last three are ways to write zeros
+		if run >= long && !slices.Contains([]byte{filler, 0, '0', 'A'}, data[0]) { // the last three are zeros
 			count += run
 		}
 		data = data[run:]

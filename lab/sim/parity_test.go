@@ -30,7 +30,8 @@ func TestStoresAreDestroyedInTurnDuringAnOutage(t *testing.T) {
 		s.Faults = append(s.Faults, wipeStores(time.Duration(22+16*i)*time.Second, 5*time.Second, i))
 	}
 	if f := play(t, s).Figures; f.Damages != 3 || f.Rebuilt < 10 || f.Destroyed+f.Refused > 0 {
-		t.Errorf("%d stores destroyed; %d frames rebuilt, %d lost, %d refused", f.Damages, f.Rebuilt, f.Destroyed, f.Refused)
+		t.Errorf("%d stores destroyed; %d frames rebuilt, %d lost, %d refused",
+			f.Damages, f.Rebuilt, f.Destroyed, f.Refused)
 	}
 }
 
@@ -58,7 +59,9 @@ func parityFaults(seed uint64) Setup {
 	s.Faults[0].For = seconds(rng, 25, 60)
 	for range 1 + rng.IntN(4) {
 		f := wipeStores(seconds(rng, 15, 55), seconds(rng, 0.5, 25), rng.IntN(s.Stores))
-		f.Kind = pick(rng, []Kind{Wipe, Wipe, Wipe, Wipe, Rollback, Corrupt, PowerLoss, Pause, FailDisk, HangDisk, FillDisk})
+		f.Kind = pick(rng, []Kind{
+			Wipe, Wipe, Wipe, Wipe, Rollback, Corrupt, PowerLoss, Pause, FailDisk, HangDisk, FillDisk,
+		})
 		f.Age, f.Disk = seconds(rng, 1, 30), rng.IntN(s.Disks)
 		s.Faults = append(s.Faults, f)
 	}

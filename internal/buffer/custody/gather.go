@@ -15,9 +15,10 @@ const (
 	// A rebuild reads that many times what was lost. With fewer than leastRows stores for frames, a site makes copies.
 	groupRatio, leastRows = 8, 4
 	// A frame waits for others for gatherFor, or until they fill one part in gatherShare of the buffer.
-	gatherFor, gatherShare = 6 * time.Second, 3
-	// A parity is only in the buffer's memory. So few groups are under way, and it is no longer than rowFrames frames.
-	maxGroups, rowFrames = 4, 4
+	gatherFor, gatherShare = 5 * time.Second, 3
+	// A parity is only in the buffer's memory. So few groups are under way, and it is no longer than rowFrames frames
+	// or rowBytes.
+	maxGroups, rowFrames, rowBytes = 4, 4, 256 * frame.MiB
 	// A keeper knows of each frame of a group. That is not worth its memory for one of under leastForParity.
 	leastForParity = 128 * frame.KiB
 
@@ -57,7 +58,8 @@ func (r *route) holding(now time.Time) bool { return now.Sub(r.leftAlone) < gath
 
 func (c *Custody) wantsParity(e *entry, site int) bool {
 	worth := e.Size >= leastForParity || c.hold == cluster.HoldByTwoParities
-	return c.routes[site].parity && worth && !e.copyOnly && !e.relayed // the detector waits for a relayed frame
+	able := e.Size <= rowBytes && !e.copyOnly && !e.relayed // the detector waits for a relayed frame
+	return c.routes[site].parity && worth && able
 }
 
 // gather forms groups of the frames that wait for one at a site.
@@ -152,7 +154,7 @@ func (p pool) bestRows(most int) (best rows) {
 	for _, r := range p.rows {
 		var length int64
 		for _, e := range r.frames[:min(len(r.frames), rowFrames)] {
-			length += e.Size
+			length = min(length+e.Size, rowBytes)
 			if cut := p.cut(max(length, oldest.Size), most); best == nil || cut.ratio() > best.ratio() {
 				best = cut
 			}

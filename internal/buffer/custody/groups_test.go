@@ -14,7 +14,7 @@ import (
 
 // darkStory has Corbel dark, and six unpinned frames at Ridgeway that have just become late.
 func darkStory(t *testing.T, stores int, hold cluster.Hold, busy bool) *story {
-	s := storyOf(t, stores, 20*frame.MiB, &cluster.Config{Hold: hold})
+	s := storyOf(t, stores, 18*frame.MiB, &cluster.Config{Hold: hold})
 	s.busy = busy
 	s.siteIs("corbel", 0)
 	s.routes[0].leftAlone = s.now
@@ -84,8 +84,8 @@ func TestParityIsForBusyStoresAndNotForSmallSites(t *testing.T) {
 	}
 }
 
-// parityShare plays ten dark minutes of a buffer's streams, whose frames have the given mean sizes in MB. Each copy takes
-// up to two seconds. It gives the bytes of all parities and extra copies, over those of the frames.
+// parityShare plays ten dark minutes of a buffer's streams, whose frames have the given mean sizes in MB.
+// Each copy takes up to two seconds. It gives the bytes of parities and extra copies, over those of the frames.
 func parityShare(t *testing.T, stores int, seconds float64, means ...float64) float64 {
 	var capacity float64
 	for _, mean := range means {
@@ -121,8 +121,8 @@ func TestParitiesAreASmallShareOfTheirFrames(t *testing.T) {
 		seconds, most float64
 		means         []float64
 	}{
-		{32, 90, 0.16, []float64{50, 50, 50}}, {10, 15, 0.19, []float64{0.95, 0.67, 0.55}},
-		{10, 15, 0.23, []float64{2.8, 0.95, 0.7}}, {6, 90, 0.34, []float64{50, 50, 50}}, {32, 90, 0.25, []float64{50}},
+		{32, 90, 0.16, []float64{50, 50, 50}}, {10, 15, 0.21, []float64{0.95, 0.67, 0.55}},
+		{10, 15, 0.25, []float64{2.8, 0.95, 0.7}}, {6, 90, 0.34, []float64{50, 50, 50}}, {32, 90, 0.27, []float64{50}},
 	} {
 		share := parityShare(t, c.stores, c.seconds, c.means...)
 		if t.Logf("%+v: %.3f", c, share); share > c.most {

@@ -151,7 +151,7 @@ func (c *Custody) choose(now time.Time, o *Order, homes []*cluster.Node) (to *cl
 // makesRows reports whether an order's frame is likely to join a group, whose frames must lie on different stores.
 func (c *Custody) makesRows(now time.Time, o *Order) bool {
 	r := &c.routes[o.slot.site]
-	return o.kind == liveCopy && r.parity && r.holding(now)
+	return o.kind == liveCopy && r.parity && (r.holding(now) || c.routes[1-o.slot.site].down())
 }
 
 // load is how many bytes speak against giving an order to a store.

@@ -97,6 +97,9 @@ func (h Holder) differs(o Holder) (frames frame.Set) {
 func (v *View) hearParity(from *Source, l parity.Listing) {
 	id := groupID{l.Group, from.Location}
 	g := v.groups.byID[id]
+	if g == nil && l.Rows == nil {
+		return
+	}
 	if g == nil {
 		g = v.addGroup(id, l.Rows)
 	}
