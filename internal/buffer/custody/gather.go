@@ -69,7 +69,7 @@ func (c *Custody) gather(now time.Time, site int, actions *Actions) {
 		pool := poolOf(r.lanes[parityCopy].waiting)
 		best := pool.bestRows(c.rows(r))
 		full := best.ratio() >= min(groupRatio, 0.8*float64(c.rows(r))) || pool.overflows
-		if !full && pool.bytes < c.room()/gatherShare && now.Sub(pool.since) < gatherFor {
+		if !full && c.mayGather(now, r, pool) {
 			return
 		}
 		if g := c.form(site, best); best.ratio() < 2 && g.Parities == 1 {
@@ -78,6 +78,12 @@ func (c *Custody) gather(now time.Time, site int, actions *Actions) {
 			r.groups, actions.Encode = append(r.groups, g), append(actions.Encode, g)
 		}
 	}
+}
+
+// mayGather reports whether the buffer can afford to wait for more frames. If it is full and idle, none can come.
+func (c *Custody) mayGather(now time.Time, r *route, p pool) bool {
+	stuck := c.used > c.room()*7/8 && len(r.groups)+r.lanes[liveCopy].ordered == 0
+	return !stuck && p.bytes < c.room()/gatherShare && now.Sub(p.since) < gatherFor
 }
 
 func (c *Custody) form(site int, of rows) *Group {
