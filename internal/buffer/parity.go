@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -46,6 +47,7 @@ func (b *buffer) encode(g *custody.Group) {
 		copy.Closed = clock.Now().UnixMilli()
 		made, copies = append(made, madeParity{copy, data}), append(copies, copy)
 	}
+	b.metrics.encoded(slices.Concat(g.Rows...), copies)
 	b.tell(func(c *custody.Custody) {
 		if c.Encoded(g, copies) {
 			b.parities[g] = made

@@ -161,6 +161,25 @@ func (w *world) heldAgain(hit []*machine) bool {
 	return true
 }
 
+// measureHolding has the figures by which parities are compared with copies.
+func (w *world) measureHolding() {
+	if !w.Stops || w.Hold == "" {
+		return
+	}
+	f := &w.figures
+	f.Ranges = 0
+	for _, v := range w.storeDisks(w.now()) {
+		for name, h := range v.holdings {
+			if v.location == 0 && name.Raw() {
+				f.Ranges += len(h.Marked[frame.Primary]) + len(h.Marked[frame.Extra])
+			}
+		}
+	}
+	if since := w.now() - w.damage.at; f.Damages > 0 && since-f.Exposed < 2*period && !w.heldAgain(w.stores[0][:1]) {
+		f.Exposed = since
+	}
+}
+
 // paritiesGone: in calm, only a parity of a frame that was destroyed is left.
 func (w *world) paritiesGone() *Violation {
 	doomed := func(c frame.Copy) bool { return w.byName[c.Key.Stream].doomed.Has(c.Key.N) }

@@ -83,3 +83,16 @@ func TestParity(t *testing.T) {
 		t.Error("too little happened to prove anything")
 	}
 }
+
+// These are the other tests' schedules, with their commands and changes of the map, on sites that make parities.
+func TestParityBesideAnySchedule(t *testing.T) {
+	t.Parallel()
+	playSeeds(t, func(seed uint64) Setup {
+		kinds := []func(uint64) Setup{Operated, Reshaped, Failover, Operated, BadDisks, Random}
+		s := kinds[seed%uint64(len(kinds))](seed)
+		s.Stores, s.Hold, s.FrameSize, s.RealBytes, s.Link = 7, cluster.HoldByParity, 1e6, false, 2.5
+		s.PinShare, s.Poll = min(s.PinShare, 0.1), 500*time.Millisecond
+		s.Faults = append(s.Faults, Fault{At: 4 * time.Second, For: 30 * time.Second, Kind: Cut, Location: Sites[seed/6%2]})
+		return s
+	}, 24)
+}
