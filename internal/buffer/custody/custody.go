@@ -58,9 +58,10 @@ type Custody struct {
 	routes  [2]route
 	ordered uint64 // how many orders there have ever been
 	// bytesAt counts the frames' bytes by which sites have them.
-	bytesAt [bothSites + 1]int64
-	split   split
-	gaps    map[string]gap // by stream
+	// pooledAt is the part of that which has waited for a group.
+	bytesAt, pooledAt [bothSites + 1]int64
+	split             split
+	gaps              map[string]gap // by stream
 
 	moved time.Time // when a store last read a piece of a frame or acknowledged a copy, or a site came back
 	// asked is the bytes that have ever asked for room, and cleared those that the sites have dealt with.
@@ -355,16 +356,22 @@ func (c *Custody) watch(e *entry) {
 	}
 }
 
+func (c *Custody) count(e *entry, bytes int64) {
+	if c.bytesAt[e.sites] += bytes; !e.pooled.IsZero() {
+		c.pooledAt[e.sites] += bytes
+	}
+}
+
 // recount brings a frame's part in bytesAt up to date.
 func (c *Custody) recount(e *entry) {
-	c.bytesAt[e.sites] -= e.Size
+	c.count(e, -e.Size)
 	e.sites = noSite
 	for site := range c.sites {
 		if c.at(e, site) {
 			e.sites |= only(site)
 		}
 	}
-	c.bytesAt[e.sites] += e.Size
+	c.count(e, e.Size)
 	if e.sites != noSite {
 		c.credit(e, e.Size/2)
 	}
@@ -426,7 +433,7 @@ func (c *Custody) forget(e *entry, actions *Actions) {
 	c.credit(e, e.Size)
 	c.guests -= e.guestSize()
 	c.Unpin(e.Mark, e.Size)
-	c.bytesAt[e.sites] -= e.Size
+	c.count(e, -e.Size)
 	c.frames.Remove(e.place)
 	if e.place = nil; c.byKey[e.Key] == e {
 		delete(c.byKey, e.Key)
