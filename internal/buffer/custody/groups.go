@@ -85,12 +85,12 @@ func (g *Group) uses(n *cluster.Node, except *slot) bool {
 }
 
 // orderParity asks a store that has nothing else of the group. If none will take it, the frames get extra copies.
-// It has the top rank, since it frees several times its size.
+// It has the top rank, and a slow store may not decline it, since it frees several times its size.
 func (c *Custody) orderParity(now time.Time, g *Group, s *slot, actions *Actions) {
-	o := &Order{Copy: s.frame.Copy, Rank: link.Output, kind: parityCopy, slot: s, sent: now}
+	o := &Order{Copy: s.frame.Copy, Rank: link.Output, Insist: true, kind: parityCopy, slot: s, sent: now}
 	o.Copy.Mark = frame.Extra
 	stores := c.placement.Homes(c.sites[g.site], g.members[0].frame.Key)
-	o.To, o.Insist = c.choose(now, o, slices.DeleteFunc(stores, func(n *cluster.Node) bool {
+	o.To, _ = c.choose(now, o, slices.DeleteFunc(stores, func(n *cluster.Node) bool {
 		return !c.answers(n) || g.uses(n, s)
 	}))
 	if o.To == nil || s.tries >= distrustAfter {
