@@ -142,7 +142,9 @@ func (c *Custody) choose(now time.Time, o *Order, homes []*cluster.Node) (to *cl
 	case len(willing) == 0:
 		slices.SortStableFunc(homes, byLoad)
 		return homes[o.slot.insisted%len(homes)], true
-	case spreads || c.makesRows(now, o):
+	case c.makesRows(now, o): // where all are slow, declining would only heap the frames on a few rows
+		return slices.MinFunc(willing, byLoad), true
+	case spreads:
 		return slices.MinFunc(willing, byLoad), false
 	}
 	return willing[0], false
