@@ -22,6 +22,16 @@ type group struct {
 	sums []frame.Sum
 }
 
+// rebuildReads is the bytes that would be read to rebuild each row in turn. The parity takes the lost row's place.
+func (g *group) rebuildReads() (bytes int64) {
+	for i := range g.Rows {
+		for j := range g.Rows {
+			bytes += min(parity.Group{Rows: g.Rows[i : i+1]}.Length(), parity.Group{Rows: g.Rows[j : j+1]}.Length())
+		}
+	}
+	return bytes
+}
+
 // paritiesChanged is volume.changed for a series of parities.
 func (v *volume) paritiesChanged(s frame.Series, now frame.Holding) {
 	numbers := v.holdings[s].Good().Union(now.Good())
@@ -52,6 +62,7 @@ func (v *volume) learnParity(c frame.Copy) {
 	g := w.parities.groups[header.ID()]
 	if g == nil {
 		g = &group{Group: header.Group}
+		w.figures.rebuildBytes += g.rebuildReads()
 		for _, member := range slices.Concat(g.Rows...) {
 			w.parities.byFrame[member.Key] = append(w.parities.byFrame[member.Key], g)
 			w.checkRecovered(v.machine, member.Key)
@@ -63,6 +74,7 @@ func (v *volume) learnParity(c frame.Copy) {
 	w.heads[c.Sum] = head.Bytes()
 	w.figures.parityBytes += c.Size - int64(head.Len()) // a header's bytes stand for no more than themselves
 	w.figures.ParityShare = float64(w.figures.parityBytes) / float64(w.figures.groupedBytes)
+	w.figures.RebuildReads = float64(w.figures.rebuildBytes) / float64(w.figures.groupedBytes)
 	w.trace(v.machine, "parity", c.Key, header.Listing(c.Sum).Rows)
 }
 

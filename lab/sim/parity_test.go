@@ -56,6 +56,9 @@ func parityFaults(seed uint64) Setup {
 	hold := pick(rng, []cluster.Hold{cluster.HoldByParity, cluster.HoldByParity, cluster.HoldByTwoParities})
 	s := withParity(seed, hold, 40)
 	s.Stores, s.Disks = 7+rng.IntN(2), 1+rng.IntN(2)
+	if seed%4 == 3 { // copies and parities take turns
+		s.Hold, s.DiskSpeed = cluster.HoldAuto, [2]float64{2.2, 2.2}
+	}
 	s.Faults[0].For = seconds(rng, 25, 60)
 	for range 1 + rng.IntN(4) {
 		f := wipeStores(seconds(rng, 15, 55), seconds(rng, 0.5, 25), rng.IntN(s.Stores))
@@ -95,4 +98,15 @@ func TestParityBesideAnySchedule(t *testing.T) {
 		s.Faults = append(s.Faults, Fault{At: 4 * time.Second, For: 30 * time.Second, Kind: Cut, Location: Sites[seed/6%2]})
 		return s
 	}, 24)
+}
+
+// Second copies would need disks of 2.1 times the data rate. Once the other site is back, parities must stop too.
+func TestThinDisksOutlastAnOutage(t *testing.T) {
+	needs(t, full, takesAMinute)
+	t.Parallel()
+	s := point("story=dark,stores=10,disk=1.5,link=2,skew=0.5,buffer=20,outage=80,recovers=30,after=65").setup()
+	s.Seed += *from
+	if f := play(t, s).Figures; f.Refused > 0 || f.ParityShare > 0.25 {
+		t.Errorf("%d frames are refused, and parities are %.2f of their frames", f.Refused, f.ParityShare)
+	}
 }
