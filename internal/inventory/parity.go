@@ -8,6 +8,7 @@ func (inv *Inventory) List(l parity.Listing) {
 		inv.parities[l.Sum] = inv.changes.PushBack(&change{})
 	}
 	inv.touch(inv.parities[l.Sum]).parity = &l
+	inv.urgent = inv.version
 }
 
 func sizeOfListing(l *parity.Listing) int {

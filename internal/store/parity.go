@@ -86,13 +86,24 @@ func (s *store) dropParity(ctx context.Context, _ wire.Peer, where parity.Wherea
 		return done, err
 	}
 	for _, member := range slices.Concat(header.Rows...) {
-		if found, exists := where.Find(member.Key); exists || !s.Self.Now().Draining {
+		found, exists := where.Find(member.Key)
+		if (exists || !s.Self.Now().Draining) && !s.inAnArchive(member.Key) {
 			if err := s.confirmAtBoth(ctx, member, found); err != nil {
 				return done, err
 			}
 		}
 	}
 	return done, s.storage.Disk.Delete(own)
+}
+
+// inAnArchive reports whether either site has evicted a frame, and so has proven that its archive has it.
+func (s *store) inAnArchive(key frame.Key) bool {
+	for _, streams := range s.storage.Run(key.Run).Retention.Archived {
+		if streams[key.Stream].Dropped().Has(key.N) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *store) confirmAtBoth(ctx context.Context, c frame.Copy, found parity.Found) (err error) {

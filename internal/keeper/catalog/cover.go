@@ -102,16 +102,20 @@ func (e *exposure) worst() int {
 // assess works out a group's worth. With n parities, it can do without any n of its rows and parities.
 func (v *View) assess(g *group) worth {
 	e, needless := exposure{hangOn: map[*Source]rowSet{}}, true
-	var destroyed rowSet
+	var destroyed, evicted rowSet
 	for i, m := range g.members {
 		found := v.find(g, m)
 		e.add(int(m.row), found)
 		if g.members[i].absent = found.copies == 0; !found.kept {
 			destroyed |= 1 << m.row
 		}
-		needless = needless && (found.primaries == [2]bool{true, true} || !found.kept && g.givenUp(m))
+		if v.evicted(m) {
+			evicted |= 1 << m.row
+		} else {
+			needless = needless && g.doneWith(m, found)
+		}
 	}
-	lacksFrames, parities := e.lacking != 0, v.findParities(g)
+	lacksFrames, parities := e.lacking != 0 && e.lacking&evicted == 0, v.findParities(g)
 	for i, found := range parities {
 		e.add(parity.MaxRows+i, found)
 	}
@@ -119,7 +123,7 @@ func (v *View) assess(g *group) worth {
 	return worth{
 		own: g.site == v.site, safe: e.worst() <= len(parities), recoverable: recoverable,
 		mendable: lacksFrames && e.lacking.count() <= len(parities),
-		needless: needless && (destroyed == 0 || !recoverable),
+		needless: needless && (destroyed&^evicted == 0 || !recoverable),
 	}
 }
 
@@ -138,6 +142,16 @@ func (v *View) findParities(g *group) (found []finding) {
 }
 
 func (v *View) usable(g *group, p storedParity) bool { return v.counts(g, p.Source) && !p.offline }
+
+// evicted reports whether a site has dropped a frame for its archive. A parity outlasts that if its store was away.
+func (v *View) evicted(m member) bool {
+	here, there := v.Archived(m.series.name)
+	return here.Dropped().Has(m.n) || there.Dropped().Has(m.n)
+}
+
+func (g *group) doneWith(m member, found finding) bool {
+	return found.primaries == [2]bool{true, true} || !found.kept && g.givenUp(m)
+}
 
 // givenUp reports whether a frame is on record as destroyed, and all that has its parities is being drained.
 func (g *group) givenUp(m member) bool {

@@ -100,6 +100,17 @@ func TestAGroupIsHeldOnlyWhileItCanLoseAnyStore(t *testing.T) {
 	})
 }
 
+func TestAParityThatOutlastsAnEvictionRebuildsNothing(t *testing.T) {
+	r, evicted := newStoreroom(2), map[string]inventory.Archived{"s": {Frames: frame.SetOf(0), Evicted: true}}
+	record := inventory.RunRecord{Retention: inventory.Retention{}.With("ridgeway", evicted)}
+	r.run(1).record = record
+	r.stocks[0].List(listingOf(0, grouped.At(0)))
+	r.hear(0)
+	if cover := r.Cover(grouped); !cover.Rebuildable.Empty() || cover.Needless.Empty() {
+		t.Errorf("the cover is %+v", cover)
+	}
+}
+
 // A keeper assesses only the groups that each piece of news touches.
 func TestAKeeperThatFollowsEachChangeAgreesWithANewOne(t *testing.T) {
 	r, random := newStoreroom(6), rand.New(rand.NewPCG(1, 1))
