@@ -20,7 +20,8 @@ A play is `go test ./lab/sim -v -run SweepPoint -point story=dark,disk=1.5,store
 | | parity | 0 | **81 to 86%** | 1,429 to 1,458 | 13 to 16 s | 1,325 to 1,338 |
 
 In the last row the link cannot carry 1.2, so a longer outage would have refused frames. That is why parity is not always on.
-One parity was 0.19 to 0.20 of its frames, and two were 0.43. A rebuild reads about as many times what was lost as a group has bytes over its parity, which is five here.
+One parity was 0.19 to 0.20 of its frames, and two were 0.43. Two more plays of the last build refused nothing. With a store at a quarter of its speed, and disks of 1.7, the worst transit was 35 s.
+With 24 streams on 24 stores, disks of 1.5, buffers of 90 s and 200 dark seconds, parity's share was 0.16, and a third of the frames got copies. Going by those two plays' groups, a rebuild reads 6.6 and 9.2 times what was lost.
 We had feared for the catalog's ranges, since parity moves a stream at every frame. But busy stores scatter copies just as much.
 
 Next, a store was destroyed after 60 dark seconds, with reads that take the disks' time. The figure is how long it was until all frames and outputs could again lose any one store.

@@ -10,7 +10,7 @@ const (
 	// the data rate. Set it if the link has less than a fifth to spare. See journal/parity.md.
 	HoldByCopy Hold = "copy"
 	// HoldByParity always makes a parity, so an outage fills about 1.2 times its data in place of twice. It is off
-	// since a rebuild reads six to eight times as much as a copy does. Set it if room is short. See journal/parity.md.
+	// since a rebuild reads up to nine times as much as a copy does. Set it if room is short. See journal/parity.md.
 	HoldByParity Hold = "parity"
 	// HoldByTwoParities has held frames survive any two stores. It is off since it costs the link a third more than
 	// the data rate. Set it if the link has that to spare. See journal/parity.md.

@@ -95,7 +95,8 @@ func TestParityBesideAnySchedule(t *testing.T) {
 		s := kinds[seed%uint64(len(kinds))](seed)
 		s.Stores, s.Hold, s.FrameSize, s.RealBytes, s.Link = 7, cluster.HoldByParity, 1e6, false, 2.5
 		s.PinShare, s.Poll = min(s.PinShare, 0.1), 500*time.Millisecond
-		s.Faults = append(s.Faults, Fault{At: 4 * time.Second, For: 30 * time.Second, Kind: Cut, Location: Sites[seed/6%2]})
+		dark := Fault{At: 4 * time.Second, For: 30 * time.Second, Kind: Cut, Location: Sites[seed/6%2]}
+		s.Faults = append(s.Faults, dark)
 		return s
 	}, 24)
 }

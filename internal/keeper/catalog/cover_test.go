@@ -29,7 +29,8 @@ func newStoreroom(stores int) storeroom {
 	config, r := &cluster.Config{Sites: [2]string{"ridgeway", "corbel"}, StoreGrace: time.Hour}, storeroom{}
 	for i := range stores + 1 {
 		store := &cluster.Node{Name: fmt.Sprint("store-", i), Location: config.Sites[i/stores], Role: cluster.Store}
-		config.Nodes, r.stocks = append(config.Nodes, store), append(r.stocks, &stock{Inventory: inventory.New(), boot: 1})
+		config.Nodes = append(config.Nodes, store)
+		r.stocks = append(r.stocks, &stock{Inventory: inventory.New(), boot: 1})
 	}
 	config.Nodes = append(config.Nodes, &cluster.Node{Name: "buffer", Location: cluster.Readout, Role: cluster.Buffer})
 	r.View = NewView(config, "ridgeway")
