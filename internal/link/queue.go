@@ -225,7 +225,7 @@ func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
 		}
 		allowed := min(want, unspent)
 		unspent -= allowed
-		t.source.widen(float64(t.size)*float64(allowed)/float64(want), lasts)
+		t.source.widen(min(float64(t.size)*float64(allowed)/float64(want), q.mayTake()*lasts), lasts)
 		for q.mayAsk(t) && t.inFlight < allowed && inFlight < limit {
 			c := t.source.choose(t.Rank())
 			if c == nil {
