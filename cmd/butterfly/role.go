@@ -19,7 +19,7 @@ import (
 
 // The ledger and the worker have flags or subcommands of their own, and so have their own files.
 func init() {
-	addRole(cluster.Buffer, "Run a readout node, which takes frames from the detector", buffer.Run)
+	addRole(cluster.Buffer, "Run a readout node, which takes frames from the detector", runBuffer)
 	addRole(cluster.Store, "Run a storage machine of a site", runStore)
 	addRole(cluster.Keeper, "Run a site's public interface, catalog, repair and leases", thrifty(keeper.Run))
 }
@@ -36,8 +36,14 @@ func thrifty(run func(context.Context, *node.Node) error) func(context.Context, 
 	}
 }
 
+func runBuffer(ctx context.Context, n *node.Node) error {
+	thrift.SetSlack()
+	return buffer.Run(ctx, n)
+}
+
 // runStore makes sure of a store's location before the store claims its disks for it.
 func runStore(ctx context.Context, n *node.Node) error {
+	thrift.SetSlack()
 	run := func(ctx context.Context) error { return store.Run(ctx, n) }
 	locator := store.Locator{Config: n.Config.Now(), Self: n.Self, Measure: wire.RoundTrip, Used: n.Used, Log: n.Log}
 	return locator.Run(ctx, run)

@@ -6,8 +6,8 @@ import (
 	"syscall"
 )
 
-// setSlack gives every thread the slack, which new ones inherit. If it fails, the process only costs more.
-func setSlack() {
+// SetSlack gives every thread the slack, which new ones inherit. If it fails, the process only costs more.
+func SetSlack() {
 	_, _, err := syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(slack), 0)
 	if err == 0 {
 		return

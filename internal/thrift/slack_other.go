@@ -2,4 +2,5 @@
 
 package thrift
 
-func setSlack() {}
+// SetSlack does nothing here.
+func SetSlack() {}

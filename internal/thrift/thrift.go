@@ -26,7 +26,7 @@ const (
 
 // Run has the process use one processor while it is calm, and all that it began with otherwise, until ctx ends.
 func Run(ctx context.Context) {
-	setSlack()
+	SetSlack()
 	all, used, calm := runtime.GOMAXPROCS(0), processorTime(), 0
 	defer runtime.GOMAXPROCS(all)
 	for due := time.Now(); clock.Sleep(ctx, time.Until(due)); due = time.Now().Add(clock.UntilTick(lookEvery)) {
