@@ -46,5 +46,5 @@ func (d *Disk) readInMemory(key frame.Key, sum frame.Sum, offset int64) *Reader 
 // takesAtOnce reports whether Append would return without waiting for the device.
 func (w *Writer) takesAtOnce(p Piece) bool {
 	isChunk, isEnd := w.takesOver(p)
-	return isEnd || isChunk && w.spilled > chunkSize && w.behind.hasRoom()
+	return isEnd || w.filled+len(p.Bytes) < w.window.room() || isChunk && w.spilled > chunkSize && w.behind.hasRoom()
 }

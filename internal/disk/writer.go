@@ -59,8 +59,7 @@ func (w *Writer) ReadFrom(r io.Reader) (int64, error) {
 		// If no size was declared, only a byte beyond the window's room shows that the copy does not end there.
 		free := w.window[w.filled : w.window.room()+1]
 		n, err := r.Read(free)
-		_, _ = w.hash.Write(free[:n]) // while the bytes are in the processor's cache
-		w.filled += n
+		w.fill(n)
 		if w.declared >= 0 && w.Size() > w.declared {
 			w.err = fmt.Errorf("%s has more than its %d bytes", w.key, w.declared)
 		} else if n == len(free) || w.filled == w.window.room() && w.Size() < w.declared {
@@ -74,6 +73,19 @@ func (w *Writer) ReadFrom(r io.Reader) (int64, error) {
 		}
 	}
 	return w.Size() - before, w.err
+}
+
+// fill takes in the window's next bytes. Both checksums of a block are made while it is in the processor's cache.
+func (w *Writer) fill(n int) {
+	for end := w.filled + n; w.filled < end; {
+		block := w.filled - w.filled%blockSize
+		next := min(block+blockSize, end)
+		if next-block == blockSize {
+			w.blocks = w.blocks.add(w.window[block:next])
+		}
+		_, _ = w.hash.Write(w.window[w.filled:next])
+		w.filled = next
+	}
 }
 
 func (w *Writer) nextWindow() window {
@@ -91,7 +103,6 @@ func (w *Writer) spill() (err error) {
 		}
 	}
 	full, data, offset := w.window, w.window[:w.window.room()], w.spilled
-	w.blocks = w.blocks.add(data)
 	if offset <= chunkSize || w.behind.failed() {
 		if err := w.wait(); err != nil {
 			return err
@@ -161,7 +172,7 @@ func (w *Writer) commit(c frame.Copy) (entry, error) {
 	if old, err := d.find(c.Key, c.Sum); err != nil || old.hasBytes() {
 		return old, err
 	}
-	w.blocks = w.blocks.add(w.window[:w.filled])
+	w.blocks = w.blocks.add(w.window[w.filled-w.filled%blockSize : w.filled])
 	payload := encode(&trailer{Copy: c, Blocks: w.blocks})
 	s, at, err := w.place(recordSize(c.Size, payload))
 	if err != nil {
