@@ -129,6 +129,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.Evict.Serve(n.Server, s.evict)
 	protocol.Retrieve.Serve(n.Server, s.retrieve)
 	n.Server.Public("GET /v1/runs/{run}/bundles/{stream}/{bundle}", auth.None, s.downloadBundle)
+	n.Server.Public("GET /v1/runs/{run}/passes/{pass}/bundles/{stream}/{bundle}", auth.None, s.downloadBundle)
 	n.Server.Public("GET /v1/files/{checksum}", auth.None, s.download)
 	n.Server.Public("GET /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.None, s.download)
 	n.Server.Public("GET /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}", auth.None, s.download)

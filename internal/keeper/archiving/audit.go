@@ -20,7 +20,7 @@ func (s *Service) place() uint32 { return s.Config.Now().Retention.Archives[s.Se
 func isLost(err error) bool { return bundle.IsLost(err) || wire.Status(err) == http.StatusGone }
 
 func (s *Service) auditStreams(ctx context.Context, r run) error {
-	return inParallel(r.streams, func(_ int, st stream) error { return s.audit(ctx, st.name, false) })
+	return inParallel(r.streams, func(st stream) error { return s.audit(ctx, st.name, false) })
 }
 
 // audit looks for a stream's bundles, and records which frames the archive lacks. Those no longer count as archived,
