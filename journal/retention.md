@@ -34,5 +34,5 @@ The run's record has its archived frames, the checksum of its manifest, and whet
 | Recall | 3.1 s | 1.8 |
 
 **Tests.** `TestThirtyRunsPassThroughStoresThatHoldFive` has a calibration chain, two XRootD servers, a dark site, a dead buffer and an archive's outage.
-In `TestRetention`, the simulation's archives lose answers and spoil a tenth of what they are sent, and each copy that a store drops must be readable from its own site's archive.
+In `TestRetention`, the simulation's archives lose answers and bundles, and spoil a tenth of what they are sent. Each copy that a store drops must be readable from its own site's archive.
 With the proof taken out, that check failed in the fifth schedule.

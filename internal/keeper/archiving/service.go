@@ -97,6 +97,7 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Go(func() { s.loop(ctx, recalling, site.toRecall, inParts(s.recallStreams)) })
 	loops.Go(func() { s.loop(ctx, copyingOutputs, s.outputsToCopy, s.copyOutputs) })
 	loops.Go(func() { s.loop(ctx, auditing, site.toAudit, inParts(s.auditStreams)) })
+	loops.Go(func() { s.scrub(ctx) })
 	loops.Go(func() { s.gatherReports(ctx) })
 	loops.Wait()
 }
