@@ -15,7 +15,7 @@ type Retention struct {
 	Recalled map[string]int64 `cbor:"3,keyasint,omitempty"`
 	// Archived is by site, and then by stream.
 	Archived map[string]map[string]Archived `cbor:"4,keyasint,omitempty"`
-	// Outputs says, under SITE/PASS, how many results a pass had when that site copied its outputs.
+	// Outputs says, under SITE/PASS, how many of a pass's results that site has dealt with: not those out of reach.
 	Outputs map[string]int `cbor:"5,keyasint,omitempty"`
 }
 

@@ -5,6 +5,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/bundle"
@@ -13,7 +15,20 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/runs"
 )
 
-// outputsToCopy lists the runs that have such passes.
+// A pass that was copied without some outputs, which may come back, is gone through again after ever longer pauses.
+const (
+	firstRevisit   = 10 * time.Second
+	longestRevisit = 24 * time.Hour
+)
+
+// A copiedPass is a pass as it was at some count of results.
+type copiedPass struct {
+	run  uint64
+	name string
+	done int
+}
+
+// outputsToCopy lists the runs that have passes to copy.
 func (s *Service) outputsToCopy(now site) (due []run) {
 	if !now.hasArchive || len(s.Config.Now().Retention.Outputs) == 0 {
 		return nil
@@ -31,8 +46,22 @@ func (s *Service) uncopiedPasses(r client.Run) []client.Pass {
 	named, copied := s.Config.Now().Retention.Outputs, s.watch.RunRecord(r.Run).Retention.Outputs
 	return slices.DeleteFunc(r.Passes, func(p client.Pass) bool {
 		return !r.Settled || !p.Complete || p.Suspect > 0 || !slices.Contains(named, cmp.Or(p.Redoes, p.Name)) ||
-			copied[s.Self.Location+"/"+p.Name] == p.Done
+			copied[s.Self.Location+"/"+p.Name] == p.Done || s.awaitsRevisit(p)
 	})
+}
+
+func (s *Service) awaitsRevisit(p client.Pass) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Now().Before(s.revisits[copiedPass{p.Run, p.Name, p.Done}].until)
+}
+
+func (s *Service) planRevisit(p client.Pass) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	key := copiedPass{p.Run, p.Name, p.Done}
+	pause := min(max(2*s.revisits[key].pause, firstRevisit), longestRevisit)
+	s.revisits[key] = setback{pause: pause, until: time.Now().Add(pause)}
 }
 
 func (s *Service) copyOutputs(ctx context.Context, r run) error {
@@ -53,18 +82,24 @@ func (s *Service) copyPass(ctx context.Context, archive *bundle.Archive, pass cl
 		return err
 	}
 	transfers := s.newTransfers()
+	var awaited atomic.Int64
 	for some := range slices.Chunk(groups, streamsAtOnce) {
 		if err := inParallel(some, func(group string) error {
 			sh := &shipment{archive: archive, transfers: transfers}
-			return s.shipOutputs(ctx, sh, frame.Series{Run: pass.Run, Pass: pass.Name, Stream: group})
+			err := s.shipOutputs(ctx, sh, frame.Series{Run: pass.Run, Pass: pass.Name, Stream: group})
+			awaited.Add(int64(sh.Awaited))
+			return err
 		}); err != nil {
 			return err
 		}
 	}
+	if awaited.Load() > 0 {
+		s.planRevisit(pass)
+	}
 	return s.command(ctx, pass.Run, func(kept *inventory.Retention) error {
 		outputs := map[string]int{}
 		maps.Copy(outputs, kept.Outputs)
-		outputs[s.Self.Location+"/"+pass.Name], kept.Outputs = pass.Done, outputs
+		outputs[s.Self.Location+"/"+pass.Name], kept.Outputs = pass.Done-int(awaited.Load()), outputs
 		return nil
 	})
 }

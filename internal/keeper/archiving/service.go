@@ -54,6 +54,7 @@ type Service struct {
 	settings cluster.Archive
 	opened   *bundle.Archive
 	setbacks map[chore]setback
+	revisits map[copiedPass]setback
 	reports  map[string]report // by site
 	// compared is the frames of each stream's doubts whose archived bytes have been retrieved.
 	compared map[frame.Series]frame.Set
@@ -64,6 +65,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB, tracker *progress.Tracker, man
 	s := &Service{
 		Node: watcher.Node, watch: watcher, db: db, runs: manager, progress: tracker, checking: make(transfers, 1),
 		surveyed: map[uint64]surveyed{}, setbacks: map[chore]setback{}, compared: map[frame.Series]frame.Set{},
+		revisits: map[copiedPass]setback{},
 	}
 	reporting.Serve(s.Server, s.report)
 	return s

@@ -81,6 +81,8 @@ type Gathered struct {
 	Holders map[uint32][]string
 	// extent names exactly the Copies, for a deletion.
 	extent inventory.Extent
+	// Awaited counts the outputs that are left out while they, or what they came from, are out of reach.
+	Awaited int
 }
 
 // Gather lists a range of a settled stream. It asks both sites' stores, so that it does not matter which site was

@@ -64,11 +64,11 @@ func (m *Manager) gatherOutputs(ctx context.Context, name frame.Series, r frame.
 	}
 	defer m.gathering.Release(weight)
 	c.Stream, c.Range = name.Stream, r
-	if err := m.addOutputs(ctx, &c, name, done); err != nil {
+	g := Gathered{Contents: c, Holders: map[uint32][]string{}}
+	if err := m.addOutputs(ctx, &g, name, done); err != nil {
 		return err
 	}
-	g := Gathered{Contents: c, Holders: map[uint32][]string{}}
-	for _, output := range c.Copies {
+	for _, output := range g.Copies {
 		for _, site := range []string{m.Self.Location, m.Config.OtherSite(m.Self.Location)} {
 			for _, store := range m.watch.Holders(output.Key, site) {
 				g.Holders[output.Key.N] = append(g.Holders[output.Key.N], store.Name)
@@ -79,9 +79,9 @@ func (m *Manager) gatherOutputs(ctx context.Context, name frame.Series, r frame.
 }
 
 // addOutputs makes each task of a range a member, or says why it is none.
-func (m *Manager) addOutputs(ctx context.Context, c *bundle.Contents, name frame.Series, done frame.Set) error {
+func (m *Manager) addOutputs(ctx context.Context, g *Gathered, name frame.Series, done frame.Set) error {
 	var gaps []client.Gap
-	for _, r := range frame.Span(c.From, c.To).Minus(done) {
+	for _, r := range frame.Span(g.From, g.To).Minus(done) {
 		gaps = append(gaps, client.Gap{From: r.From, To: r.To, State: client.Lost, Reason: "no_result"})
 	}
 	inquiry := m.lineage.Inquire(name.Run)
@@ -94,16 +94,19 @@ func (m *Manager) addOutputs(ctx context.Context, c *bundle.Contents, name frame
 		if err != nil {
 			return err
 		}
+		if result.Provisional || result.OutputLost {
+			g.Awaited++
+		}
 		if why := whyNoMember(result); why != "" {
 			gaps = append(gaps, client.Gap{From: n, To: n + 1, State: client.Lost, Reason: why})
 			continue
 		}
-		c.Copies = append(c.Copies, frame.Copy{
+		g.Copies = append(g.Copies, frame.Copy{
 			Key: committed.Key, Sum: committed.Sum, Adler: committed.Adler, Size: committed.Size,
 		})
 	}
 	slices.SortFunc(gaps, func(a, b client.Gap) int { return int(a.From) - int(b.From) })
-	c.Lost = losses(gaps, c.Range)
+	g.Lost = losses(gaps, g.Range)
 	return nil
 }
 
