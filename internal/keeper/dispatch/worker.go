@@ -42,6 +42,8 @@ type worker struct {
 	// succeededAt is when it began the attempt that last succeeded, and succeededIn in which pass.
 	succeededAt time.Time
 	succeededIn *pass
+	// uncopied says that its last output could not be copied, however often that was tried.
+	uncopied bool
 }
 
 // maxForged bounds the made-up attempts that a keeper remembers of one process. A key can pose as any number of processes.
