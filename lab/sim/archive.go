@@ -83,7 +83,8 @@ func (a *archive) serve(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusForbidden)
 	case r.Method == "MKCOL":
 	case r.Method == http.MethodPut:
-		data, _ := io.ReadAll(r.Body)                                                 // it keeps a part as it would the whole
+		// It keeps a part as it would the whole.
+		data, _ := io.ReadAll(r.Body)
 		a.files[r.URL.Path] = a.keep(data, !strings.Contains(r.URL.Path, "/passes/")) // outputs are not read back
 	case file == nil:
 		w.WriteHeader(http.StatusNotFound)
