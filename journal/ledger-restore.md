@@ -60,7 +60,7 @@ It also writes `m/closed`, so that all keepers refuse the ledger.
 A keeper may have been away when the lost writes were made, or have lost its file, which is written only once a second. So each time it reads the ledger afresh, it also asks every store
 for the heads in the keepers' last [backups](../docs/results.md#restoring-a-lost-ledger), waits up to a second for them, and checks the newest. It also refuses and closes a ledger that one of those backups names as replaced by a restore. This check is the second line of defence. The first is the members' own [guard](../docs/ledger.md), which covers an old or empty disk at any one location.
 
-An *empty* ledger is never taken on trust. A keeper gives it an identity only when every store has answered, and none has a backup or an output. One store may be silent only [in a cluster's first ledger](../docs/ledger.md#the-first-start). The identity records the cluster's incarnation, so a ledger from before a wipe is refused.
+An *empty* ledger is never taken on trust. A keeper gives it an identity only when every store has answered, and none has a backup or an output. One store may be silent only [in a cluster's first ledger](ledger-amnesia.md#the-first-start). The identity records the cluster's incarnation, so a ledger from before a wipe is refused.
 
 Each keeper puts a **backup** of its mirror on two stores, of its own site if it can. A full backup has all keys but heads, sessions and claims, and is made when the mirror is loaded, once a minute, and when a store comes back with empty disks. Packs that only the ledger then has are stored again too.
 An incremental one has the latest changes, and is made as soon as a reader or a command waits for it, or else within half a second. One that fails is tried again. They go on while a periodic full one is stored. Packs that are still in the ledger go to a store first, also of its own site if it can.

@@ -25,7 +25,7 @@ The two builds save, repair and process frames side by side, with these exceptio
 
 | The change | What the older build does | So |
 |---|---|---|
-| A ledger that is begun or restored has its [founding](../docs/ledger.md#foundings) in its terms | It takes such data for damaged | Those members cannot go back |
+| A ledger that is begun or restored has its [founding](ledger-amnesia.md#foundings) in its terms | It takes such data for damaged | Those members cannot go back |
 | A deletion lists the lives of the buffers that took its frames | A keeper stops committing, says that `the ledger holds what this keeper cannot read`, and shows upgraded machines as silent. A buffer or a store takes no more records. Frames are still taken and kept | Delete no run until every node is upgraded. If you have, finish the upgrade: nothing can go back |
 | The ledger lists the keepers whose cluster file names an archive | A keeper stops committing in the same way | With an archive, upgrade the keepers in quick succession. They cannot go back |
 | A deletion records what was demanded of the archive, and that list has each keeper's serial | A keeper takes the list for another archive's, and refuses to delete. It purges any deletion that was checked, as before | With an archive, delete again each run that is in its grace once the keepers are upgraded |
