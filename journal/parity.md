@@ -73,5 +73,6 @@ The last row's plays therefore had their filesystem in memory.
 ## How it was tested
 
 `TestParity` harms the stores of a site that is alone, and `TestParityBesideAnySchedule` adds parity to the other tests' schedules. The checkers read each parity's header from the disk, and judge releases, `held`, losses and drops by what could truly be rebuilt.
-About 200 different seeds passed, on several builds, and in them some 500 frames that had no copy left were rebuilt.
+316 different seeds were played, on several builds, and in them over 700 frames that had no copy left were rebuilt.
+One failed, seed 1027 of `TestParity`, and that was the simulation's fault. It had flipped a bit in the dead twin of an output's record, and took the live one for corrupt. It now flips both.
 `TestLargeFramesAreRebuiltFromTheirParity` does it on real processes, with frames of 50 MB. No second reader has attacked any of this, and it has not run on many machines.

@@ -179,7 +179,9 @@ func (v *volume) rot() {
 		}
 		v.rotten[key] = true
 		for name, data := range files {
-			if at := bytes.LastIndex(data, v.world.heads[copies[0].Sum]); at >= 0 {
+			// A copy that was written twice has left a dead record too, and either may come last.
+			head := v.world.heads[copies[0].Sum]
+			for at := bytes.LastIndex(data, head); at >= 0 && len(head) > 0; at = bytes.LastIndex(data[:at], head) {
 				v.fs.Flip(name, int64(at))
 			}
 		}
