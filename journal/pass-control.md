@@ -64,7 +64,7 @@ The first also *distrusts* the worker: its results, and all that were made of th
 That needs the admin's token, and is for good. It covers the worker's results so far, and any more that its revoked certificates have made, also beyond a run's end and in deleted or purged runs. `wait` says how to redo those that the command could not.
 If one pass's redo is refused, it goes on with the others, and then fails. A redo whose program has left the cluster file marks the results, and gets none: list the program again, or cancel the redo, which leaves the marks.
 
-that choice, and workers that have another build get none of the pass's frames. `butterfly status` lists the workers that differ from the majority.
+The first result fixes a pass's build, and workers that have another build get none of the pass's frames. `butterfly status` lists the workers that differ from the majority.
 So install a new build between runs, or beside the old one under another name.
 
 Being first gains a worker nothing:

@@ -37,3 +37,17 @@ the ledger's traffic is outside Corbel's. Such a zone gets the scenario's delay 
 - **The disks set the length.** Each site gets 1.5 TB in 120 s, and Ridgeway may hold 0.3 TB a second time.
 - **Both debts can be repaid while the detector runs,** the sag's by 46 s and the cut's by 115 s.
 - **The cut outlasts the buffers,** which hold 15 s. Each of Ridgeway's hosts then moves its part of the rate five times: a live frame in, and an extra copy and a worker's read each way.
+
+## A host's records
+
+This is the detail behind [docs/testbed.md](../docs/testbed.md).
+
+After the verdict comes a summary: the MB/s into each site over time, each group's CPU, traffic, memory, free disk and connections, each role's cost, and the fullest store's bytes over the mean.
+`link_use` is a share of what plain TCP got through the link that has a cap. If a fault of the network did not go as planned, use `--faults` as for an installation.
+
+| In `records/HOST/` | Is |
+|---|---|
+| `history.jsonl.gz` | what its detector, observer and programs sent and got, the faults that it played, and any node that crashed |
+| `plain.json` | what plain TCP brought to it |
+| `load.json.gz` | a line for each second, of the host's load and its nodes', with all their metrics of the link |
+| `logs.txt.gz` | its nodes' logs. Beyond 1 MiB in all, only the two ends of each are kept. `--keep-data` leaves them whole on the host |
