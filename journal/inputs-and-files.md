@@ -83,7 +83,7 @@ If your token may not read it, the output is not ready, or the file does not exi
 If the output is incomplete, or turns out so later, the pass says `file_incomplete`, and all its results are incomplete, as are those of later runs that rest on them. A redo of the output that gives the same bytes clears them.
 Otherwise redo the pass too, which then gets the replacement. Until then the output's run is deleted only with `--force`, even if the pass's own run is deleted and can still be undeleted, or the pass was cancelled and has results. The mark outlasts that run's purge, after which a redo needs another file: `reprocess RUN NEW-PASS --redoes PASS --file NAME=PATH`. To use incomplete bytes on purpose, name `files/CHECKSUM`.
 
-  A site runs none of the pass's tasks until it has the file. A large one may take longer than the command's `--patience`; the copying goes on, so run the command again.
+A site runs none of the pass's tasks until it has the file. A large one may take longer than the command's `--patience`; the copying goes on, so run the command again.
 - **A file outlives runs.** When a pass first names an output, that is copied to `files/CHECKSUM`, which belongs to no run. The output's path then still works in `files` after its
   run is deleted, if any pass has named it. `files/CHECKSUM` always works; `pass show` has the checksum, and `butterfly file get` fetches it.
 - **Each worker process fetches it once,** and keeps it until no task has used it for 30 minutes, or another needs its room.

@@ -52,6 +52,7 @@ again and the kept schedule passes, which proves nothing. In the one trace that 
 This is the detail behind [docs/security.md](../docs/security.md).
 
 - A worker can report only an attempt that it was leased. Each lease bears a MAC of its frame, its attempt and the worker's process, under the `lease.key` that
+  `init` gives to a site's keepers alone. So any of them can take a lease over, and no worker can make one up or use another's.
 
 Workers run other people's programs on borrowed machines, so a worker's key is the one most likely to be stolen. Besides asking what is revoked, it allows four requests, all at the worker's own site:
 `poll` and `weigh` at a keeper, and at a store, reading an input and writing an output.
