@@ -152,7 +152,7 @@ func (p *programs) launchInto(view sandbox.Task, proc *process) (err error) {
 		}
 		defer view.Watcher.Close()
 	}
-	p.sandbox.Confine(proc.cmd, view)
+	defer p.sandbox.Confine(proc.cmd, view)()
 	hasLauncher := proc.watched || !proc.unconfined && p.sandbox.Kind != sandbox.None
 	err = proc.family.Start(proc.cmd, hasLauncher)
 	for _, shortage := range []error{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE} {
