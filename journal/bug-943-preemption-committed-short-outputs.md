@@ -46,3 +46,5 @@ Tracing has one such effect of its own: an ignored SIGCHLD wakes its process, an
 
 `TestAPythonProgramThatCatchesKeyboardInterruptIsHeld` was expected to fail, and passes. `TestAShellThatHidesAChildsDeathIsHeld` has three more cases, with no `sleep`.
 The case "a blocked signal" of `TestWhichProgramsMayHideAStop` now also asks for the signal: a program that only blocks it cannot be cut short by it.
+
+A thread that calls `exec` takes its leader's number, and Linux lets it go on only once that stop has really been waited for. We had only peeked, and such a program hung (bug 1581).
