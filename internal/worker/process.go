@@ -57,7 +57,8 @@ type process struct {
 	watched, unconfined bool
 	watcher             *os.File
 	extras              watch.Extras
-	abandoned, forwards atomic.Bool
+	abandoned           atomic.Pointer[watch.Event]
+	forwards            atomic.Bool
 
 	signalsBefore    uint64     // programs.signals when it started
 	verdict          sync.Mutex // guards the next two, and keeps its workspace while that is judged
