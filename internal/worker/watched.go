@@ -5,7 +5,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/worker/family"
 	"github.com/halcyon-daq/butterfly/internal/worker/handover"
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
@@ -43,7 +42,7 @@ func (p *process) note(e watch.Event) {
 	case watch.Forwards:
 		p.forwards.Store(true)
 	case watch.Wakes:
-		if family.Ignores(e.Thread, e.Signal) {
+		if p.family.Ignores(e.Thread, e.Signal) {
 			p.abandon(e, 1)
 		}
 	case watch.Starts:
