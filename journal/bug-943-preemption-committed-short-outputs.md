@@ -43,8 +43,10 @@ The table of obstacles above is gone with the looks, and so are the pidfds. A pr
 Within minutes a tester had dash miss 18 of 600 files, and Python with a timer 39 of 20,000, all `ok`. A tracer's stop cannot be interrupted. `TestAProgramWorksAsIfItWereNotWatched` has both cases.
 
 Tracing has one such effect of its own: an ignored SIGCHLD wakes its process, and can cut a long `write` short. A tester found five more such calls (bug 1580). The worker sees it in the registers. It lets `epoll_wait` start again, and otherwise repeats the task. After three in a row, the build is no longer watched.
+A thread that calls `exec` takes its leader's number, and Linux lets it go on only once that stop has really been waited for. We had only peeked, and such a program hung (bug 1581).
 
 `TestAPythonProgramThatCatchesKeyboardInterruptIsHeld` was expected to fail, and passes. `TestAShellThatHidesAChildsDeathIsHeld` has three more cases, with no `sleep`.
 The case "a blocked signal" of `TestWhichProgramsMayHideAStop` now also asks for the signal: a program that only blocks it cannot be cut short by it.
 
-A thread that calls `exec` takes its leader's number, and Linux lets it go on only once that stop has really been waited for. We had only peeked, and such a program hung (bug 1581).
+**A handler alone no longer holds a result.** The benchmark's program catches SIGTERM, as ROOT does, and a lone frame took 1,122 ms in place of 70. A tracer sees each signal before its handler runs, so that wait proved nothing.
+It stays where the tracer is blind: for `sigwait` and `signalfd`, and for a program with a handler that connects to another process, which may be doing its work. Five cases of `TestWhichProgramsMayHideAStop` now also get their signal, and four are new.

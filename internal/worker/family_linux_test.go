@@ -64,6 +64,8 @@ func TestWhichProgramsMayHideAStop(t *testing.T) {
 	t.Parallel()
 	const handler = "signal.signal(signal.SIGTERM, print)"
 	const blocks = "signal.pthread_sigmask(0, [15]); signal.sigtimedwait([15], 0)"
+	const connects = "import socket; socket.socket(socket.AF_UNIX).connect_ex('daemon')"
+	const raises = handler + "; signal.raise_signal(15)"
 	resident := func(spec cluster.Program) cluster.Program {
 		spec.Resident = true
 		return spec
@@ -77,20 +79,21 @@ func TestWhichProgramsMayHideAStop(t *testing.T) {
 		"Python":                     {served(t, "", "lambda task: task.data"), false},
 		"Go":                         {goProgram(t, false), false},
 		"resident Go":                {goProgram(t, true), false},
-		"a trap":                     {script("trap : TERM"), true},
-		"a trap for a warning":       {script("trap : USR1"), true},
-		"a child's trap":             {script(`sh -c 'trap : TERM; sleep 3'; true`), true},
-		"a handler that Python ends": {served(t, handler+"; time.sleep(3)", "lambda task: task.data"), true},
-		"a resident's handler":       {resident(served(t, handler, "lambda task: task.data")), true},
+		"an unused trap":             {script("trap : TERM; id"), false},
+		"an unused handler":          {resident(served(t, handler, "lambda task: task.data")), false},
+		"a connection":               {served(t, connects, "lambda task: task.data"), false},
+		"a relay":                    {served(t, handler+"; "+connects, "lambda task: task.data"), true},
+		"a trap":                     {script("trap : TERM; kill $$"), true},
+		"a trap for a warning":       {script("trap : USR1; kill -USR1 $$"), true},
+		"a child's trap":             {script(`sh -c 'trap : TERM; kill $$'; true`), true},
+		"a handler that Python ends": {served(t, raises, "lambda task: task.data"), true},
+		"a resident's handler":       {resident(served(t, raises, "lambda task: task.data")), true},
 		"a blocked signal":           {served(t, blocks, "lambda task: task.data"), true},
 		"an orphan's death":          {script("setsid -f sh -c 'kill $$'"), true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			p := allowing(t, c.spec)
-			if (name == "a shell" || name == "Python") && !kernelTellsExitStatuses() { // Python may be behind a shim
-				t.Skip("this kernel does not say how a child ended, so any program with one is held")
-			}
 			for range 2 { // the second time, the build is known and the process is new
 				task := frameOf("")
 				if _, err := p.run(t.Context(), "p", task); err != nil || task.process.mayHideAStop() != c.held {
@@ -100,12 +103,6 @@ func TestWhichProgramsMayHideAStop(t *testing.T) {
 			}
 		})
 	}
-}
-
-func kernelTellsExitStatuses() bool {
-	var major, minor int
-	fmt.Sscanf(string(assert.Must(os.ReadFile("/proc/sys/kernel/osrelease"))), "%d.%d", &major, &minor)
-	return major > 6 || major == 6 && minor >= 15
 }
 
 func TestASuccessIsHandedBackIfTheWorkerGetsASignalAfterIt(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
-// A program that catches SIGTERM may close its output early and exit with status 0. Nothing shows that it got the
+// A program that gets SIGTERM may close its output early and exit with status 0. Its own wrapper may have sent that
 // signal, but a batch system sends it to the worker too, perhaps a little later. So the success of such a program is
 // held for timing.StopNotice, and counts only if the worker has had no signal from the program's start until then.
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -53,6 +54,7 @@ func TestMain(m *testing.M) {
 				var other sync.WaitGroup
 				other.Go(func() { signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM) })
 				other.Wait()
+				net.Dial("unix", "daemon") // with a handler, it would now pass for a relay
 				preempt.Uncatch()
 			case "collect":
 				runtime.GC()

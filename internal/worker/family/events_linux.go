@@ -29,7 +29,10 @@ func (f *Family) Note(e watch.Event) {
 		delete(f.aside, e.Thread)
 	case watch.Gets:
 		f.stopped = true
+	case watch.Connects:
+		f.connects = true
 	case watch.Catches:
+		f.stopped = f.stopped || e.Signal == 0 // it takes signals without a handler, which a tracer does not see
 		if len(f.handlers) < maxHandlers {
 			f.handlers[handler{f.processOf(e.Thread), e.Signal}] = true
 		}

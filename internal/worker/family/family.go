@@ -29,7 +29,8 @@ type Family struct {
 	outlived map[int]bool     // the orphans that the first process left running
 	aside    map[int]bool     // those whose standard output was one of Sinks when they were last seen
 	failure  error
-	stopped  bool // one has had a signal of preemption
+	stopped  bool // one has had a signal of preemption, or may have
+	connects bool // one has connected to another process
 }
 
 type handler struct {
@@ -38,10 +39,11 @@ type handler struct {
 }
 
 // MayHideAStop reports whether the first process could exit with status 0 though preemption had cut the work short.
+// The watch sees each signal that a handler gets. But a relay, such as srun or docker, has its work done elsewhere.
 func (f *Family) MayHideAStop() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.stopped || len(f.handlers) > 0
+	return f.stopped || f.connects && len(f.handlers) > 0
 }
 
 // Signal is the one that ended a process, or its child if it is a shell. Otherwise it is not above zero.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"syscall"
@@ -56,6 +57,8 @@ func (n *call) explain(e Event) Event {
 		e.Kind, err = n.action(n.arguments[1])
 	case unix.SYS_SPLICE, unix.SYS_TEE, unix.SYS_SENDFILE, unix.SYS_IO_URING_SETUP:
 		e.Kind = Forwards
+	case unix.SYS_CONNECT:
+		e.Kind = n.connection()
 	case unix.SYS_RT_SIGPENDING:
 		e.Kind = Catches
 	case unix.SYS_RT_SIGTIMEDWAIT:
@@ -103,6 +106,18 @@ func (n *call) action(address uint64) (Kind, error) {
 		return Uncatches, nil
 	}
 	return 0, nil
+}
+
+// systemSocket matches the addresses to which the C library connects unasked.
+var systemSocket = regexp.MustCompile(`^\x01\x00((/var)?/run/(nscd|systemd/userdb)/|/var/lib/sss/|/dev/log\x00)`)
+
+// connection reads a struct sockaddr.
+func (n *call) connection() Kind {
+	var address [32]byte
+	if n.read(n.arguments[1], address[:]) == nil && systemSocket.Match(address[:]) {
+		return 0
+	}
+	return Connects
 }
 
 // awaited reads a set of signals that the thread takes without a handler.

@@ -58,7 +58,7 @@ func filter(extras Extras) check {
 		}
 	}
 	add(check{tell}, sysLstat, sysReadlink, unix.SYS_READLINKAT, unix.SYS_PTRACE)
-	add(check{tell}, unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_SIGNALFD4, unix.SYS_RT_SIGPENDING)
+	add(check{tell}, unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_SIGNALFD4, unix.SYS_RT_SIGPENDING, unix.SYS_CONNECT)
 	add(ifSignal(preemption...), unix.SYS_RT_SIGACTION)
 	add(ifFlag(2, unix.AT_SYMLINK_NOFOLLOW), unix.SYS_STATX)
 	add(ifFlag(3, unix.AT_SYMLINK_NOFOLLOW), unix.SYS_NEWFSTATAT)

@@ -19,6 +19,7 @@ const (
 	Uncatches                    // preempt.Uncatch removes the handler for Signal that Go's runtime has installed
 	Wakes                        // Signal has cut a call short. In a traced process, even an ignored one does
 	Forwards                     // it passes pages on, perhaps those of its frame, without copying them
+	Connects                     // it connects to another process, and not only to look up a user or to log
 	Inspects                     // it asks what is at Path, and will not follow a link there
 	Lists                        // it reads the directory at Path
 	Writes                       // it opens Path for writing
