@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"slices"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -38,7 +37,7 @@ func Serve(child int, gate *os.File, extras Extras, note func(Event)) {
 		note(Event{Kind: Ends, Thread: child})
 		return
 	}
-	for busy := false; next(note, &busy); {
+	for next(note) {
 	}
 }
 
@@ -54,10 +53,10 @@ type change struct {
 }
 
 // next handles one stop or end. It reports whether any thread was left.
-func next(note func(Event), busy *bool) bool {
+func next(note func(Event)) bool {
 	const trapped = 4 // CLD_TRAPPED
 	var info unix.Siginfo
-	if err := await(&info, busy); err != nil {
+	if err := unix.Waitid(unix.P_ALL, 0, &info, unix.WEXITED|unix.WNOWAIT|ownTracees, nil); err != nil {
 		return err == unix.EINTR
 	}
 	c := (*change)(unsafe.Pointer(&info))
@@ -72,22 +71,6 @@ func next(note func(Event), busy *bool) bool {
 		_, _ = unix.Wait4(thread, nil, unix.WNOHANG|ownTracees, nil) // its parent hears of it only now
 	}
 	return true
-}
-
-// await waits for a change. While those come in quick succession it does not sleep, which would cost more.
-func await(info *unix.Siginfo, busy *bool) error {
-	const flags, quick = unix.WEXITED | unix.WNOWAIT | ownTracees, 150 * time.Microsecond
-	began := time.Now()
-	for *busy && time.Since(began) < quick {
-		_, _, _ = unix.RawSyscall6(unix.SYS_WAITID, unix.P_ALL, 0, uintptr(unsafe.Pointer(info)), flags|unix.WNOHANG, 0, 0)
-		if info.Signo != 0 {
-			return nil
-		}
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-	}
-	err := unix.Waitid(unix.P_ALL, 0, info, flags, nil)
-	*busy = os.Getenv("SPIN") != "" && time.Since(began) < quick
-	return err
 }
 
 // stopped tells why a thread has stopped, and returns how it is to go on.
