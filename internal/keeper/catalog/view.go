@@ -50,6 +50,8 @@ type View struct {
 	informed bool
 	// recorded says that a store was catching up at the last Conclude, and that the site's stores had recorded all that is shown.
 	recorded bool
+	// outdated says that a source was Outdated when the last Conclude began.
+	outdated bool
 
 	unopened     int    // see maxUnopened
 	lastSequence uint64 // the highest of any run

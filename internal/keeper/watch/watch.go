@@ -81,13 +81,7 @@ func (w *Watcher) hear(
 			defer func() { <-w.paging }()
 		}
 		for _, piece := range page.Pieces(pieceSize) {
-			w.Change(func() {
-				if w.View.Source(source.Node) != source { // it has just been removed
-					return
-				}
-				w.View.Hear(asked, source, piece)
-				w.news.postUp(source.Node, source.Up)
-			})
+			w.takeIn(asked, source, piece)
 		}
 		if page.Emptied {
 			defer w.Background.Go(func() { w.db.StoreEmptied(ctx) }) // once the view has every page
@@ -98,4 +92,17 @@ func (w *Watcher) hear(
 			return req, nil
 		}
 	}
+}
+
+// takeIn gives the view a piece of an update. Sources queue for that among themselves, or whoever else wants the view's
+// lock would wait behind a thousand of them.
+func (w *Watcher) takeIn(asked time.Time, source *catalog.Source, piece inventory.Update) {
+	w.hearing.Lock()
+	defer w.hearing.Unlock()
+	w.Change(func() {
+		if w.View.Source(source.Node) == source { // or else it has just been removed
+			w.View.Hear(asked, source, piece)
+			w.news.postUp(source.Node, source.Up)
+		}
+	})
 }
