@@ -33,7 +33,7 @@ Eight builds played 22 s of steady.yaml side by side, on four cores each, three 
 
 Every build took 2.10 to 2.12 WAN bytes for a byte. The unpaced writes were not measured alone.
 
-**The aim was a fifth, and we reached half to two thirds.** Our guess that timers were the cost was wrong: removing most of them is lost in the noise. It is the messages. Each second a keeper has 54 answers about inventories, 20 censuses, 19 records, 17 exchanges for its readers' catalogs, 14 polls, 13 questions to members, 6 backups and 5 writes, and a site's first keeper 54 requests for credit. Nine members then store and apply 30 writes a second, which alone costs a fifth of f8cda1f's sum. No goroutine's work is more than 13% of either profile.
+**The aim was a fifth, and we reached half to two thirds.** Our guess that timers were the cost was wrong: removing most of them is lost in the noise. It is the messages. Each second a keeper has 54 answers about inventories, 20 censuses, 19 records, 17 exchanges for its readers' catalogs, 14 polls, 13 questions to members, 6 backups and 5 writes, and a site's first keeper 54 requests for credit. Nine members then store and apply 30 writes a second, which alone costs a fifth of f8cda1f's sum. No goroutine's work is more than 17% of either profile.
 
 **A cost.** Results now outrun the view of their outputs. A pass that named such an output as its file got 503 (bug 1523), so `Locate` now waits for every caller, and a later pass's outputs are urgent news.
 
@@ -45,7 +45,7 @@ Every build took 2.10 to 2.12 WAN bytes for a byte. The unpaced writes were not 
 |---|---|---|
 | The stand-ins fell silent once there was a map | We infer that each parsed it, in one process | They hear of none |
 | No attempt began in 47 s | The placement's rota searched all 28,800 visits for each move, which was 94% of the profile | While one seat fills, gains only fall, so candidates stay in sorted lists. The same rota takes 2.5 s |
-| At 2,400 frames a second a keeper took 2.4 cores and 1.3 GB, and results were 15 to 30 s late. One follower got 24 in 47 s | The view's lock was held nearly all the time, and a reader queued behind a thousand sources. The stand-ins also passed for full, so that every store got every record | Sources queue among themselves, a search no longer asks every source for its map, and the stand-ins have room |
+| At 2,400 frames a second a keeper took 2.4 cores and 1.3 GB, and results were 15 to 30 s late. One follower got 24 in 47 s | By the profile, the view's lock was held nearly all the time, and a reader queued behind a thousand sources. The stand-ins also passed for full, so that every store got every record | Sources queue among themselves, a search no longer asks every source for its map, and the stand-ins have room |
 
 Machines that come or go together now have the series announced once a tick, and not once each.
 
