@@ -51,3 +51,14 @@ three ledger members over that time; nothing is processed. Every frame is then r
 `butterfly-lab bench overload` asks whether lateness makes work. A whole cluster on two cores is offered 600 streams of 1 kB frames for 30 s, at 300, 600, 1,200 and 2,400 frames a second, with a new cluster each time.
 It prints how many results a client saw each second in the last 20 s. That should not fall as the offer grows. Workers share a drill's program, with no work to do, so that no process is started for a frame.
 `--butterfly FILE` measures another build, which may be older, since only its `up` command and HTTPS are used. Nothing else should be using the two cores.
+
+Its first comparison was of b53d9993 with f8cda1f, which had been given the same benchmark, in three alternating runs on 32 quiet cores.
+
+| | f8cda1f | b53d9993 | The floor |
+|---|---|---|---|
+| The whole job, 50 MB, in s/GB | 20.2, 15.3, 15.3 | 12.1, 11.7, 12.2 | 8.4 to 8.8 |
+| The whole job, 4 kB, in ms a frame | 9.8, 10.8, 10.3 | **14.2, 15.3, 14.4** | 0.7 |
+| A lone frame of 50 MB, in ms | 253, 240, 267 | **1,282, 1,293, 1,301** | |
+
+So it found a fault at once. Its program catches SIGTERM, as every ROOT program does, and the worker held each result for 1.1 s. 311a4f2a ended that.
+The floor for copying cost 6.2 to 6.7, where the old one had cost 6.9 on such a machine, so it has become only a little leaner.

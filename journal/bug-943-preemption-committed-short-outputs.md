@@ -61,3 +61,4 @@ A process for which the program did not wait, as after `&` or `setsid`, fails th
 It may hear later than its programs. So a result comes a second later if any of the program's processes has had one of those signals, or takes them with `sigwait`. So it does if the program may be a relay, as `srun` and `docker` are: it has a handler, and connects to another process. The slot goes on to the next task, and other programs do not wait.
 **The worker watches a program's processes** for this, as a debugger would. That takes Linux 5.3, and a machine may forbid it. A program that is 32-bit, runs under `strace`, or is `unconfined` and needs a setuid helper, is started again unwatched. `gdb` cannot attach to a watched one.
 Every result of an unwatched program comes a second later. All of its `dir` is copied, and above that it finds only the paths that its command names.
+
