@@ -62,3 +62,6 @@ It may hear later than its programs. So a result comes a second later if any of 
 **The worker watches a program's processes** for this, as a debugger would. That takes Linux 5.3, and a machine may forbid it. A program that is 32-bit, runs under `strace`, or is `unconfined` and needs a setuid helper, is started again unwatched. `gdb` cannot attach to a watched one.
 Every result of an unwatched program comes a second later. All of its `dir` is copied, and above that it finds only the paths that its command names.
 
+**Bug 1500.** Handlers were noted by thread, so a Go program that removed one from another thread was held for no reason. They are now noted by process.
+
+**Not explained.** One saturated play of ten-thousand-frames.yaml, with a profiler built into every process, repeated 3,923 tasks as disturbed. A Go program that got SIGURG thousands of times a second did not show it. A worker with no descriptor left would have done that, and no longer does. The log now gives the cause.
