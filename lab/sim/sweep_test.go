@@ -130,6 +130,6 @@ func TestAShortUplinkIsSparedThoughBothSitesAreBusy(t *testing.T) {
 	t.Parallel()
 	s := point("streams=6,stores=3,uplink=1.3,disk=1.45,buffer=15,outage=0,after=70").setup()
 	if o := play(t, s); o.Taken != s.Streams*int(s.Frames) {
-		t.Skipf("expected to fail: only %d frames were taken, and a buffer was %.0f%% full", o.Taken, 100*o.PeakFill)
+		t.Errorf("only %d frames were taken, and a buffer was %.0f%% full", o.Taken, 100*o.PeakFill)
 	}
 }

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"math"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/timing"
@@ -11,21 +12,29 @@ const (
 	// It doubles, up to maxSplitHold, each time that frames are soon late again.
 	splitHold, maxSplitHold = 10 * time.Second, 160 * time.Second
 	// A backlog has grown once it is one part in marginShare of the buffer above its least. Less may be chance.
-	marginShare = 8
+	// Frames come and go in lumps that are as large as that in a small buffer, so it is a mean over backlogMemory.
+	marginShare, backlogMemory = 8, 2 * time.Second
 )
 
 // While both sites are late, and links are the reason, the sites split the frames: each is left to one of them.
 // Two short links then add up, and a frame leaves the readout only once.
 //
-// A split costs the stores more, so it ends if they are busy. If the backlog then grows while they have time, that
-// proves that the links are short. The split begins again, and busy stores end it only if the backlog grows again.
+// A split costs the stores more, so it ends if they are busy. Busy is not full, so if the backlog then grows,
+// the links may be short all the same. The split begins again, and busy stores end it only if the backlog grows again.
 type split struct {
 	on, barred, proven bool
 
 	late time.Time     // when a frame was last late at both sites
 	hold time.Duration // for how long that counts
 	// The backlog is the bytes that no site has, with all that were ever refused.
-	refused, leastBacklog int64
+	refused, backlog, leastBacklog int64
+	measured                       time.Time
+}
+
+func (s *split) measure(now time.Time, unsent int64) {
+	kept := math.Exp(-now.Sub(s.measured).Seconds() / backlogMemory.Seconds())
+	s.backlog += int64(math.Round(float64(unsent+s.refused-s.backlog) * (1 - kept)))
+	s.measured = now
 }
 
 // noteLateness is told of each frame that is under way.
@@ -91,18 +100,18 @@ func (c *Custody) bothStrained() bool { return c.routes[0].strained() && c.route
 // decideSplit begins or ends a split, and reports whether it has.
 func (c *Custody) decideSplit(now time.Time) bool {
 	s, was := &c.split, c.split.on
-	backlog := c.bytesAt[noSite] + s.refused
+	s.measure(now, c.bytesAt[noSite])
 	needed := min(c.routes[0].answering, c.routes[1].answering) > 0 && now.Sub(s.late) < s.hold
-	switch grown := backlog > s.leastBacklog+c.room()/marginShare; {
+	switch grown := s.backlog > s.leastBacklog+c.room()/marginShare; {
 	case !needed:
 		s.barred, s.proven = c.storesSetThePace(), false
-	case s.barred && grown && !c.bothStrained():
+	case s.barred && grown:
 		s.barred, s.proven = false, true
 	case c.storesSetThePace() && (grown || !s.proven):
 		s.barred = true
 	}
-	if s.on = needed && !s.barred; s.on != was || !needed || backlog < s.leastBacklog {
-		s.leastBacklog = backlog
+	if s.on = needed && !s.barred; s.on != was || !needed || s.backlog < s.leastBacklog {
+		s.leastBacklog = s.backlog
 	}
 	return s.on != was
 }
