@@ -12,8 +12,8 @@ const (
 	// It doubles, up to maxSplitHold, each time that frames are soon late again.
 	splitHold, maxSplitHold = 10 * time.Second, 160 * time.Second
 	// A backlog has grown once it is one part in marginShare of the buffer above its least. Less may be chance.
-	// Frames come and go in lumps that are as large as that in a small buffer, so it is a mean over backlogMemory.
-	marginShare, backlogMemory = 8, 2 * time.Second
+	// Frames come and go in lumps that are as large as that in a small buffer, so a peak fades only in backlogMemory.
+	marginShare, backlogMemory = 8, 8 * time.Second
 )
 
 // While both sites are late, and links are the reason, the sites split the frames: each is left to one of them.
@@ -33,8 +33,8 @@ type split struct {
 
 func (s *split) measure(now time.Time, unsent int64) {
 	kept := math.Exp(-now.Sub(s.measured).Seconds() / backlogMemory.Seconds())
-	s.backlog += int64(math.Round(float64(unsent+s.refused-s.backlog) * (1 - kept)))
-	s.measured = now
+	backlog := unsent + s.refused
+	s.backlog, s.measured = backlog+int64(kept*float64(max(s.backlog-backlog, 0))), now
 }
 
 // noteLateness is told of each frame that is under way.
