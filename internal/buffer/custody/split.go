@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"math"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/timing"
@@ -12,29 +11,22 @@ const (
 	// It doubles, up to maxSplitHold, each time that frames are soon late again.
 	splitHold, maxSplitHold = 10 * time.Second, 160 * time.Second
 	// A backlog has grown once it is one part in marginShare of the buffer above its least. Less may be chance.
-	// Frames come and go in lumps that are as large as that in a small buffer, so a peak fades only in backlogMemory.
-	marginShare, backlogMemory = 8, 8 * time.Second
+	marginShare = 8
 )
 
 // While both sites are late, and links are the reason, the sites split the frames: each is left to one of them.
 // Two short links then add up, and a frame leaves the readout only once.
 //
-// A split costs the stores more, so it ends if they are busy. Busy is not full, so if the backlog then grows,
-// the links may be short all the same. The split begins again, and busy stores end it only if the backlog grows again.
+// A split costs the stores more, so it ends if they are busy. But busy is not full. If the backlog then grows, the
+// split begins again, and busy stores end it only if the backlog grows as much again from there.
 type split struct {
 	on, barred, proven bool
 
 	late time.Time     // when a frame was last late at both sites
 	hold time.Duration // for how long that counts
 	// The backlog is the bytes that no site has, with all that were ever refused.
-	refused, backlog, leastBacklog int64
-	measured                       time.Time
-}
-
-func (s *split) measure(now time.Time, unsent int64) {
-	kept := math.Exp(-now.Sub(s.measured).Seconds() / backlogMemory.Seconds())
-	backlog := unsent + s.refused
-	s.backlog, s.measured = backlog+int64(kept*float64(max(s.backlog-backlog, 0))), now
+	// These are what it was when the split last began or ended, and its least since then.
+	refused, firstBacklog, leastBacklog int64
 }
 
 // noteLateness is told of each frame that is under way.
@@ -100,18 +92,21 @@ func (c *Custody) bothStrained() bool { return c.routes[0].strained() && c.route
 // decideSplit begins or ends a split, and reports whether it has.
 func (c *Custody) decideSplit(now time.Time) bool {
 	s, was := &c.split, c.split.on
-	s.measure(now, c.bytesAt[noSite])
+	backlog := c.bytesAt[noSite] + s.refused
 	needed := min(c.routes[0].answering, c.routes[1].answering) > 0 && now.Sub(s.late) < s.hold
-	switch grown := s.backlog > s.leastBacklog+c.room()/marginShare; {
+	// In a small buffer the frames' own lumps pass for growth over the least. Only that over the first is sure.
+	margin := c.room() / marginShare
+	switch grown, losing := backlog > s.leastBacklog+margin, backlog > s.firstBacklog+margin; {
 	case !needed:
 		s.barred, s.proven = c.storesSetThePace(), false
-	case s.barred && grown:
+	case s.barred && (losing || grown && !c.bothStrained()):
 		s.barred, s.proven = false, true
-	case c.storesSetThePace() && (grown || !s.proven):
+	case c.storesSetThePace() && (losing || !s.proven):
 		s.barred = true
 	}
-	if s.on = needed && !s.barred; s.on != was || !needed || s.backlog < s.leastBacklog {
-		s.leastBacklog = s.backlog
+	if s.on = needed && !s.barred; s.on != was || !needed {
+		s.firstBacklog, s.leastBacklog = backlog, backlog
 	}
+	s.leastBacklog = min(s.leastBacklog, backlog)
 	return s.on != was
 }
