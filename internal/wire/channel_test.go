@@ -19,7 +19,7 @@ func TestAStrangersChannelIsClosedUnanswered(t *testing.T) {
 	p := echoPair(t)
 	config := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{callsProtocol}}
 	stranger := newCallingEnd(assert.Must(tls.Dial("tcp", p.store.Addr, config)))
-	_, err := stranger.call(t.Context(), "store", []byte("\x04echo\xa0"), maxMessage)
+	_, err := stranger.call(t.Context(), "store", []byte("\x04echo\xa0"), terms{limit: maxMessage})
 	if err == nil || Status(err) != 0 {
 		t.Errorf("the answer is %v", err)
 	}
@@ -161,7 +161,7 @@ func FuzzChannel(f *testing.F) {
 
 		c := &callingEnd{channel: newChannel(t.Context(), conn, time.Hour), open: map[uint32]*openCall{}}
 		c.in.Reset(strings.NewReader(string(text)))
-		call := c.begin(nil, 100)
+		call := c.begin(nil, terms{limit: 100})
 		if c.receive(c.take); cap(call.answer) > 200 {
 			t.Errorf("an answer of at most 100 bytes takes %d", cap(call.answer))
 		}

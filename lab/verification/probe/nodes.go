@@ -41,6 +41,7 @@ var (
 		{"stat", stores, keepers},
 		{"list", stores, []string{"keeper", "store"}},
 		{"digests", stores, keepers},
+		{"read-small", stores, keepers},
 		{"reread", stores, keepers},
 		{"decide", stores, keepers},
 		{"drop", stores, keepers},
