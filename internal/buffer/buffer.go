@@ -39,6 +39,8 @@ import (
 const (
 	// tick is how often custody is stepped when nothing happens.
 	tick = 100 * time.Millisecond
+	// After a step with more than fewActions, events gather for a rest. They then share writes and syncs.
+	fewActions, rest = 3, 5 * time.Millisecond
 	// Frames that are smaller than gatheredFrames go to a store together, about so many bytes in a write.
 	gatheredFrames = 32 * frame.KiB
 )
@@ -214,6 +216,9 @@ func (b *buffer) drive(ctx context.Context) {
 		}
 		b.mu.Unlock()
 		b.announce(actions.Saved)
+		if len(actions.Order)+len(actions.Saved)+len(actions.Release) > fewActions {
+			time.Sleep(rest)
+		}
 	}
 }
 

@@ -1,8 +1,14 @@
 package cluster
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
 )
 
 // These weigh how much two visits to one seat crowd each other. They were found by a search: see journal/placement.md.
@@ -23,6 +29,18 @@ type rota struct {
 	crowd [][]int // by seat and turn
 	// Those of one stream, or of neighbouring streams, do so further, since neighbours tend to be hot together.
 	heat [][][]int // by seat, turn and stream
+}
+
+// rotas has the latest few. Each is slow to work out, and several parts of a node need it.
+var rotas = assert.Must(lru.New[string, func() [][]int](8))
+
+// sharedRota gives a function that works a rota out when it is first called.
+func sharedRota(buffers []int, turns, seats int) func() [][]int {
+	rota := sync.OnceValue(func() [][]int { return newRota(buffers, turns, seats) })
+	if known, found, _ := rotas.PeekOrAdd(fmt.Sprint(buffers, turns, seats), rota); found {
+		return known
+	}
+	return rota
 }
 
 // newRota is given the number of each stream's buffer.

@@ -48,3 +48,6 @@ func (w *Writer) takesAtOnce(p Piece) bool {
 	isChunk, isEnd := w.takesOver(p)
 	return isEnd || w.filled+len(p.Bytes) < w.window.room() || isChunk && w.spilled > chunkSize && w.behind.hasRoom()
 }
+
+// staysInMemory reports whether the copy is so small that none of it goes to the device before Commit.
+func (w *Writer) staysInMemory() bool { return 0 <= w.declared && w.declared < minRecent }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
@@ -84,7 +85,15 @@ const withinShare = "/within-share"
 
 // PutOutput is a worker's Put, of the output of its lease.
 func PutOutput(ctx context.Context, c *wire.Client, to *cluster.Node, token permit.Token, described frame.Copy, body io.Reader) error {
-	return put(ctx, c, to, leased(token), described, body)
+	if described.Size < 0 || described.Size > MaxSmall {
+		return put(ctx, c, to, leased(token), described, body)
+	}
+	output := smallOutput{Token: token, Small: Small{Copy: described, Bytes: make([]byte, described.Size)}}
+	_, err := io.ReadFull(body, output.Small.Bytes)
+	if err == nil {
+		_, err = putSmall.Unhurried().Call(ctx, c, to, output)
+	}
+	return err
 }
 
 func put(ctx context.Context, c *wire.Client, to *cluster.Node, prefix string, described frame.Copy, body io.Reader) error {
@@ -169,6 +178,9 @@ func ServePutWithinShare(s *wire.Server, keep func(wire.Peer, frame.Copy, io.Rea
 // ServePutOutput hands the bytes of each PutOutput to keep.
 func ServePutOutput(s *wire.Server, keep func(wire.Peer, permit.Token, frame.Copy, io.Reader) error) {
 	servePut(s, leasedPath, workers, keep)
+	putSmall.Serve(s, func(_ context.Context, from wire.Peer, output smallOutput) (Done, error) {
+		return Done{}, keep(from, output.Token, output.Small.Copy, bytes.NewReader(output.Small.Bytes))
+	})
 }
 
 func servePut(s *wire.Server, path string, callers []cluster.Role, keep func(wire.Peer, permit.Token, frame.Copy, io.Reader) error) {
@@ -203,8 +215,12 @@ func decodeCopy(text string) (c frame.Copy, err error) {
 	if err := cbor.Unmarshal(raw, &c); err != nil {
 		return c, err
 	}
+	return c, checkCopy(c)
+}
+
+func checkCopy(c frame.Copy) error {
 	if c.Size < 0 || c.Mark >= frame.Marks {
-		return c, fmt.Errorf("%s has an impossible size or mark", c.Key)
+		return fmt.Errorf("%s has an impossible size or mark", c.Key)
 	}
-	return c, c.Key.Check()
+	return c.Key.Check()
 }

@@ -3,6 +3,7 @@ package protocol
 import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/permit"
 )
 
 // MaxSmall is the size up to which a copy's bytes may travel inside a message.
@@ -17,3 +18,14 @@ type Small struct {
 
 // ReadSmall gets the copy with a Key and Sum from a store, unless it is larger than MaxSmall.
 var ReadSmall = method[frame.Copy, Small]("read-small", cluster.Keeper)
+
+// putSmall is a PutOutput that needs no connection of its own.
+var putSmall = method[smallOutput, Done]("put-small", cluster.Worker)
+
+type smallOutput struct {
+	_     struct{} `cbor:",toarray"`
+	Token permit.Token
+	Small Small
+}
+
+func (o smallOutput) Check() error { return checkCopy(o.Small.Copy) }

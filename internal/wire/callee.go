@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/stack"
 )
 
 // maxStarting bounds the chunks of a connection that no place accounts for yet.
@@ -134,6 +136,7 @@ func (c *callee) answer(call *servedCall, request *http.Request) {
 		delete(c.open, call.number)
 	}()
 	<-c.starting
+	stack.Grow()
 	c.handler.ServeHTTP(call, request)
 }
 
