@@ -22,7 +22,7 @@ const (
 	farCopyTimeout = 2 * time.Second
 	// welcomeLife is how long a store's word holds that small outputs may be brought to it. So they are brought only
 	// while they are frequent. That is when their cost matters more than the round trip that it adds to each result.
-	welcomeLife = 100 * time.Millisecond
+	welcomeLife = watch.Promptly
 )
 
 // CopyOutput has a second machine take an output, which also proves that the first store has it. A neighbour and a
