@@ -14,7 +14,7 @@ func (d *Disk) entriesInMemory(key frame.Key) (_ []entry, known bool) {
 	id := pageOf(key)
 	page, known := d.index.loaded[id], true
 	if at, unloaded := d.index.unloaded(id); unloaded {
-		page, known = d.cache[at]
+		page, known = d.inMemory(at)
 	}
 	return within(page, frame.Range{From: key.N, To: key.N + 1}), known
 }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -185,9 +186,10 @@ func (w *Writer) commit(c frame.Copy) (entry, error) {
 		written, synced = 0, written
 	}
 	d.backlog.give(written + synced)
-	err = w.writeEnd(s, at, payload)
+	var rest unwritten
+	err = w.writeEnd(s, at, payload, &rest)
 	if d.backlog.done(written); err == nil {
-		err = s.sync()
+		err = s.writeAndSync(&rest)
 	}
 	d.backlog.done(synced)
 	if err != nil {
@@ -221,8 +223,8 @@ func (w *Writer) place(length int64) (*segment, extent, error) {
 	return w.own, w.own.take(length), nil
 }
 
-// writeEnd writes what was not spilled, the trailer and the padding.
-func (w *Writer) writeEnd(s *segment, at extent, trailerPayload []byte) error {
+// writeEnd writes what was not spilled, the trailer and the padding. It leaves a small record in rest.
+func (w *Writer) writeEnd(s *segment, at extent, trailerPayload []byte, rest *unwritten) error {
 	defer w.giveBackWindow() // before the syncs, which are the long wait
 	end := []byte(w.window)
 	length := int(at.Length - w.spilled)
@@ -232,7 +234,12 @@ func (w *Writer) writeEnd(s *segment, at extent, trailerPayload []byte) error {
 	}
 	used := len(w.disk.secret.appendEnvelope(end[:w.filled], trailerPayload, at.start().plus(w.Size()), single))
 	clear(end[used:length])
-	_, err := s.file.WriteAt(end[:length], at.Offset+w.spilled)
+	var err error
+	if at.Length <= maxUnwritten {
+		*rest = unwritten{bytes: bytes.Clone(end[:length]), offset: at.Offset}
+	} else {
+		_, err = s.file.WriteAt(end[:length], at.Offset+w.spilled)
+	}
 	if w.Size() < minRecent && w.spilled == 0 {
 		w.recent.keepSmall(w.window[:w.filled])
 	} else if w.recent.keep(w.window, w.spilled) {

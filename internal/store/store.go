@@ -109,6 +109,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.ServePutOutput(n.Server, s.putOutput)
 	protocol.Take.Serve(n.Server, s.take)
 	protocol.ServeOrders(ctx, n.Server, s.serveOrders)
+	protocol.ReadSmall.Serve(n.Server, s.readSmall)
 	protocol.Stat.Serve(n.Server, s.stat)
 	protocol.List.Serve(n.Server, s.list)
 	protocol.Reread.Serve(n.Server, s.reread)
