@@ -37,8 +37,8 @@ import (
 )
 
 const (
-	// tick is how often custody is stepped when nothing happens.
-	tick = 100 * time.Millisecond
+	// tick is how often custody is stepped when nothing happens, and emptyTick the same while it has no frame.
+	tick, emptyTick = 100 * time.Millisecond, time.Second
 	// After a step with more than fewActions, events gather for a rest. They then share writes and syncs.
 	fewActions, rest = 3, 5 * time.Millisecond
 	// Frames that are smaller than gatheredFrames go to a store together, about so many bytes in a write.
@@ -193,15 +193,7 @@ func (b *buffer) tell(event func(*custody.Custody)) {
 
 // drive steps custody and carries out what it decides.
 func (b *buffer) drive(ctx context.Context) {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-b.wake:
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	for pause := tick; clock.SleepUntil(ctx, b.wake, pause); {
 		b.mu.Lock()
 		actions := b.custody.Step(time.Now())
 		for _, order := range actions.Order {
@@ -209,6 +201,9 @@ func (b *buffer) drive(ctx context.Context) {
 		}
 		b.cancel(actions.Cancel)
 		b.tendParities(actions)
+		if pause = tick; b.custody.Frames() == 0 {
+			pause = emptyTick
+		}
 		if len(actions.Release) > 0 {
 			b.offerRoom()
 			onDisk := b.endRelays(actions.Release)

@@ -85,15 +85,7 @@ const withinShare = "/within-share"
 
 // PutOutput is a worker's Put, of the output of its lease.
 func PutOutput(ctx context.Context, c *wire.Client, to *cluster.Node, token permit.Token, described frame.Copy, body io.Reader) error {
-	if described.Size < 0 || described.Size > MaxSmall {
-		return put(ctx, c, to, leased(token), described, body)
-	}
-	output := smallOutput{Token: token, Small: Small{Copy: described, Bytes: make([]byte, described.Size)}}
-	_, err := io.ReadFull(body, output.Small.Bytes)
-	if err == nil {
-		_, err = putSmall.Unhurried().Call(ctx, c, to, output)
-	}
-	return err
+	return put(ctx, c, to, leased(token), described, body)
 }
 
 func put(ctx context.Context, c *wire.Client, to *cluster.Node, prefix string, described frame.Copy, body io.Reader) error {
@@ -175,7 +167,7 @@ func ServePutWithinShare(s *wire.Server, keep func(wire.Peer, frame.Copy, io.Rea
 	})
 }
 
-// ServePutOutput hands the bytes of each PutOutput to keep.
+// ServePutOutput hands the bytes of each PutOutput and PutSmallOutput to keep.
 func ServePutOutput(s *wire.Server, keep func(wire.Peer, permit.Token, frame.Copy, io.Reader) error) {
 	servePut(s, leasedPath, workers, keep)
 	putSmall.Serve(s, func(_ context.Context, from wire.Peer, output smallOutput) (Done, error) {

@@ -1,9 +1,12 @@
 package protocol
 
 import (
+	"context"
+
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/permit"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // MaxSmall is the size up to which a copy's bytes may travel inside a message.
@@ -19,7 +22,12 @@ type Small struct {
 // ReadSmall gets the copy with a Key and Sum from a store, unless it is larger than MaxSmall.
 var ReadSmall = method[frame.Copy, Small]("read-small", cluster.Keeper)
 
-// putSmall is a PutOutput that needs no connection of its own.
+// PutSmallOutput is a PutOutput of at most MaxSmall bytes, for a worker that has many. They share one connection.
+func PutSmallOutput(ctx context.Context, c *wire.Client, to *cluster.Node, token permit.Token, output Small) error {
+	_, err := putSmall.Unhurried().Call(ctx, c, to, smallOutput{Token: token, Small: output})
+	return err
+}
+
 var putSmall = method[smallOutput, Done]("put-small", cluster.Worker)
 
 type smallOutput struct {

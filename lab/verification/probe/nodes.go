@@ -42,6 +42,7 @@ var (
 		{"list", stores, []string{"keeper", "store"}},
 		{"digests", stores, keepers},
 		{"read-small", stores, keepers},
+		{"put-small", stores, []string{"worker"}},
 		{"reread", stores, keepers},
 		{"decide", stores, keepers},
 		{"drop", stores, keepers},
