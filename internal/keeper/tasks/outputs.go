@@ -58,7 +58,8 @@ func (s site) CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Nod
 func (s site) bring(ctx context.Context, request protocol.TakeRequest, from, to *cluster.Node) (frame.Copy, error) {
 	ctx, cancel := context.WithTimeout(ctx, watch.Promptly)
 	defer cancel()
-	small, err := protocol.ReadSmall.Unhurried().Call(ctx, s.Client, from, frame.Copy{Key: request.Key, Sum: request.Sum})
+	wanted := frame.Copy{Key: request.Key, Sum: request.Sum}
+	small, err := protocol.ReadSmall.Unhurried().Call(ctx, s.Client, from, wanted)
 	if err != nil {
 		return frame.Copy{}, err
 	}

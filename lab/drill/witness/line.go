@@ -25,7 +25,8 @@ type line struct {
 }
 
 func newLine(from *caller, streams, lines int) *line {
-	return &line{from: from, opens: rate.NewLimiter(newConnections, streams+newConnections), spare: maxConnections / lines}
+	opens := rate.NewLimiter(newConnections, streams+newConnections)
+	return &line{from: from, opens: opens, spare: maxConnections / lines}
 }
 
 // add has a request made on a connection of its own. The connections last until ctx ends.
