@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -166,4 +167,25 @@ func FuzzChannel(f *testing.F) {
 			t.Errorf("an answer of at most 100 bytes takes %d", cap(call.answer))
 		}
 	})
+}
+
+func TestUnhurriedCallsGetTheirOwnAnswersWithoutAPing(t *testing.T) {
+	p := echoPair(t)
+	conn := &callingEnd{channel: newChannel(t.Context(), p.dialChannel(), time.Hour), open: map[uint32]*openCall{}}
+	go conn.receive(conn.take)
+	ctx, cancel := context.WithTimeout(t.Context(), serverPatience/3)
+	defer cancel()
+	var callers sync.WaitGroup
+	for i := range 20 {
+		callers.Go(func() {
+			sent := assert.Must(encoding.Marshal(note{Text: strings.Repeat("x", i*1000)}))
+			for range i {
+				got, err := conn.call(ctx, "store", append([]byte("\x04echo"), sent...), terms{maxMessage, true})
+				if string(got) != string(sent) {
+					t.Errorf("%d bytes came back as %d: %v", len(sent), len(got), err)
+				}
+			}
+		})
+	}
+	callers.Wait()
 }
