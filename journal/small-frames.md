@@ -22,3 +22,20 @@ We thought of sending the bytes in the worker's report, which would save another
 
 **Wrong guesses.** We took the first two plays with brought outputs to show that they gain little. In fact the store did not serve the call, and each fell back to the old way in silence. Counting the calls showed it.
 Opening the detector's connections 64 at a time did not save it, since each waiting frame still had two goroutines.
+
+## Where it stands
+
+We played the first 24 s of that scenario, with its burst and its dead store, three times each in turn. Both builds have the separate turns, the shared steps, the gathered pieces and the cheap calls. Only the second has the rest of the table.
+
+| CPU seconds for 57,600 frames | Before | After |
+|---|---|---|
+| Buffers | 50, 51, 82 | 44, 45, 45 |
+| Stores | 183, 185, 212 | 124, 124, 124 |
+| Keepers | 170, 174, 209 | 132, 134, 136 |
+| All roles, in ms a frame | 8.9, 9.1, 11.0 | 6.8, 6.9, 7.0 |
+| Median added wait, s | 2.1, 2.6, 14.5 | 1.1, 1.1, 1.1 |
+
+The worst play before failed. Its host withheld a quarter of the processors' time, and the old detector gave up on 23,072 frames.
+
+That is far from the 2 ms that 10,000 frames a second need. At that rate, an earlier build filled the machine while it took in about 6,000 frames a second, and made next to no results.
+No single cost is large any more. A keeper hears of each frame about ten times, and all six do so. A store still serves four calls for each result, and each copy has its own goroutines.
