@@ -38,7 +38,7 @@ components:
       description: >-
         Send `ask` first. Unless there is nothing to change, the answer is 409 with a number in the same header. Send that number with every attempt at the command.
         An attempt that comes after a later command then changes nothing, and is 409 if it would have. Without the header, a request gets 503 if a command came since its connection was last answered. Otherwise it is carried out,
-        but for two that get 428: deleting an undeleted run before its old grace would have ended, and revoking the successor of a revoked credential.
+        Two such requests always get 428: deleting an undeleted run before its old grace would have ended, and revoking the successor of a revoked credential.
     range: {name: Range, in: header, schema: {type: string}, example: bytes=0-3, description: One byte range or several}
 
   headers:
