@@ -31,7 +31,7 @@ A second round took the host's drift out: each figure is the CPU of buffers and 
 | Batches of 512 KiB, for 256 | 5.09 (5.03 to 5.27) | |
 
 **Not kept: prefetching** the next record's cold memory while AES works on this one. In a loop of only copying and sealing, it took 0.34 s/GB to 0.33. That is 1% of the job, for a file of assembly.
-**Not kept: one write for all the small copies that share a sync.** With 64 writers of 4 KiB (`BenchmarkLayout`, on a busy machine), a store's disk cost 9.0 CPU s/GB for 9.3, within the noise, and took 9,800 copies a second for 11,500. The write no longer overlapped the previous sync.
+**A first try at one write for all the small copies that share a sync showed no gain.** The disk now has another version, which this did not measure. With 64 writers of 4 KiB (`BenchmarkLayout`, on a busy machine), a store's disk cost 9.0 CPU s/GB for 9.3, within the noise, and took 9,800 copies a second for 11,500.
 **Not possible: the kernel's TLS,** which has the wide instructions. This kernel is built without it.
 
 **What is left** is the six ends of three TLS connections. The sender, which does little else, costs about 0.8 s/GB, and all of the copying 6.3 times that.
