@@ -39,6 +39,11 @@ A profile between the two rounds had AES 31%, TCP 22%, copies 11% (crypto/tls ma
 With 1 MB frames AES is 19%. There the disk's two syncs a copy are 8%, the scheduler 11%, and a third is orders, HTTP, inventories and the index, of which no one function is over 1%.
 Profile by processor, and not by process: `perf record -p` made the scheduler look twice as dear.
 
+**Flat out, on 32 cores,** [the figures](../benchmarks/README.md) are higher, and so is the floor: 6.9 s/GB, where it was 4.2 in one run on three cores. We did not find out why.
+With 1 MB frames, in three runs in turn with f8cda1f, copying went from 10.4 (10.2 to 13.2) to 8.2 (7.4 to 8.6), and the whole job from 26.4 to 20.3. That includes all other changes since then.
+
+**To try next:** a buffer that is behind has no chunks left to lend, and copies its uploads again; fewer processors for a buffer or store; a low `TCP_NOTSENT_LOWAT`, to keep sockets' bytes in the cache.
+
 ## Memory
 
 A buffer kept all of each upload in memory, to relay it if the disk failed meanwhile. It no longer does for a frame above 1,000 MiB, which the default `max_frame` does not admit: its sender then gets 500, and repeats it.
