@@ -47,6 +47,9 @@ Every build took 2.10 to 2.12 WAN bytes for a byte. The unpaced writes were not 
 | No attempt began in 47 s | The placement's rota searched all 28,800 visits for each move, which was 94% of the profile | While one seat fills, gains only fall, so candidates stay in sorted lists. The same rota takes 2.5 s |
 | At 2,400 frames a second a keeper took 2.4 cores and 1.3 GB, and results were 15 to 30 s late. One follower got 24 in 47 s | By the profile, the view's lock was held nearly all the time, and a reader queued behind a thousand sources. The stand-ins also passed for full, so that every store got every record | Sources queue among themselves, a search no longer asks every source for its map, and the stand-ins have room |
 
+After that, in three plays on 32 cores, a keeper took 2.6 to 2.8 cores and 0.5 GB at 2,400 frames a second. The median added wait was 1.19, 1.48 and 0.98 s, after 4 to 5 s in the first twenty seconds. One GET of the run took 214, 219 and 117 ms, and one of its catalog 102, 75 and 76.
+With only the stand-ins mended, two plays had not reported when the 75 s allowed were over, and the third had a median of 0.75 s. So most of the gain was the stand-ins', and what the queue gains is not shown.
+
 Machines that come or go together now have the series announced once a tick, and not once each.
 
 **A start with a year of runs misses its 10 s by far.** We gave one view 20 such runs, in one process: 2.9 million entries. A form of their own, and sending a list of streams once, brought them from 494 to 163 MB, and decoding from 5.6 to 1.3 CPU seconds. Taking them in still costs 5.2 s under one lock, and 170 MB. By arithmetic 200 runs need 65 s and 1.7 GB of heap. A keeper would have to answer for live runs before it has heard the settled ones, which is not built.
