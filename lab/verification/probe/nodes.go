@@ -49,6 +49,8 @@ var (
 		{"discard", stores, keepers},
 		{"offer", stores, keepers},
 		{"read-back", stores, keepers},
+		{"rebuild", stores, keepers},
+		{"drop-parity", stores, keepers},
 		{"upload", stores, keepers},
 		{"evict", stores, keepers},
 		{"retrieve", stores, keepers},
