@@ -533,6 +533,21 @@ cover the fault, and it must have been in force throughout the `firm` ones. The 
 - **[Operations](../docs/operations.md)**: a rolling restart or upgrade, adding a node, replacing a token, and that deleting a run frees room. Also the cluster file's mistakes, a directory's lock and owner, what `init` writes, and [deploy/](../deploy).
 - **The commands** and their exit codes, the manifest, the Go client, the dashboard, metrics, alerts and logs, ranges, grid tools and their listings, `checksum`, `demo`, `bench`, `drill` and `up`.
 
+## An attack on the watch, calibration, eviction and parity
+
+Each was found on real processes, and held when it was played again after its mend.
+
+| Bug | What was seen |
+|---|---|
+| 1580 | A child's exit cut six kinds of call short in a watched program with no handler, and the wrong outputs were committed |
+| 1581 | A watched program hung if a thread other than its first called `exec` |
+| 1582 | A service to which a program had spliced its frame read another frame's bytes, in 8 of 10 |
+| 1583, 1584 | A calibration made of no input was taken as whole. After a long gap, calibrations were decided too slowly |
+| 1585 | New stores on one host waited for each other for good |
+| 1586, 1587 | Data was called safe after its archive had left the cluster file, or was known to have lost it |
+
+No attack made a site evict a frame that its archive lacked, or lose one that was held by parity. No bug has been planted for the part `parity`.
+
 ## Every promise, its attack and its check
 
 This is the detail behind [docs/verification.md](../docs/verification.md).
@@ -543,7 +558,7 @@ If something was late while the load average was above twice the number of cores
 
 ### What is done
 
-There are twenty [parts](../lab/verification/lab/parts.go), each with a cluster of its own: 2 buffers; at each site 3 to 8 stores, 2 keepers and 2 workers; and 3 ledger members in each location. Each location has a network
+There are 21 [parts](../lab/verification/lab/parts.go), each with a cluster of its own: 2 buffers; at each site 3 to 8 stores, 2 keepers and 2 workers; and 3 ledger members in each location. Each location has a network
 namespace, and each disk is an XFS filesystem that can fail, hang, fill up, or lose what was not synced.
 
 Six uneven streams close four frames a second, of new random bytes. Some frames are skipped, sent late, sent again, sent again with other bytes, or poisoned. A second pass runs beside the prompt one.
