@@ -80,7 +80,7 @@ func TestAnUploadOfUnknownLengthCanBeRelayedWhileOthersHoldAllMemory(t *testing.
 }
 
 func TestAHeadOutlastsTheWriterWhoseMemoryItBorrows(t *testing.T) {
-	d := assert.Must(disk.Open(t.TempDir(), disk.Options{}))
+	d := assert.Must(disk.Open(t.TempDir(), disk.Options{ReadSoon: true}))
 	defer d.Close()
 	var heads [2]head
 	var sent [2][]byte

@@ -38,14 +38,12 @@ func (a *allowance) takeSmall(size int64) bool {
 
 // take reports whether one more chunk may be kept, and counts it if so.
 func (a *allowance) take() bool {
+	limit := maxChunks - spareChunks
 	if !a.readSoon {
-		limit := int(min(a.earned()/chunkSize, maxKept))
-		if int(a.kept.Load()) >= limit {
-			return false
-		}
+		limit = int(min(a.earned()/chunkSize, maxKept))
 		growChunks(maxChunks + limit)
 	}
-	if freeChunks() < spareChunks {
+	if int(a.kept.Load()) >= limit || freeChunks() < spareChunks {
 		return false
 	}
 	a.kept.Add(1)

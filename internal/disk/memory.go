@@ -19,6 +19,8 @@ const (
 	maxChunks = 320
 	// Each disk beyond the first adds chunksForADisk: a run that is being written, the next, and the pieces that wait for those.
 	chunksForADisk = 32
+	// A buffer adds chunksToLend for its uploads, since its recent copies may have all the others.
+	chunksToLend = 256
 )
 
 func alignUp(n int64) int64   { return alignDown(n + alignment - 1) }
@@ -89,6 +91,7 @@ func freeChunks() int {
 
 // share gives a chunk one more owner, who must give it back too. It refuses while chunks are short.
 func (w window) share() bool {
+	growChunks(maxChunks + chunksToLend)
 	chunks.Lock()
 	defer chunks.Unlock()
 	if w.room() != chunkSize || len(chunks.free) < spareChunks {

@@ -32,9 +32,10 @@ type Borrower interface {
 	Borrow(Piece)
 }
 
-// lend offers a new window to a source that is a Borrower.
+// lend offers a new window to a source that is a Borrower, if the disk has Options.ReadSoon.
 func (w *Writer) lend(source io.Reader) {
-	if b, ok := source.(Borrower); ok && w.filled == 0 && w.declared >= 0 && w.window.share() {
+	b, ok := source.(Borrower)
+	if ok && w.disk.allowance.readSoon && w.filled == 0 && w.declared >= 0 && w.window.share() {
 		b.Borrow(Piece{Bytes: w.window[:0:chunkSize], window: w.window})
 	}
 }
