@@ -21,7 +21,7 @@ type segment struct {
 	// promised is its part of Disk.allocated.
 	promised int64
 
-	syncs  Group[struct{}]
+	syncs  Group[*packedRecord]
 	listed bool  // its name is durable
 	failed error // of any sync so far
 }
@@ -68,8 +68,12 @@ func (s *segment) take(length int64) extent {
 
 // sync makes durable every write that has returned. One failure fails all later
 // calls: the kernel reports lost writes once, and then calls the file clean.
-func (s *segment) sync() error {
-	return s.syncs.Join(struct{}{}, func([]struct{}) error {
+func (s *segment) sync() error { return s.syncWith(nil) }
+
+// syncWith is sync, but first writes a record, unless that is nil.
+func (s *segment) syncWith(r *packedRecord) error {
+	return s.syncs.Join(r, func(records []*packedRecord) error {
+		s.writePacked(records)
 		if s.failed == nil {
 			s.failed = s.file.Sync()
 		}

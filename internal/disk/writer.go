@@ -179,18 +179,11 @@ func (w *Writer) commit(c frame.Copy) (entry, error) {
 		return entry{}, err
 	}
 	defer s.letGo()
-	// A small copy reaches the device only with its sync.
-	written, synced := int64(w.filled), int64(0)
-	if !direct(c.Size) {
-		written, synced = 0, written
+	store := w.storePacked
+	if direct(c.Size) {
+		store = w.storeAligned
 	}
-	d.backlog.give(written + synced)
-	err = w.writeEnd(s, at, payload)
-	if d.backlog.done(written); err == nil {
-		err = s.sync()
-	}
-	d.backlog.done(synced)
-	if err != nil {
+	if err := store(s, at, payload); err != nil {
 		d.abandon(at)
 		d.laneFor(c.Size).seal(func(open *segment) bool { return open == s })
 		return entry{}, err
@@ -203,6 +196,16 @@ func (w *Writer) commit(c frame.Copy) (entry, error) {
 		s.void(at, c.Size)
 	}
 	return e, err
+}
+
+// storeAligned makes a large copy's record durable.
+func (w *Writer) storeAligned(s *segment, at extent, trailerPayload []byte) error {
+	w.disk.backlog.give(int64(w.filled))
+	err := w.writeEnd(s, at, trailerPayload)
+	if w.disk.backlog.done(int64(w.filled)); err != nil {
+		return err
+	}
+	return s.sync()
 }
 
 func (d *Disk) laneFor(size int64) *lane {
