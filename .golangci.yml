@@ -21,7 +21,7 @@ linters:
       rules:
         decisions:
           files:
-            - "**/internal/{frame,link,inventory,task,work,timing}/*.go"
+            - "**/internal/{frame,link,inventory,parity,task,work,timing}/*.go"
             - "**/internal/{buffer/custody,store/retention}/*.go"
             - "**/internal/keeper/{catalog,repair,dispatch,results,health}/*.go"
             - "!$test"

@@ -142,6 +142,15 @@ func (c *Client) Bundles(ctx context.Context, run uint64) ([]Bundle, error) {
 	return get[[]Bundle](ctx, c, runPath(run)+"/bundles")
 }
 
+// OutputBundles lists the bundles of a complete pass's outputs.
+func (c *Client) OutputBundles(ctx context.Context, run uint64, pass string) ([]Bundle, error) {
+	path, err := passPath(run, pass)
+	if err != nil {
+		return nil, err
+	}
+	return get[[]Bundle](ctx, c, path+"/bundles")
+}
+
 // DeleteOptions widen what DeleteRun does.
 // Each is off because it gives up a guard against losing data, and gains only that the room is freed sooner, which was not measured. Turn on
 // Force for a run that was abandoned, Now when the stores are full and the deletion is certain, and SkipArchiveCheck for a run that nobody

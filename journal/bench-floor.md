@@ -40,6 +40,18 @@ With `--process-each` the program is `cksum`. `wc -c` would not do, since it nee
 
 The floor now passes on 256 KiB at a time, and writes 4 MiB from huge pages while it receives the next. It had waited for each MiB's write. Sizes are uneven by default.
 
+## What the benchmarks measure
+
+This is the detail behind [docs/commands.md](../docs/commands.md).
+
+`butterfly-lab bench` sends 5 GB, in rounds of at most 2.5 GB that alternate between the floor and a new cluster. Eight senders keep a frame each in flight.
+Time runs from the first byte until both sites' catalogs list every frame as theirs. CPU is that of the sender, the buffer, both stores, two keepers and
+three ledger members over that time; nothing is processed. Every frame is then read back from each site and compared with what was sent.
+
+`butterfly-lab bench overload` asks whether lateness makes work. A whole cluster on two cores is offered 600 streams of 1 kB frames for 30 s, at 300, 600, 1,200 and 2,400 frames a second, with a new cluster each time.
+It prints how many results a client saw each second in the last 20 s. That should not fall as the offer grows. Workers share a drill's program, with no work to do, so that no process is started for a frame.
+`--butterfly FILE` measures another build, which may be older, since only its `up` command and HTTPS are used. Nothing else should be using the two cores.
+
 Its first comparison was of b53d9993 with f8cda1f, which had been given the same benchmark, in three alternating runs on 32 quiet cores.
 
 | | f8cda1f | b53d9993 | The floor |

@@ -26,3 +26,23 @@ ended. The queue is now emptied all the time, and `TestAFollowerOutlastsBusyWrit
 The pipe whose writer dies is shown by lab/known/frames/pipe_of_a_dead_writer_is_a_frame.py.
 
 **An independent tester** reran the three scripts, which pass. A short pipe, a here-string, `/dev/stdin`, a process substitution, a FIFO under `--follow` and Ctrl-C on a FIFO each saved nothing. A file on standard input, records, and a pipe of exactly 50 MB were sent.
+
+## What send refuses, exactly
+
+This is the detail behind [docs/commands.md](../docs/commands.md).
+
+Records are numbered from `--first`. One that is cut short is an error, and is not sent. `send` [turns to a standby](../docs/readout.md), and keeps up to 512 MiB of frames until two machines have them. While no buffer answers, it reads four more frames and then waits, for `--patience`.
+
+A pipe ends in the same way whether its writer has finished or died. So when `send` cuts a pipe into frames, bytes at its end that do not fill a frame are an error, and are not sent.
+Add `--short-last` if they are meant to be a frame. A pipe that is named as a FILE needs that flag too. With it, `send` notices Ctrl-C, but not a writer that fails,
+so prefer `--records` or a file. The end of a file on standard input needs no flag.
+
+A file that changes while it is read, or that a process has open for writing, is an error, whether it is a FILE or standard input, and nothing more of it is sent. Run the command again once it is closed,
+or add `--short-last` if you know that an open file is whole. `file put` refuses such a file too, and any pipe. Only Linux tells of writers, on a local filesystem, and only to the file's owner and to root.
+
+With `--follow`, the last number in a file's name is its frame's: `run7-000012.raw` is frame 12. So files may come in any order, and the command can be run again.
+The digits of `.h5`, `.hdf5`, `.bz2` and `.lz4` do not count. A name whose last number may be another extension, as in `12.f32`, `12.uint16_le`, `12.raw.sha256`, `12.raw.1` or `run7.f12.raw`, is an error. So is one whose last number may be part of a size, as in `12.1024x1024.raw`.
+**Write each file under a name that begins with a dot, or ends in `.tmp` or `.part`, and rename it when it is whole.** Those names, and names with no number, are passed over.
+A file that is written under its own name is not sent, and a note says so. Nor is one that a process has open for writing, until it is closed; Linux tells that only to the file's owner and to root.
+`send` cannot see how a file was written before it started, from another machine, or on another system than Linux. It sends such a file unless it sees it change.
+If a file changes after it was sent, the command fails, but the frame keeps the bytes that were sent.

@@ -19,4 +19,24 @@ Two of those seeds are kept as lab/sim/testdata/small_frames_*.json.
 A store with a full network could always want 2 MiB, which with small frames is the site's whole window. Its copies had begun, and so came first. That floor is now the least window.
 Of the four seeds that still failed, three then passed, and one is kept as a_full_store_holds_the_window.json. In two that had passed, the latest result went from 48 and 38 s to 32 and 29.
 
+**A third.** The three kept schedules have little margin: a later change had one give a result a second past its 60. Extra copies took 15 to 25 s, and reads up to 16, where the network alone needs 1.3.
+Each has one connection, and a copy on the link may have twelve. A store now opens no more than its own network can fill. Over six seeds of each schedule, the latest result went from 41 s to 37 in the mean, and from 60 to 52 at worst.
+
+All 120 seeds were played again after the second mend, and before that of [bug 304](bug-304-a-full-buffer-drains-late.md). One refused a frame 0.03 s later than is allowed, and one gave a result 5 s late. Both have 100 kB frames on stores of about 150 kB/s, and passed afterwards.
+Frames go first, so results on such full machines stay near their deadline.
+
 **What failed.** We let backfill have no more of the window than a worker's read moves in 0.3 s, and then all ranks that are not urgent. In three seeds the latest result went from 48, 38 and 73 s to 53, 38 and 75, and then to 42, 66 and 77.
+
+## More stores, and hot streams
+
+One play each, after the second mend, with a fault of 30 s. None refused a frame. Intake and use are by site, over each ten seconds from 25 s after the fault to the end, 40 s later.
+
+| Streams/stores; frames; skew; machines; fault | Intake over the data rate | Machines used | Fullest buffer |
+|---|---|---|---|
+| 24/16; 50 MB; 1; 1.8; dark | 1.01 to 1.17 | 1.80 | 43% |
+| 24/32; 50 MB; 1; 1.8; dark | 1.04 to 1.22 | 1.76 to 1.80 | 64% |
+| 24/32; 4 MB; 1; 1.8; the readout cut | 1.09 to 1.27 | 1.77 to 1.80 | 63% |
+| 6/8; 50 MB; one stream has 90%; 2.2; dark | 1.05 to 1.41 | 1.88 to 2.20 | 45% |
+
+With 32 stores, intake was only 0.55 to 0.8 at first, before any fault. The likely cause is that a store cannot measure its network until a worker has read from it, so frames leave it only once they are eight seconds old.
+A few extra copies were still made in the last 40 s: 1, 9, 2 and 9.

@@ -36,3 +36,13 @@ So a start costs about 0.5 ms more, which the noise hides in a sandbox.
 
 **Left.** The first write through a link does change the file in `dir`. It goes unnoticed beyond the first 256 entries behind a link, above `dir`, and on a `noatime` scratch disk unless the command names the path.
 A program that changes to a shared directory by its absolute path shares that. The tasks of one shared process share its directories.
+
+## How the files of `dir` are shown
+
+This is the detail behind [docs/programs.md](../docs/programs.md).
+
+If `dir` has up to 255 paths and 4 MiB, each process gets a copy. A larger one is shown by an overlay mount, which needs the `namespaces` sandbox, Linux 5.11, and no mount below `dir`. Otherwise it is copied too, and each task waits while its files are checked.
+A resident or shared process sees changes to `dir` by its next task, and is replaced if it has kept an old file open for a second.
+Symbolic links stand in for what lies above `dir`, and for the entries of a large directory if the program names no `dir`. A task that could tell, as `find`, `tar` and `ls` can, or that uses such an entry, is repeated with real files, and later tasks get those at once.
+If the copies would be over 100,000 paths, or half of the scratch disk for all slots together, the worker hands the tasks back and says why.
+A program that fails while that disk is full is handed back, unless it has filled the whole disk itself.

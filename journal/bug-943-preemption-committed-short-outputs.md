@@ -43,9 +43,25 @@ The table of obstacles above is gone with the looks, and so are the pidfds. A pr
 Within minutes a tester had dash miss 18 of 600 files, and Python with a timer 39 of 20,000, all `ok`. A tracer's stop cannot be interrupted. `TestAProgramWorksAsIfItWereNotWatched` has both cases.
 
 Tracing has one such effect of its own: an ignored SIGCHLD wakes its process, and can cut a long `write` short. A tester found five more such calls (bug 1580). The worker sees it in the registers. It lets `epoll_wait` start again, and otherwise repeats the task. After three in a row, the build is no longer watched.
+A thread that calls `exec` takes its leader's number, and Linux lets it go on only once that stop has really been waited for. We had only peeked, and such a program hung (bug 1581).
 
 `TestAPythonProgramThatCatchesKeyboardInterruptIsHeld` was expected to fail, and passes. `TestAShellThatHidesAChildsDeathIsHeld` has three more cases, with no `sleep`.
 The case "a blocked signal" of `TestWhichProgramsMayHideAStop` now also asks for the signal: a program that only blocks it cannot be cut short by it.
 
 **A handler alone no longer holds a result.** The benchmark's program catches SIGTERM, as ROOT does, and a lone frame took 1,122 ms in place of 70. A tracer sees each signal before its handler runs, so that wait proved nothing.
 It stays where the tracer is blind: for `sigwait` and `signalfd`, and for a program with a handler that connects to another process, which may be doing its work. Five cases of `TestWhichProgramsMayHideAStop` now also get their signal, and four are new.
+
+## Which results wait, and which programs are watched
+
+This is the detail behind [docs/programs.md](../docs/programs.md).
+
+The task lasts until every process has closed the output, and standard input and standard error stay open for that long. What is left of its process group is then killed.
+A process for which the program did not wait, as after `&` or `setsid`, fails the task if it has failed by then, unless it was seen to write only to standard error or `/dev/null`. A shell hides the failure of a pipeline's earlier stages, so use `set -o pipefail`; `butterfly init` warns of a command that lacks it.
+**A program that was told to stop has not succeeded**, even if it exits with status 0. When a worker gets SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2 or SIGXCPU, its running tasks are done again.
+It may hear later than its programs. So a result comes a second later if any of the program's processes has had one of those signals, or takes them with `sigwait`. So it does if the program may be a relay, as `srun` and `docker` are: it has a handler, and connects to another process. The slot goes on to the next task, and other programs do not wait.
+**The worker watches a program's processes** for this, as a debugger would. That takes Linux 5.3, and a machine may forbid it. A program that is 32-bit, runs under `strace`, or is `unconfined` and needs a setuid helper, is started again unwatched. `gdb` cannot attach to a watched one.
+Every result of an unwatched program comes a second later. All of its `dir` is copied, and above that it finds only the paths that its command names.
+
+**Bug 1500.** Handlers were noted by thread, so a Go program that removed one from another thread was held for no reason. They are now noted by process.
+
+**Not explained.** One saturated play of ten-thousand-frames.yaml, with a profiler built into every process, repeated 3,923 tasks as disturbed. A Go program that got SIGURG thousands of times a second did not show it. A worker with no descriptor left would have done that, and no longer does. The log now gives the cause.

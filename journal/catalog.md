@@ -74,7 +74,7 @@ a destroyed site whatever it withdrew. `TestRestarts` has all four the other way
 | A destroyed frame was sent again during its doubt, and the buffer was heard first. It was seen already, so F12's fix missed it | Reading, then a unit test | Being newly saved leaves the doubt too |
 
 The buffer writes in the background, and rests four times as long as a write took. Writing first would put a sync before every *saved*, and a mark of its own would change the disk's format; both were weighed on paper.
-So a buffer that dies within some tens of milliseconds still forgets, as it does what keepers told it since its last frame. With 1 MB frames the CPU over the floor [went from 1.57 to 1.63](../benchmarks/README.md), though the median CPU a gigabyte stayed the same.
+So a buffer that dies within some tens of milliseconds still forgets, as it does what keepers told it since its last frame. With 1 MB frames the CPU over the floor [went from 1.57 to 1.63](cost-of-a-gigabyte.md#the-first-versions-tables), though the median CPU a gigabyte stayed the same.
 
 **Still open.** A frame that reaches its buffer just after the buffer's last answer can get a loss record all the same, until a keeper hears of the copy. With late frames and late inventories added to 4,200 ordinary schedules,
 that happened seven times, up to 3.5 s after the frame came, each time as a cut or a pause began. No such record can hide *saved*. Two of those schedules broke promise 6, in the corner of [a full buffer](full-buffers.md).

@@ -578,3 +578,6 @@ Each was read beside what it replaced, by someone who wrote none of them. No bug
 | The writer's test allows 60 writes in 3 s, for 40 | **No**, by design: it is two for each round trip. It has no fault |
 | A fast store keeps 0.5 GB at most, for 1.5 | It follows the new bound. It has no fault |
 | The testbed's `true-rate` scenarios have other hosts and an `mtu`, and the wide one went | The load, faults, seeds and expectations are the same. Their results cannot be compared with earlier ones |
+| The programs with traps and handlers now get their signal, and one whose handler is unused is not held | **Looser**, and rightly: the worker now sees each signal that arrives. A program with a handler and a connection, which may be a relay, is still held |
+| The simulation's judge counts a parity, and a site's archive, in place of a copy | It follows the new promises. It asks the disks and the archive's bytes, and no keeper. A pinned frame still needs both sites |
+| The simulation rots every record of a copy, and harms a store once frames are held again | Stricter |

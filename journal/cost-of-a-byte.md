@@ -20,6 +20,30 @@ The figures are the median CPU s/GB of all roles, and the range. **The host's ot
 | Four chunks to a write, on a quick disk | 7.24 (6.86 to 7.45) | 10.8 (10.6 to 11.0) | 2% |
 | CUBIC where the handshake took under 0.5 ms | 6.78 (6.56 to 7.77) | 10.8 (9.9 to 11.3) | 4%. A real link keeps BBR, so only transfers within a site gain there |
 
+A second round took the host's drift out: each figure is the CPU of buffers and stores over that of the sender, whose build did not change. It is again the median and range of three.
+
+| Change | 50 MB | 1 MB |
+|---|---|---|
+| Before | 5.56 (5.45 to 5.72) | 5.81 (5.60 to 5.94) |
+| A timer slack of 1 ms, as [keepers have](keepers-cost.md) | 5.33 (5.20 to 5.43) | 5.39 (5.32 to 5.53) |
+| A copy that has credit for all of itself is not cut in four | | 5.22 (5.13 to 5.34) |
+| Both checksums of a block in one pass | 5.31 (5.03 to 5.42) | |
+| Batches of 512 KiB, for 256 | 5.09 (5.03 to 5.27) | |
+
+**Not kept: prefetching** the next record's cold memory while AES works on this one. In a loop of only copying and sealing, it took 0.34 s/GB to 0.33. That is 1% of the job, for a file of assembly.
+**A first try at one write for all the small copies that share a sync showed no gain.** The disk now has another version, which this did not measure. With 64 writers of 4 KiB (`BenchmarkLayout`, on a busy machine), a store's disk cost 9.0 CPU s/GB for 9.3, within the noise, and took 9,800 copies a second for 11,500.
+**Not possible: the kernel's TLS,** which has the wide instructions. This kernel is built without it.
+
+**What is left** is the six ends of three TLS connections. The sender, which does little else, costs about 0.8 s/GB, and all of the copying 6.3 times that.
+A profile between the two rounds had AES 31%, TCP 22%, copies 11% (crypto/tls makes most), the scheduler 8%, hashes 7% and the disk 3%.
+With 1 MB frames AES is 19%. There the disk's two syncs a copy are 8%, the scheduler 11%, and a third is orders, HTTP, inventories and the index, of which no one function is over 1%.
+Profile by processor, and not by process: `perf record -p` made the scheduler look twice as dear.
+
+**Flat out, on 32 cores,** [the figures](../benchmarks/README.md) are higher, and so is the floor: 6.9 s/GB, where it was 4.2 in one run on three cores. We did not find out why.
+With 1 MB frames, in three runs in turn with f8cda1f, copying went from 10.4 (10.2 to 13.2) to 8.2 (7.4 to 8.6), and the whole job from 26.4 to 20.3. That includes all other changes since then.
+
+**To try next:** a buffer that is behind has no chunks left to lend, and copies its uploads again; fewer processors for a buffer or store; a low `TCP_NOTSENT_LOWAT`, to keep sockets' bytes in the cache.
+
 ## Memory
 
 A buffer kept all of each upload in memory, to relay it if the disk failed meanwhile. It no longer does for a frame above 1,000 MiB, which the default `max_frame` does not admit: its sender then gets 500, and repeats it.

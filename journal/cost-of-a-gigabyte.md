@@ -1,7 +1,7 @@
 # The cost of a gigabyte
 
 **Problem.** The baseline cost 1.55 times the [floor](bench-floor.md)'s CPU with 50 MB frames and 2.04 times with 1 MB, at 0.61 and 0.74 of its rate.
-The aims were 1.3, 1.6 and 0.8. We reached 1.23 and 1.43, at **0.78** and 1.00. [benchmarks/](../benchmarks/README.md) has the table.
+The aims were 1.3, 1.6 and 0.8. We reached 1.23 and 1.43, at **0.78** and 1.00. [The tables](#the-first-versions-tables) are below.
 
 Unless said otherwise, figures are ratios to the floor of the same run, on an idle 32-core virtual machine, 2.5 GB a run.
 
@@ -64,3 +64,54 @@ Not measured: a debt of millions of frames at the same time as large ones, where
   return when the sites fall further behind than that, but did not count them in those runs. Letting stores fetch a frame that is still arriving would end this. It was not built.
 - **NATS with two copies is a quarter cheaper at 1 MB** (8.2 CPU s/GB against 10.8), and level at 50 MB. The floor for three copies is 7.6, so little short of dropping the buffer's copy could close that.
 - **Frames of 64 kB cost 4.5 times the floor**, about 4 ms each: five requests, and up to seven syncs. No one item leads the profile. Taking many frames in one `Take` would be the next step.
+
+## The first version's tables
+
+Their floor was slacker than today's.
+CPU seconds of all processes, the sender's included, for each GB of frames, with TLS 1.3 (AES-128-GCM), checksums and syncs.
+Median (worst) of three alternating runs, on an otherwise idle virtual machine: 32 AMD EPYC cores, one disk under all copies, loopback.
+The host had other tenants, and the floor's own rate ranged from 0.59 to 1.04 GB/s with 50 MB frames, so ratios carry further than seconds.
+
+| 50 MB frames | CPU s/GB | over the floor | GB/s | over the floor | peak MiB |
+|---|---|---|---|---|---|
+| *aim* | | *at most 1.3* | | *at least 0.8* | *512* |
+| the floor | 6.9 (7.1) | | 0.66 (0.59) | | |
+| Butterfly, baseline `9644c20` | 9.5 (10.5) | 1.55 (1.57) | 0.46 (0.40) | 0.61 (0.59) | 70 |
+| **Butterfly, `c6f6261`** | **8.4 (8.8)** | **1.23 (1.23)** | 0.51 (0.46) | **0.78 (0.77), a miss** | 351 |
+| NATS JetStream, 3 copies | 15.6 (15.8) | | 0.49 (0.44) | | |
+| XRootD, 3 copies | 19.4 (19.5) | | 0.47 (0.46) | | |
+| NATS JetStream, 2 copies | 8.7 (10.8) | | 0.76 (0.55) | | |
+| XRootD, 2 copies | 12.1 (12.5) | | 0.66 (0.57) | | |
+
+| 1 MB frames | CPU s/GB | over the floor | GB/s | over the floor | peak MiB |
+|---|---|---|---|---|---|
+| *aim* | | *at most 1.6* | | *at least 0.8* | *512* |
+| the floor | 7.6 (8.4) | | 0.44 (0.38) | | |
+| Butterfly, baseline `9644c20` | 14.0 (15.7) | 2.04 (2.09) | 0.37 (0.32) | 0.74 (0.71) | 94 |
+| **Butterfly, `c6f6261`** | **10.8 (12.2)** | **1.43 (1.45)** | 0.46 (0.38) | **1.00 (1.00)** | 386 |
+| NATS JetStream, 3 copies | 12.4 (14.3) | | 0.49 (0.42) | | |
+| XRootD, 3 copies | 22.3 (24.0) | | 0.30 (0.28) | | |
+| NATS JetStream, 2 copies | 8.2 (9.5) | | 0.63 (0.53) | | |
+| XRootD, 2 copies | 14.5 (16.2) | | 0.36 (0.32) | | |
+
+Each ratio is to the [floor](bench-floor.md) of its own run; the floor's row is from the runs of `c6f6261`. Memory is the highest that a buffer or a store reached.
+
+**Butterfly makes three copies**, the buffer's and one at each site, over three hops. With as many, both peers cost more. With only the two copies
+that last, XRootD still costs more; NATS costs about the same with 50 MB frames, and **a quarter less with 1 MB frames**. With a third
+less to write, NATS is then faster at both sizes, and XRootD at 50 MB.
+
+With uneven frames (`--size-sigma 0.3`), the baseline against `ef09bfe`, again three alternating runs:
+
+| | 50 MB: CPU s/GB | over the floor | rate over the floor | 1 MB: CPU s/GB | over the floor | rate over the floor |
+|---|---|---|---|---|---|---|
+| baseline | 9.5 (10.0) | 1.52 (1.54) | 0.64 (0.59) | 15.7 (15.9) | 2.18 (2.19) | 0.71 (0.69) |
+| `ef09bfe` | 7.7 (8.0) | 1.19 (1.20) | 0.86 (0.84) | 10.9 (11.4) | 1.55 (**1.61, a miss**) | 0.93 (0.87) |
+
+The same, around the change by which a buffer [writes down what is saved](catalog.md):
+
+| | 50 MB: CPU s/GB | over the floor | rate over the floor | 1 MB: CPU s/GB | over the floor | rate over the floor |
+|---|---|---|---|---|---|---|
+| `bfa2b3d` | 7.7 (7.8) | 1.22 (1.23) | 0.81 (**0.79, a miss**) | 10.9 (10.9) | 1.57 (1.59) | 0.92 (0.89) |
+| `2e1fa40` | 7.5 (7.6) | 1.18 (1.22) | 0.83 (0.80) | 10.9 (11.6) | **1.63 (1.66), a miss** | 0.93 (0.86) |
+
+One run each at the extremes: 1 GB frames cost 1.14 times the floor, in 342 MiB. Frames of 64 kB cost 4.5 times the floor at half its rate, in 113 MiB.

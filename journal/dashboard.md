@@ -31,3 +31,20 @@ lands on the one lost frame in 8.6 million, which a browser test checks by its p
   `FramesAtOneSite` in the very outage that the alert is for. Found by rereading the rules. They now leave out keepers that hear no buffer, and that story is a test.
 
 **Not tried.** Any browser but Chromium; Grafana itself; a colour-blind reader. The states stayed distinct in a greyscale screenshot.
+
+## What the page's figures mean
+
+This is the detail behind [docs/dashboard.md](../docs/dashboard.md).
+
+It shows what **one keeper** knows. The other site's pane is as last heard; in its own, frames on a silent store count as owed, as in its catalog.
+
+The data and sites verdicts cover every run, however old, and deleted runs in their grace. A site is *behind* if it lacks any frame, output, file or pack of results.
+What is on its way for the first time has 10 s to arrive, unless a machine has come, gone or restarted since it was made. In a site's debt, *other items* are outputs, files, packs, frames of deleted runs, and second contents of a name.
+The sites are called up to date only once the keeper has compared their checksums too. After a store or a keeper has restarted, the verdict says for a few seconds that they `are comparing checksums`.
+
+**The map** has a row for each stream. Where a pixel covers many frames, the worst state is drawn, and a click goes to the nearest bad frame.
+Drag to zoom in. The times under it are the run's opening plus so many periods. Every state has its own lightness or texture as well as its colour.
+
+**Forecasts** extend a straight line: the last 10 s for a buffer, and 30 s for a debt. **Ages** are measured from when the keeper heard of a frame, and are
+estimated from the run's period for frames that it heard of late. A frame that lacked its result when the keeper started is dated by its buffer's clock, and an earlier loss by its record. **Waits** span a buffer's clock and a keeper's. The charts' history, and each
+verdict's "for how long", begin again when the keeper restarts; Prometheus is the lasting record.

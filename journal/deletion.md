@@ -47,3 +47,22 @@ the small delays: 6 failed before the change, and 9 after. So the change only dr
 **Tests that were replaced.** Those of the IDs, of the counted grace and of the void purge went with their code. A site that cannot hear the readout used to refuse to delete an open run; now it may, and
 `TestADeletionSparesTheFramesThatItCouldNotSee` checks that nothing unseen is lost. Two checks that a deleted number gets 409 now check that the frame is kept. An undelete at a site that hears only the ledger now succeeds, and
 `TestOnlyTheLedgersMajorityDeletesARun` checks that it fails without the ledger.
+
+## Late frames and old frames, exactly
+
+This is the detail behind [docs/operations.md](../docs/operations.md).
+
+It refuses a run that is open, has frames that are neither saved nor lost, has frames beyond its end, or has a pass that is not complete. With `--force` it
+refuses only a run that is receiving frames. A keeper that has just started cannot tell that for three periods, and at least 10 s, and answers 503. If the cluster file names an archive, it also refuses until it has [found the run safe there](../docs/archive.md#delete-only-what-is-archived). Otherwise it does not know whether you have archived the run.
+
+When the grace is over, the run is *purged*, and stores free the room. They keep up to 1 MiB in each segment that is still being filled: deleting is not erasing.
+Every buffer and store keeps the record of the deletion, and `butterfly run list` shows it. So a store or a whole
+site that was away, or comes back with old disks, deletes its copies too, and repair never brings them back. Only a site that has heard from nobody
+since the deletion may still serve them.
+
+**A deletion removes only the frames that it saw** on the buffers and stores that answered. Any other is a *late frame*: it was sent afterwards under the deleted number,
+or only a silent machine had it, or its last copy could not be read. Late frames are copied to both sites and can be read, but are not processed. They raise [an alarm](../docs/runbook.md#lateframes),
+and the grace does not end by itself while there are any. The same bytes, sent again under a deleted name, are kept too, but are counted as late only after the purge. A deletion knows a frame by its name, the life of the buffer that took it, and when it closed, so other bytes under a name that it saw are late frames too. A purged run has no catalog, so its late frames get neither `saved` nor loss records.
+Frames from before disk format 3 are known by name and time alone, so a run that has any is deleted only while every buffer and store answers, with all its disks. It also needs `--force`, by which you say that no disk is out of its machine.
+
+A restored ledger has the deletions too. If it lacks a step that the stores know of, nothing is removed until you delete the run again.

@@ -97,3 +97,110 @@ a map. Then twelve safeguards were taken out, one at a time (each sync, the rule
 and the keeping of a failed batch's records were not, and got tests (`aff4e63`). One test found that an open segment could keep a megabyte of garbage for ever;
 segments are now also sealed when they are half garbage. On a loop-mounted ext4 under load, eight power cuts, and then a full disk with a restart on it, lost none of 2,472
 acknowledged copies.
+
+## Format 3, byte by byte
+
+This is the detail behind [docs/disk-format.md](../docs/disk-format.md).
+
+### Words
+| | |
+|---|---|
+| copy | a frame or an output on this machine, identified by its key and its checksum |
+| record | a copy's bytes and then its trailer, in a data file |
+| segment | a data file that several records share |
+| change | one line of the log: put, mark, delete, drop, suspect, load, notes, take back, dismiss or recall |
+| suspect | a copy that failed verification, and whose record is kept in case it was the read that was wrong |
+| page | the index's entries for 64 consecutive frames of one series |
+| snapshot | the holdings, the notes, the place of each page, and the number of live things in each data file |
+| note | a named value of the owner's, such as a loss record or a backup of the ledger |
+
+### Invariants
+1. Bytes are durable, with their file's name, before the log names them.
+2. A change is durable before any call shows it.
+3. Room is given back only once no durable log can name it, and never just because the log is silent about it. No record is overwritten with another.
+4. No lock that a read needs is held while the disk writes.
+
+So a commit is: write the record, sync its file, append a put to the log, sync the log. Writers that arrive together share both syncs.
+
+### Envelopes
+Everything but a copy's own bytes is CBOR (structures as arrays, but for the snapshot) in an envelope. Numbers in the header are little-endian.
+
+| bytes | header field |
+|---|---|
+| 4 | `b7 66 6c`, and the format: `03` (format 1 had `79`) |
+| 4 | length of the payload |
+| 8 | XXH3-64 of the payload |
+| 8 | the first 8 bytes of the SHA-256 of: the disk's secret, the 16 bytes above, the file's number (8 bytes; 0 for the log) and the envelope's offset (8 bytes) |
+
+The **secret** is 16 random bytes that never leave the disk. Open searches data files for trailers, so without it the bytes of a frame, an output or
+an upload could pass for records. The envelope at the very start of the log is the one that needs no secret: its last field is the XXH3-64 of the other three things.
+`secret` and `secret.copy` are each one such envelope, padded to 4 KiB, with a snapshot that has only the format and the secret. They are durable before the first data file is begun.
+
+A trailer is `header payload`. The log and the pages are *mirrored*: `header header payload payload`, and any intact pair will do.
+
+### Data files
+| copy | where | I/O |
+|---|---|---|
+| under 64 KiB | packed into a segment of up to 16 MiB | page cache |
+| up to 1 MiB | in a preallocated segment of up to 16 MiB, at a multiple of 4 KiB | direct |
+| larger | a file of its own, from offset 0 | direct |
+
+When memory is short, a copy above 64 KiB gets a file of its own too. Where direct I/O is refused, the page cache is used; the syncs are the same.
+
+A trailer is `[[key, sum, adler32, size, closed, mark], blocks]`, where `key` is `[run, pass, stream, n]`, `sum` is XXH3-128 (for an output, the first 16 bytes of its SHA-256), and `blocks` has the XXH3-64 of each 64 KiB
+of the copy. It begins right after the copy's last byte, and a direct record is then padded with zeros to 4 KiB. For a file of its own,
+`head -c SIZE FILE | xxhsum -H2` prints the copy's checksum.
+
+A [parity](../docs/parity.md) is a copy whose key is `[run, STREAM, "_parity", N]`, after its group's first frame, with an XXH3-128. Its bytes are a length of four bytes, a CBOR header `{1: {1: rows of copies, 2: parities}, 2: index}`, and a Reed-Solomon shard with a Cauchy matrix over GF(256).
+
+A page is a list of entries `[n, sum, adler32, size, closed, mark, [file, offset, length]]`. A released copy has file 0. Unless a frame's [`origin`](../docs/wire.md) is 0, its entry ends with that as one more item, and the copy in its trailer has it as a tag.
+
+Dead records are punched out, in whole 4 KiB blocks, within 200 ms, and a file goes when nothing in it is live. A segment that is still being
+filled is first sealed, once it has 1 MiB of garbage or is half garbage. A record that is being read waits for its reader.
+
+### The log
+The first envelope is the snapshot, a map:
+
+| key | value |
+|---|---|
+| 1, 2, 3 | the format; the last data file's number; whether a rebuild is due |
+| 4, 5, 6 | `[[series, holding, {page: place}]]`; `{file: count}`; `{name: note}` |
+| 7 | for each data file that was still being written, the bytes that the log had accounted for |
+| 8 | the data files that an Open found missing |
+| 9 | the secret |
+| 10 | the suspects, `[[series, entry]]` |
+
+Each later envelope is a batch: changes `[operation, series, entry, notes]`, one after the other. A change records the request and not its outcome
+("delete it if it is still extra"), and replay decides it again.
+
+A **checkpoint** is due after 4 MiB of changes (or the snapshot's size, if more), or 8,192 changed pages. It writes those pages to a new data file and
+syncs it, writes and syncs `log.new`, renames it over `log`, syncs the directory, and only then frees the old pages. Commits wait for it; reads do not.
+
+### What happens when
+| | |
+|---|---|
+| kill, or power cut | Open replays the log up to a torn last batch, and writes the last whole one again and syncs it. It then reads those parts of the newer data files that the log does not account for, and recovers every intact record there. Only then does it remove the files that nothing names. A clean stop is no different. |
+| the end of the log is lost | The same, so every copy is recovered. The marks, deletions and notes in the lost part are as on an older disk. |
+| a data file's sync fails | Every copy that waited for it fails, and that file is never synced again. |
+| the log's sync fails | The batch fails, and the next overwrites it. Until then its records are kept, since a crash could leave it in the log. |
+| a write or a sync fails, but not for lack of room | Beyond the two rows above, the disk goes [out of service](../docs/disks.md). |
+| the filesystem is full | Copies alone never fill it, so something else has. New copies get `ErrFull`. Notes use 3 MiB of the log's reserve (about 1.5 MB of values), marks and deletions all of it. Checkpoints are put off. Open works. |
+| a bit flips in a copy | The read fails before any wrong byte. If a second read fails too, the copy leaves the holding, so that repair replaces it, and becomes a suspect. What can be read of it is copied or linked to `damaged/`. |
+| a read fails | Unless memory or descriptors were short, it is repeated, whatever the error. If it fails again, the disk is probed. If the disk works, the copy counts as corrupt. If not, the disk has failed, and nothing on it is changed. |
+| a suspect reads right again | It is taken back, with its mark. Suspects are read again within a second, then after waits that double, and anew after each start. A suspect's record stays until then, or until the disk has the copy anew, or its run is deleted. |
+| a bit flips in a trailer, a page or the log | Nothing is lost: the copy's own checksum, or the mirror, takes over. The flipped bit is not rewritten. |
+| a page is unreadable | Its frames leave the holding at once, and the next Open rebuilds. Meanwhile it is read again as a suspect is, and its frames are recalled if it verifies. |
+| the log is missing, or has a hole or an unreadable sector | Open keeps it in `damaged/`, and rebuilds. |
+| `secret` or `secret.copy` is missing or damaged | Open writes both again, from the log or from the other. |
+| both are lost, and the start of the log too | The disk stays out of service, and nothing on it is changed. Put one of the three back, or move `data/` away and let repair refill the disk. |
+| the three are not from one disk | The node stops with an error, and changes nothing. |
+| a data file is missing | Open drops its copies. If the file is put back, the next Open rebuilds. |
+| the directory was copied while in use | The above, and Open checks the newest records that the log names. A copy that was punched out during the copying is found out only when it is read or scrubbed. |
+
+A **rebuild** keeps what is readable of the index, and adds every other intact record in the data files. It reads every segment whole, so it
+takes as long as reading the disk's small copies. What it cannot know, it treats as an older disk would: a deleted copy whose room was not yet
+given back returns, a returning copy has the mark that it was written with (but *pinned* for *unpinned*, since it may have been called saved),
+and notes and released copies that were only in the lost part are gone.
+
+Away from Linux there is no direct I/O, no reserve and no punching. The same holds for the last two on a filesystem without `fallocate`, and a
+copy-on-write filesystem does not honour the reserve.

@@ -71,3 +71,26 @@ Only a node that a fault may need it for gets a volume: ext4 with a journal on a
 - corrupt cannot tell a stored frame from one that was deleted but whose space is not yet given back. On a
   buffer in calm, which keeps each frame for a moment, it will often strike such a one.
 - A sag of an uncapped link would change nothing, so it exits 2.
+
+## How faults are made
+
+This is the detail behind [docs/drills.md](../docs/drills.md).
+
+| In the scenario | What the rig does |
+|---|---|
+| `disks` | mounts an ext4 of its own, on a loop device, for each disk of each store. `disks: N` on a fault draws N of them afresh for each machine, and the history says which. On a node with one disk it means that disk |
+| `fail_disk` | shuts the filesystem down, so that reads, writes and syncs return EIO. At the end it kills the process, mounts the disk again and starts the process |
+| `hang_disk` | freezes the filesystem. That syncs what was written before, so a loss of power during a hang loses little. A process cannot die while it waits for a frozen disk, so one that is killed is given a moment's thaw |
+| `slow_cpu` | moves the drawn processes and their programs into one cgroup with a quota. Of two that overlap on a process, the one with fewer cores counts. It needs cgroup v1, as `slow_disk` does |
+| `wan.window` | lowers the receive window in each TCP segment between locations. Of a UDP flow it drops what exceeds the window in one round trip |
+
+Each freeze is held by a small process named `thaw-guard`, which thaws the disk when the drill dies, even by SIGKILL. Only if you kill both with SIGKILL
+does a disk stay frozen. Its node then shows state `D` in `ps`, and `nsenter -t PID -m fsfreeze -u DIR` frees it, where DIR is the disk's directory.
+
+### Can this machine carry a scenario?
+
+If a heavy scenario falls behind, first rule out the rig. This test uses none of Butterfly. Plain TCP fills both sites' links, first into nothing, and then into
+files that are synced after each frame, while the readout syncs frames at the detector's rate. It fails if any of the three gets under 97% of its rate.
+
+It takes 50 seconds, and writes 23 seconds' worth to `$TMPDIR`, which should be on the disk that the drill will use. `-carry-for` changes the time.
+It does not read the files back, as backfill and workers do.

@@ -137,3 +137,83 @@ At `2e1fa40`, 119 of 700 to 819 passed. Seed 745 found [a buffer that woke](cata
 
 **One answer from two looks.** `short/pins.yaml` failed once, at `5c1a92c`: a destroyed output got 404, where its neighbours got 410 in the same few milliseconds. The keeper asked whether it was lost, searched the stores, and then
 explained their silence from a second look, by which time the loss was on record, and which had only a lost frame's 404 to give. There is now one look, after the search. The cause is from reading and the record's times; the race was not forced.
+
+## The judge's rules
+
+This is the detail behind [docs/drills.md](../docs/drills.md).
+
+### What is recorded
+
+The clients use plain HTTPS, with no retries of their own. Sizes, contents and work times all follow from the seed.
+
+- The **detector**, at the readout, offers each frame once.
+- The **program** counts its own attempts. Its output holds the checksum of the bytes that it was given, the attempt's name
+  and a nonce, and the rest follows from those, so any output can be traced to one attempt on one frame.
+- An **observer** at each site asks every keeper for its catalog, in turn, about 14 times a second in all; plays the scenario's
+  query clients; follows the results at every keeper; and each second reads back a frame and an output that were just listed
+  (ten times as often while a disk is failed or hung).
+- When the site says that it has settled, or `settle` is over, the observer **audits** it: every keeper's catalogs and results
+  once more, then every output and every frame from the site's own disks, including frames said to be lost. Only an output may be
+  answered with "not yet" (503, or only the other site has it), until `settle` is over. For runs of millions of frames, `--audit-one-in N` reads only a sample of
+  what the site lists, and the report says so.
+
+### How it is judged
+
+There is a file for each promise in `lab/drill/judge`. The judge reads nothing but the history. `/v1/status` is drawn in
+the charts and never judged.
+
+| Promise | Broken if |
+|---|---|
+| 1 | any read gives other bytes than were sent; a frame that survives is not at both sites, or does not read `saved` at every keeper, in the end; with nothing wrong, it does not read `saved` at both within 10 s of when the links could have delivered it; a site claims a frame that closed while it was cut off; more is called `saved` during such a cut than the buffer can hold |
+| 2 | a frame that was called `saved` or `held`, or was acknowledged, is at neither site in the end, or gets a loss record; a keeper withdraws `saved`, or denies it more than 3 s after another keeper of its site said it |
+| 3 | an answer does not add up (prefixes, order, states, reasons); it knows of frames that have not closed; its `as_of` is later than a frame it does not know of; a frame that is not listed as missing cannot be read; a site whose disks have all been failed or hung for 10 s lists any frame as there; the run's tail is left out; a keeper gives no catalog for 15 s, cut off or not |
+| 4 | two answers give different results for one frame and pass; a listing repeats a result, or later leaves one out; a frame that survives or was `held` waits beyond the deadline; a sound frame fails or a poison frame succeeds; an output is not the committed attempt's, made from that frame's bytes, at both sites |
+| 5 | a frame that was refused, skipped or not yet sent is said to be at a site; a frame that no site has lacks a loss record in the end; a refused one's reason is not `throttled` |
+| 6 | a frame is refused, or left unanswered by a live buffer, although that buffer's disk is well and would be under half full if it sent at four fifths of what the sites can take. Slow disks count for what they can write, at two writes a frame. Or an overload outlasts its cause: from 30 s after the last fault, over a quarter of the new frames take 10 s to reach a site, and the debt does not fall |
+
+### Allowances
+
+These are all of them. Each follows from the faults that were played, never from what Butterfly did.
+
+- **Losses.** Only a wipe, a rollback that reaches back to the frame, corruption of that very frame, or a machine or disk that could have it and never
+  returns can destroy a copy. A `saved` frame may be lost only to such faults in two locations, a `held` frame or an output only
+  on two machines, and a frame that is merely acknowledged also on its own buffer. Two faults count together if they are less
+  than `settle` apart. Two disks of one machine are one machine, and a fault cannot excuse the loss of a `held` frame that had already
+  vanished from the catalogs. Kills, pauses, cuts, losses of power, and failed or hung disks excuse no loss if they end.
+- **A failed or hung disk** may count as in service for 10 s. From then until it is back, a frame that its site lists must be served: an
+  error, a broken answer or none within 5 s breaks promise 3. A store that has a good disk left still counts as able to take frames, and
+  20 s after the fault, once the copies are repaired, nothing counts as wrong.
+- **A process may stop itself**, with exit status 1, only while all its disks are failed or hung, or within 5 s after a hang. The report notes it. Any other end is a crash,
+  and fails the drill. Either way, a process that ends during a fault is started again when that fault ends.
+- **A starved node** is allowed what one with a slow disk is, and a starved keeper may lag its peers. The deadline still holds.
+- **Unknown outcomes.** A frame whose PUT got no answer may be saved or lost, but must be one or the other.
+- **The deadline** leaves out the scenario's `excused` spans, and for a frame that was not yet saved, the time for which a fault
+  put its only copies out of reach. A later pass's runs from when a site agreed to begin it.
+- **A keeper that was struck** may answer 503 until 15 s after the faults end, and may lag its peers for as long as it was stopped.
+- **Nothing is wrong** before the first fault of a link, buffer, store or keeper, and again once it is 10 s past and both sites
+  have every frame that is over 5 s old. Faults of workers, ledger members and clocks do not count.
+- **Faults that stay.** If the sites are not both up and connected in the end, replicas and loss records are not required. While a
+  buffer or store that might have a frame stays away, listing the frame is enough.
+
+The checkers are themselves tested: against some ninety made-up histories (`judge_test.go`), and by building Butterfly with an
+acknowledgement before fsync, a pin released early, a double commit and a hidden gap (`sabotage_test.go`).
+
+### The figures
+
+All are measured from outside, and count only from drills that pass.
+
+| | |
+|---|---|
+| `added_wait_s` | from a frame's close until a client at either site saw its prompt result, less its work time. Excused spans are not taken out |
+| `own_wait_s` | the same, less the time for which the frame's earlier attempts had run when a fault killed or paused their worker, or cut their site off from both other locations. That time counts once where attempts overlap, and only until the winning attempt began. An attempt whose work ended under 2 s before the fault counts with all its work |
+| `live_transit_s` | a frame's age when it was first listed by a site with a healthy link; while a site catches up, by that site. It includes up to 70 ms of polling (80 ms with 240 streams) |
+| `catch_up.took_s` | how long both sites took to have every frame over 5 s old, once no link or whole site was at fault any more |
+| `catch_up.link_allows_s` | the same for a sender that fills the link with every frame and output once, oldest first. The link's TCP goodput (`link_goodput`) is measured before the drill, with enough connections to fill it twice over, and scaled during a sag |
+| `catch_up.link_use` | the bytes of frames and outputs that reached the site that was catching up, each once, over `link_goodput` times the time. It ends when the site has caught up or the detector stops. If both sites owe, their bytes are added and so are their times. With no cap or no debt it is 0. For a deployed cluster, give the goodput with `drill judge --goodput`. Starving live frames would score well, so read it beside `live_transit_s` |
+| `catch_up.link_use_by_frames` | the same without outputs. No client sees an output arrive, so `link_use` assumes that one made at the other site has come once this site lists both its frame and its result. This figure needs no such assumption. Both count a frame whole, when it is first listed, so over a short catch-up they can exceed 1 a little. Frames that come a second time count after a wipe or rollback of the whole site, but not after the loss of one store or disk, so then both read low |
+
+The judge takes each declared fault to have begun and ended within `--slack` (3 s) of its times. If things went otherwise, copy
+the scenario, correct its `faults` and `expect`, and give it as `--faults FILE`. Where a fault has a `count` or `share`, the judge
+does not know which machines were struck, and allows for any. If some workers' logs are gone, attempts are undercounted, and
+`attempts_at_most` is that much easier to meet. Link use needs `--goodput`, the rate that plain TCP gets through a site's link. WAN bytes, CPU and memory are not measured,
+and `own_wait_s` leaves out lost work only for workers named as the drill names them, such as `corbel-worker-0`.

@@ -69,3 +69,15 @@ The last row left the link idle between frames, which real connections would mak
 in 450 schedules aimed at this. It sends one frame at a time at the link's whole speed, which one real connection seldom can.
 
 Seed 102860 still breaks the rule of eight seconds, with a run of frames of 60 to 109 MB on a link of 60 MB/s. There the plain sender refuses seven frames, and we refuse two; each has one late.
+
+## When a buffer takes a frame, and how long it keeps one waiting
+
+This is the detail behind [docs/wire.md](../docs/wire.md).
+
+| Request | Answer |
+|---|---|
+| `PUT /v1/runs/R/streams/S/frames/N` | 201 once the buffer has fsynced it, or 200 if it already had these bytes. A repeat is taken again with 201 if its copies are on record as destroyed, or if the buffer has forgotten its name and no keeper shows a copy. One that the buffer remembers, but no keeper can vouch for, is kept again if there is room, and gets 200. 400 for a bad name, a short body or a wrong checksum; 404 if the buffer does not take the stream; 409 if the name has different bytes that no deletion has named; 410 if this buffer refused it earlier; 413 if it is too large; 503 if it is refused, which leaves a loss record, but a 503 with `Retry-After` says only that the token cannot be checked now; 500 if [its disk is out of service](../docs/disks.md#a-buffer-without-its-disk) and the sites did not confirm the frame, which should then be sent again. An upload of 16 MiB or more may wait up to a second while three others are arriving |
+
+Once 4,096 uploads are under way, it refuses new frames at once, with loss records, until half of those uploads have ended. A frame with `?wait=` is exempt from that.
+
+With `?wait=DURATION`, a full buffer keeps the request that long before it refuses. One that stores have read from, or whose site has come back, in the last 5 s keeps it for at least 4 s. Without `?wait=`, it is then kept until the sites have fallen 4 s behind the detector since it came: for 8 s if they have half its pace. They may fall 12 s behind if they had not already lost that much, as when they have just come back. The wait ends after 30 s, or if the buffer stops draining, or after three quarters of the time that the buffer holds. Frames that wait get room in their order. With `?spare=true`, as a restore sends it, a frame is never pinned, and waits until under a thirty-second of the buffer is in use, pins apart. If its wait runs out it gets 507, and no loss record.

@@ -73,3 +73,21 @@ The first test of a dead store passed without repair's rule for it. It killed th
 - A site has one copy of a file, so one store serves it to all of the site's workers when a pass begins.
 - Nothing limits a task's bytes when its pass begins, only its inputs and slots. One that is too large for scratch is found out by trying.
 - The simulation plays no pass with files. End-to-end tests cover a dark site, a dead store and a deleted run.
+
+## The rules of files
+
+This is the detail behind [docs/passes.md](../docs/passes.md).
+
+If your token may not read it, the output is not ready, or the file does not exist, the command says why and begins nothing. `butterfly wait 41 --pass calibration` waits for it.
+`RUN:PASS` and `last:PASS` also refuse an [incomplete](../docs/passes.md#missing-inputs) result, until it has a redo, which they then take. Keepers resolve both, so they work in every client, and with the detector's token. A path is taken as it is.
+If the output is incomplete, or turns out so later, the pass says `file_incomplete`, and all its results are incomplete, as are those of later runs that rest on them. A redo of the output that gives the same bytes clears them.
+Otherwise redo the pass too, which then gets the replacement. Until then the output's run is deleted only with `--force`, even if the pass's own run is deleted and can still be undeleted, or the pass was cancelled and has results. The mark outlasts that run's purge, after which a redo needs another file: `reprocess RUN NEW-PASS --redoes PASS --file NAME=PATH`. To use incomplete bytes on purpose, name `files/CHECKSUM`.
+
+A site runs none of the pass's tasks until it has the file. A large one may take longer than the command's `--patience`; the copying goes on, so run the command again.
+- **A file outlives runs.** When a pass first names an output, that is copied to `files/CHECKSUM`, which belongs to no run. The output's path then still works in `files` after its
+  run is deleted, if any pass has named it. `files/CHECKSUM` always works; `pass show` has the checksum, and `butterfly file get` fetches it.
+- **Each worker process fetches it once,** and keeps it until no task has used it for 30 minutes, or another needs its room.
+- **A program cannot change it for others.** Tasks share the worker's copy, and should only read it. If it changes, all that was being made from it is thrown away and tried again.
+  Each pass then gets its own copy on that worker, and a pass that changes that too has the file fetched for every task.
+- **Files cannot be listed or deleted.** So a store refuses new ones, with 409, once files fill `file_share` of it (2%, or at most 10,000 files), or it is 95% full. Files that it has go on working.
+  The share does not bind an admin's token, nor an output that a prompt pass names, so a physicist cannot keep the next run from its calibration. To make room for others, raise `file_share` and apply the file.

@@ -122,3 +122,28 @@ as long as the later pass's frames took, if no other keeper had workers. Reading
 `BenchmarkTenHalcyons` plays 2,400 frames a second on 60,000 slots and six keepers in virtual time, and darkens a site half way. In one run, the tables took about 40 CPU seconds in all, for
 a minute of frames and a minute of settling: roughly a tenth of a core a keeper. That leaves out garbage collection, the wire and the ledger. The worst added wait was 33 s, with 10 s of work a frame. We take that to be a
 long frame that had nearly finished at the dark site, since the work lost with a site counts as waiting; only doing every frame at both sites would avoid it.
+
+## Every rule for a failing or slow attempt
+
+This is the detail behind [docs/programs.md](../docs/programs.md).
+
+| What happens | What Butterfly does |
+|---|---|
+| The program fails on a frame | Tries another worker at once. If the first worker then succeeds on another frame, the failure is a *strike* against the frame. If there is no frame for it, or it has failed three in a row for each slot, it gets a *canary*: a frame that is known to be good |
+| The frame has two strikes | Tries it once more, at the other site, when the program has [got past it](../docs/passes.md#when-a-pass-stalls). A third strike commits `failed` as its result, with the reason. Mend the program and `butterfly reprocess` |
+| It fails at random | For a quarter of `deadline` after a frame has succeeded in spite of a strike, that keeper commits a failure only at the twentieth strike, or when it has had the frame for that long. Any third strike waits 5 s for such a sign, or a sixtieth of `deadline` if that is less |
+| It fails on good frames too, on one worker | Quarantines that worker for this pass, and tries it again at least every 8 s. Nothing counts against any frame |
+| It fails on good frames too, everywhere | Commits nothing. The pass says `stalled`, with the reason, in `butterfly status`, the log and `butterfly_dispatch_stalled_passes`. It goes on by itself once the cause is mended; a new build [may need a switch](../docs/passes.md#when-a-pass-stalls) |
+| It stops working on new frames, but not on old ones | Commits ten failures at most, and [defers the rest](../docs/passes.md#when-a-pass-stalls) for half of `deadline`, while the pass says `stalled`. Then it commits them as [suspect](../docs/passes.md#suspect-failures). If most streams still have two successes in a row now and then, the failures are committed |
+| It takes the whole worker down | After four such deaths, its keeper lets the frame wait for twice as long as those workers lasted on it, and doubles that with each strike. The wait is divided by the number of its workers that outlive them. With fewer than two, other keepers may try the frame meanwhile. A further death is a strike if the worker had lived far longer than that, processed another frame, and died as soon as the others had, while hardly any other worker was lost |
+| It dies of one of those signals | Takes that for preemption, three times for each frame. After that it is a failure like any other, and so a strike only if the worker stays and succeeds on another frame, which a preempted one does not. SIGKILL does count, since that is how a frame dies that needs too much memory |
+| Its worker is killed, or falls silent | Gives the frame to another worker: at once if the worker's connection closed, and otherwise after 3 s |
+| It takes twice as long as the longest of the pass's last 256 frames, and at least 5 s | Starts a speculative attempt on another worker. The first to finish wins. Until a keeper has timed 32 frames, it waits for at least a quarter of `deadline` |
+| It outlasts both `deadline` and twenty times that longest | Kills it, and counts a failure, but never within its `timeout`. In a later pass with `groups`, `span` or `input` and no `timeout`, only tasks of the same group and length are compared. With none, it runs on until `pass accept-failures` |
+| It has never finished a frame, and runs for a quarter of `deadline` | The pass says `stalled`, and gives way to other prompt passes. A prompt pass's attempts are started again after `deadline`, and then after twice as long each time. Nothing counts against any frame |
+
+The three failures are on three different workers if the frame's keeper has that many. If not, the frame is offered to the other keepers
+between tries. `butterfly where` lists a frame's attempts.
+
+A frame that brings down its whole worker costs about seven workers, with all that they were doing. Where a keeper has ten workers or more, its result takes under a minute, plus about eight times as long as the program lasts on it.
+Where keepers have fewer than three, or it is its pass's only task, it costs up to seven workers for each keeper, and takes 25 times as long or more. So give the program a `memory` limit.

@@ -59,3 +59,26 @@ We expected a leader with a hung log to go on sending heartbeats, and planned to
 
 One drill with nine members hung and then failed, for 15 s each, the leader's disk and those of all the readout's members. It then hung Corbel's members and keepers, and failed Ridgeway's.
 Every frame got its one result, and the worst added wait was 3.9 s. With the new check of the files, 120 randomly damaged members came back right, and 80 cold starts set nothing aside.
+
+## How damage and bad disks are found
+
+This is the detail behind [docs/ledger.md](../docs/ledger.md).
+
+A member reads its files before etcd opens them ([damage.go](../internal/ledger/damage.go)). They count as damaged only on proof: bytes that were read without an error
+fail a checksum, or contradict each other. The member then moves them to `etcd-v2.damaged` in its directory (next time `etcd-v2.damaged-2`, and so on), and starts blank,
+having neither voted nor served. Butterfly never deletes or overwrites those. Delete them yourself once the member serves again.
+Any other error at a start, an I/O error included, stops the member with its data in place. Only a full disk is waited out.
+The database is mapped for this check, so it may be larger than the member's memory. If it is sound and mostly free pages, it is then replaced by a smaller copy ([shrink.go](../internal/ledger/shrink.go)).
+
+The log has checksums. etcd's database has none, so each of its commits gets a **checksum** of all that it holds ([checksum.go](../internal/ledger/checksum.go)), and its pages are read with bounds first ([pages.go](../internal/ledger/pages.go)).
+The checksum is absent only while etcd opens. A log that has lost its end passes for an old disk, which the guard deals with.
+
+A running member reads its revisions from the disk too, so each has a checksum of its own ([rot.go](../internal/ledger/rot.go)). A member that meets a rotten one answers nothing from it, and starts blank.
+Each compaction, once a minute, reads them all. Members then also compare a checksum of their keys, and one that a majority contradicts starts blank too.
+A rotten page can crash a member: its next start finds the damage. When etcd meets a failed write, the node logs it and executes itself again under the same process ID.
+
+### A bad disk
+
+A member whose write fails stops voting at once, and ends when it cannot start again. One whose write hangs sends nothing more, heartbeats included, so the
+others elect a new leader. After a second it also tells keepers to go elsewhere, and it rejoins when the write returns. While nothing is being committed, each member
+syncs a small file once a second, so that a bad disk is found before a commit needs it.

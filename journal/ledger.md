@@ -42,3 +42,24 @@ default: they stalled alike, so the default stays. With fsyncs that slow, electi
 There is no quota, because etcd's ends in an alarm that needs an operator. On a full disk the member executes itself again and waits for room; in the drill rig it was back 3 s after room returned.
 
 Not done: a leader with a slow but working disk keeps the lead. At 200 kB/s, commits paused for up to 2.6 s.
+
+## Elections, clients and tests
+
+This is the detail behind [docs/ledger.md](../docs/ledger.md).
+
+A keeper talks to one member at a time, a local one if it can. It asks that member how it is four times a second, and moves when it is silent, has
+been without a leader or stuck on its disk for a second, or is guarded: first to the readout, then to the other site. If it keeps moving, it stays longer each time, up to 16 s. When the leader changes, its requests fail at once and are sent again.
+A member stands for election as soon as a majority has missed the leader for 0.4 s, and otherwise after 1.5 to 3 s. History is kept for one to two minutes.
+
+### Tests
+
+| | |
+|---|---|
+| [amnesia_test.go](../internal/ledger/amnesia_test.go) | one schedule on real processes: plain etcd loses 100 acknowledged writes, and the guarded one waits and loses none |
+| [faults_test.go](../internal/ledger/faults_test.go) | kills, wipes, rollbacks, pauses, damage and cold starts under load; every acknowledged write is read from every member |
+| [damage_test.go](../internal/ledger/damage_test.go) | random damage to members' files, and kills at random moments that must not look like damage; `-rounds 70` plays more |
+| [start_test.go](../internal/ledger/start_test.go) | errors at a start, and other versions' data, set nothing aside |
+| [disk_linux_test.go](../internal/ledger/disk_linux_test.go) | real file systems that hang or fail under the leader, and under a keeper's member |
+| [checksum_test.go](../internal/ledger/checksum_test.go) | every commit of a long compaction matches its checksum |
+| [guard/model_test.go](../internal/ledger/guard/model_test.go) | real raft and real guards under seeded faults, with disks from before a restore too, in simulated time; `-seeds 5000` plays more |
+| [guard/story_test.go](../internal/ledger/guard/story_test.go) | the two races that steps 2 and 3 above are for |

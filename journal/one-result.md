@@ -86,3 +86,94 @@ has the same bytes". That looked like the test's mistake, but the real stores wo
 The manual warned of it. `TestPacksOfALostHistoryAreNotRead` showed it: thirty results listed, none of them in the ledger.
 
 Asking the stores before each shipment would miss one that is away, and a ledger's identity in the name would not change in a rollback. So a span now has its object's checksum, 16 bytes for 4,096 results, and objects are read by it.
+
+## Keys, formats and exact rules
+
+This is the detail behind [docs/results.md](../docs/results.md).
+
+Each pass has a **log** in the ledger. To commit, a keeper makes a transaction that adds one key to it, an **entry**, with
+all the results that it has waiting. The ledger gives each transaction a revision.
+
+> **A frame's result is the first that the log names for it**: lowest revision, then position in the entry.
+
+Any later one is void from the moment it lands, and is never shown. The rule is `passState.enter`. Every keeper follows the ledger
+into a **mirror** and applies it to the same entries in the same order. A commit is answered from the mirror, not from the
+transaction's reply: it returns when the frame has a result, and has won if that result has its attempt, site, worker and checksum.
+
+| What happens | Why there is still one result |
+|---|---|
+| Two keepers commit one frame | One entry has the lower revision. Neither transaction is refused, so neither is retried |
+| The reply is lost, and the commit is sent again | The second entry is void; the caller is told that the first is its own |
+| A transaction lands after the winner was packed and archived | Summaries and rollups, which replace the entries, say that the frame is done |
+| A commit lands after the run was purged | It is conditional on the absence of the run's `gone` key |
+| A transaction lands after its pass was paused, cancelled or switched to another build | It is conditional on the revision of the pass's `control` key, which has changed |
+| A keeper meets a value that it cannot read | It stops following and committing, and says so. It never skips one |
+
+A pass's results have one order at every keeper, and a listing's cursor is a count of them, with the least and the greatest end of the run that would list the same ones. It begins with a hash of the cluster's name, the run and the pass, so that no other listing takes it.
+A mirror may be behind another. So before a keeper answers 404 for a result or a pass, it asks a majority for the ledger's revision, and waits for its mirror to reach it. If that takes over 2 s, it answers 503. It does the same before it lists passes or results, and marks the answer [if it cannot](../docs/promises.md#the-fine-print).
+
+### Claims
+A **claim** is one key with a batch of frames, attached to its keeper's **session** (an etcd lease of 5 s). It wins the frames that are not done
+and that no other keeper's claim names at its revision. The keeper rewrites it without what it lost or gave back, and deletes it once
+the rest is done. Claims only save effort: a commit needs none. A keeper that is cut off keeps believing in its claims, and reports a problem after 5 s;
+when it is back it drops those that lapsed, and may claim them again.
+
+A keeper sends its commits, its claim and its upkeep in one transaction, and has at most two on their way. What comes meanwhile goes together in the next.
+
+A live frame is claimed while it is in transit, by the site that is to get its first copy. The claim is given back if the frame has not come after 3 s, or after 1 s if the other site has it.
+
+**Takeover.** While anything is claimed, each keeper writes at least every 400 ms. If one is silent for 2 s, its workers have moved, and a keeper of its site deletes its claims.
+If all of a site's keepers are silent for 1.5 s, the other site does so. Only time in which the deleter's own writes get through is counted, and those who have lately been slow are given longer.
+
+### Compaction
+```
+log entries ──4,096 results──▶ pack + summary ──32 packs──▶ index + rollup
+                               └───────── packs and indexes: ledger ──both sites have them──▶ stores
+```
+1. **Pack.** The oldest entries' winners become a pack. Its **summary** says which frames they are. Packs go by commit order, so a lost or late frame holds nothing up.
+2. **Trim.** Entries that are packed or void are deleted.
+3. **Index.** The summaries of 32 packs move into one **index**, and their frames are added to the pass's **rollup**.
+4. **Ship.** Packs and indexes are put in the stores as the frames of stream `_results`, and are deleted from the ledger once both sites have them. Each site keeps them on two stores.
+   Only this step waits for a dark site.
+
+A pass that has had no result for 5 minutes is packed and indexed to its end. The keeper with the oldest session takes these steps; the others
+join in the first three if it falls four packs behind. Each is one conditional transaction, safe for any keeper to make at any time.
+
+A keeper holds in memory each pass's done and failed sets, the unpacked results, and the newest 131,072 packed ones. An older result costs the read of
+one pack, and before it one index (two, where their frame numbers overlap) unless that is cached.
+
+### Keys
+All are below `CLUSTER/`. Keepers mirror those below `m/`.
+
+| Key | Value |
+|---|---|
+| `m/head/KEEPER` | none; written by each of that keeper's transactions |
+| `m/head/_IDENTITY` | written once, to tell this ledger from any other. A map: 1, the identities of the ledgers that it was restored from |
+| `m/closed` | why no keeper may use this ledger: a restore is under way, or it has gone backwards |
+| `m/live/KEEPER` | none; on its session. The keeper with the oldest makes the packs |
+| `m/claim/KEEPER/NONCE` | deflated `[[series, frames], ...]`; on its session |
+| `m/record/RUN` | the run's streams, opening, end, settling and deletion. It replaces the `m/deletion/RUN` of earlier releases |
+| `m/map/current` | as JSON, the cluster's [map](../internal/clustermap/map.go) |
+| `m/guardian/KEEPER` | as text, the digest of the cluster file that this keeper started with. If it proposes that file, also the map's epoch, and the file's archive and `delete_grace` |
+| `m/gone/RUN` | none; the run was purged. Its passes, results and packs stay, since other runs' results may rest on them |
+| `m/distrust/RUN/WORKER` | a map: 1 the worker, 2 the run, unless RUN is `all`, 3 the serials that were revoked, by name, 4 its place, after a restore |
+| `m/run/RUN/PASS/begun` | the pass, deflated: a map of `Run`, `Name`, `Program`, `Parameters`, `Streams`, `Frames` and its other keys, `Owner`, and `Members`, which is the streams that its groups matched |
+| `m/run/RUN/PASS/control` | a map: 1 paused, 2 cancelled, 3 the build that the pass keeps to, 4 failures accepted, 5 conflict accepted, 6 outputs discarded, 15 the doubts accepted. Unless the build was named, the first commit sets it, to the one that most workers offered. A prompt pass can have this key before it has begun |
+| `m/run/RUN/PASS/log/REVISION-NONCE` | a table. REVISION is the writer's mirror's, and serves only trimming |
+| `m/run/RUN/PASS/summary/N` | pack N's section |
+| `m/run/RUN/PASS/rollup/N` | `[[section, ...], done set]`, for the indexes from N on. A new one is begun at 256 kB |
+| `m/run/RUN/PASS/fence` | none; each new pack or index rewrites it, and is conditional on its revision |
+| `m/run/RUN/PASS/archived` | how many packs and indexes the stores have |
+| `founding` | the incarnation, in a cluster's first ledger |
+| `packs/RUN/PASS/N` | a pack (a table) or an index (`[section, ...]`); they are numbered together from 0 |
+
+### Formats
+A value is its version, the byte 2, and then CBOR. A keeper that meets another version in the ledger commits nothing, and one that meets it in `ledger-seen` does not start.
+*Deflated* is such a value in a zstd frame. A set of frames is a byte string of varint pairs: the gap before a range, and its length.
+
+- **table**: a map of 1, checksums; 2, deflated columns; and 3, only if its tasks gather inputs, each result's scope, deflated: `[inputs of each stream, the places of the missing ones as text]`. Keys 4 and 5, also deflated, have the serial of each worker's certificate, and each result's place less the one before. A place is the commit's revision, plus 2^48 for each ledger that this one replaces. A result's frame is its task's number. Checksums are 20 bytes a result: the first half of the SHA-256, then Adler-32, big-endian. The columns are arrays of one length:
+  stream, frame (less the previous result's), failed, error, attempt, site, worker, program ID, size, committed (Unix ms, less the previous result's), work (ms),
+  and wait (committed less closed less work).
+- **section**: `[object number, its XXH3-128, results up to its end, revision of its last entry, frames in any stream, done set]`. An index's section has no done set.
+- **backup**: `Backup` in [backup.go](../internal/keeper/results/backup.go). A store keeps it as the note `ledger/KEEPER/NUMBER`, or in parts of 16 MiB below that name.
+- **done set**: deflated `{stream: [done, failed], ...}`.

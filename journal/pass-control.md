@@ -50,3 +50,28 @@ the pass whenever the dispatcher asks what is due. A keeper that has not yet hea
 ## A test that needed a quick machine
 `TestPausingResumingAndCancelling` wanted the headline "A prompt pass is paused". At a load average of 800 the pass's deadline went by first, and the headline was rightly "Results are late".
 It now takes either, and also wants the sentence that names the paused pass.
+
+## The vote for a build, and the rules of redos
+
+This is the detail behind [docs/passes.md](../docs/passes.md).
+
+The output of a task of one frame, whose frame is lost too, cannot be made again. It stays marked, and like a lost frame does not keep its pass from being complete.
+A paused or cancelled pass gets no redo unasked.
+While the sites cannot hear each other and both reach the ledger, the other site's outputs are redone only if another pass reads them, and only once. So a pass may not be complete here until the link returns.
+
+`butterfly redo WORKER` begins the same kind of pass, and so does `butterfly reprocess RUN NEW-PASS --redoes PASS`.
+The first also *distrusts* the worker: its results, and all that were made of them, are [incomplete](../docs/passes.md#missing-inputs) until they have been redone.
+That needs the admin's token, and is for good. It covers the worker's results so far, and any more that its revoked certificates have made, also beyond a run's end and in deleted or purged runs. `wait` says how to redo those that the command could not.
+If one pass's redo is refused, it goes on with the others, and then fails. A redo whose program has left the cluster file marks the results, and gets none: list the program again, or cancel the redo, which leaves the marks.
+
+The first result fixes a pass's build, and workers that have another build get none of the pass's frames. `butterfly status` lists the workers that differ from the majority.
+So install a new build between runs, or beside the old one under another name.
+
+Being first gains a worker nothing:
+
+| The commonest build | A new pass takes it |
+|---|---|
+| could not be outvoted by the workers that are absent or lack the program | at once |
+| leads with at least two names, or with one if the cluster file lists only two, and by no fewer than the workers that are there without the program. Half of the workers must offer some build, or one of its own must have been in the last majority | once it has led for 5 s |
+| leads by less, or is tied and has the most slots | once it has led for a third of `deadline` with frames waiting, during which the pass says `stalled` |
+| has been replaced on most workers, as keepers remember in `farm-seen`, and those are down | never. The pass says `stalled` |

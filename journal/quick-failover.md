@@ -16,4 +16,8 @@ A change of term now fails a keeper's calls and keeps its watch. The stream is s
 
 **Measured** in one play on eight shared cores, with [the changes to the keepers' pace](keepers-cost.md): 1.80 s at p99, 4.26 s at worst, and 2,642 attempts for 2,640 results. The deputy stood 0.53 s after the leader lost power, and 0.70 s after it was paused. Keepers used the new leader after 0.86 and 1.00 s. No other election was held.
 
+With frames of up to about 50 MB, the leader and a keeper lost power together, and later another two were paused together. In three plays on 16 cores the worst added wait was 3.12, 1.70 and 1.88 s, and 320 results took 321 or 322 attempts.
+
+**A paused worker** still costs its frames the lease's 3 s. We tried repeating its young attempts after 2 s. That wasted an attempt when the worker had only moved, which `TestAFinishedLeaseIsCommittedByAKeeperThatLacksTheClaim` forbids. So only leases that it has never reported are repeated early.
+
 **Not chosen.** A tick of 100 ms and an election after 1 s would send half as many heartbeats again, and would lose a leader to two lost packets. Taking a keeper's claims before its workers have moved would repeat all of its running tasks.

@@ -114,3 +114,75 @@ A false `destroyed_saved` record is looked for on the stores' disks, once a seco
 And whether a keeper may have given a store up is worked out from the faults. New are that an acknowledged frame is durable, that a restart loses no durable copy, that every copy has the bytes that were sent, that no listing repeats a result, and that no node exits.
 
 We meant to use the drill's scenarios and judge, so as to have one checker for each promise, and did not. The judge sees only what clients see. It cannot tell that a frame was called saved a moment too early, unless a fault then destroys it, and that is most of what the old checkers demanded.
+
+## The models, schedules and checkers
+
+This is the detail behind [docs/simulation.md](../docs/simulation.md).
+
+| Model | What it does |
+|---|---|
+| Network | TCP connections with buffers and handshakes. Locations are 25 ms apart. Each site's link is shared equally by the connections that have frames to send, and one connection carries 25 to 80 MB/s. Other messages take time but no room |
+| Disks | [lab/memfs](../lab/memfs), under the real `disk` package. A power cut keeps any part of what was not synced. A sync takes about 4 ms. With `DiskSpeed`, a store's disk writes frames and outputs at a fixed rate, and with `PacedReads` its reads share that rate |
+| Stores' machines | With `MachineSpeed`, all that a store sends and receives shares one fixed rate |
+| Ledger | One etcd that forgets nothing or everything, and can be reached from a majority of locations |
+| Processes | A killed one runs nothing more, not even deferred calls. A paused one runs nothing while its timers fall due and its messages arrive |
+| Detector and program | A frame a second in each stream, sent once by HTTP. Every attempt gives another output. A pass's parameters may have the program fail: on some frames, on most, or by chance |
+| People | They send each command once, to a keeper of either site, through the public interface. In calm they end runs, resume passes and see to stalled ones |
+| A worker that lies | It has a true key. It invents a build, names the wrong output or none, or fails every frame |
+
+**Harder links** are options, in [tcp.go](../lab/sim/tcp.go). With `Learning`, a connection carries 2 MB/s until it has been kept busy, and needs two seconds to reach 50.
+With `Drops`, a full link shows no delay: it drops up to three packets in a hundred, of small messages too. Both are fitted to what we saw on the testbed, and neither plays TCP packet by packet.
+
+Go's `testing/synctest` gives virtual time, but its scheduler, `select` and maps still draw on chance. [lockstep](../lab/sim/lockstep) therefore compiles the simulation against a runtime with a few edits, given to
+the compiler as an overlay. One goroutine runs at a time, until it blocks, and the seed picks the next. Nothing in the Go installation or in the `butterfly` binary changes.
+
+If a new release of Go has changed a line that is edited, the build stops and names it. Go refuses overlays inside its module cache, so the simulation needs an installed Go, not one that `GOTOOLCHAIN` has downloaded.
+
+### Schedules
+
+A schedule is a small cluster, a run of 30 to 80 s, and up to ten faults. Faults overlap freely, except that copies are destroyed only once the last such damage is mended.
+
+| Test | Faults |
+|---|---|
+| `RandomFaults` | Machines are killed, paused, isolated or lose power. Disks fill, slow down, rot, go back in time or are wiped. A location is cut off or destroyed. Links sag, workers are preempted, messages are held up, connections break, and the ledger stops |
+| `BadDisks` | The same, on stores with up to three disks, some of which hang or fail |
+| `Parity` | One site is dark, and the other holds frames by parity while its stores are destroyed, rolled back, corrupted or stopped |
+| `Failover` | `Random` or `BadDisks` with more faults at the buffers, and a detector that turns to standbys. It keeps each frame until two machines have it, and every frame must arrive |
+| `SlowDisks` | `BadDisks`, with a speed of 1.3 to 4 times the data rate for each site's disks. |
+| `LostLedger` | `Random` with no emptied or old disks, but the ledger is lost, often in a power cut, and an operator restores it. The operator accepts no loss |
+| `Commands` | The same faults, while two more runs are opened, sent, ended, reopened, deleted and undeleted. Passes are begun, paused, resumed and cancelled. A worker lies, and the ledger is lost and recovered |
+| `Chains` | The same faults, often with a buffer away for long, while every run gets a chain of passes with groups and spans, and a second run has a prompt task for each slice. Three stories add a dark site, a dead buffer and preemption at once, and destroyed outputs |
+| `Restarts` | A site returns with empty or old disks while every other node but the workers restarts. Frames come late or twice. The site may withdraw nothing |
+| `ChangingTheCluster` | Random faults, while files are applied that drain, remove and add a store, move streams and add programs. No store is removed with a copy, and all nodes end with one map |
+| `FullBuffersOnShortLinks` | A small buffer of 50 MB frames is full behind one link of 1.2. Butterfly must refuse no more than [a plain sender](full-buffers.md), in all or late. |
+| `Halcyon` | The three failures, with Halcyon's frames, buffers and work, on a part of its streams. Catching up may take a quarter longer than the link allows |
+| `Links...` | A short outage over each of the harder links, a route that grows longer, a jam, and a contest in which the plain sender may wait as long as Butterfly. |
+| `NoOverloadOutlastsItsCause` | An outage, on stores that have enough for usual running and no more. Afterwards extra copies must stop, and the debt must fall. `-run SweepPoint -point story=dark,machine=2.75` prints the figures of one such play |
+| `BusyDisks`, `AnOutageOnBusyDisksPasses` | A cut or a sag, on disks that can write every frame once but not twice. No frame may be refused, no work thrown away, and few frames written three times. `BusyDisksSweep` needs `-long` |
+| `OldBugs`, and the stories | Schedules that once found a bug |
+
+### Checkers
+
+Each keeper is asked for its catalog several times a second, and its results are followed, through the public interface. The checkers hold its answers against what the disks have made durable.
+`TestPlantedBugsAreCaught` edits the roles' source to show that they can fail, and `TestRandomSchedulesFindThePlantedBugs` that a search finds those bugs.
+
+| Promise | Under faults | In calm, within three minutes | Planted bug that it catches |
+|---|---|---|---|
+| 1 | What a catalog calls saved has been in two locations, and is not withdrawn. A restart loses no durable copy | Both sites have the same frames and outputs, and no extra copy is left | An acknowledgement before the sync; bytes that are never synced |
+| 2 | An acknowledged frame is durable. No release, drop or disaster takes what it may not | | A pin released early; a store's earlier life believed |
+| 3 | A catalog reaches as far as its `as_of`, and what it calls lost is | Every catalog is the truth, and the run has settled | A hidden gap |
+| 4 | All keepers list one result, whose output was on two machines. Only the winner is kept | Every frame has its result, and no loser is left | An output on one machine; a second result |
+| 5 | A refusal has its durable record, and is never called saved | Both sites list it | A refusal with no record |
+| 6 | No refusal once the sites have been able to take all frames for eight seconds | The buffers are empty | No frame is ever held |
+
+These hold too, whatever people do:
+
+- **No acknowledged frame is gone unless the majority deleted its run.** No deletion covers a frame that was sent after it, and none outlasts an acknowledged undelete.
+- **No refusal goes unseen.** The buffer's metrics count it, and every keeper that hears the buffer gives a verdict that is not fine within ten seconds.
+- **Every result is true to the attempt that it names,** with the pass's parameters and build. None is made while its pass is paused or cancelled, and none changes when the ledger is recovered.
+- **Every task has one result, which is true to its inputs.** The program was given each one in order, as its true or committed bytes or named as missing. `missing` counts those, and the result is `incomplete` exactly if one of them survives, or it read a result of which that is true.
+- **Every request is answered,** unless its node dies or is paused, and no handler panics.
+
+The deadline of promise 4 is put off by the time for which serious faults last, and no longer.
+
+`FullBuffersOnShortLinks` is not an even contest. Butterfly's buffer lets a frame [wait for room](../docs/wire.md), and the plain sender does not.

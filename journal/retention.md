@@ -14,6 +14,7 @@ The run's record has its archived frames, the checksum of its manifest, and whet
 | What of a frame that comes after its stream was copied? | Write the stream again; add a bundle | Add one. The earlier frames may be gone from the stores |
 | How do the archives differ? | Compare their addresses; have each site leave a mark | Both, since two names can lead to one server |
 | What if a pass needs evicted frames? | Refuse it; stall it; recall them | Recall. The same rule serves pins, the redo of a lost output, and a site that lost a disk before it had archived |
+| Are outputs evicted too? | Yes; no | No. They are a hundredth of the bytes, and are what physicists read. So they are copied without a proof. An output that is incomplete is left out, since a file in a tar has no mark |
 
 **Wrong guesses.**
 
@@ -24,5 +25,14 @@ The run's record has its archived frames, the checksum of its manifest, and whet
 - A tester found that a mistyped address was applied without a word (bug 1586), and that `gaps` and `status` stayed green after `verify` had found bundles gone (bug 1587).
   The record now says what an archive lacks. Forgetting those frames was rejected: a wrong address would then have lost a year's manifests, and written loss records.
 
+**Cost.** One trial, with 26 frames of 50 MB, both sites and a MinIO server on eight shared cores and a memory disk. The 1.3 GB bundle went in two parts.
+
+| | Took | A store's CPU s/GB |
+|---|---|---|
+| Copy | 3.6 s | 1.7 |
+| Prove and evict | 2.1 s | 1.0 |
+| Recall | 3.1 s | 1.8 |
+
 **Tests.** `TestThirtyRunsPassThroughStoresThatHoldFive` has a calibration chain, two XRootD servers, a dark site, a dead buffer and an archive's outage.
-In `TestRetention`, the simulation's archives lose answers and spoil a tenth of what they are sent, and each copy that a store drops must be readable from its own site's archive.
+In `TestRetention`, the simulation's archives lose answers and bundles, and spoil a tenth of what they are sent. Each copy that a store drops must be readable from its own site's archive.
+With the proof taken out, that check failed in the fifth schedule.

@@ -59,7 +59,7 @@ Each of these had been changed by its author after it failed. A second reader he
 | `6-refusals` excuses a buffer whose own disk is full (c37b2fd) | Sound. It came with the first act that fills one, and promises.md already made that exception. It holds only for that buffer, and only while the disk is full; the loss record is still demanded. From reading |
 | `BenchmarkWholeRun`'s detector puts all that is due at once, and closes a frame every 20 ms, not 25 (d22c925, 4ebf510) | Stricter. Waits still count from when a frame was due, and a late detector no longer spares the keepers. It asserts one result a frame and a repaid debt; waits and memory are only printed. From reading |
 | `BenchmarkShare`'s buffer holds 2,700 frames, not 2.5 million (78eb1ba) | **An easier setting**, but the true one: that is a buffer's 90 s at ten times Halcyon's streams, and every PUT must still get 201. What the first run found is not cured: nothing bounds the number of frames in a buffer, and with hundreds of thousands it crawls. From reading |
-| At true size, the simulation's inventories beat together (519deef) | **Looser**, and **taken back**. It hid that a keeper may hear of a second copy before the first, and real keepers that lagged then did (859dfe3). The random schedules were not touched. Out of step, the short true-size runs and the stories pass, and five dark minutes at a tenth of the size cost 20 CPU seconds, not 13. Of the long ones, [five have since been played again](../docs/simulation.md#the-three-failures) |
+| At true size, the simulation's inventories beat together (519deef) | **Looser**, and **taken back**. It hid that a keeper may hear of a second copy before the first, and real keepers that lagged then did (859dfe3). The random schedules were not touched. Out of step, the short true-size runs and the stories pass, and five dark minutes at a tenth of the size cost 20 CPU seconds, not 13. Of the long ones, [five have since been played again](../docs/simulation.md) |
 | `TestFullBuffersOnShortLinks` allows each stream eight refused frames at any time, not none after eight seconds (fc3b2cf) | **The old rule was wrong, but the new one is looser, and hid a real shortfall.** No sender gets to none, but a plain one refuses 28 frames late where we refuse 61. The new rule was the third tried, and 2 of the next 450 schedules break it. It notices the fix for seed 20814 undone, in only 2 schedules, and misses a change that triples the late refusals. **Tightened**: totals are now bounded too, which caught all five such changes. Butterfly was then [changed](full-buffers.md#what-mended-it): see below |
 | `TestTheWorkersOfALostKeeperAreCountedOnce` waits for six seconds of one worker at each keeper, not one look and three seconds (49800cb) | Sound: only what comes before the faults has changed, and it still fails without the roll call. It failed 1 run in 17 on a double count while workers moved at start-up. That brief overcount is real, and no test covers it |
 | The simulation's stores publish out of step again (3baab05); the ledger's fault stories demand that no sound data is set aside, and rot a running member too (0156aa4) | Stricter, from reading |

@@ -65,3 +65,26 @@ Job arrays had to go, because an array's tasks share one script. The credential 
 I first meant to charge a frame's size at the keeper's redirect. But a reader may take one range, or nothing, or use the redirect's address for a whole minute.
 With the limit at keepers alone, `TestEachReaderHasALimit` read 20 frames where about 5 were allowed, and met no 429. So the ticket names the reader, and each store counts what it sends.
 Limits are for each node, not for the cluster: what they protect is a node, and a shared count would need agreement. The defaults are guesses, not measurements.
+
+## The rules as they stand
+
+This is the detail behind [docs/security.md](../docs/security.md).
+
+- **It names a serial number, not a time.** `init` gives each credential a higher one than all before it. So what it issues afterwards works, whatever the clocks say.
+  The present certificate is the newest that any keeper has been shown, or finds in its `issued.json`. If you renew a node and do not give the keepers
+  that file, they may not know of the new certificate yet; the command prints when the one that it revoked was issued.
+- **It spreads, and is never undone.** Every node with a disk keeps the list in its file `revocations`. Keepers exchange it with all nodes.
+  A new node asks for it before it listens. If it reaches nobody, it answers 503 to tokens that had been renewed when its certificate was made.
+  A site that was away has it about a second after it is back.
+- **A node believes one keeper, or two other machines that agree.** So the machine of one store, buffer or ledger member cannot get anybody shut out. Workers are told, but nobody takes their word for it.
+- **A node that starts asks first.** Before it listens, it asks the keepers and some of the other nodes, and waits for two answers that it can believe, or two seconds.
+  So an old or empty disk does not let a revoked key back in. A node that can reach no keeper and fewer than two other machines goes by its own disk, because it must still take data. So does a node that is being added, which must therefore be [given the list](../docs/operations.md#add-a-store).
+
+A revoked node that was running is told so. Its `/readyz` says what to do, and it answers clients with 503, except that a buffer still takes frames.
+
+**Senders check who acknowledges a frame.** `send` and the Go, Python and C++ senders deliver every frame, and ask all keepers about the certificate that acknowledged it, at most every five seconds.
+If any keeper says that it is revoked, the frame is not called durable: `send` goes on, and exits 1 at its end. Keep such a frame until the catalog calls it saved, which it will if the true buffer has it and gets a new certificate.
+A frame waits at most a second for the first keeper's answer, and not at all once they have been silent.
+
+**Clients check no other revocations.** Somebody who has a revoked keeper's or buffer's key, and can answer at its address, can collect the tokens that clients send there, and give them false answers.
+They can also acknowledge frames that are then lost: to plain HTTP, to a sender whose issuer's token covers only some paths, or until a keeper has told the sender. So when such a machine is taken over, also cut it off from the network, take its address out of `connect.json`, and replace those tokens.

@@ -78,3 +78,21 @@ A mixed run's end is withdrawn once, since we cannot tell whose it is. An end th
   Counting a rejected frame as a conflict would catch it, but one stray frame would then take the end from a sound run.
 - An old deletion applies. Today's frames are kept as late frames, with an alarm, and `wait` fails.
 - A conflict takes some seconds to find, in which a very quick `ledger recover` would let `wait` pass.
+
+## How a cluster is founded
+
+This is the detail behind [docs/operations.md](../docs/operations.md).
+
+The new name is what makes it a wipe. A node refuses to start on a directory that bears the old name, and nodes refuse a peer that still has the old cluster file and certificate.
+So a disk, a machine or a whole site that missed these steps stays out, untouched, until you repeat them for it. The new cluster takes frames meanwhile, and processes them if no more than one store or ledger member is missing. Otherwise it waits for them.
+
+Tokens stay valid, and the wipe forgets all revocations. Revoke those credentials again, or make a new secrets directory in step 2.
+
+### If the directories are emptied and the name is kept
+
+A cluster is founded when its first ledger starts and no disk that answers belongs to an earlier one. A store at each site must answer, and no more than one store may be silent. The ledger then draws a random *incarnation*, which is stamped on every disk of the buffers and stores.
+**If any old disk is there before the empty ones hold anything, the cluster is the old one,** and takes its runs back. So after a disaster, start the machines that still have data first.
+
+An old disk that comes later is never mixed in, moved or emptied. Its node is out of service as soon as a keeper tells it, and `butterfly status` names the directory. What you do then depends on what happened:
+
+Run it before you empty the disk of a buffer that missed a wipe, or of a store that missed it too, if they ran while no keeper answered. Such a buffer takes frames until a keeper tells it, and passes on only those that it took since its last start.

@@ -35,3 +35,25 @@ Somebody else's test, or an operator in a container, would not. So before each s
 
 **The start's cost stands.** We moved the launcher to a package with fewer imports, which Go then initialised before `path/filepath` and most of what waits for it, some 4 ms sooner.
 `BenchmarkStart` could not tell the difference on a machine with a load of 130 (16.3 ms before, 16.9 after), so that was not kept.
+
+## What the sandbox hides, and what remains
+
+This is the detail behind [docs/security.md](../docs/security.md).
+
+A worker starts every program, resident or not, in a sandbox. That needs no root. The sandbox hides the whole `secrets` directory, a job's credential, under Slurm the scripts of the machine's other jobs, the token files that
+WLCG discovery would find, and systemd's `$CREDENTIALS_DIRECTORY`. The program does not get the variables `BEARER_TOKEN`, `BEARER_TOKEN_FILE`, `BUTTERFLY_CONNECT` and `CREDENTIALS_DIRECTORY`,
+any descriptor that the worker has opened or inherited, or its controlling terminal. When it starts, the worker tries each kind in this table, and logs a warning unless the first works.
+
+A namespace would keep a privately mounted filesystem alive after it is unmounted. So while another node's data directory on the worker's machine is on such a mount, programs get `landlock`, if the kernel has it.
+Under systemd all mounts are shared, and this does not arise.
+
+`programs.NAME.unconfined: true` runs one program outside the sandbox, where it can read the files and the worker's memory.
+`butterfly up` and `demo` set it by themselves on a machine that has no sandbox, such as a Mac.
+
+- The program can write whatever that user can. If that includes the worker's binary, the cluster file, a directory above the secrets, a shell's start-up file or a crontab, it can arrange to get the key later. Let root own those.
+  Under `landlock` the same goes for a secret that is a single file in a directory that the user can write, such as a token in `/tmp`.
+- It can ask a service to act for it outside the sandbox: `sbatch`, `ssh`, `systemd-run --user`, `tmux`, a Docker socket.
+- A token file is hidden as it is when the program starts. Under `namespaces`, a running program can read one that is created or renewed by renaming afterwards. So keep no tokens under the worker's account.
+- It can read what a symbolic link inside `secrets` points to, so keep the files themselves there.
+- It can read a copy of the key that lies elsewhere, or the same directory through a second mount. Under `butterfly up`, that includes the token in `cluster.json`, and the stores' data.
+- Under `namespaces` it sees only its own part of its worker's scratch, and the passes' files. It can change other tasks' files under `landlock`, and those of another worker that runs as the same user on that machine.

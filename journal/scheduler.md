@@ -15,7 +15,7 @@ A Step looks at the frames that have changed, and ten times a second at those un
 
 | To reach | Aim | Now |
 |---|---|---|
-| Recovery with a tenth to spare, and hot streams | always | With frames of 50 MB on 4 and 8 stores, and [of 4 MB](bug-1200-small-frames-hide-a-full-network.md) on 8. More stores were not played |
+| Recovery with a tenth to spare, and hot streams | always | With frames of 50 MB on 4 and 8 stores, and [of 4 MB](bug-1200-small-frames-hide-a-full-network.md) on 8. That entry also has 16 and 32 |
 | Disks; machines, for 240 dark seconds | 1.26; 1.9 | 1.55; 2.75, in the first round |
 | Frames finished under four times too many | 0.9 | **Next to none,** if the sender opens connections as it needs them ([bug 952](bug-952-too-many-frames.md)) |
 | Two outages in turn, with little to spare | passes; catch-up 1.2 | **Failed** on attempts ([bug 971](bug-971-a-needless-redo.md)); 2.55. That was on six cores, before trial 15 |

@@ -41,3 +41,19 @@ It also costs lost races. In the virtual-time steady story, where both sites get
 **In a backlog** every frame is past its head start, and all keepers want the oldest. So each looks at a window of the oldest frames, wide enough for
 everybody's next claim, and takes its own first. The frames of a keeper that is busy or gone stay behind until they fill the window, and then the others take them.
 There is no timer for that, and no keeper needs to know another's load. The price is that *oldest first* holds only to within the window.
+
+## Who gets a free slot, exactly
+
+This is the detail behind [docs/passes.md](../docs/passes.md).
+
+1. The prompt pass of the live run, and of a run that has only just ended and has at most a deadline's worth of frames left. Of these the older
+   goes first, because its frames are due first.
+2. The prompt passes of older runs, the oldest first.
+3. All other passes, and prompt passes that hang. They share the slots equally, except that one that hangs starts only one attempt at a time at each keeper.
+
+A frame goes to a worker on the machine that has it, by host name, if one is free. A tenth of the slots is kept free for the highest of these that has work. A prompt pass that has waited for a tenth of `deadline` stops the
+youngest attempts of passes below it. If its program takes several slots, they are freed on one worker, and kept for the task that waits.
+A stalled prompt pass makes room in the same way, on one worker at each keeper, to find out whether its program has been mended.
+
+A later pass whose program takes several slots saves up those of one worker at each keeper, while it has less than its share. Prompt passes still take them.
+So if a live run never leaves so many free on one worker, the pass waits for the run's end, and the other later passes do without that worker.

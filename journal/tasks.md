@@ -55,3 +55,51 @@ so one stream of an old run lies in 2,100 packs, and its task would have been gi
 
 Whether one frame got slower is not settled. `butterfly-lab bench overload`, offered 300 frames a second on two cores, finished 84, 173 and 127 a second before tasks, and 190, 121 and 187 after, which is too noisy to tell.
 Offered 1,200, it finished 76, 53 and 111 before, and 95, 74 and 66 after. So Butterfly still does not bear overload: the aim there is 0.9 of its best.
+
+## When a task does without an input, and what marks its result
+
+This is the detail behind [docs/passes.md](../docs/passes.md).
+
+If a run is [ended by force](../docs/operations.md#correct-a-runs-end) before frames that already have results, those results are neither counted nor listed. If a corrected end
+changes which results come before a cursor, that cursor is refused with 409, and a listing or a follower ends with an error. List the results again from the first.
+
+A task is addressed as a frame is: its stream is the group's name, and its frame is the first of its span. A pass's `due` and `done` count tasks.
+`--streams` then names groups, and `--frames` selects every task that has one of those frames. `where` shows the tasks that a frame goes into, and takes a group's name too.
+
+A task starts once each of its inputs is at one site or is known not to come, so it runs at a site that has all that can be had.
+A pass with an `input` follows that pass as its results are committed. It never divides one of that pass's tasks: its span is a multiple of the input's, and is the input's if it would be shorter.
+If the input, or a pass further up the chain, is cancelled, the pass stalls, and should be cancelled too. It also stalls, even with all its results, while such a pass
+conflicts with [its run's opening](../docs/passes.md#the-prompt-passs-program-and-parameters). A task may have 65,536 inputs, from about 1,400 streams. Join more than that in steps.
+
+That wait begins when another stream reaches the frame's number, or any reaches a later one of its task, or the run ends. A stream that jumps far ahead may have sent a wrong number,
+so it counts only once it has gone on from there for half that wait. Each keeper counts it on its own clock, and begins again if it restarts.
+If the detector stops in the middle of a span and nobody ends the run, the rest of the span is `unknown` once no stream has got a frame further for that long. That is not done for a span that takes over half of `deadline`, such as a whole run.
+If the run then ends without those frames, the result is whole, though its `missing` still counts them, since the program was told of them.
+While the sites cannot hear each other and both reach the ledger, the wait is twice as long, so that a site which has the frame can take the task up.
+A task none of whose inputs is at the site goes on waiting, and so does every task of any other pass. The prompt pass's `span` should be much shorter than `deadline`, which still counts from each frame's close.
+
+A pass that has all its results is not `complete` while one of its frames is neither in a store nor recorded as lost. So `wait` goes on waiting for a dead buffer, and `RUN:PASS` says that the output is not ready. The results can be read meanwhile, and an output can be named by its path.
+
+A result never changes. It is listed as `incomplete` if
+
+- a missing input turns up after all, a redo succeeds where its input had failed, or a stream that joined its group later has frames in its span;
+- the run's end is corrected so that its task has more or fewer frames;
+- `butterfly redo WORKER` names its worker, unless the redo gives the same bytes;
+- an output that it read, as an input or as a [file](../docs/passes.md#files), or a failure that it did without, is that of an incomplete result;
+- or its own output cannot be read, and the replacement is incomplete.
+
+It then has a command in `redo`, which `results` and `export` show. `wait`, `verify`, `get`, `file get` and `results --follow` print it and exit 3, `export` exits 3 too, and the Go and Python clients' waits and followers fail with it. The pass's state stays `complete`.
+
+Run that command, wait for the new pass, and look again. For the prompt pass or one of the cluster file's, ask an operator to run it. In a chain the commands come from the top down: first those that redo the incomplete inputs, and then the task's own.
+Once a redo of the task is whole and can be read, `replaced_in` names it and `redo` is gone.
+`get` then fetches the replacement. A follower fails if a result was replaced in this way after it was listed, or before the cursor from which it resumed.
+
+A redo reads the redos that its incomplete inputs and files had when it began, and its provenance names them. Any other pass reads the incomplete outputs themselves, and is marked in turn.
+A redo has only the tasks that were redone, so do not give it to another pass as its `input`.
+
+An output that cannot be read is not missing. It is [made again](../docs/passes.md#outputs-that-cannot-be-read), and the tasks that need it wait, and then read it or its replacement.
+The result records which, and is incomplete if that one is. Its [provenance](../docs/passes.md#what-made-an-output) names both.
+
+A pattern that matches nothing, groups that overlap, a circle of inputs or a task that is too large is an error that begins nothing. Nodes refuse such a file, and a run cannot be opened with a prompt pass
+that the rest does not fit. A task over a whole run may turn out too large only when the run ends, or when it has all its inputs. Its pass then stalls.
+Only a task's inputs and slots are counted beforehand. Whether its bytes fit in [a worker's scratch directory](../docs/programs.md#several-inputs) is found out by trying.

@@ -23,3 +23,31 @@ that is too low flatters `link_use`. So the sites take turns, connections are co
 The buffers and Ridgeway's stores share a zone, so that all that enters Corbel shares a cap. With 80 buffers and 164 stores, no hosts are left for workers, which must then run beside the stores.
 The zone's inner delay would put them 50 ms from their frames. We could have given Ridgeway a zone of its own, but backfill would then have had a cap of its own, and the sharing of Corbel's link is what is being tested.
 So those two layouts give up the delay between the readout and Ridgeway.
+
+## Zones, and how the true-rate scenarios are fitted
+
+This is the detail behind [docs/testbed.md](../docs/testbed.md).
+
+**Zones** are the parts of the network between which you can set a delay and a cap. A host's zone is its location, unless the layout names another. All that enters a site should share one cap, as it shares one link.
+If your network can only cap a pair of zones, put the buffers and Ridgeway's stores in one zone, as the shipped layouts do. Live frames and backfill then share the cap into Corbel. The price is that Ridgeway's link has no cap, and that
+the ledger's traffic is outside Corbel's. Such a zone gets the scenario's delay inside it, unless Ridgeway's workers are there too, since they must be near their stores. In that case the readout is as if on Ridgeway's campus.
+
+`prepare` refuses any other fault. The network's `queue`, `window` and `readout_link` are not in the timetable. The cluster has the scenario's `deadline` and a drill's `store_grace`, but the usual `scrub_period`.
+
+- **The disks set the length.** Each site gets 1.5 TB in 120 s, and Ridgeway may hold 0.3 TB a second time.
+- **Both debts can be repaid while the detector runs,** the sag's by 46 s and the cut's by 115 s.
+- **The cut outlasts the buffers,** which hold 15 s. Each of Ridgeway's hosts then moves its part of the rate five times: a live frame in, and an extra copy and a worker's read each way.
+
+## A host's records
+
+This is the detail behind [docs/testbed.md](../docs/testbed.md).
+
+After the verdict comes a summary: the MB/s into each site over time, each group's CPU, traffic, memory, free disk and connections, each role's cost, and the fullest store's bytes over the mean.
+`link_use` is a share of what plain TCP got through the link that has a cap. If a fault of the network did not go as planned, use `--faults` as for an installation.
+
+| In `records/HOST/` | Is |
+|---|---|
+| `history.jsonl.gz` | what its detector, observer and programs sent and got, the faults that it played, and any node that crashed |
+| `plain.json` | what plain TCP brought to it |
+| `load.json.gz` | a line for each second, of the host's load and its nodes', with all their metrics of the link |
+| `logs.txt.gz` | its nodes' logs. Beyond 1 MiB in all, only the two ends of each are kept. `--keep-data` leaves them whole on the host |

@@ -60,6 +60,8 @@ Corbel caught up in 863 s, where the link allows 746. That was 323 s after the d
 `-full -long -run Halcyon/sized` has disks of 2.7 times the data rate, machines of 5, links of 1.5, and frames of 50 kB. **Neither play was finished,** for lack of processors.
 With six streams, the two dark hours and the first 46 minutes of their repayment broke no promise. With 120 streams, nor did the first ten minutes of the sag.
 240 streams cost about 2.4 s of one core for each second, so the sag with its repayment would take two hours, and the outage at least seventeen.
+Cut to 12 streams, the whole sag and its repayment passed: none of 31,944 frames was refused, and the fullest buffer was at 32%. The catalog had 2,628 gaps at the peak.
+Its link use reads 1.12, so frames this small flatter the link. We suppose that their first bytes, which the simulation does not weigh, are the reason.
 
 The sizing comes from two shorter plays with 50 MB frames, `story=dark,stores=8,outage=400,after=0`. With `disk=2.7,machine=5`, the fullest buffer stays at 29%, and the stores write 2.1 times the rate and move 4.15.
 With four fifths of both it reaches 58%, in a straight line, and a third of the results are owed. Our arithmetic had given such a site 35 minutes, and that line gives it 17.

@@ -21,7 +21,7 @@ Twenty transfers that each get a twentieth of a full link, and twenty that are e
 | Tell sites to use large socket buffers | [We do](../deploy/sysctl), but loss and busy machines slow a connection too |
 | **Admit a quarter more for a second, and keep that if a tenth more arrives** | The model carries everything from 10 to 80 MB/s a connection. The drill's 1.2 GB at one site became 0.17 |
 
-The trial asks the very question, needs no knowledge of the network, and is one small state machine, [`stretch`](../internal/gate/stretch.go). It runs only while something has been kept waiting for a whole second.
+The trial asks the very question, needs no knowledge of the network, and is one small state machine, `stretch`. It runs only while something has been kept waiting for a whole second.
 
 ## What went wrong on the way
 The danger is the opposite case: the link really is full, and first copies need nearly all of it. The model sags to 1.2 times what they need; with no trials at all and fast connections, the slowest takes 2.7 s.

@@ -532,3 +532,230 @@ cover the fault, and it must have been in force throughout the `firm` ones. The 
 - **OIDC** and WLCG scopes, a ticket after its store restarts, a caller's check of whom it has reached, a client that stops reading, and a node that lies within its role.
 - **[Operations](../docs/operations.md)**: a rolling restart or upgrade, adding a node, replacing a token, and that deleting a run frees room. Also the cluster file's mistakes, a directory's lock and owner, what `init` writes, and [deploy/](../deploy).
 - **The commands** and their exit codes, the manifest, the Go client, the dashboard, metrics, alerts and logs, ranges, grid tools and their listings, `checksum`, `demo`, `bench`, `drill` and `up`.
+
+## An attack on the watch, calibration, eviction and parity
+
+Each was found on real processes, and held when it was played again after its mend.
+
+| Bug | What was seen |
+|---|---|
+| 1580 | A child's exit cut six kinds of call short in a watched program with no handler, and the wrong outputs were committed |
+| 1581 | A watched program hung if a thread other than its first called `exec` |
+| 1582 | A service to which a program had spliced its frame read another frame's bytes, in 8 of 10 |
+| 1583, 1584 | A calibration made of no input was taken as whole. After a long gap, calibrations were decided too slowly |
+| 1585 | New stores on one host waited for each other for good |
+| 1586, 1587 | Data was called safe after its archive had left the cluster file, or was known to have lost it |
+
+No attack made a site evict a frame that its archive lacked, or lose one that was held by parity. No bug has been planted for the part `parity`.
+
+## Every promise, its attack and its check
+
+This is the detail behind [docs/verification.md](../docs/verification.md).
+
+Only the fields of a few messages between nodes, which the documents leave out, were taken from the code.
+
+If something was late while the load average was above twice the number of cores, the report says `TOO BUSY TO JUDGE`, and the exit code is 2. A wrong answer is never excused in this way.
+
+### What is done
+
+There are 21 [parts](../lab/verification/lab/parts.go), each with a cluster of its own: 2 buffers; at each site 3 to 8 stores, 2 keepers and 2 workers; and 3 ledger members in each location. Each location has a network
+namespace, and each disk is an XFS filesystem that can fail, hang, fill up, or lose what was not synced.
+
+Six uneven streams close four frames a second, of new random bytes. Some frames are skipped, sent late, sent again, sent again with other bytes, or poisoned. A second pass runs beside the prompt one.
+The *light* load is 2 MB/s. The *heavy* one is about 23 MB/s for up to five minutes, with a frame of 50 MB every 8 s, and its stores have two disks each. Clients ask every keeper for catalogs, results, frames and outputs throughout, also
+inside a cut. In the end they read every frame from each site's own disks, and every output at each site.
+
+Meanwhile the part's *acts* are played, each once the cluster is whole again. An act is a few faults that overlap. One that must know exactly what becomes of some frames sends them in a run that no other client reads.
+
+| Part | Load | Its acts |
+|---|---|---|
+| `disks` | heavy | Stores' disks fail and hang, also while frames are only held |
+| `relay` | heavy | The disks of buffers, ledger members and a store fail or hang together |
+| `repair` | heavy | Dead stores, full stores, a moved stream, and an emptied site that is cut off |
+| `ledger` | heavy | The whole ledger is lost four times, and is recovered; the cluster is wiped under a new name |
+| `runs` | light | Runs are opened late or never, ended wrongly, hung, deleted and brought back; every disk is emptied, and an old one returns |
+| `mistakes` | light | A dark site purges; a deleted number is used again; a worker has an old build; a disk is mounted late; frames are sent wrongly |
+| `disasters` | light | Two locations lose their ledger disks; outputs are destroyed with their site; stores crawl and keepers fall silent; results cannot be backed up |
+| `passes` | light | Passes are paused, cancelled, given another build, broken, and made to compete |
+| `access` | light | A key and a token are revoked; a reader exceeds its limit; every port and request is probed |
+| `overlaps` | light | Revoking, deleting and relaying while disks are bad; a keeper's disk; flipped bits |
+| `nodes` | light | Kills, pauses, power cuts, dark sites and destroyed locations; two contents under one name, in a run that goes on |
+| `links` | light | Split, one-way and sagging links; old, full and damaged disks; keepers that start with silent stores |
+| `map` | light | With `cluster apply`, machines are added, drained and given up, and a stream is moved |
+| `eviction` | light | Runs are evicted beside a flawed archive, and through power cuts; a site is destroyed with its archive |
+| `workers` | light | Preemption, broken and crashing programs, a store beyond its grace, a full buffer, a ledger that goes backwards |
+| `killer` | light | A frame kills every worker that takes it |
+| `users` | light | Once the load has ended: the commands at a cut-off site, WebDAV, the cluster file, a program's limits, a flawed archive, and the logs |
+| `edges` | light | Once the load has ended: runs that end badly or not at all, wayward programs, a misplaced cursor, an open file, and a cluster that grows |
+| `strangers` | light | Once the load has ended: a value that no keeper can read, a false revocation, and a ledger with new members |
+| `tasks` | light | Four grouped and chained passes go through a dark site, a dead and a destroyed buffer, killed keepers and preemption; the run is fetched as bundles, and another is restored |
+
+### The promises
+
+| Promise | Attack | Check |
+|---|---|---|
+| 1. Saved means durable in two locations | Each location is destroyed while another is dark. Nobody may claim a frame from across a cut | `2-saved-survives`, `1-two-locations` |
+| With a site dark, only pinned frames are saved, up to `pin_share` | A cut that outlasts the pins | `1-pins` |
+| 1. Saved frames become identical at both sites | Every frame is read at each site and compared with what was sent | `1-both-sites` |
+| No wrong byte is served | Reads during every fault, and after 60 bits are flipped at random | `1-right-bytes`, `1-both-sites` |
+| A store rereads all within `scrub_period`; rot is mended unasked | 24 unread frames of all three layouts rot, one after another. Each must be in `damaged/` within 40 s of its flip, and is then read once with `local=true`: as the period ends, or 5 s after it was found if that is later | `scrub` |
+| A full store is routed around, and a ledger member with a full disk rejoins | Both are filled while the other site's link sags. No frame may be refused | `6-refusals`, `recovery` |
+| A silent store's copies are replaced after `store_grace` | A store stays away until its site serves its frames again | `store-grace` |
+| Frames are immutable: 200, 409 and 410 for a second offer; a forgetful buffer's other bytes are flagged, and the earlier served | Second offers up to 20 s later, across every fault. Each site is given other bytes under one name, in a run that goes on | `1-immutable`, `1-right-bytes`, `two-contents` |
+| Both contents of a name are kept at both sites, and the saved one is served, also while a run is live | A buffer with a new disk takes other bytes while the keepers and a store are down. The stream never pauses. One site's stores are emptied, and then the other's store with the saved bytes | `two-contents` |
+| 2. No saved frame is lost | Every act. No allowance is made | `2-saved-survives` |
+| 201 survives a power cut; `held` survives any one machine | Power cuts with full buffers; a store wiped after the pins ran out | `2-unsaved-survives` |
+| Saved is not withdrawn; a site learns it again before it answers | Each keeper's answers are compared with its own earlier ones, and with all that its peer had given before, while stores crawl and keepers are paused and killed. It may lag by 3 s only if both a keeper and a store were struck. Also when a site returns with empty or old disks | `2-not-withdrawn` |
+| A new keeper says nothing of a run whose records it may lack | Keepers start with each store in turn as their only one, and nobody else who remembers. They have 11 s each time, which is 6 s beyond their wait for silent nodes | `2-not-withdrawn`, `3-answers` |
+| 3. A prefix and a list that add up; no frame is both lost and saved | Every catalog | `3-adds-up` |
+| 3. No gap is silent; `as_of` is true; the tail shows | Skipped frames, dead buffers, cuts; a run that ends beyond its last frame | `3-known`, `contract` |
+| `as_of` does not stay old, or at zero | Every catalog that is 15 s from the last fault must be less than 15 s old | `3-fresh` |
+| What is not `missing` can be read there | Reads of frames just listed; the audit | `3-readable` |
+| A cut-off site still answers | No keeper may be without a catalog for 15 s | `3-answers` |
+| 4. One result a pass, also in a partition and after amnesia | All keepers' listings of two passes are compared, through splits, pauses, and wiped and old ledger disks | `4-one-result` |
+| A listing has one order, and its cursor works at either site | A follower at each keeper, and one that moves at each step; past the first pack | `4-listings` |
+| 4. Every saved frame has a result, the prompt one within 15 minutes; only a frame that always fails is `failed` | Poisoned frames, stalling attempts, killed workers | `4-every-frame` |
+| Preemption fails no sound frame, and does not make it late | Slow frames lose every worker ten times; one loses only its own, six times, and cannot finish before the last. Each next attempt, and the result, must come within 2 minutes | `preemption` |
+| A frame that kills its workers is `failed` within 15 minutes, and no other is | One such frame, among slow ones that die with it | `killer-frame` |
+| A crash of a resident or shared program fails only the guilty frame | The same, in both conventions | `crashing-program` |
+| A program that fails everywhere commits nothing, says `stalled`, and goes on once mended | A program with one process a frame fails for 20 s, and is then mended on one worker of four | `broken-program` |
+| Later passes share the workers equally | One begins behind another's backlog of 180 slow frames. Each must get at least a third as many results as the other | `sharing` |
+| Any keeper of the site can take a lease over | Both restart. At least one of the running attempts must win | `lease-takeover` |
+| Keepers refuse a ledger that has gone backwards, and saving goes on | All nine members get old disks; then two keepers lose power. No result may change, go or be added | `ledger-backwards` |
+| Only the winner's output is seen, at both sites; it is lost only with a site, and then listed | Each output names its attempt and input, and has a nonce. In the audit a lost one must read 410 | `4-outputs` |
+| A lost output is made again unasked, with its pass's parameters, before the pass is complete | A site's stores are destroyed while the other is dark. The audit reads every replacement at both sites | `4-replaced`, `redone-outputs` |
+| Commits go on while a site is dark | Frames sent in a cut of 20 s must get results in it | `4-commits-go-on` |
+| The cluster recovers with no operator | After each act, every node must be ready and every frame at both sites within 2 minutes; no node may exit | `recovery`, `no-crash` |
+| A location's ledger members rejoin with empty, old or damaged disks; a cold start needs no operator | Each is played under load | `recovery`, `no-crash`, `4-one-result` |
+| 5. A refusal has a durable loss record, and every other gap gets one | Power is cut after the refusals, before any site can hear of them | `5-loss-records` |
+| 5. Unsaved frames are never reported as saved; a late frame supersedes its loss record | Every catalog is compared with what had been sent by then | `5-no-false-word`, `1-both-sites` |
+| A loss record gives the true reason | Each reason is compared with what the sender saw | `5-loss-records` |
+| 6. No needless refusal; saving waits for no keeper or ledger; an emptied buffer takes frames at once | A refusal is allowed only with both sites out of reach, and then only after half a buffer of frames or while that buffer's own disk is full | `6-refusals`, `6-answered` |
+| A full buffer keeps a frame for its `wait`, and for 4 s while it drains | A buffer is filled in a cut, and is offered more as a slow link drains it | `full-buffer` |
+| The statuses of the public interface; passes; deletion; a pass names no command line | Each documented status is provoked, here or by the load, but for those [below](../docs/verification.md#not-tested) | `contract` |
+| 401 without a token, 403 outside its scope | Every public request at every node, with no token, false ones, the wrong scope, and a worker's certificate. A token in the address may only read | `tokens` |
+| A ticket opens one frame, at one store, for a minute | Each character altered; other frames, paths, stores and methods; a replay after 62 s | `redirects` |
+| Each call admits only its roles | Every call with every role, a token, and certificates that are self-signed or signed by a worker | `roles` |
+| A worker cannot reach the ledger | Both etcd ports of every member, with every role and the forgeries | `ledger-ports` |
+| A worker cannot store a raw frame | Raw frames, packs of results and paths, with every mark, at every store and buffer; rivals to a committed output | `worker-writes`, `unharmed` |
+| A worker can report only an attempt that it was leased | It reports another's attempt, a stolen lease, attempts of its own making, and its own MAC for another frame, pass or output; as finished and as failed, at each keeper | `worker-commits` |
+| Sizes and idle clients are bounded | Each limit is exceeded; clients stall in the handshake, the headers and a body | `limits` |
+| TLS 1.3 only; malformed messages do no harm | Older TLS, plain text and noise at every port; broken HTTP/2, CBOR, JSON and paths | `garbage`, `unharmed` |
+| A failed or hung disk is out of service within about 8 s, and its copies are missing | From 10 s into the fault, every frame that a site lists must be readable there. Status must name the disk | `3-readable`, `bad-disks` |
+| Those copies are replaced at once, held frames' too, and saving and processing go on | One disk or all of a store, both buffers', ledger members', a keeper's and a worker's. Each demand is made while the disk is still bad. The exception is a frame that is `unknown` and was sent before the buffers' and a store's disks failed together: it is demanded once they are back | `bad-disks` |
+| A buffer without its disk relays, and its 201 means two stores | Only the first 10 s excuse a 500. A store is emptied while the other site is dark | `6-answered`, `2-unsaved-survives` |
+| Any frame is repaired, whoever has it, to a store with room | A site is owed frames that no buffer has, while six of its eight stores are dead, or five are full | `repair` |
+| A frame that is called copied outlives its buffer, and a standby takes the others with no keeper | The readout is cut off, and a buffer is then destroyed | `standby` |
+| A moved stream's frames arrive, and a removed stream stays in its run | The old buffer has frames that one site has, and some that neither has | `moved-stream` |
+| Machines are added with no restart, and a site that was away gets the map | Two stores and a keeper are added while a site is dark. Each store must be given frames | `cluster-map`, `3-answers` |
+| Removing a drained store loses nothing, and any other needs `--give-up` | A draining store and a keeper lose power. Once it is removed, the other site's stores are destroyed. Another store dies and is given up, and a gap must then get its loss record | `cluster-map`, `2-saved-survives` |
+| A stream's former buffer must answer for its gaps, and the map outlasts old files and disks | It takes a frame after the move, while cut off, and is then dead for 30 s. Every node restarts with the old file, and one site with old disks too | `cluster-map` |
+| An emptied site does not withdraw `saved`, however long the others stay away | It is cut off for 25 s | `2-not-withdrawn` |
+| An empty ledger commits nothing, and `recover` brings back every result and pass | All nine members are emptied under load, twice. Then the same with every keeper emptied too | `ledger-restore`, `4-one-result`, `4-listings` |
+| A ledger that has lost its majority waits, and is restored from the stores' backups | Two locations lose their ledger disks, and one its keepers, while the third is dark | `ledger-restore`, `4-one-result` |
+| A run that is opened late gets its parameters; one that nobody opens waits a third of `deadline` | Each output quotes its parameters. Keepers restart meanwhile | `late-opening` |
+| A wrong end is refused or can be corrected, and false losses are withdrawn | It is corrected while a site is dark, which later gets old disks. Frames beyond the end; reopening | `wrong-end` |
+| A deletion can be undone, and an old disk does not undo it | A dark site hears of the deletion, and not of its undoing until the grace is over | `deletion` |
+| A grace ends by itself, and not early | A deletion is timed | `deletion` |
+| Only the ledger's majority deletes | A dark site tries to purge, and to undelete, a run that the others have brought back. Both must get 503 | `majority-deletes` |
+| Late frames are kept at both sites, raise an alarm, and keep the grace from ending | Frames are sent under a deleted number, in its grace and after its purge, across a power cut | `late-frames` |
+| A disk that is not mounted is not begun, and one that is mounted late is not touched | A store starts without its disk, with `mount_check` and without. The disk's data files must stay as they were. All other acts turn `mount_check` off | `mounts` |
+| No refusal is silent | Twenty each of 400, 401, 404 and 409 must be counted, and status must tell of them. A frame that gets 500 must be listed, and be saved or lost as `buffer_failed` | `no-silent-refusal` |
+| If every disk is emptied and the name is kept, an old disk that returns later destroys nothing, and is left as it is | It knows one of today's runs as deleted, and another with other bytes | `wiped-cluster` |
+| A wipe under a new name keeps out what missed it | One store keeps its disks. It must refuse to start and leave them as they are, while a run's number is used again | `wiped-cluster` |
+| A paused or cancelled pass keeps its results and gets no more; its states, counts and statuses | The second pass is paused every 12 s, in every part. Orders are given while a dark site runs attempts | `4-paused`, `pass-control` |
+| Every result has a `program_id`, and a pass keeps to one build | A program is edited in mid-pass. Each output quotes its build | `4-one-build`, `one-build` |
+| A pass takes the build that most workers offer | One worker has another build, and is alone for the pass's first 8 s | `build-vote` |
+| A pass that hangs says `stalled`, and does not block the next run | More frames hang than there are slots | `hung-program` |
+| Failures are deferred when most frames fail | 180 frames in a row fail. At most 20 may be committed until the rest are accepted | `held-failures` |
+| A stolen key gets no frame without a lease, and no more than `max_slots` | It reads and writes at every store and buffer, and claims 65,536 slots | `worker-writes`, `worker-commits` |
+| A revocation takes effect everywhere, and lasts; `redo` makes a worker's results again | A thief keeps asking every keeper and store: through a cut, old disks, hung disks, a power cut and a renewal. It has 5 s. A token is replaced too | `revoked-key`, `revocation` |
+| The physicist's token reads, controls its own passes, and cannot control data taking | Each request, at each keeper | `physicist` |
+| An identity is slowed to its limit, a flood gets 429 with `Retry-After`, and others are still served | Requests at a keeper, and bytes at a store. Then 400 requests at once | `reader-limits` |
+| A run has at most 100 passes, and a GET 400 ranges | Each limit is reached, and exceeded by one | `costly-requests` |
+| A grouped or chained task has exactly one result, the same at both sites | The judge works out the tasks of a chain of three passes, and of one over the prompt outputs. Every keeper and follower must have just those, and both sites the winner's output | `task-results` |
+| A task gets exactly its inputs, in order | Each output has the sum of every input's bytes. They are compared with what was sent, or with the output that was committed | `task-inputs` |
+| A missing input is named and counted, and has failed or was lost. If it turns up, the result is `incomplete`, as are those that read it | Skipped, late and poisoned frames, and a dead buffer's. One that survives may be missing only if it came at least 5 s late | `task-missing` |
+| The command that an incomplete result gives makes it again, with all its inputs | A lost frame is sent after a grouped and a chained task have done without it | `incomplete` |
+| Only the prompt pass does without a frame that is out of reach, after nearly half of `deadline` | A buffer dies with frames that nobody else has, and returns later. Another pass must wait, and get them | `stranded-inputs` |
+| Every task finds its pass's files, with their bytes | Each output has their sums | `task-files` |
+| A file can be uploaded while a site is dark, which gets it later | That site then has the only workers | `task-files-dark` |
+| `provenance` names an output's files and inputs | One task, whose file is an output of a purged run | `provenance` |
+| Both sites have the same bundles, in which every frame is a member or is listed as lost | Every bundle is fetched from each site, unpacked, and compared with its listing, its index and the audit | `bundles` |
+| `run restore` brings a run back from all its bundles, and refuses fewer. A file outlives its run | The run is purged first | `run-restore` |
+| A result is shown only once it is backed up | Commits go through just after every store is killed. The ledger and all keepers are then emptied, and whatever was shown must come back | `backed-up-first` |
+| 404 is never a guess | A dark site is asked for a run, a frame and an output that only the other has. It must answer 503 | `no-false-404` |
+| A cut-off site does not answer for the cluster | A run grows and a pass begins where it cannot hear. `results`, `wait`, `export` and `get` must give the other site's answer, and `gaps` and `verify` exit 3. With the other site's keepers dead, each but `verify` is run again, and must exit 3 or 7 | `cut-off-commands` |
+| The WebDAV tree is read-only, and a listing is whole or a 503 | Six methods that write, at each keeper. A stream's frames and outputs are listed while a store is down | `webdav` |
+| The cluster file's passes begin with the prompt pass | Each keeper that shows the one must show the other, which must get its inputs | `standing-passes` |
+| Data taking's passes and their redos need the control scope | A physicist begins, redoes, pauses, cancels and discards the prompt pass and the cluster file's, at each keeper. Both must then finish | `data-taking-passes` |
+| A definition that is too heavy gets 413, and nothing begins | Too many groups, wildcards and ranges at each keeper, and too many groups in an opening. A light definition must then work under the same name | `heavy-definitions` |
+| A pass that was complete when it was paused or cancelled gets no more results | Its run is reopened and grows, and a site's keepers restart. Another pass must get the new results | `stopped-when-complete` |
+| Only an admin discards outputs, and only that pass's go | A site is dark meanwhile. Each output must read 410 at every keeper, while the frames and two other passes' outputs stay | `discard` |
+| `timeout`, `memory` and `max_output` bind a task, and an output may be empty | A child goes on writing after its program has exited; 200 MB are allocated; outputs have no bytes, all that are allowed, and one more | `program-limits` |
+| A cluster file with a mistake is refused with exit 2 | An unknown key, a name or a stream used twice, two stores on one machine, and a ledger that one location can outvote | `cluster-file` |
+| A site evicts only what its own archive has, and nothing that is pinned. Evicted frames stay saved, and can be recalled | A stand-in archive forgets bundles, or lets them rot. Each frame that a site stops serving is looked for in its archive's bytes. One site's archive must then bring a run back to both | `eviction`, `1-both-sites` |
+| A run is deleted only when the archive has every bundle on tape, with `--force` too | At a stand-in archive one bundle is absent, short, of another checksum, only on disk, or rotten under its checksum. A keeper whose file names no archive is asked too | `archive` |
+| Nodes log no token or query | Every node gets each token in an address and in a header, in requests that succeed and that fail. Every log is then searched | `discreet-logs` |
+| Bad frames at a run's end get their results within `deadline` | The last 18 frames are poisoned, and no operator acts | `bad-last-frames` |
+| So does a span that the detector leaves unfinished | It stops after seven frames, with a span of four, and the run stays open. The eighth must then mark the result | `unfinished-span` |
+| A pass is not complete while a frame that it did without is neither found nor lost | The run ends while a dead buffer has the only copies. `wait` must exit 3, before and after its return | `unaccounted-inputs` |
+| A program's second process gets the whole frame, and one that always dies of SIGTERM fails | One frame of each, among sound ones | `wayward-program` |
+| A program cannot read its worker's secrets or environment | It tries each file, also through `/proc`. It must be able to read the cluster file | `sandbox` |
+| A pass's only task is `failed` if it kills every worker | Workers are restarted as they die. It has 2 minutes, with a `deadline` of one | `only-task` |
+| A cursor resumes only its own listing | It is taken to another pass and another run, which must exit 2 | `foreign-cursor` |
+| Half a file is not saved as a frame | `send` is given a file that is open for writing, and then the whole | `open-file` |
+| Stores and a keeper can be added | Each site's three stores get four more. The old nodes refuse the new for 20 s, and then restart. An earlier run must be whole, and a new one be processed | `growth` |
+| A keeper that meets a value which it cannot read stops, says so, and never skips it | A pass's log gets an entry of a later version, and half of the keepers restart. Frames must be saved, and get no result until it is removed | `unreadable-value` |
+| One machine that is no keeper cannot get anybody revoked | A store lists both buffers and a token as revoked, and tells every node. The token must be refused only once a second machine agrees | `false-revocation` |
+| The ledger's members can be changed by a restore, with frames saved throughout | Eight of the nine get new names and addresses, and the ninth is then stopped. Every result must stay as it was | `new-members` |
+
+A frame that was never called saved may be lost only if its buffer's disk (and no site had it yet), or a whole site's disks, were destroyed within 5 s of its sending or during the
+fault in which it was sent. Every allowance is in [allowances.go](../lab/verification/judge/allowances.go) or beside its check.
+
+The migration needs the last release's disks, so [lab/upgrade](../lab/upgrade) checks it. That test has no load, and Butterfly's authors wrote it.
+
+| Promise | Attack |
+|---|---|
+| What the last release stored gives the same answers, and no frame is rewritten | The keepers are killed as soon as one has moved a run into the ledger |
+| An open run goes on, and a deleted one can be brought back | Both are done after the migration |
+| A disk from before the migration undoes nothing | One site's stores get their old disks back, on which those runs are open and deleted |
+
+### That the checks can fail
+
+`eviction` fails if the keeper does not check its archive. `data-taking-passes`, `heavy-definitions` and `stopped-when-complete` each fail with the program of `09b0664`.
+Seven checks of `edges` fail with that of `568cb12`, three of them only by waiting in vain on a busy machine. `sandbox` fails if the program is `unconfined`. `growth` holds at `568cb12`; at `d03750a`, which has bug 882, its keepers did not become ready. Each check of `strangers` fails with [a planted bug](verification.md#the-part-strangers).
+[judge_test.go](../lab/verification/judge/judge_test.go) and [tasks_test.go](../lab/verification/judge/tasks_test.go) break a sound record in at least one way for each check of the record. The acts and the probes ask their own questions, and
+[quiet_test.go](../lab/verification/lab/quiet_test.go) gives wrong answers to the functions that the acts ask them with. The probes of roles, ports, tickets and keys also make the permitted request, to show that a refusal is not
+a misunderstanding. Each power cut proves on a file of its own that it dropped an unsynced write. [The journal](verification.md#planted-bugs) says which checks have caught a bug that was planted in the real binary, and which have not been tried so.
+
+## All that is not tested
+
+This is the detail behind [docs/verification.md](../docs/verification.md).
+
+- **Speed and size.** The load is 23 MB/s at most, and links have no delay. The README's figures, the order of a link's use, that a frame crosses a link once, and the ledger's size are not checked. Nor is promise 6 with large frames on a short link, or a second copy that goes from site to site because its buffer has too much in flight.
+- **How bytes travel.** That a broken transfer resumes, a long one is not timed out, a hot stream spreads, a slow store is passed over, and two short links share the frames. A sag is played, but only its outcome is judged.
+  No act aims at a piece whose connection breaks, or at the credit that stores give themselves when no keeper answers.
+- **Waiting for room.** The order in which waiting frames get room is not checked, nor the 2 s for which a full buffer keeps a frame after a site's return.
+- **The 15 minutes** are only weakly tested by faults of half a minute. No sound frame loses four workers at every keeper, so the wait that would follow is not tried.
+- **Long times.** A scrubber with more than a gigabyte to read. A site that never returns, a new keeper that outwaits `store_grace`, indexes of packs and their shipping to the stores, and certificates' expiry and renewal.
+- **More than one location's frames at once.** Also ledgers of one member a location, and damage to a buffer's files or to a running ledger member's: that it answers nothing from a rotten revision, and starts blank.
+- **The ledger's table of waits**, but for a dark site, one location's disks and a cold start. That commits go on is judged only while a site is dark, not the readout, and not with members restarting meanwhile.
+  Nor where the lead goes, a change in the number of members, a commit that lands after its run was deleted, or a restore that is interrupted, lacks a backup or needs `--accept-loss`.
+- **The disk format's recoveries**, but for a kill, a power cut, a full, failed or hung disk and flipped bits: a missing file or log, a rebuild, another version. A hung disk here still serves reads.
+- **Some answers.** Of the status, the lists of runs and frames, a story and a result's times and checksums, little more is checked than who may read them. Not provoked: 202 for opening a run without the ledger, 201 for a pass whose answer the ledger lost,
+  404 for a pass of a run that stays unheard of, 410 for an output whose loss is recorded while it is being read, the wait of large uploads, and a buffer that forgets a name after two later runs. A keeper's 503 is demanded only of a dark site. The 5 s and 20 s before a loss record are not timed.
+- **Wrong clocks** on keepers and buffers, and torn writes: a power cut here drops what is in the cache, and keeps all that reached the device.
+- **What cannot be seen from outside**: that extra copies and losing outputs are deleted, and that a store syncs before it answers where no act makes that matter. The audit reads outputs through each site, not from its own disks.
+- **That `as_of` is zero** while a site cannot account for a frame, that news of `saved` goes round when a site's stores all die at that moment, and that a buffer writes down what it has seen saved: no act aims at these.
+- **Redos** that give the same bytes, fail, or wait for `store_grace`; a tied vote for a build; a deletion that cannot hear a buffer; and the bounds on a worker's uploads and requests.
+- **Programs** that a worker lacks, or whose output is as large as `max_frame`. The prompt pass's priority, when a speculative attempt starts, that a failure took three workers and keeps its reason, and that a program's children are killed with it.
+- **Tasks** that fail or are too large, a cancelled input, and an input whose output is destroyed. Nor a worker that lies about which inputs it had.
+  Nor a program's `slots`, paths on its command line, a file whose stores all die, or that a worker fetches a file once.
+- **The bounds on memory**, the room that later passes must leave, and a token's right to read the files that it names. No act makes a loss record read `unreadable`, or sends a request that arrives late with `Butterfly-Version`.
+- **A real archive**, S3, a recall from tape, the order of eviction, and that a deletion takes only its bundles' frames. Bundles are fetched only without faults, and none is renamed by a late frame.
+- **A node that missed a wipe** and still has the old cluster file.
+- **Batch jobs' credentials**, and a job's share of slots and strikes; the sandbox's guard of memory and descriptors, and that a worker without one refuses to start; a permit's lapse, and that readers yield to data taking.
+- **OIDC** and WLCG scopes, a ticket after its store restarts, a caller's check of whom it has reached, a client that stops reading, and a node that lies within its role.
+- **[Operations](../docs/operations.md)**: a rolling restart or upgrade, adding or removing a buffer, applying a program or a setting, and that deleting a run frees room. Also most of the cluster file's mistakes, a directory's lock and owner, what `init` writes, and [deploy/](../deploy).
+- **Most commands** and exit codes, the manifest's columns, the Go, Python and C++ clients, the dashboard, metrics and alerts, the bytes of ranges, real grid tools, `checksum`, `demo`, `bench`, `drill` and `up`.

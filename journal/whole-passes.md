@@ -44,3 +44,13 @@ No test destroys a replacement in turn. The code treats a redo as any other pass
 ## Verifying an open run
 At first `verify` counted every pass of an open run as a difference, since none is complete. Seven cluster tests failed, and we began by changing them. But they do what an operator does
 after a repair during a run, and a check that always fails tells that person nothing. So the tests stayed as they were: a pass that has all its results so far is no difference, and `verify` says that the run has not ended.
+
+## What each command does with doubt
+
+This is the detail behind [docs/commands.md](../docs/commands.md).
+
+  A keeper that is cut off, or without the ledger's majority, [says that it may be behind](../docs/promises.md#the-fine-print), and the command asks the others. If none knows better within its patience, the command exits 3.
+  `gaps`, `where`, `results`, `pass show` and `run list` still print what that keeper knows. `wait` and `results --follow` go on waiting. Without the ledger, `run list` lists the runs without their passes, and says so.
+  Questions about one site's own disks (`gaps`, `verify`, `get --local`) never go to the other.
+
+- `get --pass` fetches an output's replacement, if it has one. If that is [provisional](../docs/passes.md#outputs-that-cannot-be-read), it fetches neither, and exits 3. It fetches an output that awaits a redo, and exits 3. `file get PATH` never gives a replacement, and exits 3 for an incomplete output. `get --local` with FRAMES gives a site's copy as it is, and exits 3 if the site knows it to be incomplete. Otherwise `get --pass` with FRAMES adds a note if the pass is stalled, as by a conflict.

@@ -54,3 +54,44 @@ a frame is *held* and a failure is *held back*; and a *ticket* lets a client rea
 **How it was done.** By a script of rules, each limited to some paths, because other branches had to follow while they did not compile. A type-aware tool cannot do that.
 The risk of renaming by text is that a new name captures another. So we also compared, for every file, which declaration in that file each identifier refers to, before and after. None differed.
 The compiler found two clashes between files. Reading the changed strings found two more mistakes that nothing else would have: a benchmark's unit had gained a space, and a test's "volumes" had become "indexes".
+
+## Words that only the code and the logs use
+
+This is the detail behind [docs/glossary.md](../docs/glossary.md).
+
+| Word | Means |
+|---|---|
+| input | A frame, or another pass's output, that a task reads. A pass *gathers* inputs if it sets groups, a span or an input pass |
+| scope | Which of its task's inputs one attempt was given |
+
+| Word | Means |
+|---|---|
+| scratch | A worker's directory for its tasks' inputs and its passes' files |
+| boot | One life of a process. After a restart, nothing that it acknowledged is believed until it says it again |
+
+| Word | Means |
+|---|---|
+| volume | One disk of a machine, in service or not |
+| out of service | The disk has failed or hangs. Its copies count as missing, but not as destroyed |
+| probe | A small write or request that tests whether an idle disk or a node works |
+| segment | A data file while copies are being added to it. Once it is *sealed* it takes no more |
+| in doubt | A write to a disk's log has failed, but may have reached the disk all the same |
+
+| Word | Means |
+|---|---|
+| dispatcher | The part of a keeper that gives frames to workers and commits their results |
+| speculative attempt | A second attempt, started beside one that is overdue |
+| probation | The state of a worker that has failed in a pass, until it next succeeds there |
+| suspect | A frame on which four workers have died. It waits out a *cooldown* before each further attempt, which is a *trial* |
+| deferred | A frame that has failed, and is left without a result, for up to half of `deadline`, because the program has not worked on later frames |
+
+| Word | Means |
+|---|---|
+| session | A keeper's etcd lease. Its claims lapse with it |
+| takeover | One site deletes the claims of the other, whose keepers have all fallen silent, and processes those frames itself |
+| compaction | Making the ledger smaller: results move from a pass's log into packs, and packs into the stores |
+| pack | A few thousand of a pass's results, in commit order. Its *summary* says which frames they are for |
+| index | The summaries of 32 packs |
+| backup | The ledger's keys, or the latest changes to them, as a keeper puts them in the stores |
+| rollup | A list of a pass's indexes, with all the frames that they cover |
+| guard | What keeps a member from voting until it is known to have forgotten nothing |

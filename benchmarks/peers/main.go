@@ -109,12 +109,14 @@ func benchButterfly(binary string, bytes int, j job) error {
 		FloorGBPerSecond float64        `json:"floor_gb_per_s"`
 		FloorCPUPerGB    float64        `json:"floor_cpu_s_per_gb"`
 		PeakRSS          map[string]int `json:"peak_rss_bytes"`
+		WholeJob         cost           `json:"whole_job"`
 	}
 	if err := json.Unmarshal(out, &report); err != nil {
 		return err
 	}
 	cost{report.FloorGBPerSecond, report.FloorCPUPerGB}.print("floor")
 	report.print("butterfly")
+	report.WholeJob.print("  with processing")
 	fmt.Printf("  peak MiB: buffer %d, store %d\n", report.PeakRSS["buffer"]>>20, report.PeakRSS["store"]>>20)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cli"
 )
 
@@ -17,8 +18,9 @@ func init() {
 path below /v1/, with the same bytes. Copy them with your site's own tools: see docs/archive.md.`,
 		Args: cobra.ExactArgs(1),
 	}
+	pass := cmd.Flags().String("pass", "", "list those of this pass's outputs, in place of the raw frames'")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
-		bundles, err := s.client.Bundles(ctx, run)
+		bundles, err := s.bundles(ctx, run, *pass)
 		if err != nil {
 			return err
 		}
@@ -29,4 +31,11 @@ path below /v1/, with the same bytes. Copy them with your site's own tools: see 
 			}
 		})
 	}))
+}
+
+func (s *session) bundles(ctx context.Context, run uint64, pass string) ([]client.Bundle, error) {
+	if pass == "" {
+		return s.client.Bundles(ctx, run)
+	}
+	return s.client.OutputBundles(ctx, run, pass)
 }

@@ -31,7 +31,8 @@ docs/operations.md has the whole procedure.`,
 	// it would mix old frames into today's runs. See journal/founding.md.
 	join := cmd.Flags().Bool("join", false, "after a disaster, never after a wipe: make one cluster of the machines "+
 		"that kept their data and those that began empty")
-	role := addRole(cluster.Ledger, "Run a member of the ledger, where the sites agree on results; or restore a lost ledger", ledger.Run)
+	role := addRole(cluster.Ledger,
+		"Run a member of the ledger, where the sites agree on results; or restore a lost ledger", thrifty(ledger.Run))
 	role.AddCommand(connected(cmd, func(ctx context.Context, s *session, _ []string) error {
 		r, err := s.client.RestoreLedgerWith(ctx, client.Restore{AcceptLoss: *acceptLoss, Join: *join})
 		if err != nil {

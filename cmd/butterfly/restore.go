@@ -76,6 +76,8 @@ func withBundle(path string, use func(*bundle.Reader) error) error {
 	r, err := bundle.NewReader(file)
 	switch {
 	case err != nil:
+	case r.Index.Pass != nil:
+		err = fmt.Errorf("it has outputs of pass %s, and no raw frames: unpack it with tar", r.Index.Pass.Name)
 	case r.Name != filepath.Base(path):
 		err = fmt.Errorf("its index is that of %s: it is damaged, or was renamed", r.Name)
 	default:

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -12,18 +13,37 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/store"
+	"github.com/halcyon-daq/butterfly/internal/thrift"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // The ledger and the worker have flags or subcommands of their own, and so have their own files.
 func init() {
-	addRole(cluster.Buffer, "Run a readout node, which takes frames from the detector", buffer.Run)
+	addRole(cluster.Buffer, "Run a readout node, which takes frames from the detector", runBuffer)
 	addRole(cluster.Store, "Run a storage machine of a site", runStore)
-	addRole(cluster.Keeper, "Run a site's public interface, catalog, repair and leases", keeper.Run)
+	addRole(cluster.Keeper, "Run a site's public interface, catalog, repair and leases", thrifty(keeper.Run))
+}
+
+// thrifty is for the roles that move no frames.
+func thrifty(run func(context.Context, *node.Node) error) func(context.Context, *node.Node) error {
+	return func(ctx context.Context, n *node.Node) error {
+		var saving sync.WaitGroup
+		defer saving.Wait()
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		saving.Go(func() { thrift.Run(ctx) })
+		return run(ctx, n)
+	}
+}
+
+func runBuffer(ctx context.Context, n *node.Node) error {
+	thrift.SetSlack()
+	return buffer.Run(ctx, n)
 }
 
 // runStore makes sure of a store's location before the store claims its disks for it.
 func runStore(ctx context.Context, n *node.Node) error {
+	thrift.SetSlack()
 	run := func(ctx context.Context) error { return store.Run(ctx, n) }
 	locator := store.Locator{Config: n.Config.Now(), Self: n.Self, Measure: wire.RoundTrip, Used: n.Used, Log: n.Log}
 	return locator.Run(ctx, run)

@@ -11,7 +11,6 @@
 package buffer
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -38,8 +37,10 @@ import (
 )
 
 const (
-	// tick is how often custody is stepped when nothing happens.
-	tick = 100 * time.Millisecond
+	// tick is how often custody is stepped when nothing happens, and emptyTick the same while it has no frame.
+	tick, emptyTick = 100 * time.Millisecond, time.Second
+	// After a step with more than fewActions, events gather for a rest. They then share writes and syncs.
+	fewActions, rest = 3, 5 * time.Millisecond
 	// Frames that are smaller than gatheredFrames go to a store together, about so many bytes in a write.
 	gatheredFrames = 32 * frame.KiB
 )
@@ -78,6 +79,7 @@ type buffer struct {
 	followed map[*cluster.Node]context.CancelFunc
 	relaying map[frame.Key]*relayed
 	takings  takings
+	parities map[*custody.Group][]madeParity
 	stoodIn  map[string]time.Time      // when it last took a frame of each stream as a standby
 	unkept   map[frame.Series]struct{} // have saved frames that the disk does not know of
 	taken    int64                     // bytes from the detector
@@ -104,7 +106,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	b.deletedSums = assert.Must(lru.New[frame.Key, frame.Sum](relaysRemembered))
 	b.firstCopies.waiting = map[frame.Key][]chan struct{}{}
 	b.witness.Store(&inventory.Witness{})
-	b.stoodIn = map[string]time.Time{}
+	b.stoodIn, b.parities = map[string]time.Time{}, map[*custody.Group][]madeParity{}
 	b.metrics = newMetrics(b)
 	_, diskChanged := h.Hello()
 	if err := b.recover(); err != nil {
@@ -191,21 +193,17 @@ func (b *buffer) tell(event func(*custody.Custody)) {
 
 // drive steps custody and carries out what it decides.
 func (b *buffer) drive(ctx context.Context) {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-b.wake:
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	for pause := tick; clock.SleepUntil(ctx, b.wake, pause); {
 		b.mu.Lock()
 		actions := b.custody.Step(time.Now())
 		for _, order := range actions.Order {
 			b.send(ctx, order)
 		}
 		b.cancel(actions.Cancel)
+		b.tendParities(actions)
+		if pause = tick; b.custody.Frames() == 0 {
+			pause = emptyTick
+		}
 		if len(actions.Release) > 0 {
 			b.offerRoom()
 			onDisk := b.endRelays(actions.Release)
@@ -213,6 +211,9 @@ func (b *buffer) drive(ctx context.Context) {
 		}
 		b.mu.Unlock()
 		b.announce(actions.Saved)
+		if len(actions.Order)+len(actions.Saved)+len(actions.Release) > fewActions {
+			time.Sleep(rest)
+		}
 	}
 }
 
@@ -294,8 +295,10 @@ func (b *buffer) read(by wire.Peer, p protocol.Piece) (protocol.PieceSource, err
 	b.custody.Read(time.Now(), key, p.Offset+p.Length, b.Config.Node(by.Name))
 	b.mu.Unlock()
 	if r != nil && r.copy.Sum == sum {
-		rest := r.data[min(p.Offset, r.copy.Size):]
-		return relayReader{bytes.NewReader(rest[:min(p.Length, int64(len(rest)))]), r.copy}, nil
+		return pieceOf(r.copy, r.data, p), nil
+	}
+	if key.Series().Parity() {
+		return b.readParity(p)
 	}
 	source, err := b.storage.ReadPiece(p)
 	if wire.Status(err) == http.StatusNotFound {

@@ -39,9 +39,13 @@ func (b *buffer) copied(key frame.Key, sum frame.Sum) (copied, here bool) {
 
 // awaitCopy reports whether a second machine has a frame that has just been received, or gets it soon.
 func (b *buffer) awaitCopy(ctx context.Context, u *upload, sum frame.Sum) (copied bool) {
+	if u.async {
+		copied, _ = b.copied(u.key, sum)
+		return copied
+	}
 	news := make(chan struct{}, 1)
 	b.mu.Lock()
-	hopeful := !u.async && !b.firstCopies.late && b.custody.HearsAStore()
+	hopeful := !b.firstCopies.late && b.custody.HearsAStore()
 	b.firstCopies.waiting[u.key] = append(b.firstCopies.waiting[u.key], news)
 	b.mu.Unlock()
 

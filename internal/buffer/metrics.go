@@ -19,6 +19,7 @@ const complainEvery = 30 * time.Second
 type metrics struct {
 	log                                *slog.Logger
 	pinned, unpinned, relayed, refusal prometheus.Counter
+	grouped, parities                  prometheus.Counter
 	pinLog, refusalLog                 rate.Sometimes
 }
 
@@ -37,7 +38,11 @@ func newMetrics(b *buffer) *metrics {
 	frames := with.NewCounterVec(prometheus.CounterOpts{
 		Name: "frames_total", Help: "New frames: pinned, unpinned because the pins had run out, relayed because the disk is out of service, or refused with a loss record.",
 	}, []string{"outcome"})
+	parity := with.NewCounterVec(prometheus.CounterOpts{
+		Name: "parity_bytes_total", Help: "Bytes of the frames that were given parities, and of those parities.",
+	}, []string{"of"})
 	return &metrics{
+		grouped: parity.WithLabelValues("frames"), parities: parity.WithLabelValues("parities"),
 		log:    b.Log,
 		pinned: frames.WithLabelValues("pinned"), unpinned: frames.WithLabelValues("unpinned"),
 		relayed: frames.WithLabelValues("relayed"), refusal: frames.WithLabelValues("refused"),
@@ -54,6 +59,15 @@ func (m *metrics) taken(c frame.Copy) {
 	m.pinLog.Do(func() {
 		m.log.Warn("the pins have run out: new frames are saved only once both sites have them", "frame", c.Key.String())
 	})
+}
+
+func (m *metrics) encoded(frames, parities []frame.Copy) {
+	for _, c := range frames {
+		m.grouped.Add(float64(c.Size))
+	}
+	for _, c := range parities {
+		m.parities.Add(float64(c.Size))
+	}
 }
 
 func (m *metrics) refused(key frame.Key, cause error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
@@ -145,7 +146,12 @@ func (b *buffer) acknowledge(r *relayed) {
 	close(r.released)
 }
 
-// A relayReader gives a store the bytes of a relayed frame.
+func pieceOf(c frame.Copy, data []byte, p protocol.Piece) protocol.PieceSource {
+	rest := data[min(p.Offset, c.Size):]
+	return relayReader{bytes.NewReader(rest[:min(p.Length, int64(len(rest)))]), c}
+}
+
+// A relayReader gives a store bytes that are only in memory.
 type relayReader struct {
 	*bytes.Reader
 	copy frame.Copy

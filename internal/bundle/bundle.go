@@ -58,10 +58,36 @@ func (r Run) LengthOf(stream string) uint32 {
 	return r.Frames
 }
 
+// A Pass is what the index of a bundle of outputs says of them. Its numbers then count tasks, and not frames.
+type Pass struct {
+	Name      string `json:"name"`
+	ProgramID string `json:"program_id"`
+	// Keys is the JSON of a client.PassSpec.
+	Keys json.RawMessage `json:"keys"`
+}
+
+// series is the name of a bundle's members.
+func series(run Run, pass *Pass, stream string) frame.Series {
+	name := frame.Series{Run: run.Number, Stream: stream}
+	if pass != nil {
+		name.Pass = pass.Name
+	}
+	return name
+}
+
+// Directory is where a series lies below its run, in an archive and in its bundles.
+func Directory(name frame.Series) string {
+	if name.Raw() {
+		return name.Stream
+	}
+	return "passes/" + name.Pass + "/" + name.Stream
+}
+
 // An Index is the first file in a bundle. Each of the run's frames From, From+1, ... To-1 is in Members or in Lost.
 type Index struct {
 	Format  int      `json:"format"`
 	Run     Run      `json:"run"`
+	Pass    *Pass    `json:"pass,omitempty"`
 	Stream  string   `json:"stream"`
 	From    uint32   `json:"from"`
 	To      uint32   `json:"to"`
@@ -80,16 +106,19 @@ type Member struct {
 	File  string `json:"file"`
 	Frame uint32 `json:"frame"`
 	// Conflict marks other bytes that were sent under the name of the member before.
-	Conflict bool   `json:"conflict,omitempty"`
-	Offset   int64  `json:"offset"`
-	Size     int64  `json:"size"`
-	Checksum string `json:"xxh128"`
-	Adler32  string `json:"adler32"`
+	Conflict bool  `json:"conflict,omitempty"`
+	Offset   int64 `json:"offset"`
+	Size     int64 `json:"size"`
+	// A frame has a Checksum, and an output an OutputChecksum, which is the first half of its SHA-256.
+	Checksum       string `json:"xxh128,omitempty"`
+	OutputChecksum string `json:"sha256_128,omitempty"`
+	Adler32        string `json:"adler32"`
 }
 
 // Contents are all that decides a bundle's bytes.
 type Contents struct {
 	Run    Run
+	Pass   *Pass `cbor:",omitempty"` // nil for raw frames
 	Stream string
 	frame.Range
 	Lost []Loss
@@ -117,12 +146,17 @@ type Part struct {
 // Lay works out where each byte goes.
 func (c Contents) Lay() Bundle {
 	index := Index{Format: format, Run: c.Run, Stream: c.Stream, From: c.From, To: c.To, Lost: append([]Loss{}, c.Lost...), Members: []Member{}}
-	dir, modified := fmt.Sprintf("run-%d/%s/", c.Run.Number, c.Stream), time.Unix(max(c.Run.Opened.Unix(), 1), 0)
+	index.Pass = c.Pass
+	dir := fmt.Sprintf("run-%d/%s/", c.Run.Number, Directory(series(c.Run, c.Pass, c.Stream)))
+	modified := time.Unix(max(c.Run.Opened.Unix(), 1), 0)
 	var headers [][]byte
 	for i, f := range c.Copies {
 		m := Member{File: fmt.Sprintf("%s%06d", dir, f.Key.N), Frame: f.Key.N, Size: f.Size, Checksum: f.Sum.String(), Adler32: frame.FormatAdler(f.Adler)}
 		if i > 0 && c.Copies[i-1].Key == f.Key {
 			m.File, m.Conflict = m.File+"."+m.Checksum, true
+		}
+		if c.Pass != nil {
+			m.Checksum, m.OutputChecksum = "", m.Checksum
 		}
 		index.Members, headers = append(index.Members, m), append(headers, tarHeader(m.File, m.Size, modified))
 	}
@@ -199,7 +233,7 @@ func RangeOf(name string) frame.Range {
 
 // part is the contents of a range within c's.
 func (c Contents) part(r frame.Range, copies []frame.Copy) Contents {
-	part := Contents{Run: c.Run, Stream: c.Stream, Range: r, Copies: copies}
+	part := Contents{Run: c.Run, Pass: c.Pass, Stream: c.Stream, Range: r, Copies: copies}
 	for _, l := range c.Lost {
 		if l.From, l.To = max(l.From, r.From), min(l.To, r.To); l.From < l.To {
 			part.Lost = append(part.Lost, l)

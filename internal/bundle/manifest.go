@@ -37,8 +37,8 @@ type Manifest struct {
 
 // File says where a bundle belongs in an archive.
 func (c Contents) File() File {
-	b := c.Lay()
-	return File{fmt.Sprintf("%d/%s/%s", c.Run.Number, c.Stream, b.Name), b.Size, frame.FormatAdler(b.Adler)}
+	b, dir := c.Lay(), Directory(series(c.Run, c.Pass, c.Stream))
+	return File{fmt.Sprintf("%d/%s/%s", c.Run.Number, dir, b.Name), b.Size, frame.FormatAdler(b.Adler)}
 }
 
 // Frames is the numbers of the bundle's members.

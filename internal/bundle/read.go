@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-
-	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // maxIndex is several times the index of a bundle with MaxFrames.
@@ -53,12 +51,12 @@ func (r *Reader) Each(to io.Writer, checked func(Member) error) error {
 		if header.Name != m.File || header.Size != m.Size {
 			return fmt.Errorf("%s is not where the index says", m.File)
 		}
-		hasher := frame.NewHasher()
+		hasher := series(r.Index.Run, r.Index.Pass, r.Index.Stream).At(m.Frame).Hasher()
 		if _, err := io.Copy(io.MultiWriter(hasher, to), r.tar); err != nil {
 			return fmt.Errorf("%s: %w", m.File, err)
 		}
-		if sum := hasher.Sum().String(); sum != m.Checksum {
-			return fmt.Errorf("%s is damaged: its checksum is %s, and the index says %s", m.File, sum, m.Checksum)
+		if sum, listed := hasher.Sum().String(), m.Checksum+m.OutputChecksum; sum != listed {
+			return fmt.Errorf("%s is damaged: its checksum is %s, and the index says %s", m.File, sum, listed)
 		}
 		if err := checked(m); err != nil {
 			return err

@@ -45,6 +45,8 @@ func (a *Archive) putObject(ctx context.Context, f File, send Sender) error {
 	}
 	err := a.putParts(ctx, f, begun.ID, send)
 	if err != nil { // parts that are left only take room
+		ctx, cancel := forCleanUp(ctx)
+		defer cancel()
 		_ = a.askS3(ctx, http.MethodDelete, f, url.Values{"uploadId": {begun.ID}}, nil, new(struct{}))
 	}
 	return err

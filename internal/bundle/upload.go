@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"path"
 	"strings"
+
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // An Upload asks a store to send a file, or a part of it, to an archive.
@@ -68,9 +70,16 @@ func (a *Archive) Put(ctx context.Context, f File, send Sender) error {
 		_, err = a.do(ctx, "MOVE", part.Path, http.Header{"Destination": {a.address(f)}, "Overwrite": {"T"}})
 	}
 	if err != nil {
+		ctx, cancel := forCleanUp(ctx)
+		defer cancel()
 		_, _ = a.do(ctx, http.MethodDelete, part.Path, nil) // one that is left only takes room
 	}
 	return err
+}
+
+// forCleanUp outlasts a copy that was stopped because another had failed.
+func forCleanUp(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(ctx), timing.PeerSilence)
 }
 
 // makeDirectory tries to. Servers differ in how they say that it is there already, so only a PUT shows if it worked.

@@ -83,6 +83,7 @@ func (c checker) settings() {
 	c.must(config.Sites[0] == "" || config.Sites[0] != config.Sites[1], "sites", "the two sites have the same name")
 	c.must(config.Secrets != "", "secrets", "must not be empty")
 	c.must(config.MaxFrame > 0, "max_frame", "must be more than 0")
+	c.must(slices.Contains(holds, config.Hold), "hold", "must be auto, copy, parity or two_parities")
 	c.must(config.PinShare >= 0 && config.PinShare <= 1, "pin_share", "must be from 0 to 1")
 	c.must(config.FileShare >= 0 && config.FileShare <= 1, "file_share", "must be from 0 to 1")
 	c.must(config.Deadline > 0, "deadline", "must be more than 0")

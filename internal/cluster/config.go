@@ -44,6 +44,8 @@ type Config struct {
 	MaxFrame Size `yaml:"max_frame,omitempty"`
 	// PinShare is the share of a buffer that pinned frames may fill.
 	PinShare float64 `yaml:"pin_share"`
+	// Hold is how a site keeps frames that the other lacks. Empty means HoldAuto.
+	Hold Hold `yaml:"hold,omitempty"`
 	// FileShare is the share of a store at which it takes no new files.
 	FileShare float64 `yaml:"file_share"`
 	// MountCheck makes buffers and stores use only data directories that are mount points, and keeps ledger members off the root filesystem.

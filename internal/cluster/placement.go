@@ -9,7 +9,6 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -70,8 +69,7 @@ func (c *Config) Placement() *Placement {
 	p.spansPerDoubling = min(max(totalSpans/streams, minSpans), maxSpans)
 	for _, site := range c.Sites {
 		stores := seat(slices.DeleteFunc(c.Select(site, Store), func(n *Node) bool { return c.Entry(n).Draining }))
-		rota := sync.OnceValue(func() [][]int { return newRota(owners, p.turns, len(stores)) })
-		p.sites[site] = seating{stores, rota}
+		p.sites[site] = seating{stores, sharedRota(owners, p.turns, len(stores))}
 	}
 	return p
 }

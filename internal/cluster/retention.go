@@ -14,6 +14,9 @@ type Retention struct {
 	EvictAbove float64 `yaml:"evict_above"`
 	// KeepRecalled is for how long frames that somebody has recalled are among the last to go.
 	KeepRecalled time.Duration `yaml:"keep_recalled"`
+	// Outputs names the passes whose outputs are copied too. They stay in the stores. It is empty because outputs
+	// can be made again: name a pass if that would cost too much. See journal/retention.md.
+	Outputs []string `yaml:"outputs,omitempty,flow"`
 	// Archives is by site. A site that has none evicts nothing, so its stores fill until runs are deleted. It is empty
 	// because only a site knows its archive. Set it before taking runs unattended. See journal/retention.md.
 	Archives map[string]*Archive `yaml:"archives,omitempty"`
@@ -24,7 +27,7 @@ func defaultRetention() Retention { return Retention{EvictAbove: 0.8, KeepRecall
 // IsZero leaves the defaults out of a file that is written, and out of its digest.
 func (r Retention) IsZero() bool {
 	d := defaultRetention()
-	return len(r.Archives) == 0 && r.EvictAbove == d.EvictAbove && r.KeepRecalled == d.KeepRecalled
+	return len(r.Archives)+len(r.Outputs) == 0 && r.EvictAbove == d.EvictAbove && r.KeepRecalled == d.KeepRecalled
 }
 
 // Place is a checksum of an archive's address, or 0 if there is none.
@@ -39,6 +42,9 @@ func (c checker) retention() {
 	r := c.config.Retention
 	c.must(r.EvictAbove >= 0 && r.EvictAbove < 1, "retention.evict_above", "must be a share, from 0 to under 1")
 	c.must(r.KeepRecalled > 0, "retention.keep_recalled", "must be more than 0")
+	for _, pass := range r.Outputs {
+		c.name("retention.outputs", pass)
+	}
 	var addresses []string
 	for _, site := range slices.Sorted(maps.Keys(r.Archives)) {
 		key, a := "retention.archives."+site, r.Archives[site]

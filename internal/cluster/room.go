@@ -16,7 +16,7 @@ const StoreFull = "there is no room for outputs"
 // Reserve is the share of a store that no copy of a series may fill. It is 0 for frames, and for
 // packs of results and files, which are small or have a share of their own, and without which no pass can go on.
 func (c *Config) Reserve(s frame.Series) float64 {
-	if s.Raw() || s.File() || s.Stream == frame.PackStream {
+	if s.Raw() || s.Parity() || s.File() || s.Stream == frame.PackStream {
 		return 0
 	}
 	if c.TakesData(s.Pass) {

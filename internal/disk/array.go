@@ -140,7 +140,7 @@ func (a *Array) ReadRange(key frame.Key, sum frame.Sum, offset, length int64) (*
 }
 
 func (a *Array) read(key frame.Key, open func(*Volume) (*Reader, error)) (*Reader, error) {
-	failure := fmt.Errorf("reading %s: %w", key, ErrNotFound)
+	var failure error
 	for _, v := range a.volumes {
 		if !v.has(key) {
 			continue
@@ -152,6 +152,9 @@ func (a *Array) read(key frame.Key, open func(*Volume) (*Reader, error)) (*Reade
 		if !errors.Is(err, ErrNotFound) {
 			failure = err
 		}
+	}
+	if failure == nil {
+		failure = fmt.Errorf("reading %s: %w", key, ErrNotFound)
 	}
 	return nil, failure
 }

@@ -109,6 +109,12 @@ func (d *Disk) checkpoint() error {
 		return fmt.Errorf("writing index pages: %w", err)
 	}
 	d.mu.Lock()
+	d.lastWritten = lastWritten{pages: map[extent][]entry{}}
+	if len(places) > manyPages {
+		for id, at := range places {
+			d.lastWritten.pages[at] = d.index.loaded[id]
+		}
+	}
 	d.index.store(places)
 	d.mu.Unlock()
 	s.letGo()

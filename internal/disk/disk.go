@@ -100,15 +100,16 @@ type Disk struct {
 	log     *logFile // nil until a checkpoint has begun one
 	inDoubt []extent // named by an append that failed, but may have reached the disk
 
-	mu       sync.Mutex
-	index    *index
-	space    *space
-	cache    map[extent][]entry // pages lately read
-	lost     map[extent]pageID  // pages that could not be read, and are kept in use to be tried again
-	recents  recents
-	trailers map[extent]blockSums // lately read or recomputed, for the readers of a copy's other pieces
-	blocks   map[blockID][]byte   // lately read for a small range, and verified
-	closed   bool
+	mu          sync.Mutex
+	index       *index
+	space       *space
+	cache       map[extent][]entry // pages lately read
+	lastWritten lastWritten
+	lost        map[extent]pageID // pages that could not be read, and are kept in use to be tried again
+	recents     recents
+	trailers    map[extent]blockSums // lately read or recomputed, for the readers of a copy's other pieces
+	blocks      map[blockID][]byte   // lately read for a small range, and verified
+	closed      bool
 
 	largeNotes map[string][]byte // by the name of their file
 

@@ -43,7 +43,7 @@ func (d *Disk) tryEntries(id pageID, frames frame.Range) ([]entry, error) {
 	if !unloaded {
 		return within(d.index.loaded[id], frames), nil
 	}
-	page, cached := d.cache[at]
+	page, cached := d.inMemory(at)
 	if !cached {
 		d.space.use(at) // against a checkpoint that retires the page
 		d.mu.Unlock()
@@ -61,6 +61,41 @@ func (d *Disk) tryEntries(id pageID, frames frame.Range) ([]entry, error) {
 	return within(page, frames), nil
 }
 
+// manyPages take over ten milliseconds to read again, during which nothing can be committed.
+const manyPages = 100
+
+// lastWritten is the pages of the last checkpoint, if they were many. Most are about to be wanted again.
+type lastWritten struct {
+	pages map[extent][]entry
+	age   int // in reclaim periods
+}
+
+func (l *lastWritten) expire() {
+	if l.age++; l.age > 2*recentTicks {
+		l.pages = nil
+	}
+}
+
+// inMemory finds a stored page that need not be read. The caller holds mu.
+func (d *Disk) inMemory(at extent) (page []entry, found bool) {
+	if page, found = d.lastWritten.pages[at]; !found {
+		page, found = d.cache[at]
+	}
+	return page, found
+}
+
+// reload loads a page from memory, if it is among the last written.
+func (d *Disk) reload(id pageID, at extent) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	page, found := d.lastWritten.pages[at]
+	if found {
+		delete(d.lastWritten.pages, at)
+		d.index.loaded[id] = page
+	}
+	return found
+}
+
 func (d *Disk) readPage(at extent) ([]entry, error) {
 	return twice(func() ([]entry, error) {
 		data, err := readRange(d.fs, dataName(at.File), at.Offset, at.Length)
@@ -75,6 +110,9 @@ func (d *Disk) readPage(at extent) ([]entry, error) {
 func (d *Disk) load(id pageID) error {
 	at, unloaded := d.index.unloaded(id)
 	if !unloaded {
+		return nil
+	}
+	if d.reload(id, at) {
 		return nil
 	}
 	page, err := d.readPage(at)

@@ -48,8 +48,8 @@ func (w *Writer) Append(p Piece) error {
 		return err
 	}
 	w.window.giveBack()
-	w.window, w.filled = p.window, len(p.Bytes)
-	_, _ = w.hash.Write(p.Bytes)
+	w.window = p.window
+	w.fill(len(p.Bytes))
 	if isChunk {
 		if w.err = w.spill(); w.err == nil {
 			w.giveBackWindow() // the next piece brings its own

@@ -111,11 +111,12 @@ func (v *Volume) Promised() int64 {
 
 // An ArrayWriter is a Writer that gives up when its disk goes out of service. It must be ended with Abort, also after Commit.
 type ArrayWriter struct {
-	volume   *Volume
-	size     int64
-	sum      frame.Sum
-	promised int64 // its part of the disk's, until Abort
-	err      error // it has given up, or ended
+	volume    *Volume
+	size      int64
+	sum       frame.Sum
+	promised  int64 // its part of the disk's, until Abort
+	err       error // it has given up, or ended
+	committed bool
 
 	mu     ioLock // held by whichever call has the writer, though it be abandoned
 	writer *Writer
@@ -132,6 +133,11 @@ func (w *ArrayWriter) Sum() frame.Sum { return w.sum }
 
 // ReadFrom is Writer.ReadFrom. Once it has returned, nothing reads from r.
 func (w *ArrayWriter) ReadFrom(r io.Reader) (int64, error) {
+	if w.err == nil && w.volume.Problem() == nil && w.writer.staysInMemory() {
+		n, err := w.writer.ReadFrom(r)
+		w.size, w.sum = w.writer.Size(), w.writer.Sum()
+		return n, err
+	}
 	source := &revocable{reader: r}
 	defer source.revoke()
 	n, err := use(w, func() (int64, error) { return w.writer.ReadFrom(source) })
@@ -170,7 +176,9 @@ func (w *ArrayWriter) Append(p Piece) error {
 // Commit is Writer.Commit. If it gives up, the copy may still appear when the disk is back in service.
 func (w *ArrayWriter) Commit(c frame.Copy) (frame.Copy, error) {
 	w.volume.disk.free.Add(-w.size) // until it is next measured
-	return use(w, func() (frame.Copy, error) { return w.writer.Commit(c) })
+	kept, err := use(w, func() (frame.Copy, error) { return w.writer.Commit(c) })
+	w.committed = err == nil
+	return kept, err
 }
 
 // use makes one call to the writer.
@@ -197,6 +205,9 @@ func use[T any](w *ArrayWriter, f func() (T, error)) (none T, _ error) {
 func (w *ArrayWriter) Abort() {
 	w.volume.disk.promised.Add(-w.promised)
 	w.promised, w.err = 0, errFinished
+	if w.committed {
+		return
+	}
 	go func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()

@@ -14,7 +14,7 @@ func (d *Disk) entriesInMemory(key frame.Key) (_ []entry, known bool) {
 	id := pageOf(key)
 	page, known := d.index.loaded[id], true
 	if at, unloaded := d.index.unloaded(id); unloaded {
-		page, known = d.cache[at]
+		page, known = d.inMemory(at)
 	}
 	return within(page, frame.Range{From: key.N, To: key.N + 1}), known
 }
@@ -46,5 +46,8 @@ func (d *Disk) readInMemory(key frame.Key, sum frame.Sum, offset int64) *Reader 
 // takesAtOnce reports whether Append would return without waiting for the device.
 func (w *Writer) takesAtOnce(p Piece) bool {
 	isChunk, isEnd := w.takesOver(p)
-	return isEnd || isChunk && w.spilled > chunkSize && w.behind.hasRoom()
+	return isEnd || w.filled+len(p.Bytes) < w.window.room() || isChunk && w.spilled > chunkSize && w.behind.hasRoom()
 }
+
+// staysInMemory reports whether the copy is so small that none of it goes to the device before Commit.
+func (w *Writer) staysInMemory() bool { return 0 <= w.declared && w.declared < minRecent }

@@ -1,6 +1,10 @@
 package disk
 
-import "sync/atomic"
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+)
 
 const (
 	maxSegment = 16 << 20
@@ -21,7 +25,7 @@ type segment struct {
 	// promised is its part of Disk.allocated.
 	promised int64
 
-	syncs  Group[struct{}]
+	syncs  Group[*unwritten]
 	listed bool  // its name is durable
 	failed error // of any sync so far
 }
@@ -68,8 +72,44 @@ func (s *segment) take(length int64) extent {
 
 // sync makes durable every write that has returned. One failure fails all later
 // calls: the kernel reports lost writes once, and then calls the file clean.
-func (s *segment) sync() error {
-	return s.syncs.Join(struct{}{}, func([]struct{}) error {
+func (s *segment) sync() error { return s.writeAndSync(&unwritten{}) }
+
+// maxUnwritten is the size up to which copying a record costs less than a write of its own.
+const maxUnwritten = blockSize / 2
+
+// An unwritten is a small record that is written together with all that share its sync. It may be empty.
+type unwritten struct {
+	bytes  []byte
+	offset int64
+	err    error
+}
+
+// writeAll makes one write of each run of adjacent records.
+func (s *segment) writeAll(records []*unwritten) {
+	records = slices.DeleteFunc(records, func(r *unwritten) bool { return len(r.bytes) == 0 })
+	slices.SortFunc(records, func(a, b *unwritten) int { return cmp.Compare(a.offset, b.offset) })
+	for len(records) > 0 {
+		var run [][]byte
+		for end := records[0].offset; len(run) < min(len(records), maxRun) && records[len(run)].offset == end; {
+			next := records[len(run)].bytes
+			run, end = append(run, next), end+int64(len(next))
+		}
+		if len(run) == 1 || s.file.WriteRun(run, records[0].offset) != nil {
+			for _, r := range records[:len(run)] { // some may fit
+				_, r.err = s.file.WriteAt(r.bytes, r.offset)
+			}
+		}
+		records = records[len(run):]
+	}
+}
+
+// maxRun is well within the parts that one system call takes.
+const maxRun = 256
+
+// writeAndSync is sync, for a record that has yet to be written.
+func (s *segment) writeAndSync(record *unwritten) error {
+	err := s.syncs.Join(record, func(records []*unwritten) error {
+		s.writeAll(records)
 		if s.failed == nil {
 			s.failed = s.file.Sync()
 		}
@@ -78,6 +118,7 @@ func (s *segment) sync() error {
 		}
 		return s.failed
 	})
+	return cmp.Or(record.err, err)
 }
 
 // void wipes the trailer of a record that the log had no room for. Its sender is told

@@ -222,6 +222,7 @@ func (d *Disk) reclaim() {
 
 	d.mu.Lock()
 	d.recents.expire(1)
+	d.lastWritten.expire()
 	sweeps := d.space.collect(d.index.files)
 	d.mu.Unlock()
 	if d.failure() != nil {

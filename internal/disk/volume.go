@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/stack"
 )
 
 // A Volume is one disk of an Array, in service or not. Out of service it has no copies and takes none.
@@ -80,6 +81,7 @@ func callDuring[T any](v *Volume, period *servicePeriod, f func() (T, error), di
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
+		stack.Grow()
 		result, err = f()
 	}()
 	select {
@@ -141,7 +143,10 @@ func (v *Volume) Lag() time.Duration {
 
 // Select lists the volume's copies of some frames of a series, in order.
 func (v *Volume) Select(s frame.Series, frames frame.Set) ([]frame.Copy, error) {
-	present := frames.Intersect(v.holding(s).All())
+	var present frame.Set
+	for _, marked := range v.holding(s).Marked {
+		present = present.Union(frames.Intersect(marked))
+	}
 	if present.Empty() {
 		return nil, nil
 	}

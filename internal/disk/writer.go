@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -59,8 +60,7 @@ func (w *Writer) ReadFrom(r io.Reader) (int64, error) {
 		// If no size was declared, only a byte beyond the window's room shows that the copy does not end there.
 		free := w.window[w.filled : w.window.room()+1]
 		n, err := r.Read(free)
-		_, _ = w.hash.Write(free[:n]) // while the bytes are in the processor's cache
-		w.filled += n
+		w.fill(n)
 		if w.declared >= 0 && w.Size() > w.declared {
 			w.err = fmt.Errorf("%s has more than its %d bytes", w.key, w.declared)
 		} else if n == len(free) || w.filled == w.window.room() && w.Size() < w.declared {
@@ -74,6 +74,19 @@ func (w *Writer) ReadFrom(r io.Reader) (int64, error) {
 		}
 	}
 	return w.Size() - before, w.err
+}
+
+// fill takes in the window's next bytes. Both checksums of a block are made while it is in the processor's cache.
+func (w *Writer) fill(n int) {
+	for end := w.filled + n; w.filled < end; {
+		block := w.filled - w.filled%blockSize
+		next := min(block+blockSize, end)
+		if next-block == blockSize {
+			w.blocks = w.blocks.add(w.window[block:next])
+		}
+		_, _ = w.hash.Write(w.window[w.filled:next])
+		w.filled = next
+	}
 }
 
 func (w *Writer) nextWindow() window {
@@ -91,7 +104,6 @@ func (w *Writer) spill() (err error) {
 		}
 	}
 	full, data, offset := w.window, w.window[:w.window.room()], w.spilled
-	w.blocks = w.blocks.add(data)
 	if offset <= chunkSize || w.behind.failed() {
 		if err := w.wait(); err != nil {
 			return err
@@ -161,7 +173,7 @@ func (w *Writer) commit(c frame.Copy) (entry, error) {
 	if old, err := d.find(c.Key, c.Sum); err != nil || old.hasBytes() {
 		return old, err
 	}
-	w.blocks = w.blocks.add(w.window[:w.filled])
+	w.blocks = w.blocks.add(w.window[w.filled-w.filled%blockSize : w.filled])
 	payload := encode(&trailer{Copy: c, Blocks: w.blocks})
 	s, at, err := w.place(recordSize(c.Size, payload))
 	if err != nil {
@@ -174,9 +186,10 @@ func (w *Writer) commit(c frame.Copy) (entry, error) {
 		written, synced = 0, written
 	}
 	d.backlog.give(written + synced)
-	err = w.writeEnd(s, at, payload)
+	var rest unwritten
+	err = w.writeEnd(s, at, payload, &rest)
 	if d.backlog.done(written); err == nil {
-		err = s.sync()
+		err = s.writeAndSync(&rest)
 	}
 	d.backlog.done(synced)
 	if err != nil {
@@ -210,8 +223,8 @@ func (w *Writer) place(length int64) (*segment, extent, error) {
 	return w.own, w.own.take(length), nil
 }
 
-// writeEnd writes what was not spilled, the trailer and the padding.
-func (w *Writer) writeEnd(s *segment, at extent, trailerPayload []byte) error {
+// writeEnd writes what was not spilled, the trailer and the padding. It leaves a small record in rest.
+func (w *Writer) writeEnd(s *segment, at extent, trailerPayload []byte, rest *unwritten) error {
 	defer w.giveBackWindow() // before the syncs, which are the long wait
 	end := []byte(w.window)
 	length := int(at.Length - w.spilled)
@@ -221,7 +234,12 @@ func (w *Writer) writeEnd(s *segment, at extent, trailerPayload []byte) error {
 	}
 	used := len(w.disk.secret.appendEnvelope(end[:w.filled], trailerPayload, at.start().plus(w.Size()), single))
 	clear(end[used:length])
-	_, err := s.file.WriteAt(end[:length], at.Offset+w.spilled)
+	var err error
+	if at.Length <= maxUnwritten {
+		*rest = unwritten{bytes: bytes.Clone(end[:length]), offset: at.Offset}
+	} else {
+		_, err = s.file.WriteAt(end[:length], at.Offset+w.spilled)
+	}
 	if w.Size() < minRecent && w.spilled == 0 {
 		w.recent.keepSmall(w.window[:w.filled])
 	} else if w.recent.keep(w.window, w.spilled) {

@@ -47,7 +47,7 @@ func NewHasher() Hasher {
 // comes from a worker, which may have been stolen. So an output's is the first half of its SHA-256:
 // nobody can make other bytes that pass for it. Frames and packs need only be safe from accidents.
 func (k Key) Hasher() Hasher {
-	if k.Series().Raw() || k.Stream == PackStream {
+	if k.Series().Raw() || k.Stream == PackStream || k.Series().Parity() {
 		return NewHasher()
 	}
 	h := sha256.New()

@@ -50,7 +50,7 @@ type Key struct {
 
 // Discardable reports whether the series is the outputs of a pass other than the prompt one.
 func (s Series) Discardable() bool {
-	return !s.Raw() && !s.File() && s.Pass != Prompt && s.Stream != PackStream
+	return !s.Raw() && !s.File() && s.Pass != Prompt && s.Stream != PackStream && !s.Parity()
 }
 
 // Raw reports whether the series holds detector frames.
@@ -83,7 +83,7 @@ func (s Series) Check() error {
 		if err := CheckName(s.Pass); err != nil {
 			return fmt.Errorf("pass: %w", err)
 		}
-		if s.Stream == PackStream {
+		if s.Stream == PackStream || s.Parity() {
 			return nil
 		}
 	}
@@ -161,6 +161,9 @@ func ParseKey(run, pass, stream, n string) (Key, error) {
 		return Key{}, err
 	}
 	key := Key{Run: r, Pass: pass, Stream: stream, N: uint32(number)}
+	if key.Series().Parity() {
+		return key, CheckName(stream)
+	}
 	return key, key.Check()
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/parity"
 )
 
 // pageSize bounds the entries in an Update, as PageBytes does their size.
@@ -32,12 +33,12 @@ type Entry struct {
 type Update struct {
 	// Boot names one life of the process, and changes too when a disk goes out of service. Under
 	// a new one, the disks may be empty or old, and nothing heard from the node before counts.
-	Boot    uint64               `cbor:"1,keyasint"`
-	Version uint64               `cbor:"2,keyasint"`
-	More    bool                 `cbor:"3,keyasint,omitempty"`
-	Entries []Entry              `cbor:"4,keyasint,omitempty"`
-	Runs    map[uint64]RunRecord `cbor:"5,keyasint,omitempty"`
-	Gauges  Gauges               `cbor:"6,keyasint"`
+	Boot    uint64     `cbor:"1,keyasint"`
+	Version uint64     `cbor:"2,keyasint"`
+	More    bool       `cbor:"3,keyasint,omitempty"`
+	Entries Entries    `cbor:"4,keyasint,omitempty"`
+	Runs    RunRecords `cbor:"5,keyasint,omitempty"`
+	Gauges  Gauges     `cbor:"6,keyasint"`
 	// Unreadable is the frames of which it keeps a copy that its disk will not give, and that may be intact. It is whole in every update.
 	Unreadable []SeriesFrames `cbor:"11,keyasint,omitempty"`
 	// Incarnation is that of the node's disks. Under another than its own, a keeper believes none of the rest.
@@ -48,6 +49,8 @@ type Update struct {
 	Emptied bool `cbor:"20,keyasint,omitempty"`
 	// Machine is its node.Env's. Only the first page of a boot has it.
 	Machine string `cbor:"30,keyasint,omitempty"`
+	// Parities are those that a store has gained or lost. Their series have no entries.
+	Parities []parity.Listing `cbor:"42,keyasint,omitempty"`
 	// Map is what the machine went by when it answered.
 	Map MapInUse `cbor:"21,keyasint"`
 }
@@ -116,7 +119,8 @@ type Inventory struct {
 	caughtUp uint64
 	series   map[frame.Series]*list.Element
 	runs     map[uint64]*list.Element
-	changes  list.List // of *change, one for each series and run, by version
+	parities map[frame.Sum]*list.Element
+	changes  list.List // of *change, one for each series, run and parity, by version
 	// withheld is the holdings of purged runs that may include deleted copies, which no keeper must have repaired.
 	withheld map[frame.Series]frame.Holding
 }
@@ -124,12 +128,16 @@ type Inventory struct {
 type change struct {
 	version uint64
 	entry   Entry
-	run     *RunRecord // if set, this is run entry.Series.Run's record and no series
+	run     *RunRecord      // if set, this is run entry.Series.Run's record and no series
+	parity  *parity.Listing // if set, it is nothing else
 }
 
 // New makes an empty inventory.
 func New() *Inventory {
-	return &Inventory{series: map[frame.Series]*list.Element{}, runs: map[uint64]*list.Element{}, withheld: map[frame.Series]frame.Holding{}}
+	return &Inventory{
+		series: map[frame.Series]*list.Element{}, runs: map[uint64]*list.Element{},
+		parities: map[frame.Sum]*list.Element{}, withheld: map[frame.Series]frame.Holding{},
+	}
 }
 
 // Version rises with every change.
@@ -291,10 +299,14 @@ func (inv *Inventory) Since(version uint64) Update {
 			u.Version, u.More = c.version-1, true
 			break
 		}
-		if c.run != nil {
+		switch {
+		case c.parity != nil:
+			u.Parities = append(u.Parities, *c.parity)
+			room -= sizeOfListing(c.parity)
+		case c.run != nil:
 			u.Runs[c.entry.Series.Run] = *c.run
 			room -= c.run.Size()
-		} else {
+		case !c.entry.Series.Parity():
 			u.Entries = append(u.Entries, c.entry)
 			room -= c.entry.size()
 		}

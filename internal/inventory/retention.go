@@ -15,6 +15,8 @@ type Retention struct {
 	Recalled map[string]int64 `cbor:"3,keyasint,omitempty"`
 	// Archived is by site, and then by stream.
 	Archived map[string]map[string]Archived `cbor:"4,keyasint,omitempty"`
+	// Outputs says, under SITE/PASS, how many of a pass's results that site has dealt with: not those out of reach.
+	Outputs map[string]int `cbor:"5,keyasint,omitempty"`
 }
 
 // Archived is what one site has copied of one stream to its archive.
@@ -68,8 +70,11 @@ func (r Retention) Evicts() bool {
 }
 
 func (r Retention) size() (size int) {
-	if r.PinVersion > 0 || r.Recalled != nil || r.Archived != nil {
-		size = 5 * numberBytes
+	if r.PinVersion > 0 || r.Recalled != nil || r.Archived != nil || r.Outputs != nil {
+		size = 6 * numberBytes
+	}
+	for pass := range r.Outputs {
+		size += 2*numberBytes + len(pass)
 	}
 	for stream := range r.Recalled {
 		size += 2*numberBytes + len(stream)

@@ -87,7 +87,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 	tracker := progress.New(watcher, db, locator, judge, board, workers, purger)
 	passManager := passes.New(watcher, db, locator, judge, board, tracker)
 	runManager := runs.New(watcher, db, judge, board, purger, tracker, passManager)
-	archiver := archiving.New(watcher, db, runManager)
+	archiver := archiving.New(watcher, db, tracker, runManager)
 	monitoring := monitor.New(watcher, db, locator, board, workers, upkeeper, tracker)
 	watcher.Connect(db, watch.Listeners{
 		Changed: func(names []frame.Series) func() {

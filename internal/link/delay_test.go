@@ -91,3 +91,21 @@ func TestAStoreWhoseNetworkSeemsFullStillTriesAnotherCopy(t *testing.T) {
 		t.Errorf("it wants only %v", wants)
 	}
 }
+
+// At 12 GB/s the machines were the limit. Each time that a stretch ended, the rate fell to half for some seconds.
+func TestTheRateDoesNotCollapseWhenAStretchHasLastedItsTime(t *testing.T) {
+	t.Parallel()
+	const sources, speed = 20, megabyte
+	m := newModel(2*sources*speed, 2*megabyte, 4)
+	for _, slow := range m.backlog(sources, 1200_000) {
+		m.speeds[slow] = speed
+	}
+	m.run(15 * time.Second)
+	least := 1.0
+	for range 30 {
+		least = min(least, 2*m.run(2*time.Second))
+	}
+	if least < 0.8 {
+		t.Errorf("for two seconds, the sources sent %.2f of what they can", least)
+	}
+}

@@ -76,6 +76,15 @@ func (q *Queue[T]) appetite() (bytes int64) {
 	return cmp.Or(bytes, math.MaxInt32*frame.MiB)
 }
 
+// mayTake is the bytes a second for which the store's own network has room. More connections than carry that would
+// only take the network from extra copies and workers' reads, which have one each.
+func (q *Queue[T]) mayTake() float64 {
+	if q.Network == (Network{}) {
+		return math.MaxFloat32
+	}
+	return q.intake + q.Network.Spare
+}
+
 // measureUse takes in the time since the last report, and the bytes that have arrived in it.
 func (q *Queue[T]) measureUse(took time.Duration, arrived map[string]int64) {
 	kept := math.Exp(-took.Seconds())

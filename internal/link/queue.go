@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -225,13 +226,13 @@ func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
 		}
 		allowed := min(want, unspent)
 		unspent -= allowed
-		t.source.widen(float64(t.size)*float64(allowed)/float64(want), lasts)
+		t.source.widen(min(float64(t.size)*float64(allowed)/float64(want), q.mayTake()*lasts), lasts)
 		for q.mayAsk(t) && t.inFlight < allowed && inFlight < limit {
 			c := t.source.choose(t.Rank())
 			if c == nil {
 				break
 			}
-			p := c.ask(now, t.cut(c.pieceSize(min(credit, q.window()/piecesInDepth))))
+			p := c.ask(now, t.cut(c.pieceSize(q.shareOf(t, credit))))
 			pieces, inFlight = append(pieces, p), inFlight+p.expected
 			reordered = reordered || !t.place.Begun && t.place.Rank.finishes()
 			t.place.Begun = true
@@ -241,6 +242,15 @@ func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
 		q.sort()
 	}
 	return pieces
+}
+
+// shareOf is the bytes that a copy's pieces must take turns in. A copy that has credit for all of itself need not
+// be cut for that reason.
+func (q *Queue[T]) shareOf(t *Transfer[T], credit int64) int64 {
+	if t.size <= credit {
+		credit = math.MaxInt64
+	}
+	return min(credit, q.window()/piecesInDepth)
 }
 
 // askAgain asks for the broken pieces, with no credit. The memory that waits for them is lacking to every copy, whatever its rank.

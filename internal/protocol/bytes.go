@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
@@ -166,9 +167,12 @@ func ServePutWithinShare(s *wire.Server, keep func(wire.Peer, frame.Copy, io.Rea
 	})
 }
 
-// ServePutOutput hands the bytes of each PutOutput to keep.
+// ServePutOutput hands the bytes of each PutOutput and PutSmallOutput to keep.
 func ServePutOutput(s *wire.Server, keep func(wire.Peer, permit.Token, frame.Copy, io.Reader) error) {
 	servePut(s, leasedPath, workers, keep)
+	putSmall.Serve(s, func(_ context.Context, from wire.Peer, output smallOutput) (Done, error) {
+		return Done{}, keep(from, output.Token, output.Small.Copy, bytes.NewReader(output.Small.Bytes))
+	})
 }
 
 func servePut(s *wire.Server, path string, callers []cluster.Role, keep func(wire.Peer, permit.Token, frame.Copy, io.Reader) error) {
@@ -203,8 +207,12 @@ func decodeCopy(text string) (c frame.Copy, err error) {
 	if err := cbor.Unmarshal(raw, &c); err != nil {
 		return c, err
 	}
+	return c, checkCopy(c)
+}
+
+func checkCopy(c frame.Copy) error {
 	if c.Size < 0 || c.Mark >= frame.Marks {
-		return c, fmt.Errorf("%s has an impossible size or mark", c.Key)
+		return fmt.Errorf("%s has an impossible size or mark", c.Key)
 	}
-	return c, c.Key.Check()
+	return c.Key.Check()
 }

@@ -3,6 +3,7 @@ package protocol
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -12,6 +13,9 @@ import (
 // A buffer gives a store its Takes over one wire.Duplex. The store answers each when it is done, in any order, and
 // gives up the rest when the connection ends. The messages are framed as pieces' are.
 const ordersPath = "/bulk/orders"
+
+// After a write of several messages, more are likely to follow, and gather for gatherTime.
+const gatherTime = 2 * time.Millisecond
 
 // An Order is a Take, under a number that is not 0. With no Take, it calls off the order of that number.
 type Order struct {
@@ -36,8 +40,9 @@ type Exchange[Out, In any] struct {
 	conn   *wire.Duplex
 	toSend chan struct{}
 
-	mu     sync.Mutex
-	unsent []byte
+	mu      sync.Mutex
+	unsent  []byte
+	waiting int // the messages in that
 }
 
 // NewOrders makes a buffer's end. It takes orders at once, and sends them when it has been opened.
@@ -74,6 +79,7 @@ func (e *Exchange[Out, In]) Send(messages ...Out) {
 	for _, m := range messages {
 		e.unsent = appendMessage(e.unsent, m)
 	}
+	e.waiting += len(messages)
 	clock.Wake(e.toSend)
 }
 
@@ -86,11 +92,14 @@ func (e *Exchange[Out, In]) Receive() (message In, err error) {
 func (e *Exchange[Out, In]) write(ctx context.Context) {
 	for clock.Await(ctx, e.toSend) {
 		e.mu.Lock()
-		unsent := e.unsent
-		e.unsent = nil
+		unsent, several := e.unsent, e.waiting > 1
+		e.unsent, e.waiting = nil, 0
 		e.mu.Unlock()
 		if _, err := e.conn.Write(unsent); err != nil {
 			return // Receive fails too
+		}
+		if several {
+			time.Sleep(gatherTime)
 		}
 	}
 }

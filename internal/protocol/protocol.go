@@ -17,6 +17,7 @@
 //	keeper         store          Reread   check these copies on your disks
 //	keeper         store          Decide   the ledger has named these outputs' winners
 //	keeper         store          Drop     these extra copies may have become needless
+//	keeper         store          Rebuild  work out this frame from its group's parity, which DropParity later frees
 //	keeper         store          BackUp   keep this backup of the ledger
 //	keeper         store          Backups  list your backups, whose parts BackupParts reads
 //	keeper         store          Enlist   note that you have lost no backup beyond these marks
@@ -97,6 +98,8 @@ type TakeRequest struct {
 	Incarnation inventory.Incarnation
 	// Closed is given for a frame of a deleted run, and for a content of a conflict. If the store has the same bytes with an earlier time, they take this one.
 	Closed int64
+	// Brought, if set, is the copy as From has it, which then need not be fetched.
+	Brought *Small
 }
 
 // Check refuses a request for a copy that a store cannot have.
@@ -107,6 +110,9 @@ func (r TakeRequest) Check() error {
 	if r.Rank >= link.Ranks {
 		return errors.New("no such rank")
 	}
+	if b := r.Brought; b != nil && (b.Copy.Key != r.Key || b.Copy.Sum != r.Sum || b.Copy.Size != int64(len(b.Bytes))) {
+		return errors.New("the bytes that were brought are not those of the request")
+	}
 	return r.Key.Check()
 }
 
@@ -115,6 +121,8 @@ type Taken struct {
 	_    struct{} `cbor:",toarray"`
 	Copy frame.Copy
 	Boot uint64
+	// Welcome says that copies of the request's rank need not wait for the link now, so small ones may be Brought.
+	Welcome bool
 }
 
 // A WatchRequest asks for the changes after a version, and waits a while if

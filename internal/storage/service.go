@@ -33,7 +33,7 @@ func (h *Host) serviceChanged(c disk.ServiceChange) {
 				seen := inventory.Record{Seen: had.Good().Union(had.Marked[frame.Released])}
 				inv.Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: s, Record: seen}}})
 			}
-			inv.Hold(s, c.Holdings[s])
+			h.hold(inv, s, c.Holdings[s])
 		}
 		if c.Left {
 			h.service.boot = protocol.NewBoot()

@@ -27,6 +27,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/parity"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -58,6 +59,7 @@ type Host struct {
 	emptyBoot uint64
 
 	membership membership
+	parities   parityIndex
 
 	noting sync.Mutex // held from reading the records to publishing them, across the sync
 
@@ -77,10 +79,12 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 	}
 	h.membership.news, h.membership.unvouched = make(chan struct{}, 1), map[frame.Series]frame.Set{}
 	h.node = n
+	h.parities.news, h.parities.unlisted = make(chan struct{}, 1), map[frame.Series]unlisted{}
+	h.parities.listed = map[frame.Series]map[frame.Sum]parity.Listing{}
 	var err error
 	h.Disk, err = disk.OpenArray(ctx, dirs, disk.ArrayOptions{
 		Options: disk.Options{Log: n.Log, Claim: n.ClaimDisk, ReadSoon: n.Self.Role == cluster.Buffer, Changed: func(s frame.Series, holding frame.Holding) {
-			h.change(func(inv *inventory.Inventory) { inv.Hold(s, holding) })
+			h.change(func(inv *inventory.Inventory) { h.hold(inv, s, holding) })
 		}},
 		Open: n.Env.OpenDisk, ServiceChanged: h.serviceChanged,
 		Optional: n.Self.Role == cluster.Buffer, // it can relay
@@ -196,7 +200,7 @@ func (h *Host) since(req protocol.WatchRequest, now inventory.Gauges) inventory.
 	if req.Boot != h.service.boot {
 		req.Version = 0
 	}
-	now.Disks, now.DisksOut, now.Unread = h.service.disks, h.service.out, h.service.unread
+	now.Disks, now.DisksOut, now.Unread = h.service.disks, h.service.out, h.service.unread || h.parities.late()
 	update := h.inventory.Since(req.Version)
 	update.Boot, update.Gauges = h.service.boot, now
 	if req.Boot != h.service.boot {

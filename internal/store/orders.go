@@ -8,6 +8,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/stack"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -56,6 +57,7 @@ func (s *store) serveOrders(ctx context.Context, buffer wire.Peer, receipts *pro
 }
 
 func (s *store) carryOut(ctx context.Context, buffer wire.Peer, order protocol.Order) protocol.Receipt {
+	stack.Grow()
 	taken, err := s.take(ctx, buffer, *order.Take)
 	status := http.StatusOK
 	if err != nil {

@@ -94,6 +94,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		go s.scrub(ctx, v) // not waited for, since it may be reading from a hung disk
 	}
 	tasks.Go(func() { h.SpreadRecords(ctx) })
+	go h.ListParities(ctx) // not waited for, like the scrubbing
 	tasks.Go(func() { s.tidy(ctx) })
 	tasks.Go(func() { s.forgetDecidedOutputs(ctx) })
 
@@ -108,12 +109,15 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.ServePutOutput(n.Server, s.putOutput)
 	protocol.Take.Serve(n.Server, s.take)
 	protocol.ServeOrders(ctx, n.Server, s.serveOrders)
+	protocol.ReadSmall.Serve(n.Server, s.readSmall)
 	protocol.Stat.Serve(n.Server, s.stat)
 	protocol.List.Serve(n.Server, s.list)
 	protocol.Reread.Serve(n.Server, s.reread)
 	protocol.Digests.Serve(n.Server, s.digests)
 	protocol.Decide.Serve(n.Server, s.decide)
 	protocol.Drop.Serve(n.Server, s.drop)
+	protocol.Rebuild.Serve(n.Server, s.rebuild)
+	protocol.DropParity.Serve(n.Server, s.dropParity)
 	protocol.Discard.Serve(n.Server, s.discard)
 	protocol.BackUp.Serve(n.Server, s.putBackup)
 	protocol.Backups.Serve(n.Server, s.backups)
@@ -126,6 +130,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.Evict.Serve(n.Server, s.evict)
 	protocol.Retrieve.Serve(n.Server, s.retrieve)
 	n.Server.Public("GET /v1/runs/{run}/bundles/{stream}/{bundle}", auth.None, s.downloadBundle)
+	n.Server.Public("GET /v1/runs/{run}/passes/{pass}/bundles/{stream}/{bundle}", auth.None, s.downloadBundle)
 	n.Server.Public("GET /v1/files/{checksum}", auth.None, s.download)
 	n.Server.Public("GET /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.None, s.download)
 	n.Server.Public("GET /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}", auth.None, s.download)
@@ -149,18 +154,25 @@ func (s *store) putFromKeeper(from wire.Peer, c frame.Copy, body io.Reader) erro
 // keep makes a new copy of the bytes that a peer sends. It checks the peer's sum and size, and takes its word for nothing else.
 func (s *store) keep(c frame.Copy, body io.Reader) error {
 	rank := link.RankOfOutputs(s.Config.Now(), c.Key.Series())
-	flow, err := s.gate.beginIntake(s.life, rank, c.Size)
+	return s.inTurn(s.life, rank, c.Key, c.Size, func(flow *flow) error {
+		return s.write(c, io.LimitReader(gatedReader{body, flow}, c.Size))
+	})
+}
+
+// inTurn writes a copy whose bytes come from within the site, once the network and the disks have time for its rank.
+func (s *store) inTurn(ctx context.Context, rank link.Rank, key frame.Key, size int64, write func(*flow) error) error {
+	flow, err := s.gate.beginIntake(ctx, rank, size)
 	if err != nil {
 		return err
 	}
 	defer flow.end()
-	in := s.receiver.beginNearby(rank, c.Key, c.Size)
+	in := s.receiver.beginNearby(rank, key, size)
 	defer s.receiver.endNearby(in)
-	if !clock.Await(s.life, in.changed) {
-		return s.life.Err()
+	if !clock.Await(ctx, in.changed) {
+		return ctx.Err()
 	}
 	defer s.readScheduler.beginWork(rank.Class())()
-	return s.write(c, io.LimitReader(gatedReader{body, flow}, c.Size))
+	return write(flow)
 }
 
 // write is keep, once it is the copy's turn.

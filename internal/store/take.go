@@ -76,10 +76,14 @@ func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequ
 	if err == nil && kept != found {
 		err = s.storage.Disk.Mark(kept)
 	}
+	if err == nil && req.Key.Series().Parity() { // so that keepers hear of it before the buffer lets its frames go
+		err = s.storage.ListParity(kept)
+	}
 	if err == nil && req.Closed > found.Closed && s.storage.Run(req.Key.Run).Deletion.Removes(found) {
 		err = wire.Errorf(http.StatusServiceUnavailable, "the purge of its run may have taken the copy that was here: ask again")
 	}
-	return protocol.Taken{Copy: kept, Boot: boot}, storage.Explain(req.Key, err)
+	taken := protocol.Taken{Copy: kept, Boot: boot, Welcome: s.receiver.welcomes(req.Rank.Class())}
+	return taken, storage.Explain(req.Key, err)
 }
 
 // A turn is the right to fetch a key.
@@ -172,9 +176,12 @@ func (s *store) fetch(ctx context.Context, t *turn, from *cluster.Node, req prot
 		}
 		defer p.placed()
 	}
-	if from.Location == s.Self.Location {
+	switch {
+	case req.Brought != nil:
+		err = s.takeBrought(req, p)
+	case from.Location == s.Self.Location:
 		err = s.fetchNearby(ctx, t, from, req, p)
-	} else {
+	default:
 		err = s.fetchOverLink(ctx, t, from, req, p)
 	}
 	if err != nil {

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/stack"
 )
 
 // maxStarting bounds the chunks of a connection that no place accounts for yet.
@@ -34,11 +36,12 @@ type callee struct {
 
 // A servedCall is the http.ResponseWriter of a call. Its answer must have a Content-Length.
 type servedCall struct {
-	channel *channel
-	number  uint32
-	ctx     context.Context
-	cancel  context.CancelFunc
-	body    *io.PipeWriter // takes a long request's further chunks
+	channel   *channel
+	number    uint32
+	unhurried bool
+	ctx       context.Context
+	cancel    context.CancelFunc
+	body      *io.PipeWriter // takes a long request's further chunks
 
 	header  http.Header
 	status  int
@@ -64,7 +67,7 @@ func (c *callee) take(version string, next chunk) error {
 	call, calls := c.open[next.call], len(c.open)
 	c.serving.Unlock()
 	switch {
-	case next.kind == requestChunk && call == nil && calls < maxCalls:
+	case next.isRequest() && call == nil && calls < maxCalls:
 		return c.begin(version, next)
 	case next.kind != cancelChunk && next.kind != furtherChunk:
 		return errBadChunk
@@ -83,6 +86,7 @@ func (c *callee) begin(version string, first chunk) error {
 	}
 	start := 1 + int(first.bytes[0])
 	call := &servedCall{channel: c.channel, number: first.call, header: http.Header{}}
+	call.unhurried = first.kind == unhurriedChunk
 	call.ctx, call.cancel = context.WithCancel(c.life)
 	var body io.Reader = bytes.NewReader(first.bytes[start:])
 	if first.rest > 0 {
@@ -132,6 +136,7 @@ func (c *callee) answer(call *servedCall, request *http.Request) {
 		delete(c.open, call.number)
 	}()
 	<-c.starting
+	stack.Grow()
 	c.handler.ServeHTTP(call, request)
 }
 
@@ -145,7 +150,7 @@ func (s *servedCall) Write(p []byte) (int, error) {
 	}
 	length, _ := strconv.Atoi(s.header.Get("Content-Length"))
 	s.written += len(p)
-	part := &outgoing{sent: make(chan struct{})}
+	part := &outgoing{sent: make(chan struct{}), unhurried: s.unhurried}
 	part.chunk = chunk{s.number, uint16(cmp.Or(s.status, http.StatusOK)), length - s.written, p}
 	s.channel.send(part)
 	<-part.sent

@@ -21,6 +21,12 @@ type callingEnd struct {
 	open    map[uint32]*openCall
 }
 
+// terms are those of a call.
+type terms struct {
+	limit     int64 // of its answer
+	unhurried bool
+}
+
 type openCall struct {
 	request outgoing
 	limit   int64
@@ -39,11 +45,11 @@ func newCallingEnd(conn *tls.Conn) *callingEnd {
 }
 
 // call sends the bytes of a requestChunk to a peer, and returns an answer that was 2xx.
-func (c *callingEnd) call(ctx context.Context, peer string, request []byte, limit int64) ([]byte, error) {
+func (c *callingEnd) call(ctx context.Context, peer string, request []byte, terms terms) ([]byte, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	call := c.begin(request, limit)
+	call := c.begin(request, terms)
 	c.send(&call.request)
 	select {
 	case <-call.answered:
@@ -65,7 +71,7 @@ func (c *callingEnd) call(ctx context.Context, peer string, request []byte, limi
 		c.confirm(&call.request)
 	}
 	if call.tooLong {
-		return nil, fmt.Errorf("the answer is longer than %d bytes", limit)
+		return nil, fmt.Errorf("the answer is longer than %d bytes", terms.limit)
 	}
 	return call.answer, checkAnswer(peer, &http.Response{
 		StatusCode: call.status, Header: http.Header{versionHeader: {call.version}},
@@ -73,14 +79,17 @@ func (c *callingEnd) call(ctx context.Context, peer string, request []byte, limi
 	})
 }
 
-func (c *callingEnd) begin(request []byte, limit int64) *openCall {
+func (c *callingEnd) begin(request []byte, terms terms) *openCall {
 	c.calling.Lock()
 	defer c.calling.Unlock()
 	for c.last++; c.open[c.last] != nil; {
 		c.last++
 	}
-	call := &openCall{limit: limit, answered: make(chan struct{})}
+	call := &openCall{limit: terms.limit, answered: make(chan struct{})}
 	call.request.chunk, c.open[c.last] = chunk{call: c.last, kind: requestChunk, bytes: request}, call
+	if call.request.unhurried = terms.unhurried; terms.unhurried {
+		call.request.kind = unhurriedChunk
+	}
 	return call
 }
 

@@ -24,13 +24,17 @@ const (
 
 	// unreadRoom is how much surely fits a socket's buffers, although the peer has not read it.
 	unreadRoom = 8 << 10
+
+	// An unhurried message goes with the next write, but is the cause of none within gatherTime of the last.
+	gatherTime = 8 * time.Millisecond
 )
 
 // These are the kinds of chunk. An answer's kind is its HTTP status.
 const (
-	helloChunk   = iota // the first each way, with the sender's versionHeader
-	requestChunk        // the length of the method's name (1), that name, and the request
-	furtherChunk        // more of that
+	helloChunk     = iota // the first each way, with the sender's versionHeader
+	requestChunk          // the length of the method's name (1), that name, and the request
+	unhurriedChunk        // the same, for a call whose answer is unhurried
+	furtherChunk          // more of either
 	cancelChunk
 	pingChunk
 	pongChunk
@@ -43,11 +47,14 @@ type chunk struct {
 	bytes []byte
 }
 
+func (c chunk) isRequest() bool { return c.kind == requestChunk || c.kind == unhurriedChunk }
+
 // An outgoing is a message, or the part of one that is at hand.
 type outgoing struct {
-	chunk               // what is left of it
-	end   uint64        // the channel's count of bytes, after the last of its own so far
-	sent  chan struct{} // closed once it has been written, unless nil
+	chunk                   // what is left of it
+	end       uint64        // the channel's count of bytes, after the last of its own so far
+	sent      chan struct{} // closed once it has been written, unless nil
+	unhurried bool
 }
 
 // A channel is either end of a connection for calls. Any number of goroutines may send, and one receives.
@@ -63,6 +70,8 @@ type channel struct {
 	mu      sync.Mutex
 	queue   []*outgoing
 	writing bool
+	wrote   time.Time
+	later   *time.Timer // flushes the queue
 	// written counts the bytes that were sent, and confirmed those that the peer is known to have read.
 	written, confirmed uint64
 }
@@ -72,6 +81,7 @@ func newChannel(ctx context.Context, conn *tls.Conn, quiet time.Duration) *chann
 	c.queue = []*outgoing{{chunk: chunk{kind: helloChunk, bytes: []byte(ownVersion[0])}}}
 	c.life, c.close = context.WithCancelCause(ctx)
 	c.ping = time.AfterFunc(quiet, func() { c.signal(pingChunk) })
+	c.later = time.AfterFunc(gatherTime, c.flush)
 	context.AfterFunc(c.life, func() { conn.NetConn().Close() }) // TLS would wait to say goodbye
 	return c
 }
@@ -91,6 +101,13 @@ func (c *channel) signal(kind uint16) {
 func (c *channel) send(m *outgoing) {
 	c.mu.Lock()
 	c.queue = append(c.queue, m)
+	if wait := gatherTime - time.Since(c.wrote); m.unhurried && wait > 0 {
+		if len(c.queue) == 1 {
+			c.later.Reset(wait)
+		}
+		c.mu.Unlock()
+		return
+	}
 	idle := !c.writing
 	direct := m.sent != nil || c.written-c.confirmed+uint64(len(m.bytes)) < unreadRoom
 	c.writing = true
@@ -100,6 +117,16 @@ func (c *channel) send(m *outgoing) {
 			for c.writeSome() {
 			}
 		}()
+	}
+}
+
+func (c *channel) flush() {
+	c.mu.Lock()
+	more := !c.writing && len(c.queue) > 0
+	c.writing = c.writing || more
+	c.mu.Unlock()
+	for more {
+		more = c.writeSome()
 	}
 }
 
@@ -150,7 +177,7 @@ func (c *channel) gather(text []byte) (_ []byte, finished []chan struct{}) {
 		text = binary.BigEndian.AppendUint16(text, uint16(n))
 		text = binary.BigEndian.AppendUint32(text, uint32(len(m.bytes)-n+m.rest))
 		text, m.bytes = append(text, m.bytes[:n]...), m.bytes[n:]
-		if m.kind == requestChunk {
+		if m.isRequest() {
 			m.kind = furtherChunk
 		}
 		if m.end = c.written + uint64(len(text)); len(m.bytes) > 0 {
@@ -159,7 +186,7 @@ func (c *channel) gather(text []byte) (_ []byte, finished []chan struct{}) {
 			finished = append(finished, m.sent)
 		}
 	}
-	c.written += uint64(len(text))
+	c.written, c.wrote = c.written+uint64(len(text)), time.Now()
 	return text, finished
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,7 +20,7 @@ func TestAStrangersChannelIsClosedUnanswered(t *testing.T) {
 	p := echoPair(t)
 	config := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{callsProtocol}}
 	stranger := newCallingEnd(assert.Must(tls.Dial("tcp", p.store.Addr, config)))
-	_, err := stranger.call(t.Context(), "store", []byte("\x04echo\xa0"), maxMessage)
+	_, err := stranger.call(t.Context(), "store", []byte("\x04echo\xa0"), terms{limit: maxMessage})
 	if err == nil || Status(err) != 0 {
 		t.Errorf("the answer is %v", err)
 	}
@@ -161,9 +162,30 @@ func FuzzChannel(f *testing.F) {
 
 		c := &callingEnd{channel: newChannel(t.Context(), conn, time.Hour), open: map[uint32]*openCall{}}
 		c.in.Reset(strings.NewReader(string(text)))
-		call := c.begin(nil, 100)
+		call := c.begin(nil, terms{limit: 100})
 		if c.receive(c.take); cap(call.answer) > 200 {
 			t.Errorf("an answer of at most 100 bytes takes %d", cap(call.answer))
 		}
 	})
+}
+
+func TestUnhurriedCallsGetTheirOwnAnswersWithoutAPing(t *testing.T) {
+	p := echoPair(t)
+	conn := &callingEnd{channel: newChannel(t.Context(), p.dialChannel(), time.Hour), open: map[uint32]*openCall{}}
+	go conn.receive(conn.take)
+	ctx, cancel := context.WithTimeout(t.Context(), serverPatience/3)
+	defer cancel()
+	var callers sync.WaitGroup
+	for i := range 20 {
+		callers.Go(func() {
+			sent := assert.Must(encoding.Marshal(note{Text: strings.Repeat("x", i*1000)}))
+			for range i {
+				got, err := conn.call(ctx, "store", append([]byte("\x04echo"), sent...), terms{maxMessage, true})
+				if string(got) != string(sent) {
+					t.Errorf("%d bytes came back as %d: %v", len(sent), len(got), err)
+				}
+			}
+		})
+	}
+	callers.Wait()
 }

@@ -63,19 +63,29 @@ type Method[Req, Resp any] struct {
 	Limit int64
 	// Unlisted lets in callers that the cluster's map does not list.
 	Unlisted bool
+
+	unhurried bool
+}
+
+// Unhurried is the method for a caller that makes many calls side by side. If they come
+// in quick succession, they and their answers may wait a few milliseconds to share a write.
+func (m Method[Req, Resp]) Unhurried() Method[Req, Resp] {
+	m.unhurried = true
+	return m
 }
 
 // Call waits for as long as the peer's handler takes. A peer that is dead,
 // paused or cut off fails it within about four seconds.
 func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, to *cluster.Node, req Req) (Resp, error) {
 	var resp Resp
-	if err := c.peer(to).call(ctx, m.Name, cmp.Or(m.Limit, maxMessage), req, &resp); err != nil {
+	terms := terms{cmp.Or(m.Limit, maxMessage), m.unhurried}
+	if err := c.peer(to).call(ctx, m.Name, terms, req, &resp); err != nil {
 		return *new(Resp), fmt.Errorf("%s at %s: %w", m.Name, to.Name, err)
 	}
 	return resp, nil
 }
 
-func (p *peer) call(ctx context.Context, method string, limit int64, req, resp any) error {
+func (p *peer) call(ctx context.Context, method string, terms terms, req, resp any) error {
 	request := bytes.NewBuffer(append(append(make([]byte, 0, 256), byte(len(method))), method...))
 	if err := encoding.MarshalToBuffer(req, request); err != nil {
 		return err
@@ -84,7 +94,7 @@ func (p *peer) call(ctx context.Context, method string, limit int64, req, resp a
 	if err != nil {
 		return err
 	}
-	answer, err := conn.call(ctx, p.name, request.Bytes(), limit)
+	answer, err := conn.call(ctx, p.name, request.Bytes(), terms)
 	if err != nil {
 		return err
 	}

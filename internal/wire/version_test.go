@@ -71,7 +71,7 @@ func TestNeitherEndOfAChannelReadsAnUnknownVersion(t *testing.T) {
 	for _, unknown := range unknownVersions {
 		other := newCallingEnd(p.dialChannel())
 		other.send(&outgoing{chunk: chunk{kind: helloChunk, bytes: []byte(unknown)}})
-		_, refused := other.call(t.Context(), "store", []byte("\x04echo\xa0"), maxMessage)
+		_, refused := other.call(t.Context(), "store", []byte("\x04echo\xa0"), terms{limit: maxMessage})
 		_, unread := answerAs.Call(t.Context(), p.client, p.store, []byte(unknown))
 		if Status(refused) != http.StatusUpgradeRequired || Status(unread) != http.StatusUpgradeRequired {
 			t.Errorf("version %q: %v; %v", unknown, refused, unread)

@@ -205,7 +205,7 @@ func (w *worker) store(ctx context.Context, use *permitUse, described frame.Copy
 	patience := max(putPatience, 3*time.Duration(w.putTook.Load())) + time.Duration(float64(described.Size)/putRate*float64(time.Second))
 	return protocol.Hedge(ctx, stores, patience, func(ctx context.Context, to *cluster.Node) (string, error) {
 		began := time.Now()
-		if err := protocol.PutOutput(ctx, w.node.Client, to, use.token, described, bytes.NewReader(output)); err != nil {
+		if err := w.put(ctx, to, use, protocol.Small{Copy: described, Bytes: output}); err != nil {
 			if wire.Status(err) == http.StatusInsufficientStorage {
 				err = fmt.Errorf("%w: %w", errStoreFull, err)
 			}
@@ -215,4 +215,12 @@ func (w *worker) store(ctx context.Context, use *permitUse, described frame.Copy
 		w.metrics.bytes.WithLabelValues("stored").Add(float64(described.Size))
 		return to.Name, nil
 	})
+}
+
+// put sends a small output as a call only beside others, since a connection for calls is pinged for ever after.
+func (w *worker) put(ctx context.Context, to *cluster.Node, use *permitUse, output protocol.Small) error {
+	if output.Copy.Size <= protocol.MaxSmall && len(w.smallOutputs) > 1 {
+		return protocol.PutSmallOutput(ctx, w.node.Client, to, use.token, output)
+	}
+	return protocol.PutOutput(ctx, w.node.Client, to, use.token, output.Copy, bytes.NewReader(output.Bytes))
 }

@@ -57,7 +57,8 @@ type process struct {
 	watched, unconfined bool
 	watcher             *os.File
 	extras              watch.Extras
-	abandoned, forwards atomic.Bool
+	abandoned           atomic.Pointer[watch.Event]
+	forwards            atomic.Bool
 
 	signalsBefore    uint64     // programs.signals when it started
 	verdict          sync.Mutex // guards the next two, and keeps its workspace while that is judged
@@ -152,7 +153,7 @@ func (p *programs) launchInto(view sandbox.Task, proc *process) (err error) {
 		}
 		defer view.Watcher.Close()
 	}
-	p.sandbox.Confine(proc.cmd, view)
+	defer p.sandbox.Confine(proc.cmd, view)()
 	hasLauncher := proc.watched || !proc.unconfined && p.sandbox.Kind != sandbox.None
 	err = proc.family.Start(proc.cmd, hasLauncher)
 	for _, shortage := range []error{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE} {

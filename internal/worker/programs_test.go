@@ -302,15 +302,27 @@ func BenchmarkStart(b *testing.B) {
 				p.sandbox, _ = sandbox.New(b.TempDir())
 				p.sandbox.Kind, p.sandbox.CanWatch = kind, kind != sandbox.None
 				frames := bytes.Repeat([]byte{1}, heap)
+				before := processorTime()
 				for b.Loop() {
 					if _, err := p.run(b.Context(), "p", frameOf("")); err != nil {
 						b.Fatal(err)
 					}
 				}
+				b.ReportMetric(float64(processorTime()-before)/float64(b.N), "cpu-ns/op")
 				runtime.KeepAlive(frames)
 			})
 		}
 	}
+}
+
+// processorTime is that of this process and its ended children, in nanoseconds.
+func processorTime() (total int64) {
+	for _, who := range []int{syscall.RUSAGE_SELF, syscall.RUSAGE_CHILDREN} {
+		var used syscall.Rusage
+		assert.Must(0, syscall.Getrusage(who, &used))
+		total += used.Utime.Nano() + used.Stime.Nano()
+	}
+	return total
 }
 
 func TestLimits(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/worker/family"
 	"github.com/halcyon-daq/butterfly/internal/worker/handover"
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
@@ -43,15 +42,15 @@ func (p *process) note(e watch.Event) {
 	case watch.Forwards:
 		p.forwards.Store(true)
 	case watch.Wakes:
-		if family.Ignores(e.Thread, e.Signal) {
-			p.abandon(e.Thread, 1)
+		if p.family.Ignores(e.Thread, e.Signal) {
+			p.abandon(e, 1)
 		}
 	case watch.Starts:
 		if p.unconfined && wasDeniedPrivileges(e.Thread) {
-			p.abandon(e.Thread, maxDisturbed)
+			p.abandon(e, maxDisturbed)
 		}
 	case watch.Unobservable:
-		p.abandon(e.Thread, maxDisturbed)
+		p.abandon(e, maxDisturbed)
 	}
 }
 
@@ -74,19 +73,31 @@ func (p *process) lookUp(e watch.Event, mustHalt func(path string) bool) {
 			p.halt(e.Thread)
 		}
 	case <-time.After(deadlockedAfter):
-		p.abandon(e.Thread, 1)
+		p.abandon(e, 1)
 	}
 }
 
-func (p *process) abandon(thread int, weight int32) {
-	if !p.abandoned.Swap(true) {
+func (p *process) abandon(e watch.Event, weight int32) {
+	if p.abandoned.CompareAndSwap(nil, &e) {
 		p.build.disturbed.Add(weight)
 	}
-	p.halt(thread)
+	p.halt(e.Thread)
 }
 
 // halt kills the program before a thread goes on.
 func (p *process) halt(thread int) {
 	p.kill()
 	_ = syscall.Kill(thread, syscall.SIGKILL) // in case it left its group
+}
+
+func whyAbandoned(at watch.Event) string {
+	switch at.Kind {
+	case watch.Wakes:
+		return "an ignored signal cut a call short: " + at.Signal.String()
+	case watch.Starts:
+		return "it needs a setuid helper"
+	case watch.Unobservable:
+		return "it hides its memory, has 32-bit calls, or is a debugger"
+	}
+	return "the worker could not look up " + at.Path
 }

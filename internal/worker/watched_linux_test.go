@@ -82,7 +82,7 @@ func TestPagesThatAProgramPassedOnKeepTheirFrame(t *testing.T) {
 }
 
 func BenchmarkWatchedCall(b *testing.B) {
-	spec := script(fmt.Sprintf("for i in $(seq %d); do [ ! -L / ]; done", b.N))
+	spec := script(fmt.Sprintf("for i in $(seq %d); do [ ! -L /etc/passwd ]; done", b.N))
 	if _, err := allowing(b, spec).run(b.Context(), "p", frameOf("")); err != nil {
 		b.Fatal(err)
 	}

@@ -116,8 +116,8 @@ var errSharedEntry = &handBack{text: "its files may not have been its own"}
 
 // judge takes what a process's task ended with, and what its workspace shows. It returns the task's error.
 func (p *programs) judge(proc *process, err error) error {
-	if proc.abandoned.Load() {
-		return errDisturbed
+	if at := proc.abandoned.Load(); at != nil {
+		return fmt.Errorf("%w: %s", errDisturbed, whyAbandoned(*at))
 	}
 	proc.build.noteUndisturbed()
 	proc.verdict.Lock()
@@ -153,7 +153,7 @@ func (p *programs) closeWorkspace(in *installation, proc *process) {
 func (p *programs) fit(in *installation, proc *process, t *task) bool {
 	proc.verdict.Lock()
 	defer proc.verdict.Unlock()
-	sound := !proc.abandoned.Load() && !proc.spaceClosed && proc.spaceErr == nil && !proc.outdatedFor(t)
+	sound := proc.abandoned.Load() == nil && !proc.spaceClosed && proc.spaceErr == nil && !proc.outdatedFor(t)
 	return sound && proc.alive() && proc.build == in.last.Load() && !p.toldToStop(proc)
 }
 

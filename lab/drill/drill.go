@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
@@ -39,6 +40,8 @@ const (
 	// sharedAbove is how many slots may each have a copy of the program. A copy is
 	// seven threads, and 6,000 need more process IDs than a Linux machine usually has.
 	sharedAbove = 200
+	// ballast is memory that is never touched. It keeps the collector from stopping the detector many times a second.
+	ballast = 256 << 20
 )
 
 // Options say how to play a scenario.
@@ -66,6 +69,7 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
 		return err
 	}
+	defer runtime.KeepAlive(make([]byte, ballast))
 	d := &drill{Options: o, Session: &witness.Session{Plan: workload.New(s, firstRun)}}
 	if err := d.prepareDir(); err != nil {
 		return err

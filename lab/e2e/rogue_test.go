@@ -171,6 +171,7 @@ func TestALeaseAllowsItsInputAndOneOutput(t *testing.T) {
 	must(0, put(store, key, output))
 	must(0, put(store, key, output)) // as after a lost answer
 	wantStatus(t, http.StatusConflict, "a second output", put(store, key, noise(10)))
+	checkSmallOutputs(u, r, job, output)
 
 	// A permit is renewed for as long as the lease is held, and for nobody else.
 	thief := u.rogue(2)

@@ -14,7 +14,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
 
-// The settings of BenchmarkSteady.
+// The settings of BenchmarkSteady. The first three are BenchmarkYear's too.
 var (
 	steadyBuffers = flag.Int("buffers", 80, "how many buffers")
 	steadyStreams = flag.Int("streams", 240, "how many streams")

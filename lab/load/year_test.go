@@ -80,7 +80,8 @@ func BenchmarkYear(b *testing.B) {
 }
 
 func newYear(b *testing.B) *year {
-	y := &year{stage: newStage(b, sized(80, 2), sized(240, 4), local.SiteShape{Stores: 16, Keepers: 1})}
+	site := local.SiteShape{Stores: *steadyStores, Keepers: 1}
+	y := &year{stage: newStage(b, sized(*steadyBuffers, 2), sized(*steadyStreams, 4), site)}
 	y.preload()
 	y.start(cluster.Ledger)
 	y.commit(keeper)

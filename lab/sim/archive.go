@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/adler32"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -38,6 +39,23 @@ func (w *world) openArchives() {
 		w.archives[site] = a
 		every(3*time.Second, func() { a.shut = w.now() < w.calmAt && chance(0.15) })
 	}
+	every(3*time.Second, w.loseABundle)
+}
+
+// loseABundle takes from the first site's archive a bundle that it has evicted, and that the other's archive has.
+func (w *world) loseABundle() {
+	a := w.archives[0]
+	for _, path := range slices.Sorted(maps.Keys(a.files)) {
+		spare := len(a.files[path].frames) > 0 && a.errs(0.05)
+		for key, sums := range a.files[path].frames {
+			f := &sentFrame{key: key, sum: sums[0]}
+			spare = spare && key.Pass == "" && len(sums) == 1 && w.onDisks(f) == [3]int{} && w.archives[1].has(f)
+		}
+		if spare {
+			delete(a.files, path)
+			w.figures.BundlesLost++
+		}
+	}
 }
 
 func (a *archive) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -65,8 +83,9 @@ func (a *archive) serve(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusForbidden)
 	case r.Method == "MKCOL":
 	case r.Method == http.MethodPut:
-		data, _ := io.ReadAll(r.Body) // it keeps a part as it would the whole
-		a.files[r.URL.Path] = a.keep(data)
+		// It keeps a part as it would the whole.
+		data, _ := io.ReadAll(r.Body)
+		a.files[r.URL.Path] = a.keep(data, !strings.Contains(r.URL.Path, "/passes/")) // outputs are not read back
 	case file == nil:
 		w.WriteHeader(http.StatusNotFound)
 	case r.Method == "MOVE":
@@ -81,16 +100,19 @@ func (a *archive) serve(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (a *archive) keep(data []byte) *archivedFile {
+func (a *archive) keep(data []byte, maySpoil bool) *archivedFile {
 	file := &archivedFile{data: data, adler: adler32.Checksum(data), frames: map[frame.Key][]frame.Sum{}}
-	if len(data) > 0 && a.errs(0.1) {
+	if len(data) > 0 && maySpoil && a.errs(0.1) {
 		data[rand.IntN(len(data))] ^= 1
 		a.world.figures.Spoiled++
 	}
 	if read, err := bundle.NewReader(bytes.NewReader(data)); err == nil {
 		_ = read.Each(io.Discard, func(m bundle.Member) error { // the rest is not in the archive
 			key := frame.Key{Run: read.Index.Run.Number, Stream: read.Index.Stream, N: m.Frame}
-			file.frames[key] = append(file.frames[key], value(frame.ParseSum(m.Checksum)))
+			if read.Index.Pass != nil {
+				key.Pass = read.Index.Pass.Name
+			}
+			file.frames[key] = append(file.frames[key], value(frame.ParseSum(m.Checksum+m.OutputChecksum)))
 			return nil
 		})
 	}
@@ -107,4 +129,13 @@ func (a *archive) has(f *sentFrame) bool {
 		}
 	}
 	return false
+}
+
+func (a *archive) hasBytes(sum frame.Sum) (found bool) {
+	for path, file := range a.files {
+		for _, sums := range file.frames {
+			found = found || strings.HasSuffix(path, ".tar") && slices.Contains(sums, sum)
+		}
+	}
+	return found
 }

@@ -26,7 +26,7 @@ func (w *world) unfinished() *Violation {
 			return v
 		}
 	}
-	v := w.mapsAgree()
+	v := cmp.Or(w.mapsAgree(), w.paritiesGone())
 	for _, r := range w.runs { // all of them, so that they are finished together
 		v = cmp.Or(v, w.runFinished(r))
 	}

@@ -104,6 +104,9 @@ func (m *machine) openDisk(dir string, opt disk.Options) (*disk.Disk, error) {
 
 // step comes before each call of the filesystem, and makes it take time, hang or fail.
 func (v *volume) step(step, _ string) error {
+	if v.auditing {
+		return nil
+	}
 	for v.hung[v.slot] > 0 {
 		time.Sleep(50 * time.Millisecond)
 	}
@@ -122,14 +125,19 @@ func (v *volume) step(step, _ string) error {
 // changed brings the copies up to date with a holding, and tells the checkers of each difference.
 func (v *volume) changed(s frame.Series, now frame.Holding, atStart bool) {
 	w, before := v.world, v.holdings[s]
+	v.auditing = true
+	defer func() { v.auditing = false }()
+	if s.Parity() {
+		v.paritiesChanged(s, now)
+		return
+	}
 	if w.byName[s.Stream] == nil {
 		if s.Stream != frame.PackStream && w.Passes != nil { // a group's outputs, which are judged only in calm
 			v.holdings[s] = now
 		}
 		return
 	}
-	v.holdings[s], v.auditing = now, true
-	defer func() { v.auditing = false }()
+	v.holdings[s] = now
 	// A second attempt's output changes no mark's set, and nor do other bytes under a name that the disk has.
 	touched := now.Marked[frame.Pending].Union(now.Doubled).Union(before.Doubled)
 	for mark := range now.Marked {
@@ -171,7 +179,9 @@ func (v *volume) rot() {
 		}
 		v.rotten[key] = true
 		for name, data := range files {
-			if at := bytes.LastIndex(data, v.world.heads[copies[0].Sum]); at >= 0 {
+			// A copy that was written twice has left a dead record too, and either may come last.
+			head := v.world.heads[copies[0].Sum]
+			for at := bytes.LastIndex(data, head); at >= 0 && len(head) > 0; at = bytes.LastIndex(data[:at], head) {
 				v.fs.Flip(name, int64(at))
 			}
 		}

@@ -94,7 +94,7 @@ func (w *world) schedule() {
 		time.AfterFunc(f.At, func() {
 			w.trace(hit[0], "fault", f)
 			if f.Kind == Wipe || f.Kind == Rollback || f.Kind == Corrupt {
-				if !w.mended() {
+				if !w.mended() && !w.heldAgain(hit) {
 					f.Kind = PowerLoss
 				} else {
 					w.destroy(f, hit, old)

@@ -29,6 +29,7 @@ func (w *world) checkCatalog(k *process, s *stream, entry client.StreamCatalog, 
 		w.broken(3, "%s lists %s of %s as both lost and saved", k.Name, both, s.name)
 	}
 	w.checkSaved(k, s, said)
+	w.checkHeld(k, s, framesIn(entry.Unsaved, func(g client.Gap) bool { return g.State == client.Held }))
 	w.checkGaps(k, s, said, asOf)
 	k.shown[s.index] = said
 }
@@ -96,7 +97,7 @@ func (w *world) checkRelease(buffer *machine, key frame.Key) {
 	s := w.byName[key.Stream]
 	pinned := s.pinnedNow[buffer].Has(key.N)
 	s.pinnedNow[buffer] = s.pinnedNow[buffer].Without(key.N)
-	if min(at[0], at[1]) == 0 && (pinned || max(at[0], at[1]) < 2) {
+	if min(at[0], at[1]) == 0 && (pinned || max(at[0], at[1]) < 2 && !w.heldByParity(key, since)) {
 		w.broken(2, "%s lets go of %s (pinned: %t), with %d and %d copies at the sites", buffer.Name, key, pinned, at[0], at[1])
 	}
 }
@@ -159,7 +160,7 @@ func (w *world) checkSurvives(m *machine, key frame.Key) {
 // wasHeld reports whether the last damage took a frame from two machines of one site.
 func (w *world) wasHeld(key frame.Key) bool {
 	at := w.copies(key, 0)
-	return max(at[0], at[1]) >= 2
+	return max(at[0], at[1]) >= 2 || w.heldByParity(key, 0)
 }
 
 // checkDamage is promise 2 as disks fail. The loss of a location may take what is not
@@ -172,11 +173,7 @@ func (w *world) checkDamage(hit []*machine) {
 		}
 		w.noteDamagedBuffers(s, hit)
 		for n := range s.taken.Minus(s.doomed).All() {
-			if key := s.raw().At(n); !w.exists(key) {
-				if s.doomed = s.doomed.With(n); s.saved.Has(n) || s.outlasts(hit).Has(n) {
-					w.broken(2, "%s is lost with %s (saved: %t)", key, hit[0].Name, s.saved.Has(n))
-				}
-			}
+			w.checkFrameSurvives(s, n, hit)
 		}
 		for n := range s.done.Minus(s.doomedOutputs).All() {
 			if key := s.outputs().At(n); !w.exists(key) {
@@ -185,6 +182,18 @@ func (w *world) checkDamage(hit []*machine) {
 				}
 			}
 		}
+	}
+}
+
+func (w *world) checkFrameSurvives(s *stream, n uint32, hit []*machine) {
+	switch key := s.raw().At(n); {
+	case !w.exists(key):
+		w.figures.Destroyed++
+		if s.doomed = s.doomed.With(n); s.saved.Has(n) || s.outlasts(hit).Has(n) {
+			w.broken(2, "%s is lost with %s (saved: %t)", key, hit[0].Name, s.saved.Has(n))
+		}
+	case w.copies(key, w.now()) == [3]int{}:
+		s.bare = s.bare.With(n)
 	}
 }
 

@@ -18,6 +18,11 @@ const debtFallsIn = 30 * time.Second
 // noteExtra hears of every extra copy of a frame.
 func (w *world) noteExtra(m *machine, key frame.Key) {
 	w.figures.Extras++
+	w.checkRecovered(m, key)
+}
+
+// checkRecovered hears of every frame that gets an extra copy or a parity.
+func (w *world) checkRecovered(m *machine, key frame.Key) {
 	if since := closeOf(key.N) - w.calmAt; w.RecoversIn > 0 && since > w.RecoversIn {
 		w.broken(6, outlasts+"%s closed %s after the last fault, and gets an extra copy at %s", key, since, m.Name)
 	}

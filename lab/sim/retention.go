@@ -2,11 +2,16 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // Retained is Operated with archives. The sites evict all that they may, and people recall and pin it.
@@ -33,6 +38,7 @@ func (w *world) nameArchives(c *cluster.Config) {
 	w.openArchives()
 	c.BundleSize = cluster.Size(3 * w.FrameSize / w.weight())
 	c.Retention = cluster.Retention{KeepRecalled: 8 * time.Second, Archives: map[string]*cluster.Archive{}}
+	c.Retention.Outputs, c.ScrubPeriod = []string{frame.Prompt}, scrubPeriod
 	for _, site := range Sites[:w.Archives] {
 		c.Retention.Archives[site] = &cluster.Archive{URL: "https://" + site + "-archive.test", DiskOnly: true}
 	}
@@ -75,5 +81,31 @@ func (w *world) roundTrip(r *runHistory) *Violation {
 		return w.inCalm(2, "run %d has yet to be recalled", r.number)
 	}
 	r.cameBack = true
+	return w.outputsArchived(k, r)
+}
+
+// outputsArchived: each archive has every prompt output that can be used as it is, unless the pass has no bundles.
+func (w *world) outputsArchived(k *process, r *runHistory) *Violation {
+	var bundles []client.Bundle
+	status, err := k.get(fmt.Sprintf("runs/%d/passes/prompt/bundles", r.number), &bundles)
+	if r.number == run || status == http.StatusConflict {
+		return nil
+	}
+	listed, unlisted := w.listPass(k, r, frame.Prompt)
+	if err := cmp.Or(err, unlisted); err != nil {
+		return w.inCalm(4, "%s does not list the outputs of run %d: %v", k.Name, r.number, err)
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(listed), frame.Key.Compare) {
+		result := listed[key]
+		if result.Status != client.OK || result.OutputLost || result.Incomplete || result.ReplacedIn != "" {
+			continue
+		}
+		w.figures.OutputsArchived++
+		for site, a := range w.archives[:w.Archives] {
+			if !a.hasBytes(value(frame.ParseSum(result.Checksum))) {
+				return w.inCalm(4, "the archive of %s lacks %s", Sites[site], key)
+			}
+		}
+	}
 	return nil
 }

@@ -10,12 +10,14 @@ import (
 func TestRetention(t *testing.T) {
 	t.Parallel()
 	played, _ := playSeeds(t, Retained, 40)
-	var evicted, spoiled int
+	var evicted, spoiled, lost, outputs int
 	for _, o := range played {
-		evicted, spoiled = evicted+o.Evicted, spoiled+o.Spoiled
+		evicted, spoiled, lost = evicted+o.Evicted, spoiled+o.Spoiled, lost+o.BundlesLost
+		outputs += o.OutputsArchived
 	}
-	t.Logf("%d copies were evicted during the faults, and the archives spoiled %d files", evicted, spoiled)
-	if len(played) >= 40 && (evicted < 3*len(played) || spoiled < len(played)/2) {
+	t.Logf("%d copies were evicted during the faults; archives spoiled %d files, and lost %d", evicted, spoiled, lost)
+	t.Logf("outputs were looked for in the archives %d times", outputs)
+	if len(played) >= 40 && (evicted < 3*len(played) || spoiled < len(played)/2 || min(lost, outputs) == 0) {
 		t.Error("too little happened to prove anything")
 	}
 }

@@ -49,7 +49,7 @@ func (p point) setup() Setup {
 	s.Skew, s.FrameSize, s.Buffer = p.number("skew", 0), int64(p.number("size", 50e6)), p.seconds("buffer", 90)
 	s.DiskSpeed, s.PacedReads, s.MachineSpeed = [2]float64{disk, disk}, p.text("reads") != "", p.number("machine", 0)
 	s.Stops, s.SlowDrain, s.Poll, s.RecoversIn = true, time.Hour, 5*time.Second, p.seconds("recovers", 0)
-	s.Uplink = p.number("uplink", 0)
+	s.Uplink, s.Hold = p.number("uplink", 0), cluster.Hold(p.text("hold"))
 	for story := range strings.SplitSeq(p.text("story"), "+") {
 		s.addStory(story, begins, outage)
 	}
@@ -77,6 +77,8 @@ func (s *Setup) addStory(story string, at, lasts time.Duration) {
 		s.addStory("dark", at+lasts+35*time.Second, lasts*5/6)
 	case "dead":
 		add(Fault{Kind: PowerLoss, Location: Sites[0], Role: cluster.Store, Index: []int{1}})
+	case "wiped":
+		s.Faults = append(s.Faults, wipeStores(at+lasts/2, 5*time.Second, 1))
 	case "slow":
 		s.WeakStore = 0.25
 	case "preempted":
@@ -128,6 +130,6 @@ func TestAShortUplinkIsSparedThoughBothSitesAreBusy(t *testing.T) {
 	t.Parallel()
 	s := point("streams=6,stores=3,uplink=1.3,disk=1.45,buffer=15,outage=0,after=70").setup()
 	if o := play(t, s); o.Taken != s.Streams*int(s.Frames) {
-		t.Skipf("expected to fail: only %d frames were taken, and a buffer was %.0f%% full", o.Taken, 100*o.PeakFill)
+		t.Errorf("only %d frames were taken, and a buffer was %.0f%% full", o.Taken, 100*o.PeakFill)
 	}
 }

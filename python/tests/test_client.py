@@ -319,3 +319,9 @@ def test_what_is_still_to_come_is_not_left_out_unsaid(client, fs):
         assert not fs.exists(f"runs/873/passes/{name}/streams/s000")
     with pytest.warns(butterfly.GapWarning, match="run 873 has not ended.*pass slices of run 873 is not complete"):
         client.manifest(873)
+
+
+def test_a_recall_needs_an_archive(client):
+    assert client.recall_progress(1, ["s*"]).unreadable == 0
+    with pytest.raises(butterfly.StatusError, match="names no archive"):
+        client.recall(1)

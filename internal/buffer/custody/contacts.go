@@ -2,6 +2,7 @@ package custody
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -17,12 +18,12 @@ func (c *Custody) Contacts(now time.Time) map[*cluster.Node]bool {
 	for e := range c.all() {
 		streams[e.Key.Stream] = true
 		for _, s := range e.slots() {
-			if s.order != nil {
-				contacts[s.order.To] = true
-			}
-			if s.store != nil {
-				contacts[s.store] = true
-			}
+			s.addStores(contacts)
+		}
+	}
+	for _, g := range slices.Concat(c.routes[0].groups, c.routes[1].groups) {
+		for _, s := range g.parities {
+			s.addStores(contacts)
 		}
 	}
 	failing := func(n *cluster.Node) bool {
@@ -38,4 +39,13 @@ func (c *Custody) Contacts(now time.Time) map[*cluster.Node]bool {
 	}
 	maps.DeleteFunc(c.stores, func(n *cluster.Node, _ *store) bool { return !contacts[n] })
 	return contacts
+}
+
+func (s *slot) addStores(to map[*cluster.Node]bool) {
+	if s.order != nil {
+		to[s.order.To] = true
+	}
+	if s.store != nil {
+		to[s.store] = true
+	}
 }

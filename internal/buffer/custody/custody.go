@@ -9,6 +9,7 @@ package custody
 import (
 	"container/list"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
@@ -36,6 +37,7 @@ type Custody struct {
 	// short is how much of the capacity the disk has no room for.
 	short    int64
 	pinShare float64
+	hold     cluster.Hold
 	// pinsOut is set when the pins have run out, until all have cleared. Handing
 	// each freed pin to the next frame would cut the held frames into many short gaps.
 	pinsOut bool
@@ -56,9 +58,10 @@ type Custody struct {
 	routes  [2]route
 	ordered uint64 // how many orders there have ever been
 	// bytesAt counts the frames' bytes by which sites have them.
-	bytesAt [bothSites + 1]int64
-	split   split
-	gaps    map[string]gap // by stream
+	// pooledAt is the part of that which has waited for a group.
+	bytesAt, pooledAt [bothSites + 1]int64
+	split             split
+	gaps              map[string]gap // by stream
 
 	moved time.Time // when a store last read a piece of a frame or acknowledged a copy, or a site came back
 	// asked is the bytes that have ever asked for room, and cleared those that the sites have dealt with.
@@ -78,6 +81,11 @@ type entry struct {
 	saved          bool    // already announced
 	relayed        bool
 	cleared        int64 // its part of Custody's
+
+	groups   [2]*Group // its latest at each site
+	waitsOn  [2]*store // see joinRow
+	pooled   time.Time // when it first waited for one
+	copyOnly bool      // parity has been given up for it
 
 	changed, underWay bool // it is in Custody's list of that name
 }
@@ -116,7 +124,7 @@ func New(config *cluster.Config, self *cluster.Node) *Custody {
 // SetConfig takes up a new map of the cluster. The word of a store that has left it no longer holds.
 func (c *Custody) SetConfig(config *cluster.Config, self *cluster.Node) {
 	c.streams, c.placement, c.pinShare = config.Entry(self).Streams, config.Placement(), config.PinShare
-	c.deadline = config.Deadline
+	c.deadline, c.hold = config.Deadline, config.Hold
 	for n, known := range c.stores {
 		if config.Node(n.Name) != n {
 			known.boot = 0
@@ -258,6 +266,7 @@ func (c *Custody) discard(match func(*entry) bool) []*Order {
 	var actions Actions
 	for e := range c.all() {
 		if match(e) {
+			e.copyOnly = true // its group cannot count on it
 			c.forget(e, &actions)
 		}
 	}
@@ -279,6 +288,8 @@ type Actions struct {
 	Order  []*Order // send these, and report each one's end to Taken or Refused
 	Cancel []*Order // stop waiting for these
 	Saved  []frame.Key
+	// Encode are groups whose parities are to be made, and given to Encoded. Those of Ended groups may go.
+	Encode, Ended []*Group
 	// Release are frames whose bytes may go. Their room is already counted as free.
 	Release []frame.Copy
 }
@@ -286,14 +297,16 @@ type Actions struct {
 // Step decides what to do next. It is called after every event, and a few times a second.
 func (c *Custody) Step(now time.Time) Actions {
 	var actions Actions
-	storesChanged := c.countStores(now)
-	splitChanged := c.decideSplit(now)
-	if pinsChanged := c.decidePinsDue(now); storesChanged || splitChanged || pinsChanged {
+	changes := []bool{c.countStores(now), c.decideSplit(now), c.decidePinsDue(now), c.decideParity(now)}
+	if slices.Contains(changes, true) {
 		for e := range c.all() {
 			c.touch(e)
 		}
 	}
-	if now.Sub(c.looked) >= lookEvery {
+	c.tend(now, &c.routes[0], &actions)
+	c.tend(now, &c.routes[1], &actions)
+	looks := now.Sub(c.looked) >= lookEvery
+	if looks {
 		for _, e := range c.underWay {
 			e.underWay = false
 			c.touch(e)
@@ -307,7 +320,9 @@ func (c *Custody) Step(now time.Time) Actions {
 	}
 	c.changed = nil
 	for site := range c.sites {
-		c.fill(now, site, &actions)
+		if c.fill(now, site, &actions); looks {
+			c.gather(now, site, &actions)
+		}
 	}
 	return actions
 }
@@ -330,7 +345,7 @@ func (c *Custody) step(now time.Time, e *entry, actions *Actions) {
 	c.noteSkip(now, &e.primary[1], &e.primary[0])
 	for site := range c.sites {
 		c.want(now, &e.primary[site], c.primaryWanted(now, e, site), actions)
-		c.want(now, &e.extra[site], c.extraWanted(e, site), actions)
+		c.want(now, &e.extra[site], c.extraWanted(now, e, site), actions)
 	}
 }
 
@@ -341,16 +356,22 @@ func (c *Custody) watch(e *entry) {
 	}
 }
 
+func (c *Custody) count(e *entry, bytes int64) {
+	if c.bytesAt[e.sites] += bytes; !e.pooled.IsZero() {
+		c.pooledAt[e.sites] += bytes
+	}
+}
+
 // recount brings a frame's part in bytesAt up to date.
 func (c *Custody) recount(e *entry) {
-	c.bytesAt[e.sites] -= e.Size
+	c.count(e, -e.Size)
 	e.sites = noSite
 	for site := range c.sites {
 		if c.at(e, site) {
 			e.sites |= only(site)
 		}
 	}
-	c.bytesAt[e.sites] += e.Size
+	c.count(e, e.Size)
 	if e.sites != noSite {
 		c.credit(e, e.Size/2)
 	}
@@ -368,9 +389,10 @@ func (c *Custody) has(s *slot) bool {
 
 func (c *Custody) at(e *entry, site int) bool { return c.has(&e.primary[site]) }
 
-// held reports whether two machines of a site have the frame.
+// held reports whether a site has the frame, and would still have it without any one of its machines.
 func (c *Custody) held(e *entry, site int) bool {
-	return c.at(e, site) && c.has(&e.extra[site]) && e.extra[site].store != e.primary[site].store
+	twice := c.has(&e.extra[site]) && e.extra[site].store != e.primary[site].store
+	return c.at(e, site) && (twice || c.complete(e.groups[site]))
 }
 
 // saved is promise 1: two locations have the frame, and that will stay so. The
@@ -393,7 +415,8 @@ func (c *Custody) assertSafeWithoutBuffer(e *entry) {
 			machines[s.store], sites[s.store.Location] = true, true
 		}
 	}
-	assert.That(len(machines) >= 2, "a buffer lets go only of a frame that two stores have", &e.Key)
+	withParity := len(machines) == 1 && max(c.survives(e.groups[0]), c.survives(e.groups[1])) > 0
+	assert.That(len(machines) >= 2 || withParity, "a buffer lets go only of a frame that outlasts any store", &e.Key)
 	assert.That(!e.saved || len(sites) == 2, "a saved frame stays in two locations", &e.Key)
 }
 
@@ -410,13 +433,14 @@ func (c *Custody) forget(e *entry, actions *Actions) {
 	c.credit(e, e.Size)
 	c.guests -= e.guestSize()
 	c.Unpin(e.Mark, e.Size)
-	c.bytesAt[e.sites] -= e.Size
+	c.count(e, -e.Size)
 	c.frames.Remove(e.place)
 	if e.place = nil; c.byKey[e.Key] == e {
 		delete(c.byKey, e.Key)
 	}
 	for _, s := range e.slots() {
 		s.leaveLine()
+		e.leaveRow(s.site)
 		c.cancel(s, actions)
 	}
 }

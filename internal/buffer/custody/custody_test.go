@@ -22,11 +22,13 @@ type story struct {
 	busy            bool // what the stores say of themselves
 }
 
-func newStory(t *testing.T) *story {
-	buffer := &cluster.Node{Name: "buffer", Location: cluster.Readout, Role: cluster.Buffer, Streams: []string{"s"}, Capacity: 100}
-	config := &cluster.Config{Sites: [2]string{"ridgeway", "corbel"}, PinShare: 0.25, Nodes: []*cluster.Node{buffer}}
+func newStory(t *testing.T) *story { return storyOf(t, 2, 100, &cluster.Config{PinShare: 0.25}) }
+
+func storyOf(t *testing.T, stores int, capacity cluster.Size, config *cluster.Config) *story {
+	buffer := &cluster.Node{Name: "buffer", Location: cluster.Readout, Role: cluster.Buffer, Streams: []string{"s"}}
+	buffer.Capacity, config.Sites, config.Nodes = capacity, [2]string{"ridgeway", "corbel"}, []*cluster.Node{buffer}
 	for _, site := range config.Sites {
-		for i := range 2 {
+		for i := range stores {
 			config.Nodes = append(config.Nodes, &cluster.Node{Name: fmt.Sprint(site, i), Location: site, Role: cluster.Store})
 		}
 	}

@@ -27,10 +27,11 @@ const (
 type kind uint8
 
 const (
-	noCopy    kind = iota
-	extraCopy      // a neighbour's, of a frame that the other site skips
-	liveCopy       // a site's own
-	spareCopy      // the same, if the site has time to spare
+	noCopy     kind = iota
+	extraCopy       // a neighbour's, of a frame that the other site skips
+	liveCopy        // a site's own
+	spareCopy       // the same, if the site has time to spare
+	parityCopy      // a group's parity, in the place of its frames' extra copies
 	kinds
 )
 
@@ -188,8 +189,15 @@ func (c *Custody) order(now time.Time, s *slot, why kind, actions *Actions) {
 	if o.To, o.Insist = c.pick(now, o); o.To == nil {
 		return
 	}
-	if s.order = o; why != extraCopy {
-		s.asked = o.To
+	if c.split.on && why == liveCopy {
+		e.primary[1-s.site].leaveLine()
+	}
+	c.issue(now, o, actions)
+}
+
+func (c *Custody) issue(now time.Time, o *Order, actions *Actions) {
+	if o.slot.order = o; o.kind != extraCopy {
+		o.slot.asked = o.To
 	}
 	c.ordered++
 	o.Number = c.ordered
@@ -197,10 +205,7 @@ func (c *Custody) order(now time.Time, s *slot, why kind, actions *Actions) {
 	if l.ordered++; l.ordered == 1 {
 		l.front = now
 	}
-	if c.split.on && why == liveCopy {
-		e.primary[1-s.site].leaveLine()
-	}
-	c.stores[o.To].ordered[why] += o.Copy.Size
+	c.stores[o.To].ordered[o.kind] += o.Copy.Size
 	actions.Order = append(actions.Order, o)
 }
 
@@ -239,6 +244,9 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 	s, l := o.slot, c.laneOf(o)
 	*s = slot{frame: s.frame, site: s.site, store: o.To, boot: boot, taken: now, retry: now.Add(retryAfter)}
 	c.touch(s.frame)
+	if o.kind == liveCopy && s.frame.Mark != frame.Pinned {
+		s.frame.joinRow(s.site, c.stores[o.To])
+	}
 	l.finished, l.finishedAt = l.lately(now)+1, now
 	c.move(now)
 	if o.sent.After(l.front) {

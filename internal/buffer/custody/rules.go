@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -84,7 +85,7 @@ func (c *Custody) linkIsShort(now time.Time, site int) bool {
 
 // tooFarBehind goes by how long the other site has had the frame, or in a small buffer by how much more it has.
 func (c *Custody) tooFarBehind(now time.Time, mine, other *slot) bool {
-	switch lead := c.bytesAt[only(other.site)] - c.bytesAt[only(mine.site)]; {
+	switch lead := c.ahead(other.site) - c.ahead(mine.site); {
 	case c.routes[mine.site].down():
 		return c.crowded() || mine.frame.relayed || now.Sub(mine.frame.since) > timing.FrameLate
 	case c.awaits(now, mine):
@@ -97,6 +98,10 @@ func (c *Custody) tooFarBehind(now time.Time, mine, other *slot) bool {
 		return now.Sub(other.taken) > timing.SecondSite || lead > c.room()/2
 	}
 }
+
+// ahead is the bytes that only one site has. It leaves out those that an extra copy would have freed by now,
+// or waiting for a parity would itself make the other site seem to need one.
+func (c *Custody) ahead(site int) int64 { return c.bytesAt[only(site)] - c.pooledAt[only(site)] }
 
 // awaits reports whether a copy is crossing its link, and the buffer can afford to let it finish.
 func (c *Custody) awaits(now time.Time, s *slot) bool {
@@ -113,9 +118,19 @@ func (c *Custody) spareSource(s *slot) *cluster.Node {
 }
 
 // extraWanted has a site hold the frames that the other skips. A pinned frame's second copy is the buffer's own.
-func (c *Custody) extraWanted(e *entry, site int) kind {
-	if e.primary[1-site].skipped && e.Mark != frame.Pinned && !c.held(e, site) {
-		return extraCopy
+func (c *Custody) extraWanted(now time.Time, e *entry, site int) kind {
+	if !e.primary[1-site].skipped || e.Mark == frame.Pinned || c.held(e, site) {
+		return noCopy
 	}
-	return noCopy
+	c.routes[site].leftAlone = now
+	switch {
+	case c.grouped(e, site):
+		return noCopy
+	case e.extra[site].order == nil && c.wantsParity(e, site):
+		c.count(e, -e.Size)
+		e.pooled = cmp.Or(e.pooled, now)
+		c.count(e, e.Size)
+		return parityCopy
+	}
+	return extraCopy
 }

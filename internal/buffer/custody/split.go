@@ -17,15 +17,16 @@ const (
 // While both sites are late, and links are the reason, the sites split the frames: each is left to one of them.
 // Two short links then add up, and a frame leaves the readout only once.
 //
-// A split costs the stores more, so it ends if they are busy. If the backlog then grows while they have time, that
-// proves that the links are short. The split begins again, and busy stores end it only if the backlog grows again.
+// A split costs the stores more, so it ends if they are busy. But busy is not full. If the backlog then grows, the
+// split begins again, and busy stores end it only if the backlog grows as much again from there.
 type split struct {
 	on, barred, proven bool
 
 	late time.Time     // when a frame was last late at both sites
 	hold time.Duration // for how long that counts
 	// The backlog is the bytes that no site has, with all that were ever refused.
-	refused, leastBacklog int64
+	// These are what it was when the split last began or ended, and its least since then.
+	refused, firstBacklog, leastBacklog int64
 }
 
 // noteLateness is told of each frame that is under way.
@@ -93,16 +94,19 @@ func (c *Custody) decideSplit(now time.Time) bool {
 	s, was := &c.split, c.split.on
 	backlog := c.bytesAt[noSite] + s.refused
 	needed := min(c.routes[0].answering, c.routes[1].answering) > 0 && now.Sub(s.late) < s.hold
-	switch grown := backlog > s.leastBacklog+c.room()/marginShare; {
+	// In a small buffer the frames' own lumps pass for growth over the least. Only that over the first is sure.
+	margin := c.room() / marginShare
+	switch grown, losing := backlog > s.leastBacklog+margin, backlog > s.firstBacklog+margin; {
 	case !needed:
 		s.barred, s.proven = c.storesSetThePace(), false
-	case s.barred && grown && !c.bothStrained():
+	case s.barred && (losing || grown && !c.bothStrained()):
 		s.barred, s.proven = false, true
-	case c.storesSetThePace() && (grown || !s.proven):
+	case c.storesSetThePace() && (losing || !s.proven):
 		s.barred = true
 	}
-	if s.on = needed && !s.barred; s.on != was || !needed || backlog < s.leastBacklog {
-		s.leastBacklog = backlog
+	if s.on = needed && !s.barred; s.on != was || !needed {
+		s.firstBacklog, s.leastBacklog = backlog, backlog
 	}
+	s.leastBacklog = min(s.leastBacklog, backlog)
 	return s.on != was
 }

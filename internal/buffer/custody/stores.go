@@ -26,7 +26,9 @@ type store struct {
 	busy    bool
 	said    time.Time // when it last said whether it is
 	// ordered is the bytes of this buffer's that it has yet to take.
-	ordered [kinds]int64
+	ordered   [kinds]int64
+	ungrouped int64 // see joinRow
+
 }
 
 // A route is the way to one site.
@@ -35,6 +37,11 @@ type route struct {
 	returned         time.Time
 	strain           float64 // the share of its stores that have lately been busy
 	lanes            [kinds]lane
+
+	parity bool     // it holds frames with parities, and not with extra copies
+	groups []*Group // those under way
+	// leftAlone is when it last had to hold a frame, and overloaded when that was last too much for its stores.
+	leftAlone, overloaded time.Time
 }
 
 func (r *route) down() bool { return r.tried > 0 && r.answering == 0 }
@@ -112,9 +119,11 @@ func (c *Custody) pick(now time.Time, o *Order) (to *cluster.Node, insist bool) 
 		return nil, false
 	}
 	return c.choose(now, o, slices.DeleteFunc(homes, func(n *cluster.Node) bool {
-		return n == o.From || c.stores[n] == nil || c.stores[n].boot == 0
+		return n == o.From || !c.answers(n)
 	}))
 }
+
+func (c *Custody) answers(n *cluster.Node) bool { return c.stores[n] != nil && c.stores[n].boot != 0 }
 
 // choose takes the first home that has not just refused a copy. If all have, it insists on each in turn.
 // Where stores set the pace it takes the one with the least on order, since a few streams have only a few first homes.
@@ -122,14 +131,7 @@ func (c *Custody) choose(now time.Time, o *Order, homes []*cluster.Node) (to *cl
 	willing := slices.DeleteFunc(slices.Clone(homes), func(n *cluster.Node) bool {
 		return now.Before(c.stores[n].avoid)
 	})
-	load := func(n *cluster.Node) int64 {
-		bytes := c.stores[n].ordered[liveCopy] + c.stores[n].ordered[extraCopy]
-		if c.busy(now, n) { // with other buffers' copies
-			bytes += o.Copy.Size
-		}
-		return bytes
-	}
-	byLoad := func(a, b *cluster.Node) int { return cmp.Compare(load(a), load(b)) }
+	byLoad := func(a, b *cluster.Node) int { return cmp.Compare(c.load(now, o, a), c.load(now, o, b)) }
 	spreads := len(willing) > 0 && c.busy(now, willing[0])
 	if o.slot.frame.overdue(now) {
 		spreads = o.kind != spareCopy
@@ -140,8 +142,29 @@ func (c *Custody) choose(now time.Time, o *Order, homes []*cluster.Node) (to *cl
 	case len(willing) == 0:
 		slices.SortStableFunc(homes, byLoad)
 		return homes[o.slot.insisted%len(homes)], true
+	case c.makesRows(now, o): // where all are slow, declining would only heap the frames on a few rows
+		return slices.MinFunc(willing, byLoad), true
 	case spreads:
 		return slices.MinFunc(willing, byLoad), false
 	}
 	return willing[0], false
+}
+
+// makesRows reports whether an order's frame is likely to join a group, whose frames must lie on different stores.
+func (c *Custody) makesRows(now time.Time, o *Order) bool {
+	r := &c.routes[o.slot.site]
+	return o.kind == liveCopy && r.parity && (r.holding(now) || c.routes[1-o.slot.site].down())
+}
+
+// load is how many bytes speak against giving an order to a store.
+func (c *Custody) load(now time.Time, o *Order, n *cluster.Node) int64 {
+	known := c.stores[n]
+	bytes := known.ordered[liveCopy] + known.ordered[extraCopy] + known.ordered[parityCopy]
+	if c.busy(now, n) { // with other buffers' copies
+		bytes += o.Copy.Size
+	}
+	if c.makesRows(now, o) {
+		bytes += known.ungrouped
+	}
+	return bytes
 }

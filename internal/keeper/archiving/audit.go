@@ -4,12 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -20,7 +26,7 @@ func (s *Service) place() uint32 { return s.Config.Now().Retention.Archives[s.Se
 func isLost(err error) bool { return bundle.IsLost(err) || wire.Status(err) == http.StatusGone }
 
 func (s *Service) auditStreams(ctx context.Context, r run) error {
-	return inParallel(r.streams, func(_ int, st stream) error { return s.audit(ctx, st.name, false) })
+	return inParallel(r.streams, func(st stream) error { return s.audit(ctx, st.name, false) })
 }
 
 // audit looks for a stream's bundles, and records which frames the archive lacks. Those no longer count as archived,
@@ -59,10 +65,43 @@ func (s *Service) audit(ctx context.Context, name frame.Series, thorough bool) e
 }
 
 func (s *Service) checkBundle(ctx context.Context, archive *bundle.Archive, c bundle.Contents, read bool) error {
-	return archive.Check(ctx, []bundle.File{c.File()}, func(ctx context.Context, req bundle.ReadBack) error {
-		if !read {
-			return archive.Has(ctx, req.File)
+	if !read {
+		return archive.Has(ctx, c.File())
+	}
+	return archive.Check(ctx, []bundle.File{c.File()}, s.runs.ReadBack)
+}
+
+// scrub audits each evicted run once in a scrub_period. Its moment follows from its number and the wall clock, so a
+// keeper that takes over needs to remember nothing. A run whose moment falls in an outage waits for its next.
+func (s *Service) scrub(ctx context.Context) {
+	for last := clock.Now(); s.awaitTurn(ctx, timing.Heartbeat); {
+		since, period := last, s.Config.Now().ScrubPeriod
+		if last = clock.Now(); !s.minds(ctx) || s.place() == 0 {
+			continue
 		}
-		return s.runs.ReadBack(ctx, req)
+		s.watch.Lock()
+		ids := s.watch.View.Runs()
+		s.watch.Unlock()
+		for _, id := range ids {
+			offset := time.Duration(rand.NewPCG(id, 0).Uint64() % uint64(period))
+			if since.Add(offset).Truncate(period).Before(last.Add(offset).Truncate(period)) {
+				s.scrubRun(ctx, id)
+			}
+		}
+	}
+}
+
+func (s *Service) scrubRun(ctx context.Context, id uint64) {
+	record := s.watch.RunRecord(id)
+	streams := record.Retention.Archived[s.Self.Location]
+	// What this finds goes on record, and shows in the status.
+	_ = inParallel(slices.Sorted(maps.Keys(streams)), func(stream string) error {
+		audit := func() error { return s.audit(ctx, frame.Series{Run: id, Stream: stream}, false) }
+		for streams[stream].Evicted && !record.Deleted() {
+			if !errors.Is(s.checking.do(ctx, audit), bundle.ErrStaging) || !clock.Sleep(ctx, longestPause) {
+				break
+			}
+		}
+		return nil
 	})
 }

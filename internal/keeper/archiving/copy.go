@@ -46,9 +46,8 @@ func (s *Service) evictStreams(ctx context.Context, r run) error {
 	if err := s.secure(ctx, r.id); err != nil {
 		return err
 	}
-	err := inParallel(proven, func(_ int, sh *shipment) error { return s.deleteCopies(ctx, sh) })
+	err := inParallel(proven, func(sh *shipment) error { return s.deleteCopies(ctx, sh) })
 	s.Log.Info("evicted frames", "run", r.id, "streams", len(proven))
-	clock.Sleep(ctx, timing.Heartbeat) // until the stores have told of their new room
 	return cmp.Or(failure, err)
 }
 
@@ -65,16 +64,13 @@ func (s *Service) secure(ctx context.Context, run uint64) error {
 
 // ship brings some streams into the archive, and returns those that are on record as having got there.
 func (s *Service) ship(ctx context.Context, r run, evict bool) (shipped []*shipment, _ error) {
-	archive, err := s.archive()
+	archive, err := s.claimedArchive(ctx)
 	if err != nil {
-		return nil, err
-	}
-	if err := archive.Claim(ctx, s.Self.Location, s.Config.OtherSite(s.Self.Location)); err != nil {
 		return nil, err
 	}
 	var mu sync.Mutex
 	transfers, next := s.newTransfers(), map[string]inventory.Archived{}
-	failure := inParallel(r.streams, func(_ int, st stream) error {
+	failure := inParallel(r.streams, func(st stream) error {
 		sh := &shipment{stream: st, archive: archive, transfers: transfers}
 		if err := s.shipStream(ctx, sh, evict); err != nil {
 			return err
@@ -88,6 +84,14 @@ func (s *Service) ship(ctx context.Context, r run, evict bool) (shipped []*shipm
 		return nil, err
 	}
 	return shipped, failure
+}
+
+func (s *Service) claimedArchive(ctx context.Context) (*bundle.Archive, error) {
+	archive, err := s.archive()
+	if err != nil {
+		return nil, err
+	}
+	return archive, archive.Claim(ctx, s.Self.Location, s.Config.OtherSite(s.Self.Location))
 }
 
 // decideWithin bounds the wait for the ledger.
@@ -129,12 +133,7 @@ func (s *Service) shipStream(ctx context.Context, sh *shipment, prove bool) (err
 		return err
 	}
 	needed := manifest.Having(sh.stored)
-	err = sh.transfers.each(ctx, needed, func(ctx context.Context, c bundle.Contents) error {
-		if !c.Frames().Intersect(sh.archived.Lacks).Empty() { // a damaged file may still have the right adler32
-			return sh.archive.Put(ctx, c.File(), s.sender(sh, c))
-		}
-		return sh.archive.Ensure(ctx, c.File(), s.sender(sh, c))
-	})
+	err = s.ensure(ctx, sh, needed)
 	if err == nil && prove {
 		err = s.prove(ctx, sh, needed)
 	}
@@ -155,6 +154,15 @@ func (s *Service) shipStream(ctx context.Context, sh *shipment, prove bool) (err
 	}
 	sh.next.FrameSize /= int64(len(copies))
 	return sh.archive.PutManifest(ctx, sh.name, manifest, prove)
+}
+
+func (s *Service) ensure(ctx context.Context, sh *shipment, needed bundle.Manifest) error {
+	return sh.transfers.each(ctx, needed, func(ctx context.Context, c bundle.Contents) error {
+		if !c.Frames().Intersect(sh.archived.Lacks).Empty() { // a damaged file may still have the right adler32
+			return sh.archive.Put(ctx, c.File(), s.sender(sh, c))
+		}
+		return sh.archive.Ensure(ctx, c.File(), s.sender(sh, c))
+	})
 }
 
 // plan is the stream's next manifest. It has every copy that was gathered, and every one that the last manifest had.
@@ -240,7 +248,7 @@ func (s *Service) deleteCopies(ctx context.Context, sh *shipment) error {
 			}
 		}
 	}
-	return inParallel(s.Config.Select(s.Self.Location, cluster.Store), func(_ int, store *cluster.Node) error {
+	return inParallel(s.Config.Select(s.Self.Location, cluster.Store), func(store *cluster.Node) error {
 		for copies := range slices.Chunk(byStore[store.Name], protocol.MaxSelection) {
 			// The store may hear of the record a moment after this.
 			if err := watch.Await(ctx, func() error {

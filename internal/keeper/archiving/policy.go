@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
@@ -29,6 +30,7 @@ type run struct {
 	ended, settled, receiving bool
 	begun                     bool // its prompt pass, which its bundles describe
 	streams                   []stream
+	passes                    []client.Pass // whose outputs are to be copied
 	// noRoom says that the evicted ones among the streams are wanted back, and do not fit.
 	noRoom bool
 }

@@ -20,7 +20,7 @@ var errNoRoom = errors.New("the stores have no room for it, until other runs hav
 // recallStreams first has the ledger withdraw the streams' eviction. The next survey then finds their frames absent.
 func (s *Service) recallStreams(ctx context.Context, r run) error {
 	transfers := s.newTransfers()
-	err := inParallel(r.streams, func(_ int, st stream) error {
+	err := inParallel(r.streams, func(st stream) error {
 		err := s.retrieveStream(ctx, st, transfers)
 		if isLost(err) {
 			return gravest([]error{s.audit(ctx, st.name, true), err})

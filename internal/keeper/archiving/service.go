@@ -1,7 +1,7 @@
 // Package archiving copies runs to the site's own archive, evicts their raw frames when it needs the room, and recalls
 // those that are wanted again.
 //
-// As in repair, there is no queue. Three loops each look at what the site has (survey.go), choose what is due
+// As in repair, there is no queue. Loops look at what the site has (survey.go), choose what is due
 // (policy.go), and do it (copy.go, recall.go). Work that fails is found again. The run's record in the ledger has all
 // that must be remembered, so one keeper of a site does the work, and any other can take over.
 package archiving
@@ -21,10 +21,12 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/progress"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/runs"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
@@ -40,9 +42,10 @@ const (
 // A Service looks after one site's archive.
 type Service struct {
 	*node.Node
-	watch *watch.Watcher
-	db    *resultdb.DB
-	runs  *runs.Manager
+	watch    *watch.Watcher
+	db       *resultdb.DB
+	runs     *runs.Manager
+	progress *progress.Tracker
 
 	checking transfers           // see CheckArchive
 	surveyed map[uint64]surveyed // guarded by the view's lock
@@ -51,16 +54,18 @@ type Service struct {
 	settings cluster.Archive
 	opened   *bundle.Archive
 	setbacks map[chore]setback
+	revisits map[copiedPass]setback
 	reports  map[string]report // by site
 	// compared is the frames of each stream's doubts whose archived bytes have been retrieved.
 	compared map[frame.Series]frame.Set
 }
 
 // New makes a keeper's Service.
-func New(watcher *watch.Watcher, db *resultdb.DB, manager *runs.Manager) *Service {
+func New(watcher *watch.Watcher, db *resultdb.DB, tracker *progress.Tracker, manager *runs.Manager) *Service {
 	s := &Service{
-		Node: watcher.Node, watch: watcher, db: db, runs: manager, checking: make(transfers, 1),
+		Node: watcher.Node, watch: watcher, db: db, runs: manager, progress: tracker, checking: make(transfers, 1),
 		surveyed: map[uint64]surveyed{}, setbacks: map[chore]setback{}, compared: map[frame.Series]frame.Set{},
+		revisits: map[copiedPass]setback{},
 	}
 	reporting.Serve(s.Server, s.report)
 	return s
@@ -73,10 +78,11 @@ type chore struct {
 }
 
 const (
-	copying   = "copying"
-	evicting  = "evicting"
-	recalling = "recalling"
-	auditing  = "checking"
+	copying        = "copying"
+	copyingOutputs = "copying the outputs of"
+	evicting       = "evicting"
+	recalling      = "recalling"
+	auditing       = "checking"
 )
 
 type setback struct {
@@ -88,10 +94,12 @@ type setback struct {
 // Run works until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	loops.Go(func() { s.loop(ctx, copying, site.toCopy, s.copyStreams) })
-	loops.Go(func() { s.loop(ctx, evicting, site.toEvict, s.evictStreams) })
-	loops.Go(func() { s.loop(ctx, recalling, site.toRecall, s.recallStreams) })
-	loops.Go(func() { s.loop(ctx, auditing, site.toAudit, s.auditStreams) })
+	loops.Go(func() { s.loop(ctx, copying, site.toCopy, inParts(s.copyStreams)) })
+	loops.Go(func() { s.loop(ctx, evicting, site.toEvict, inParts(s.evictStreams)) })
+	loops.Go(func() { s.loop(ctx, recalling, site.toRecall, inParts(s.recallStreams)) })
+	loops.Go(func() { s.loop(ctx, copyingOutputs, s.outputsToCopy, s.copyOutputs) })
+	loops.Go(func() { s.loop(ctx, auditing, site.toAudit, inParts(s.auditStreams)) })
+	loops.Go(func() { s.scrub(ctx) })
 	loops.Go(func() { s.gatherReports(ctx) })
 	loops.Wait()
 }
@@ -120,13 +128,21 @@ func (s *Service) loop(ctx context.Context, verb string, due func(site) []run, d
 		if !found {
 			continue
 		}
-		var errs []error
-		for streams := range slices.Chunk(r.streams, streamsAtOnce) {
-			part := r
-			part.streams = streams
-			errs = append(errs, do(ctx, part))
+		err := do(ctx, r)
+		if s.noteOutcome(chore{verb, r.id}, err); verb == evicting && err == nil {
+			clock.Sleep(ctx, timing.Heartbeat) // until the stores have told of their new room
 		}
-		s.noteOutcome(chore{verb, r.id}, gravest(errs))
+	}
+}
+
+// inParts has a run's streams worked on a few at a time.
+func inParts(do func(context.Context, run) error) func(context.Context, run) error {
+	return func(ctx context.Context, r run) error {
+		var errs []error
+		for r.streams = range slices.Chunk(r.streams, streamsAtOnce) {
+			errs = append(errs, do(ctx, r))
+		}
+		return gravest(errs)
 	}
 }
 
@@ -178,11 +194,11 @@ func gravest(errs []error) (found error) {
 }
 
 // inParallel does something for each item at once. One's failure stops no other.
-func inParallel[T any](items []T, do func(int, T) error) error {
+func inParallel[T any](items []T, do func(T) error) error {
 	errs := make([]error, len(items))
 	var all sync.WaitGroup
 	for i, item := range items {
-		all.Go(func() { errs[i] = do(i, item) })
+		all.Go(func() { errs[i] = do(item) })
 	}
 	all.Wait()
 	return gravest(errs)

@@ -11,6 +11,9 @@ import (
 // planning their repair takes a keeper a few milliseconds.
 const reviewSize = 256
 
+// fewMovements is how many machines may come or go between two reviews, and have every series announced at once.
+const fewMovements = 8
+
 // Changed lists, in order, the series of which something may have changed since the last call.
 func (v *View) Changed() []frame.Series {
 	changed := slices.Grow([]frame.Series(nil), len(v.changed))
@@ -49,8 +52,12 @@ func (v *View) enqueue(r *run) {
 	}
 }
 
-// review announces the next few settled runs.
+// review announces what setState has put off, and the next few settled runs.
 func (v *View) review() {
+	if v.movements > fewMovements {
+		v.ChangeAll()
+	}
+	v.movements = 0
 	for announced := 0; announced < reviewSize && len(v.queue) > 0; v.queue = v.queue[1:] {
 		r := v.queue[0]
 		r.queued = false

@@ -36,7 +36,12 @@ func (v *View) SetMap(now time.Time, config *cluster.Config) {
 	for _, removed := range before {
 		removed.Up, removed.Gone, removed.boot = false, true, 0
 		v.forgetStale(removed)
+		v.groups.forgetStale(removed)
 	}
+	for _, g := range v.groups.byID { // a store may have begun to drain
+		v.groups.touch(g)
+	}
+	v.assessGroups()
 	if !v.started.IsZero() {
 		v.epoch++
 		v.upheaval()

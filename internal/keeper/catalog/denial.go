@@ -19,6 +19,11 @@ import (
 // Deniers lists the stores and the buffers that must deny a frame or an output. neverCame says that its buffers are
 // witnesses, and have never had it. Nothing can be denied unless known is true: some machine may be missing here.
 func (v *View) Deniers(name frame.Series, neverCame bool) (stores, buffers []*Source, known bool) {
+	stores, buffers = v.knownDeniers(name, neverCame)
+	return stores, buffers, v.Outdated() == nil
+}
+
+func (v *View) knownDeniers(name frame.Series, neverCame bool) (stores, buffers []*Source) {
 	buffers = v.MayHaveTaken(name)
 	if len(buffers) == 0 { // it is an output, or its stream has been removed, or there never was such a stream
 		run, _ := v.Run(name.Run)
@@ -28,7 +33,7 @@ func (v *View) Deniers(name frame.Series, neverCame bool) (stores, buffers []*So
 	if !neverCame {
 		stores = v.stores()
 	}
-	return stores, buffers, v.Outdated() == nil
+	return stores, buffers
 }
 
 // stores lists every store. They come first among the sources.

@@ -51,12 +51,13 @@ func (s *interner[T]) intern(value T) *T {
 // last has the source answered, and only then is it taken to lack what it had in
 // an earlier life: half an inventory must not look like a damaged disk.
 func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
+	defer v.assessGroups()
 	v.started = cmp.Or(v.started, asked)
 	if u.Boot != from.boot {
 		if from.boot != 0 {
 			v.ChangeAll()
 		}
-		v.recorded = false
+		v.recorded, from.relisting = false, true
 		v.upheaval()
 		from.boot, from.stale, from.recordVersions = u.Boot, from.held, map[uint64]uint64{}
 	}
@@ -74,10 +75,16 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 	for _, entry := range u.Entries {
 		v.hearEntry(asked, from, entry)
 	}
+	for _, l := range u.Parities {
+		v.hearParity(from, l)
+	}
 	if from.paging = u.More; u.More {
 		return
 	}
-	if from.stale > 0 {
+	if from.relisting {
+		v.groups.forgetStale(from)
+	}
+	if from.relisting = false; from.stale > 0 {
 		v.forgetStale(from)
 	}
 	v.hearUnreadable(from, u.Unreadable)
@@ -141,9 +148,11 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 		i, _ = slices.BinarySearchFunc(s.holders, h, func(a, b Holder) int { return cmp.Compare(a.Name, b.Name) })
 		s.holders = slices.Insert(s.holders, i, h)
 		from.held++
+		v.groups.touchFrames(s, h.kept)
 	} else {
 		old := s.holders[i]
 		s.holders[i] = h
+		v.groups.touchFrames(s, func() frame.Set { return h.differs(old) })
 		if old.said != h.said {
 			from.stale--
 		}
@@ -192,6 +201,7 @@ func anyLost(record inventory.Record, frames frame.Set) bool {
 
 // forgetStale drops what a source said in an earlier life and has not said again.
 func (v *View) forgetStale(from *Source) {
+	v.groups.touchSource(from)
 	v.ChangeAll()
 	v.upheaval()
 	from.held, from.stale = 0, 0

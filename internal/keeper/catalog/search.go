@@ -79,7 +79,7 @@ func (v *View) advance(now, wall time.Time, s *series, q *search) (over bool) {
 	if q.narrow(s.record, run.Ended); q.frames.Empty() {
 		return true
 	}
-	stores, buffers, known := v.Deniers(s.name, q.neverCame)
+	stores, buffers := v.knownDeniers(s.name, q.neverCame)
 	arriving := func(key frame.Key) bool { return key.Series() == s.name && q.frames.Has(key.N) }
 	if slices.ContainsFunc(buffers, func(b *Source) bool { return slices.ContainsFunc(b.Gauges.Arriving, arriving) }) {
 		return true // and a new one begins
@@ -89,7 +89,7 @@ func (v *View) advance(now, wall time.Time, s *series, q *search) (over bool) {
 	if len(buffers) == 0 {
 		lastWord = heard
 	}
-	if !known {
+	if v.outdated {
 		heard = time.Time{}
 	}
 	unseen, wait := q.frames.Minus(s.record.Seen), timing.Loss

@@ -28,7 +28,7 @@ type Summary struct {
 	Here     frame.Set // at a store of this site that is answering
 	There    frame.Set // at the other site, when last heard
 	InBuffer frame.Set // in the buffer, when last heard
-	Twice    frame.Set // at two stores of one site
+	Twice    frame.Set // at two stores of one site, or at one with a parity
 	Doubled  frame.Set // with different bytes under one name on one machine, when last heard
 	// A site's archive has what it has Evicted. Archived is that, and what else its archive has and no store does.
 	EvictedHere, EvictedThere, ArchivedHere, ArchivedThere frame.Set
@@ -84,6 +84,8 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 			twice, sum.There = twice.Union(sum.There.Intersect(good)), sum.There.Union(good)
 		}
 	}
+	cover := v.cover(s)
+	twice, exists = twice.Union(cover.Here).Union(cover.There), exists.Union(cover.recoverable)
 	sum.Twice, sum.Conflicts = twice, sum.Doubled.Union(v.Record(name).Lost(inventory.Conflicted))
 	stored := v.noteArchives(name, sum).Union(sum.Here).Union(sum.There).Union(exists)
 	exists = stored.Union(sum.InBuffer)

@@ -50,6 +50,8 @@ type View struct {
 	informed bool
 	// recorded says that a store was catching up at the last Conclude, and that the site's stores had recorded all that is shown.
 	recorded bool
+	// outdated says that a source was Outdated when the last Conclude began.
+	outdated bool
 
 	unopened     int    // see maxUnopened
 	lastSequence uint64 // the highest of any run
@@ -58,9 +60,12 @@ type View struct {
 	corrected []uint64  // since the last call of Corrected
 	toConfirm []*series // see Conclude
 	queue     []*run    // see review
+	movements int       // of sources that have come or gone since the last
 	// epoch rises when a source's coming or going may have changed every summary.
 	epoch        uint64
 	outputLosses []uint64 // see OutputLosses
+
+	groups groups
 
 	moments   []moment // the last few, oldest first; see arrived
 	upheavals uint64
@@ -109,6 +114,9 @@ type Source struct {
 	// held is how many series it is a holder of, and stale how many of those it has
 	// not mentioned in this life. Deleted runs can leave both too high.
 	held, stale int
+	// groups are those of which it has a parity. relisting says that it has yet to list them all in this life.
+	groups    map[*group]struct{}
+	relisting bool
 }
 
 // Boot names the life in which the source last spoke.
@@ -212,8 +220,13 @@ func (v *View) setState(s *Source, up, gone bool) {
 		v.epoch++
 	}
 	s.Up, s.Gone = up, gone
+	v.groups.touchSource(s)
+	v.assessGroups()
 	v.upheaval()
-	v.ChangeAll()
+	// Machines come and go by the hundred, so all but the first few since the last review share the next.
+	if v.movements++; v.movements <= fewMovements {
+		v.ChangeAll()
+	}
 }
 
 // MergeRun takes in a copy of a run's record.

@@ -198,7 +198,7 @@ func (t *Table) finish(a *attempt, r work.Report) {
 		t.end(a, r)
 	} else {
 		a.Report, a.overdue = r, false
-		a.pass.moved, a.pass.hung = t.now, false
+		a.pass.noteOutput(t.now, a.worker)
 		t.vacate(a)
 		t.counts.Uncommitted++
 		a.pass.uncommitted++
@@ -316,7 +316,7 @@ func (t *Table) findHung(p *pass) {
 	if !t.self.Ledger {
 		p.moved = t.now // the lack of results is not the program's doing
 	}
-	if len(p.overdue) > 0 && t.since(p.moved) > t.hungAfter(p) {
+	if len(p.overdue) > 0 && min(t.since(p.moved), t.since(p.produced)) > t.hungAfter(p) {
 		p.hung = true
 	}
 	if p.took.count == 0 {

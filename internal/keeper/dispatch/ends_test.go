@@ -291,3 +291,14 @@ func TestASlowProgramThatBreaksSaysStalledWhileThereIsTimeToMendIt(t *testing.T)
 	w.wait(time.Second)
 	w.expectStalled(firstRun, "")
 }
+
+// Bug 1540.
+func TestAWorkerWhoseOutputsCannotBeCopiedHidesNoStall(t *testing.T) {
+	w := newWorld(t, 2, 1, 3)
+	liars := []WorkerID{w.keepers[0].roster[0].id, w.keepers[1].roster[0].id}
+	w.failWhen(work.Failed, func(p *process, _ frame.Key) bool { return !slices.Contains(liars, p.id) })
+	w.copies = func(Commit) bool { return false }
+	w.emit(2)
+	w.wait(2 * time.Minute)
+	w.expectStalled(firstRun, "fails on")
+}

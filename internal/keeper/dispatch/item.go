@@ -323,13 +323,14 @@ func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
 		return
 	}
 	if outcome != NotCopied {
-		a.copyFailures, a.overdue = 0, false
+		a.copyFailures, a.overdue, a.worker.uncopied = 0, false, false
 		return
 	}
 	a.copyFailures++
 	if a.copyFailures >= maxCopyFailures {
 		// Its store may be gone for good. Keep trying, but count on it no longer.
 		a.overdue, a.retryAt = true, now.Add(backoff(a.copyFailures-maxCopyFailures+1))
+		a.worker.uncopied = true
 		if it.counted() >= maxAttempts && it.needsAttempt() && t.since(a.started) > t.config.Deadline/4 {
 			// The other attempts' stores may be gone too, and no other keeper has taken the frame. Make room for one more.
 			t.stop(a, work.Returned, "its output could not be copied to a second machine")

@@ -25,6 +25,7 @@ type pass struct {
 	began      time.Time // when this keeper first had work in it
 	touched    time.Time // when its facts last changed
 	moved      time.Time // when it last got an output here, or a result at any keeper
+	produced   time.Time // when it last got an output here, even one that is unlikely to be copied
 
 	backlog []*series // those with frames that nobody has taken up
 	items   int
@@ -204,6 +205,13 @@ func (t *Table) prioritize() {
 	slices.SortStableFunc(t.order, func(a, b *pass) int { return cmp.Compare(a.priority, b.priority) })
 }
 
+func (p *pass) noteOutput(now time.Time, by *worker) {
+	p.produced, p.hung = now, false
+	if !by.uncopied {
+		p.moved = now
+	}
+}
+
 // whyStalled says why a pass that has frames to process cannot go on, or is empty.
 func (t *Table) whyStalled(p *pass) string {
 	if !p.busy() {
@@ -223,15 +231,15 @@ func (t *Table) whyStalled(p *pass) string {
 		return fmt.Sprintf("its tasks are handed back until there is room; on %s: %s", p.crowding.last.worker.id.Name(), p.crowding.last.Error)
 	case t.keepsHandingBack(p, p.handBacks, t.patienceWith(p.handBacks)):
 		return fmt.Sprintf("its tasks keep being handed back; on %s: %s", p.handBacks.last.worker.id.Name(), p.handBacks.last.Error)
-	case quiet < stallAfter || slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) }):
+	case quiet < stallAfter || slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) && !w.uncopied }):
 		return ""
 	}
 	if i := slices.IndexFunc(p.probations, func(d *probation) bool { return d.quarantined() && d.worker.runs(p) }); i >= 0 {
 		d := p.probations[i]
 		return fmt.Sprintf("program %q fails on every worker%s; on %s: %s", p.program, t.cureWithoutProof(p), d.worker.id.Name(), d.lastErr)
 	}
-	if t.claimedElsewhere(p) {
-		return "" // another keeper has a worker for it
+	if t.claimedElsewhere(p) || slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) }) {
+		return "" // some keeper has a worker for it
 	}
 	if v := t.self.Votes[p.program]; p.build == "" && v.Build != "" {
 		return t.whyUndecided(p, v)

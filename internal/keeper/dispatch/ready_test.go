@@ -44,3 +44,16 @@ func TestBriefTasksDoNotWaitForTheLedger(t *testing.T) {
 		t.Errorf("%d results took %d attempts", len(w.results), len(w.starts))
 	}
 }
+
+func TestALeaseThatWasNeverHeardOfDoesNotWaitToExpire(t *testing.T) {
+	w := newWorld(t, 1, 1, 0)
+	paused := w.hire(w.keepers[0], 1)
+	w.hire(w.keepers[0], 1)
+	w.wait(10 * time.Second)
+	paused.silent = true
+	w.emit(1)
+	w.wait(lateAfter + 2*sweepEvery)
+	if w.keepers[0].counts.Speculative != 1 || len(w.starts) != 1 {
+		t.Errorf("%d attempts have begun, with %+v", len(w.starts), w.keepers[0].counts)
+	}
+}

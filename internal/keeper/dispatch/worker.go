@@ -42,6 +42,8 @@ type worker struct {
 	// succeededAt is when it began the attempt that last succeeded, and succeededIn in which pass.
 	succeededAt time.Time
 	succeededIn *pass
+	// uncopied says that its last output could not be copied, however often that was tried.
+	uncopied bool
 }
 
 // maxForged bounds the made-up attempts that a keeper remembers of one process. A key can pose as any number of processes.
@@ -174,6 +176,7 @@ func (t *Table) expireWorkers() {
 	t.roster = slices.DeleteFunc(t.roster, func(w *worker) bool {
 		if t.since(w.heard) > lateAfter || w.disconnected() {
 			t.charge(w, 0) // it gets nothing new, and its successor may be waiting
+			t.doubtGrants(w)
 		}
 		if t.since(w.heard) <= timing.LeaseExpiry && !w.disconnected() {
 			t.count(w)
@@ -195,6 +198,16 @@ func (t *Table) expireWorkers() {
 		delete(t.workers, w.id)
 		return true
 	})
+}
+
+// doubtGrants stops counting on the leases that a late worker has never reported. It has hardly begun those.
+func (t *Table) doubtGrants(w *worker) {
+	for _, a := range w.attempts {
+		if a.State == work.Granted && a.item != nil {
+			a.overdue = true
+			a.item.wake()
+		}
+	}
 }
 
 // count adds a worker to the table's Counts.

@@ -21,15 +21,20 @@ import (
 // routeBundles serves a run's bundles. The run's own collection does not list them, or a tool that copies it would get
 // each frame twice.
 func (a *API) routeBundles() {
-	const bundles, one = "/v1/runs/{run}/bundles", "/v1/runs/{run}/bundles/{stream}/{bundle}"
-	a.report("GET "+bundles, watch.OnFrames, a.confirming(watch.OnFrames), a.listBundles)
-	a.collection(bundles, watch.OnFrames, func(ctx context.Context, t request.Target) ([]entry, error) {
-		run, err := a.Runs.BundledRun(ctx, t.Run)
-		return collections(run.Streams), err
+	a.routeBundlesAt("/v1/runs/{run}/bundles", watch.OnFrames)
+	a.routeBundlesAt("/v1/runs/{run}/passes/{pass}/bundles", watch.OnResults)
+}
+
+func (a *API) routeBundlesAt(bundles string, on watch.Basis) {
+	one := bundles + "/{stream}/{bundle}"
+	a.report("GET "+bundles, on, a.confirming(on), a.listBundles)
+	a.collection(bundles, on, func(ctx context.Context, t request.Target) ([]entry, error) {
+		streams, err := a.Runs.BundledStreams(ctx, t.Run, t.Pass)
+		return collections(streams), err
 	})
 	a.collection(
 		bundles+"/{stream}",
-		watch.OnFrames,
+		on,
 		func(ctx context.Context, t request.Target) (entries []entry, err error) {
 			err = a.Runs.Gather(ctx, t.Series(), runs.EveryFrame, func(g runs.Gathered) error {
 				for _, c := range g.Cut(int64(a.Config.Now().BundleSize)) {
@@ -40,9 +45,9 @@ func (a *API) routeBundles() {
 			return entries, err
 		},
 	)
-	a.handle("GET "+one, auth.Read, watch.OnFrames, a.redirectToBundle)
-	a.handle("OPTIONS "+one, auth.Read, watch.OnFrames, writeOptions)
-	a.handle("PROPFIND "+one, auth.Read, watch.OnFrames,
+	a.handle("GET "+one, auth.Read, on, a.redirectToBundle)
+	a.handle("OPTIONS "+one, auth.Read, on, writeOptions)
+	a.handle("PROPFIND "+one, auth.Read, on,
 		func(w http.ResponseWriter, r *http.Request, t request.Target) error {
 			var e entry
 			if err := a.namedBundle(
@@ -65,7 +70,7 @@ func (a *API) listBundles(w http.ResponseWriter, r *http.Request, t request.Targ
 	var bundles []client.Bundle
 	request.ShowingLife(w, func() {
 		if err = wire.ReservePatiently(r.Context(), bundlesMemory); err == nil {
-			bundles, _, err = a.Runs.Bundles(r.Context(), t.Run)
+			bundles, _, err = a.Runs.Bundles(r.Context(), t.Run, t.Pass)
 		}
 	})
 	if err != nil {

@@ -154,7 +154,7 @@ type inquirer struct {
 func (i *inquirer) about(position string) *lineage.Inquiry {
 	place, _ := strconv.ParseUint(position, 10, 64) // the DB has just written it
 	last, old := i.inquiry, time.Since(i.filesAsked) >= keepAlive
-	if last != nil && len(last.Judged) <= task.MaxInputs && (!i.follow || place <= i.known && !old) {
+	if last != nil && len(last.Judged) <= task.MaxInputs && (!i.follow || place <= i.known) {
 		return last
 	}
 	i.known = i.db.Count(i.run, i.pass)

@@ -98,7 +98,7 @@ func (a *API) state(key frame.Key) (state, why string) {
 	case s.Saved.Has(key.N):
 		return client.Saved, "still to reach " + owed
 	case s.Held.Has(key.N):
-		return client.Held, "on two machines of one site, and would be lost with that site; " +
+		return client.Held, "safe from the loss of one machine, but would be lost with its site; " +
 			"saved once it reaches " + owed
 	case s.Buffered.Has(key.N):
 		return client.Buffered, "in its buffer, and not yet known to be safe anywhere else"

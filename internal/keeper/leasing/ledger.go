@@ -9,6 +9,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/stack"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 	"github.com/halcyon-daq/butterfly/internal/work"
@@ -70,6 +71,7 @@ func (d *Dispatcher) claim(ctx context.Context, keys []frame.Key) {
 }
 
 func (d *Dispatcher) commit(ctx context.Context, c dispatch.Commit) {
+	stack.Grow()
 	start := time.Now()
 	outcome, err := d.copyAndCommit(ctx, c)
 	if err != nil && ctx.Err() == nil {

@@ -38,7 +38,7 @@ components:
       description: >-
         Send `ask` first. Unless there is nothing to change, the answer is 409 with a number in the same header. Send that number with every attempt at the command.
         An attempt that comes after a later command then changes nothing, and is 409 if it would have. Without the header, a request gets 503 if a command came since its connection was last answered. Otherwise it is carried out,
-        but for two that get 428: deleting an undeleted run before its old grace would have ended, and revoking the successor of a revoked credential.
+        Two such requests always get 428: deleting an undeleted run before its old grace would have ended, and revoking the successor of a revoked credential.
     range: {name: Range, in: header, schema: {type: string}, example: bytes=0-3, description: One byte range or several}
 
   headers:
@@ -893,7 +893,7 @@ paths:
 
   /v1/runs/{run}/bundles:
     parameters: *run
-    get:
+    get: &listBundles
       operationId: listBundles
       summary: All the bundles of a run. The answer is 409 until the run is settled
       security: *read
@@ -906,8 +906,8 @@ paths:
     parameters:
       - {$ref: "#/components/parameters/run"}
       - {$ref: "#/components/parameters/stream"}
-      - {name: bundle, in: path, required: true, schema: {type: string, minLength: 1}, description: The last part of its `path`}
-    get:
+      - &bundleName {name: bundle, in: path, required: true, schema: {type: string, minLength: 1}, description: The last part of its `path`}
+    get: &getBundle
       operationId: getBundle
       summary: The bytes of a bundle, which are the same at both sites
       security: *read
@@ -922,6 +922,14 @@ paths:
         "206": {description: The ranges that were asked for, content: {application/x-tar: {}, multipart/byteranges: {}}}
         "409": {$ref: "#/components/responses/Conflict"}
         "416": *badRange
+
+  /v1/runs/{run}/passes/{pass}/bundles:
+    parameters: [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/pass"}]
+    get: {<<: *listBundles, operationId: listOutputBundles, summary: All the bundles of a pass's outputs. The answer is 409 until it is complete}
+
+  /v1/runs/{run}/passes/{pass}/bundles/{stream}/{bundle}:
+    parameters: [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/pass"}, {$ref: "#/components/parameters/stream"}, *bundleName]
+    get: {<<: *getBundle, operationId: getOutputBundle, summary: The bytes of a bundle of outputs}
 
   /v1/status:
     get:

@@ -33,11 +33,13 @@ type needs struct {
 	drop frame.Set
 	// An output's copies should be kept or deleted once the ledger has named the winner.
 	pending frame.Set
+	// A frame that no store has is rebuilt from its parity, and that goes once both sites have all its frames.
+	rebuild, dropParity frame.Set
 }
 
 func (n needs) empty() bool {
 	return n.fetch.Empty() && n.undelivered.Empty() && n.restore.Empty() && n.silent.Empty() &&
-		n.double.Empty() && n.drop.Empty() && n.pending.Empty()
+		n.double.Empty() && n.drop.Empty() && n.pending.Empty() && n.rebuild.Empty() && n.dropParity.Empty()
 }
 
 // siteCopies is the copies of one series at one site.
@@ -133,7 +135,8 @@ func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs
 	evicted := view.Evicted(name, view.Site())
 	inHand := buffered.Union(here.pending).Union(evicted)
 	lacking := here.up.Union(there.up).Minus(here.primaryUp).Minus(here.primaryDown).Minus(inHand)
-	wantedTwice := here.up.Minus(there.up).Minus(there.down).Minus(there.pending)
+	cover := view.Cover(name)
+	wantedTwice := here.up.Minus(there.up).Minus(there.down).Minus(there.pending).Minus(cover.Here).Minus(cover.Mending)
 	if name.Stream == frame.PackStream {
 		wantedTwice = here.up.Minus(here.down)
 	}
@@ -145,5 +148,7 @@ func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs
 		double:      wantedTwice.Minus(here.upTwice).Minus(inHand).Minus(lacking),
 		drop:        here.spare.Intersect(here.primaryUp).Intersect(there.primaryUp),
 		pending:     here.pending,
+		rebuild:     cover.Rebuildable,
+		dropParity:  cover.Needless,
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/parity"
 )
 
 // A Kind is a kind of request. Each has a budget of its own, so that a million
@@ -15,14 +16,16 @@ type Kind uint8
 
 // The kinds of request.
 const (
-	Fetch    Kind = iota // copy a frame from the other site, or from a buffer
-	Stranded             // the same, and soon: nobody is processing it
-	Recent               // the same, and soon: it has only just missed its live copy
-	Later                // the same, and last: it is an output of a later pass
-	Restore              // make a primary copy from another in this site
-	Double               // make an extra copy
-	Drop                 // suggest dropping copies
-	Decide               // tell a store which outputs won
+	Fetch      Kind = iota // copy a frame from the other site, or from a buffer
+	Stranded               // the same, and soon: nobody is processing it
+	Recent                 // the same, and soon: it has only just missed its live copy
+	Later                  // the same, and last: it is an output of a later pass
+	Restore                // make a primary copy from another in this site
+	Double                 // make an extra copy
+	Drop                   // suggest dropping copies
+	Decide                 // tell a store which outputs won
+	Rebuild                // work out a frame from its parity
+	DropParity             // suggest dropping a parity
 	kinds
 )
 
@@ -35,7 +38,7 @@ func budget(stores, keepers int) [kinds]int {
 	fetches := max(leastFetches, fetchesForAStore*stores/keepers)
 	return [kinds]int{
 		Fetch: fetches, Stranded: fetches, Recent: fetches, Later: fetches,
-		Restore: 32, Double: 32, Drop: 16, Decide: 2048,
+		Restore: 32, Double: 32, Drop: 16, Decide: 2048, Rebuild: max(2*stores/keepers, 1), DropParity: 16,
 	}
 }
 
@@ -84,6 +87,7 @@ type Request struct {
 	Mark          frame.Mark // what the copy, or the winning output, is to become
 	Size          int64      // an estimate
 	Insist        bool
+	Group         parity.Whereabouts // for a Rebuild or a DropParity
 }
 
 // Rank is the request's claim on the link.
@@ -138,11 +142,11 @@ type backoff struct {
 // work is the planner's state for one series.
 type work struct {
 	needs
-	underWay                                        int // requests; several may be about the same frames
-	alone, unclaimed, orphaned, overdue, outOfReach lasting
-	inFlight                                        [kinds]frame.Set
-	paused                                          [kinds]frame.Set
-	pausedUntil                                     time.Time
+	underWay                                                int // requests; several may be about the same frames
+	alone, unclaimed, orphaned, overdue, outOfReach, missed lasting
+	inFlight                                                [kinds]frame.Set
+	paused                                                  [kinds]frame.Set
+	pausedUntil                                             time.Time
 }
 
 // NewPlanner makes a planner for the view's site, whose other keepers have yet to be heard.
@@ -236,6 +240,7 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 		w.paused, w.pausedUntil = [kinds]frame.Set{}, now.Add(retryPause)
 	}
 	due := [kinds]frame.Set{Double: w.alone.of(now, now, patience, w.double), Drop: w.drop}
+	due[Rebuild], due[DropParity] = w.missed.of(now, now, patience, w.rebuild), w.dropParity
 	// An extra copy may be heard of before its primary, and a second primary would stay for ever.
 	due[Restore] = w.orphaned.of(now, heard, patience, w.restore)
 	fetch := w.fetch.Union(w.overdue.of(now, now, deliveryTime, w.undelivered))
@@ -265,6 +270,9 @@ func (p *Planner) Finished(now time.Time, r Request, failed bool) {
 	w.paused[r.Kind] = w.paused[r.Kind].Union(r.Frames)
 	w.underWay--
 	p.inFlight[r.Kind]--
+	if r.Kind == DropParity { // its failure says nothing of the store's room or health
+		return
+	}
 	if !failed {
 		delete(p.failedTo, r.To)
 		delete(p.failedFrom, r.From)

@@ -37,20 +37,36 @@ func (p *Planner) requests(now time.Time, kind Kind, due []candidate, limit int)
 
 	var keys []frame.Key
 	for _, c := range due {
-		for n := range c.frames.Lowest(limit/len(due) + 1).All() {
+		first := frame.Set.Lowest
+		if kind == Rebuild {
+			first = newest
+		}
+		for n := range first(c.frames, limit/len(due)+1).All() {
 			keys = append(keys, c.series.At(n))
 		}
 	}
-	slices.SortFunc(keys, frame.Key.Compare)
+	if slices.SortFunc(keys, frame.Key.Compare); kind == Rebuild {
+		slices.Reverse(keys)
+	}
 	for _, key := range keys {
-		if r, ok := p.copy(now, kind, key); ok {
-			requests = append(requests, r)
-			if len(requests) == limit {
-				break
-			}
+		if requests = append(requests, p.forFrame(now, kind, key)...); len(requests) >= limit {
+			break
 		}
 	}
 	return requests
+}
+
+func (p *Planner) forFrame(now time.Time, kind Kind, key frame.Key) []Request {
+	switch kind {
+	case Rebuild:
+		return p.rebuild(now, key)
+	case DropParity:
+		return p.dropParities(key)
+	}
+	if r, ok := p.copy(now, kind, key); ok {
+		return []Request{r}
+	}
+	return nil
 }
 
 // copy chooses where one frame is copied from and to. Both are chosen anew at every try.
@@ -69,7 +85,7 @@ func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Request, bool) 
 		r.Mark = frame.Extra
 	}
 
-	r.To, r.Insist = p.target(now, r, key)
+	r.To, r.Insist = p.target(now, r, p.placement.Homes(p.view.Site(), key))
 	return r, r.To != nil
 }
 
@@ -92,9 +108,9 @@ func (p *Planner) source(key frame.Key, here bool) (best *cluster.Node) {
 
 // target chooses the first of the frame's homes that has room and has not just failed.
 // If there is none, it insists on the one whose backoff ends first.
-func (p *Planner) target(now time.Time, r Request, key frame.Key) (to *cluster.Node, insist bool) {
-	reserve := p.config.Reserve(key.Series())
-	for _, n := range p.placement.Homes(p.view.Site(), key) {
+func (p *Planner) target(now time.Time, r Request, homes []*cluster.Node) (to *cluster.Node, insist bool) {
+	reserve := p.config.Reserve(r.Series)
+	for _, n := range homes {
 		s := p.view.Source(n)
 		cramped := float64(s.Gauges.Used) > float64(s.Gauges.Capacity)*(1-roomForExtras)
 		// The store would refuse it, and such requests would use up the budget that frames need.

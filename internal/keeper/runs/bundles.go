@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"path"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -80,12 +81,17 @@ type Gathered struct {
 	Holders map[uint32][]string
 	// extent names exactly the Copies, for a deletion.
 	extent inventory.Extent
+	// Awaited counts the outputs that are left out while they, or what they came from, are out of reach.
+	Awaited int
 }
 
 // Gather lists a range of a settled stream. It asks both sites' stores, so that it does not matter which site was
 // asked, and it fails rather than leave out a frame that has no loss record. Others may be waiting for `use` to return,
 // so that must not wait for a client.
 func (m *Manager) Gather(ctx context.Context, name frame.Series, r frame.Range, use func(Gathered) error) error {
+	if !name.Raw() {
+		return m.gatherOutputs(ctx, name, r, use)
+	}
 	run, err := m.BundledRun(ctx, name.Run)
 	if err != nil {
 		return err
@@ -210,22 +216,25 @@ func losses(unsaved []client.Gap, r frame.Range) (lost []bundle.Loss) {
 	return lost
 }
 
-// Bundles lists all of a run's bundles, and names the frames in them.
+// Bundles lists all the bundles of a run, or of one of its passes, and names the raw frames in them.
 func (m *Manager) Bundles(
-	ctx context.Context, id uint64,
+	ctx context.Context, id uint64, pass string,
 ) (bundles []client.Bundle, frames []inventory.Extent, _ error) {
-	run, err := m.BundledRun(ctx, id)
+	streams, err := m.BundledStreams(ctx, id, pass)
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, stream := range run.Streams {
-		if err := m.Gather(ctx, frame.Series{Run: id, Stream: stream}, EveryFrame, func(g Gathered) error {
+	parent := fmt.Sprint("runs/", id)
+	if pass != "" {
+		parent += "/passes/" + pass
+	}
+	for _, stream := range streams {
+		if err := m.Gather(ctx, frame.Series{Run: id, Pass: pass, Stream: stream}, EveryFrame, func(g Gathered) error {
 			for _, c := range g.Cut(int64(m.Config.Now().BundleSize)) {
-				b := c.Lay()
+				f := c.File()
 				bundles = append(bundles, client.Bundle{
-					Path:        fmt.Sprintf("runs/%d/bundles/%s/%s", id, stream, b.Name),
-					ArchivePath: fmt.Sprintf("%d/%s/%s", id, stream, b.Name),
-					Stream:      stream, Range: c.Range, Size: b.Size, Adler32: frame.FormatAdler(b.Adler),
+					Path: path.Join(parent, "bundles", stream, path.Base(f.Path)), ArchivePath: f.Path,
+					Stream: stream, Range: c.Range, Size: f.Size, Adler32: f.Adler32,
 				})
 			}
 			if !g.extent.Frames.Empty() {
@@ -241,7 +250,7 @@ func (m *Manager) Bundles(
 
 // archivedFrames checks that the archive has every bundle of a run, and returns the frames in them.
 func (m *Manager) archivedFrames(ctx context.Context, id uint64) ([]inventory.Extent, error) {
-	bundles, frames, err := m.Bundles(ctx, id)
+	bundles, frames, err := m.Bundles(ctx, id, "")
 	if err != nil {
 		return nil, err
 	}

@@ -40,6 +40,8 @@ type Board struct {
 	unknown      map[frame.Series]task.Wait // see overdue
 	deciding     map[frame.Series]bool      // see decide
 	ledgerMissed time.Time                  // when the ledger was last seen to be out of reach
+
+	welcomes welcomes
 }
 
 // New makes a keeper's Board.

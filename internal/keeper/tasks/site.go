@@ -2,27 +2,17 @@ package tasks
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
-	"github.com/halcyon-daq/butterfly/internal/keeper/locate"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
-	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/task"
 )
-
-// slowCopyRate, in bytes a second, gives a store longer for a large output before another is asked to write it too.
-const slowCopyRate = 20 * frame.MiB
-
-// farCopyTimeout is how long a keeper asks the other site to take an output before it leaves that to repair.
-const farCopyTimeout = 2 * time.Second
 
 // site is what the leasing dispatcher asks of the keeper.
 type site struct{ *Board }
@@ -89,30 +79,6 @@ func (s site) Halts(run uint64, pass string) string {
 	return ""
 }
 
-// CopyOutput has a neighbour take an output, which also proves that the first store has it.
-// A store of the other site is asked at the same moment, and is waited for only if no neighbour is prompt.
-func (s site) CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Node) (frame.Copy, error) {
-	if at == nil {
-		return frame.Copy{}, errors.New("the output's store has been removed from the cluster")
-	}
-	far := s.watch.Homes(output.Key, s.Config.OtherSite(s.Self.Location))
-	near := slices.DeleteFunc(s.Homes(output.Key), func(n *cluster.Node) bool { return n == at })
-
-	request := protocol.TakeRequest{
-		Key: output.Key, Sum: output.Sum, Size: output.Size, From: at.Name, Mark: frame.Pending,
-		Rank: link.RankOfOutputs(s.Config.Now(), output.Key.Series()),
-	}
-	if len(far) > 0 && len(near) > 0 {
-		s.watch.Background.Go(func() {
-			ctx, cancel := context.WithTimeout(s.watch.Life, farCopyTimeout)
-			defer cancel()
-			_, _ = protocol.Take.Call(ctx, s.Client, far[0], request) // if it fails, repair makes the copy
-		})
-	}
-	patience := watch.Promptly + time.Duration(float64(output.Size)/slowCopyRate*float64(time.Second))
-	return locate.TakeAtOne(ctx, slices.Concat(near, far), patience, request, locate.TakeWith(s.Client))
-}
-
 // Closed is only for people and for figures, so a result does not wait long for it.
 func (s site) Closed(ctx context.Context, key frame.Key) int64 {
 	ctx, cancel := context.WithTimeout(ctx, watch.Promptly)
@@ -122,7 +88,7 @@ func (s site) Closed(ctx context.Context, key frame.Key) int64 {
 		return input.Closed
 	}
 	for _, store := range s.Holders(key) {
-		copies, _ := protocol.List.Call(ctx, s.Client, store, protocol.Selection{
+		copies, _ := protocol.List.Unhurried().Call(ctx, s.Client, store, protocol.Selection{
 			Series: key.Series(), Frames: frame.SetOf(key.N),
 		})
 		if len(copies) > 0 {

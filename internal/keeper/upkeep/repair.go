@@ -49,20 +49,25 @@ func (u *Service) repair(ctx context.Context) {
 	}
 }
 
-// perform carries out a Drop or a copy.
+// perform carries out any request but a Decide.
 func (u *Service) perform(ctx context.Context, r repair.Request) (err error) {
-	if r.Kind == repair.Drop {
+	switch key := r.Series.At(r.Frames[0].From); r.Kind {
+	case repair.Drop:
 		drop := protocol.DropRequest{Here: r.From.Name}
 		if drop.Series, drop.Frames = r.Series, r.Frames; r.Witness != nil {
 			drop.There = r.Witness.Name
 		}
 		_, err = protocol.Drop.Call(ctx, u.Client, r.To, drop)
-		return err
+	case repair.DropParity:
+		_, err = protocol.DropParity.Call(ctx, u.Client, r.To, r.Group)
+	case repair.Rebuild:
+		req := protocol.RebuildRequest{Frame: key, Size: r.Size, Whereabouts: r.Group}
+		_, err = protocol.Rebuild.Call(ctx, u.Client, r.To, req)
+	default:
+		_, err = protocol.Take.Call(ctx, u.Client, r.To, protocol.TakeRequest{
+			Key: key, Size: r.Size, From: r.From.Name, Mark: r.Mark, Rank: r.Rank(), Insist: r.Insist,
+		})
 	}
-	_, err = protocol.Take.Call(ctx, u.Client, r.To, protocol.TakeRequest{
-		Key: r.Series.At(r.Frames[0].From), Size: r.Size, From: r.From.Name, Mark: r.Mark, Rank: r.Rank(),
-		Insist: r.Insist,
-	})
 	return err
 }
 

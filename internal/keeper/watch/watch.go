@@ -6,6 +6,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -16,6 +17,8 @@ const (
 	// stores have news. Each waits this long for every other before it answers again.
 	watchPace = 500 * time.Microsecond
 	entryPace = time.Millisecond
+	// With thousands of series, even hearEvery is too often for one lock.
+	bulkPace, maxBulkWait = 300 * time.Microsecond, 500 * time.Millisecond
 	// hearEvery is how often a keeper hears what no work waits for. All machines answer at the same moment, so that
 	// the keeper wakes once for them, and sums a series up once.
 	hearEvery = 2 * Tick
@@ -29,6 +32,7 @@ const (
 
 // watch keeps the view of one buffer or store up to date.
 func (w *Watcher) watch(ctx context.Context, source *catalog.Source) {
+	go w.Placement().Homes(source.Location, frame.Key{}) // the first call is slow, and a run should not wait for it
 	for last := (protocol.WatchRequest{}); ctx.Err() == nil; {
 		asked := time.Now()
 		if next, err := w.hear(ctx, source, last); err != nil {
@@ -47,7 +51,7 @@ func (w *Watcher) watch(ctx context.Context, source *catalog.Source) {
 // last answer had many entries lets more gather, since a series costs the same however many frames it has gained.
 func (w *Watcher) pace(source *catalog.Source, entries int) inventory.Pace {
 	turn := watchPace * time.Duration(len(w.View.Sources()))
-	other := clock.UntilTick(hearEvery + turn.Truncate(Tick))
+	other := clock.UntilTick(hearEvery + (turn + min(bulkPace*time.Duration(entries), maxBulkWait)).Truncate(Tick))
 	if source.Role == cluster.Store && source.Location != w.Self.Location {
 		return inventory.Pace{Urgent: other, Other: other}
 	}
@@ -81,13 +85,7 @@ func (w *Watcher) hear(
 			defer func() { <-w.paging }()
 		}
 		for _, piece := range page.Pieces(pieceSize) {
-			w.Change(func() {
-				if w.View.Source(source.Node) != source { // it has just been removed
-					return
-				}
-				w.View.Hear(asked, source, piece)
-				w.news.postUp(source.Node, source.Up)
-			})
+			w.takeIn(asked, source, piece)
 		}
 		if page.Emptied {
 			defer w.Background.Go(func() { w.db.StoreEmptied(ctx) }) // once the view has every page
@@ -98,4 +96,17 @@ func (w *Watcher) hear(
 			return req, nil
 		}
 	}
+}
+
+// takeIn gives the view a piece of an update. Sources queue for that among themselves, or whoever else wants the view's
+// lock would wait behind a thousand of them.
+func (w *Watcher) takeIn(asked time.Time, source *catalog.Source, piece inventory.Update) {
+	w.hearing.Lock()
+	defer w.hearing.Unlock()
+	w.Change(func() {
+		if w.View.Source(source.Node) == source { // or else it has just been removed
+			w.View.Hear(asked, source, piece)
+			w.news.postUp(source.Node, source.Up)
+		}
+	})
 }

@@ -29,6 +29,7 @@ type Watcher struct {
 	news      news
 	commands  commands
 	paging    chan struct{} // a semaphore; see maxPaging
+	hearing   sync.Mutex    // see takeIn
 
 	// These are changed under the view's lock, and read without it.
 	placement    atomic.Pointer[cluster.Placement]

@@ -16,7 +16,7 @@ import (
 
 const (
 	// size is small enough to stay in a processor's cache.
-	size = 256 << 10
+	size = 512 << 10
 
 	// maxLent bounds a process's memory, for a write to a slow peer keeps its batch
 	// while it waits. Further connections go a record at a time.

@@ -49,8 +49,13 @@ func (f *Family) processOf(thread int) int {
 }
 
 // Ignores reports whether Linux would have dropped a signal, had the process not been watched.
-func Ignores(pid int, signal syscall.Signal) bool {
+// If /proc cannot be read, as when the worker has no descriptor left, any may be but Go's constant SIGURG.
+func (f *Family) Ignores(pid int, signal syscall.Signal) bool {
 	s, byDefault := statusOf(pid), []syscall.Signal{syscall.SIGCHLD, syscall.SIGURG, syscall.SIGWINCH, syscall.SIGCONT}
+	if s.process == 0 {
+		return signal != syscall.SIGURG || !f.isGo
+	}
+	f.isGo = f.isGo || s.caught.has(syscall.SIGURG)
 	return s.ignored.has(signal) || !s.caught.has(signal) && slices.Contains(byDefault, signal)
 }
 

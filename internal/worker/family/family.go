@@ -21,6 +21,7 @@ type Family struct {
 	reaped    chan struct{} // closed by reapFirst
 	// Sinks are files that are not the output. A process whose standard output is one of them cannot fail the task.
 	Sinks []os.FileInfo
+	isGo  bool // one has had a handler for SIGURG; only for Ignores
 
 	mu       sync.Mutex
 	ended    bool

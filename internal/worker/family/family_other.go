@@ -34,4 +34,4 @@ func Sweep() {}
 func (*Family) OpenFiles() []string { return nil }
 
 // Ignores cannot tell here.
-func Ignores(int, syscall.Signal) bool { return false }
+func (*Family) Ignores(int, syscall.Signal) bool { return false }

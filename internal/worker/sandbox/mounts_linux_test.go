@@ -30,12 +30,13 @@ func TestAProgramDoesNotKeepADataDiskMounted(t *testing.T) {
 	os.WriteFile(key, []byte("secret\n"), 0o600)
 
 	program := exec.Command("sh", "-c", "cat "+key+"; echo started; read end")
-	s.Confine(program, Task{})
+	admit := s.Confine(program, Task{})
 	stdin, _ := program.StdinPipe()
 	stdout, _ := program.StdoutPipe()
 	if err := program.Start(); err != nil {
 		t.Fatal(err)
 	}
+	admit()
 	defer program.Wait()
 	defer stdin.Close()
 	if line, _ := bufio.NewReader(stdout).ReadString('\n'); line != "started\n" {

@@ -27,8 +27,8 @@ func (s *Sandbox) CanOverlay(dir, scratch string) bool {
 	}
 	defer os.RemoveAll(own)
 	trial := &exec.Cmd{Dir: filepath.Join(own, "dir")}
-	s.Confine(trial, Task{Dir: dir, Scratch: scratch, Own: []string{own}})
-	err = errors.Join(os.Mkdir(trial.Dir, 0o700), trial.Run())
+	_ = os.Mkdir(trial.Dir, 0o700) // the trial finds out
+	_, err = s.run(trial, Task{Dir: dir, Scratch: scratch, Own: []string{own}})
 	if err == nil || trial.ProcessState.ExitCode() == launcher.CannotRun {
 		s.overlays.Store(dir, err == nil)
 	}

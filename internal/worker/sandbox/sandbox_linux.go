@@ -1,8 +1,10 @@
 package sandbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"os/exec"
@@ -66,8 +68,7 @@ func newOf(kinds []Kind, secrets []string) (_ *Sandbox, err error) {
 // try says why the sandbox does not work on this machine, or is nil.
 func (s *Sandbox) try() error {
 	trial := &exec.Cmd{} // with no program, the launcher stops once it has shut itself in
-	s.Confine(trial, Task{})
-	if complaint, err := trial.CombinedOutput(); err != nil {
+	if complaint, err := s.run(trial, Task{}); err != nil {
 		return fmt.Errorf("%s: %w %s", s.Kind, err, complaint)
 	}
 	return nil
@@ -92,7 +93,8 @@ func (s *Sandbox) KeepUnmountable(dirs []string) {
 }
 
 // Confine changes a command, which has not been started, to run inside the sandbox.
-func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) {
+// The caller calls admit once it has tried to start it.
+func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) (admit func()) {
 	kind := s.Kind
 	if t.Unconfined {
 		kind = None
@@ -100,7 +102,7 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) {
 	if t.Watcher != nil {
 		t.watcher, cmd.ExtraFiles = 3+len(cmd.ExtraFiles), append(cmd.ExtraFiles, t.Watcher)
 	} else if kind == None {
-		return
+		return func() {}
 	}
 	if kind == Namespaces && t.Dir == "" && s.wouldPinData() { // with a Dir, CanOverlay has just asked
 		kind = Landlock
@@ -116,18 +118,24 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) {
 	if _, set := os.LookupEnv("GOMAXPROCS"); !set && cmd.Env != nil {
 		plan.Thrifty, cmd.Env = true, append(cmd.Env, launcher.Thrift)
 	}
+	if admit = func() {}; kind == Namespaces {
+		plan.Mapped, admit = giveNamespaces(cmd)
+		plan.WorkIn, cmd.Dir = cmd.Dir, ""
+	}
 	cmd.Path, cmd.Args = "/proc/self/exe", plan.Arguments()
-	if kind != Namespaces {
-		return
+	return admit
+}
+
+// run runs a command inside the sandbox, and returns all that it printed.
+func (s *Sandbox) run(cmd *exec.Cmd, t Task) (string, error) {
+	var printed strings.Builder
+	cmd.Stdout, cmd.Stderr = &printed, cmp.Or(cmd.Stderr, io.Writer(&printed))
+	admit := s.Confine(cmd, t)
+	err := cmd.Start()
+	if admit(); err == nil {
+		err = cmd.Wait()
 	}
-	if cmd.SysProcAttr == nil {
-		cmd.SysProcAttr = &syscall.SysProcAttr{}
-	}
-	attr := cmd.SysProcAttr
-	attr.Cloneflags |= unix.CLONE_NEWUSER | unix.CLONE_NEWNS
-	attr.UidMappings = sameIDs(os.Geteuid(), "/proc/self/uid_map")
-	attr.GidMappings = sameIDs(os.Getegid(), "/proc/self/gid_map")
-	attr.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN} // for the launcher, which gives it up
+	return printed.String(), err
 }
 
 // Hides reports whether an open file is among the secrets, by whatever path it was reached. In doubt it is.
@@ -150,22 +158,6 @@ func existing(paths []string) (resolved []string) {
 		}
 	}
 	return resolved
-}
-
-// sameIDs maps user or group IDs to themselves. Anybody may map their own.
-// Root maps all that it has, so that its programs can still reach other users' files.
-func sameIDs(own int, mapFile string) (ids []syscall.SysProcIDMap) {
-	if os.Geteuid() != 0 {
-		return []syscall.SysProcIDMap{{ContainerID: own, HostID: own, Size: 1}}
-	}
-	ranges, _ := os.ReadFile(mapFile) // without it there are no user namespaces, and the trial fails
-	for line := range strings.Lines(string(ranges)) {
-		var first, outside, count int
-		if _, err := fmt.Sscan(line, &first, &outside, &count); err == nil {
-			ids = append(ids, syscall.SysProcIDMap{ContainerID: first, HostID: first, Size: count})
-		}
-	}
-	return ids
 }
 
 // OwnGroup starts a child in a process group of its own, which a terminal's Ctrl-C does not

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -62,9 +63,9 @@ func TestAProgramCannotReachTheSecrets(t *testing.T) {
 			}
 			cmd := exec.Command("sh", "-c", thief)
 			cmd.Env = append(Environ(), "DIR="+dir)
-			s.Confine(cmd, Task{})
-			output, _ := cmd.CombinedOutput()
-			if got := strings.Join(strings.Fields(string(output)), " "); got != want && (kind != None || !strings.HasPrefix(got, want)) {
+			output, _ := s.run(cmd, Task{})
+			got := strings.Join(strings.Fields(output), " ")
+			if got != want && (kind != None || !strings.HasPrefix(got, want)) {
 				t.Errorf("the program succeeded at %q, and should at %q", got, want)
 			} else {
 				t.Log("the program succeeded at", got)
@@ -87,8 +88,8 @@ func TestAProgramCannotLeaveTheSecretsWhereTheNextCanReadThem(t *testing.T) {
 			}
 			for range 2 {
 				cmd := exec.Command("sh", "-c", "cd $0; ln secrets/a linked; mv secrets/b moved; cat linked moved; echo ran", dir)
-				s.Confine(cmd, Task{})
-				if output, _ := cmd.Output(); string(output) != "ran\n" {
+				cmd.Stderr = io.Discard
+				if output, _ := s.run(cmd, Task{}); output != "ran\n" {
 					t.Errorf("the program printed %q", output)
 				}
 			}

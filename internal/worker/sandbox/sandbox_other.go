@@ -18,7 +18,7 @@ func New(...string) (*Sandbox, error) {
 func (s *Sandbox) KeepUnmountable([]string) {}
 
 // Confine does nothing here.
-func (s *Sandbox) Confine(*exec.Cmd, Task) {}
+func (s *Sandbox) Confine(*exec.Cmd, Task) (admit func()) { return func() {} }
 
 // Hides reports that nothing is hidden here.
 func (s *Sandbox) Hides(*os.File) bool { return false }

@@ -117,8 +117,26 @@ func (s *Source) survey(home, root string) *survey {
 			v.left[path], v.tooLarge[path] = true, stampOf(unix.Stat, path)
 		}
 	}
+	if s.path == "" && len(v.left) > 0 {
+		v.keepOnly(s.named)
+	}
 	s.surveyed.Store(v)
 	return v
+}
+
+// keepOnly leaves all but some entries to be copied when a task uses them.
+// Most programs use nothing of a large directory in which their worker merely happens to have been started.
+func (v *survey) keepOnly(names map[string]bool) {
+	leave := func(path string) bool {
+		entry := v.entryOf(path)
+		if path == v.home || names[filepath.Base(entry)] {
+			return false
+		}
+		v.left[entry] = true
+		return true
+	}
+	maps.DeleteFunc(v.dirs, func(path string, _ stamp) bool { return leave(path) })
+	maps.DeleteFunc(v.files, func(path string, _ bool) bool { return leave(path) })
 }
 
 // passesOver reports whether a directory is taken to be too large without a look into it.

@@ -22,8 +22,10 @@ const (
 type detector struct {
 	*Session
 	*caller
-	pending sync.WaitGroup
-	senders map[string]*client.Sender // by stream, if the scenario has `standby`
+	pending   sync.WaitGroup
+	senders   map[string]*client.Sender // by stream, if the scenario has `standby`
+	lines     map[string]*line          // otherwise, by buffer
+	connected context.Context           // ends once every frame has been answered
 }
 
 // Detect emits the frames of a share of the buffers. The first share also
@@ -43,6 +45,10 @@ func (s *Session) Detect(ctx context.Context, dial Dialer, share Share) error {
 		}
 		defer finish()
 	}
+	var hangUp context.CancelFunc
+	d.connected, hangUp = context.WithCancel(context.WithoutCancel(ctx))
+	defer hangUp()
+	d.makeLines()
 	if share.Index == 0 {
 		d.controlRuns(ctx)
 	}
@@ -53,6 +59,17 @@ func (s *Session) Detect(ctx context.Context, dial Dialer, share Share) error {
 	}
 	d.pending.Wait()
 	return ctx.Err()
+}
+
+func (d *detector) makeLines() {
+	streams := map[string]int{}
+	for _, stream := range d.Plan.Streams {
+		streams[d.Cluster.Streams[stream]]++
+	}
+	d.lines = map[string]*line{}
+	for buffer, count := range streams {
+		d.lines[buffer] = newLine(d.caller, count, len(streams))
+	}
 }
 
 // emit makes each frame before it is due, so that making it delays nothing, and
@@ -68,20 +85,33 @@ func (d *detector) emit(ctx context.Context, stream int) {
 		if !d.SleepUntil(ctx, d.Plan.Closes(tick)) {
 			return
 		}
-		d.pending.Go(func() { d.offer(ctx, put, content) })
+		d.offer(ctx, put, content)
 	}
 }
 
+// offer sends a frame in the background. Any wait for a connection counts as part of its exchange.
 func (d *detector) offer(ctx context.Context, put history.Put, content []byte) {
-	ctx, cancel := context.WithTimeout(ctx, d.Plan.Scenario.Readout.Buffer)
-	defer cancel()
-	if key := frame.Key(put.Key); d.Plan.Scenario.Readout.Standby {
-		put.Exchange = d.send(ctx, put.Key, content)
-	} else {
-		put.Exchange = d.do(ctx, http.MethodPut, d.Cluster.Streams[key.Stream]+"/v1/"+key.String(), content, nil)
+	offered, deadline := history.Now(), time.Now().Add(d.Plan.Scenario.Readout.Buffer)
+	exchange := func(send func(context.Context) history.Exchange) {
+		defer d.pending.Done()
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		put.Exchange = send(ctx)
+		put.Sent, put.Took = offered, put.Got()-offered
+		put.TimedOut = put.Status == 0 && (ctx.Err() != nil || !time.Now().Before(deadline))
+		d.Record(history.Event{Put: &put})
 	}
-	put.TimedOut = put.Status == 0 && ctx.Err() != nil
-	d.Record(history.Event{Put: &put})
+	d.pending.Add(1)
+	if d.Plan.Scenario.Readout.Standby {
+		go exchange(func(ctx context.Context) history.Exchange { return d.send(ctx, put.Key, content) })
+		return
+	}
+	buffer := d.Cluster.Streams[put.Key.Stream]
+	d.lines[buffer].add(d.connected, func(c *caller) {
+		exchange(func(ctx context.Context) history.Exchange {
+			return c.do(ctx, http.MethodPut, buffer+"/v1/"+frame.Key(put.Key).String(), content, nil)
+		})
+	})
 }
 
 func (d *detector) controlRuns(ctx context.Context) {

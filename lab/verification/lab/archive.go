@@ -60,9 +60,10 @@ func (a *archive) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// serve listens at the router, and returns the lines of a cluster file that name the archive. It lasts as long as the process.
-func (a *archive) serve() (settings string, err error) {
-	host, ca := subnet(readout)+".1", filepath.Join(scratch, "archive.pem")
+// serveArchive listens at the router, on a location's side of any cut, for as long as the process lasts.
+// It returns the archive's keys in a cluster file.
+func serveArchive(a http.Handler, location string) (keys string, err error) {
+	host, ca := subnet(location)+".1", filepath.Join(scratch, location+"-archive.pem")
 	public, private, err := ed25519.GenerateKey(crand.Reader)
 	if err != nil {
 		return "", err
@@ -76,8 +77,8 @@ func (a *archive) serve() (settings string, err error) {
 	if err := errors.Join(err, os.WriteFile(ca, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644)); err != nil {
 		return "", err
 	}
-	go func() { _ = http.Serve(listener, a) }() // if it stops, the last deletion is refused
-	return fmt.Sprintf("archive: {url: \"https://%s/raw\", ca: %s}\n", listener.Addr(), ca), nil
+	go func() { _ = http.Serve(listener, a) }() // if it stops, its act waits in vain
+	return fmt.Sprintf(`url: "https://%s/raw", ca: %s`, listener.Addr(), ca), nil
 }
 
 // deleteArchived spoils one bundle in each way that the archive's check must notice, and then lets the run go.
@@ -99,11 +100,11 @@ func deleteArchived(s *stage, a, b string) {
 	}
 	var tape archive
 	tape.files.Store(&map[string]archived{})
-	settings, err := tape.serve()
+	keys, err := serveArchive(&tape, readout)
 	s.try(err)
 	told := slices.DeleteFunc(s.all("keeper"), func(n *node) bool { return n.URL() == s.keeper(b) })
 	for _, n := range told {
-		s.configure(n, "\nnodes:\n", "\n"+settings+"nodes:\n")
+		s.configure(n, "\nnodes:\n", "\narchive: {"+keys+"}\nnodes:\n")
 	}
 	s.hold(0, s.kill(told))
 	s.awaitReady()

@@ -42,8 +42,9 @@ type Lab struct {
 	nodes    []*node
 	laidOut  []*node // those too that were removed since
 	quiet    quietRun
-	lastRun  int64            // the highest number in use
-	visitors map[string]*node // streams that the load does not know, and their buffers
+	lastRun  int64                   // the highest number in use
+	visitors map[string]*node        // streams that the load does not know, and their buffers
+	archives map[string]*siteArchive // by site, once an act has named them
 }
 
 type node struct {

@@ -60,6 +60,8 @@ var Parts = []Part{
 	}},
 	{Name: "links", stores: 4, settings: light, acts: linkActs},
 	{Name: "map", stores: 4, settings: light, acts: mapActs},
+	{Name: "eviction", stores: 4, settings: light + "bundle_size: 500kB\n", acts: evictionActs},
+	{Name: "parity", stores: 8, settings: light + "hold: parity\n", acts: parityActs},
 	{Name: "workers", stores: 4, settings: light, acts: workerActs, idle: []act{
 		{"a full buffer keeps frames waiting", fillBuffer},
 		{"the ledger goes backwards", setLedgerBack},

@@ -18,7 +18,7 @@ from .errors import (
 )
 from .program import Input, Task, serve
 from .sender import Sender
-from .types import Bundle, Catalog, Frame, Gap, Pass, PassKeys, Result, ResultInput, Run, StreamCatalog
+from .types import Bundle, Catalog, Frame, Gap, Pass, PassKeys, Recall, Result, ResultInput, Run, StreamCatalog
 
 __all__ = [
     "BehindError",
@@ -37,6 +37,7 @@ __all__ = [
     "PassKeys",
     "QueueFullError",
     "RefusedError",
+    "Recall",
     "Result",
     "ResultInput",
     "RevokedError",

@@ -26,7 +26,7 @@ from .errors import (
     Unsent,
 )
 from .sender import Sender
-from .types import Bundle, Catalog, Frame, Pass, PassKeys, Result, Run, StreamCatalog
+from .types import Bundle, Catalog, Frame, Pass, PassKeys, Recall, Result, Run, StreamCatalog
 
 if TYPE_CHECKING:
     import pyarrow
@@ -40,6 +40,10 @@ NAME = "[A-Za-z0-9][A-Za-z0-9_-]{0,63}"
 def path_of(run: int, stream: str, frame: int, pass_name: str | None = None) -> str:
     """The path below /v1/ of a frame or, with a pass's name, of its output."""
     return f"{_run_path(run, pass_name)}/streams/{_checked(stream)}/frames/{frame:d}"
+
+
+def _recall_path(run: int, streams: Iterable[str]) -> str:
+    return f"{_run_path(run)}/recall?{urlencode([('stream', stream) for stream in streams])}"
 
 
 def _run_path(run: int, pass_name: str | None = None) -> str:
@@ -178,6 +182,14 @@ class Client:
     def end_run(self, run: int, frames: int) -> Run:
         """Says that every stream should have the frames from 0 to `frames` - 1."""
         return self._change_run("POST", f"{_run_path(run)}/end", {"frames": frames})
+
+    def recall(self, run: int, streams: Iterable[str] = ()) -> Recall:
+        """Asks both sites to bring evicted frames back. They can be read once `recall_progress` has none `unreadable`."""
+        return self._call("PUT", _recall_path(run, streams), Recall)
+
+    def recall_progress(self, run: int, streams: Iterable[str] = ()) -> Recall:
+        """How far one site has come with that."""
+        return self._call("GET", _recall_path(run, streams), Recall)
 
     def bundles(self, run: int) -> list[Bundle]:
         """The bundles of a settled run. They are gigabytes each, so leave copying them to the tools of docs/archive.md."""

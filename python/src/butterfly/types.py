@@ -163,6 +163,15 @@ class Pass(Struct, frozen=True):
     notes: list[str] = []
 
 
+class Recall(Struct, frozen=True):
+    """The archived frames that a site's stores still lack, and those of them that the other's lack too."""
+
+    site: str
+    missing: int
+    unreadable: int
+    problem: str = ""
+
+
 class Run(Struct, frozen=True):
     """A run, with its frames counted by state."""
 
@@ -176,6 +185,9 @@ class Run(Struct, frozen=True):
     lost: int
     passes: list[Pass]
     passes_stale: bool = False
+    archived: dict[str, int] | None = None
+    evicted: dict[str, int] | None = None
+    pinned: bool = False
     unheard: bool = False
     queued: bool = False
     overruled_ends: list[int] | None = None

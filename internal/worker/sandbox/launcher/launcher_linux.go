@@ -2,7 +2,6 @@ package launcher
 
 import (
 	"errors"
-	"io"
 	"os"
 	"syscall"
 	"unsafe"
@@ -66,7 +65,13 @@ func shutIn(p Plan) error {
 		return failed(cannotHide, restrict(p.Hidden))
 	case !p.Namespaces:
 		return nil
-	case p.Scratch == "":
+	case len(await(p.Mapped)) == 0:
+		return errors.New("the worker could not map the IDs of a user namespace")
+	}
+	if err := os.Chdir(p.WorkIn); p.WorkIn != "" && err != nil {
+		return err
+	}
+	if p.Scratch == "" {
 		return failed(cannotHide, cover(p.Hidden))
 	}
 	if err := coverScratch(p); err != nil {
@@ -91,19 +96,25 @@ func asError(errno syscall.Errno) error {
 	return errno
 }
 
+// await reads one message from a pipe, and closes that. It is empty if the worker sends none.
+func await(pipe int) []byte {
+	defer syscall.Close(pipe)
+	message := make([]byte, 4096) // which a pipe never splits
+	size, _ := syscall.Read(pipe, message)
+	return message[:max(size, 0)]
+}
+
 // submit installs the filter that watch.Serve sends, once that traces this thread.
 // It takes CAP_SYS_ADMIN, or else gives up the gain of privileges by setuid programs.
 func submit(p Plan) error {
 	if p.Watcher == 0 {
 		return nil
 	}
-	defer syscall.Close(p.Watcher)
-	code := make([]byte, 4096) // which a pipe never splits
-	size, err := syscall.Read(p.Watcher, code)
-	if size <= 0 {
-		return errors.Join(err, io.EOF)
+	code := await(p.Watcher)
+	if len(code) == 0 {
+		return errors.New("it could not attach")
 	}
-	program := syscall.SockFprog{Len: uint16(size / 8), Filter: (*syscall.SockFilter)(unsafe.Pointer(&code[0]))}
+	program := syscall.SockFprog{Len: uint16(len(code) / 8), Filter: (*syscall.SockFilter)(unsafe.Pointer(&code[0]))}
 	// Without the flag, Linux before 5.16 would slow the program down to guard it against its own speculation.
 	const setFilter, allowSpeculation = 1, 4
 	install := func() error {
@@ -114,7 +125,7 @@ func submit(p Plan) error {
 	if err := install(); !errors.Is(err, syscall.EACCES) {
 		return err
 	}
-	_, err = prctl(setNoNewPrivileges, 1)
+	_, err := prctl(setNoNewPrivileges, 1)
 	return errors.Join(err, install())
 }
 

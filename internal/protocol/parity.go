@@ -1,0 +1,30 @@
+package protocol
+
+import (
+	"errors"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/parity"
+)
+
+// These are a keeper's messages about parities.
+var (
+	Rebuild    = method[RebuildRequest, Done]("rebuild", cluster.Keeper)
+	DropParity = method[parity.Whereabouts, Done]("drop-parity", cluster.Keeper)
+)
+
+// A RebuildRequest asks a store to work out a frame from the rest of its group, and to keep it as an extra copy.
+type RebuildRequest struct {
+	Frame frame.Key
+	Size  int64 // an estimate
+	parity.Whereabouts
+}
+
+// Check refuses a request for anything but a frame.
+func (r RebuildRequest) Check() error {
+	if !r.Frame.Series().Raw() {
+		return errors.New("only frames have parities")
+	}
+	return r.Frame.Check()
+}

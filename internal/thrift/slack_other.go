@@ -1,0 +1,6 @@
+//go:build !linux
+
+package thrift
+
+// SetSlack does nothing here.
+func SetSlack() {}
