@@ -78,3 +78,8 @@ A first trial, which did not alternate, had shown a gain of a fifth for the last
 
 At 72b2ae31 the whole took 64 minutes: 16 for the Go tests, 18 for the scenarios, 13 for the tight drills, 15 for the rest of the simulation, and 2.5 for big-frames. The simulation took 40,700 CPU seconds, and found [bug 1420](bug-1420-a-relayed-frame-passed-for-copied.md).
 It names a failed seed only when that seed's whole test has ended, which was in its last minutes.
+
+## The third whole run
+
+At b53d9993 the whole took 56 minutes. With cheaper calls and fewer timers, the simulation took 23,900 CPU seconds, and the scenarios 12,900. Those now leave about half of their 28 cores idle, so the simulation could have more.
+Ten planted bugs failed to build, because we had trimmed Go's cache under them. They passed when they were built again.
