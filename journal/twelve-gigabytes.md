@@ -77,3 +77,5 @@ Plain TCP was measured while the nodes started, and Butterfly later got 300 MB/s
 
 **What to do next time.** Measure every host first, and give the buffers the quickest. Stop if plain TCP does not fill the cap. Try 6 GB/s on 130 hosts before 12.
 The first keeper of each site used 1.6 cores, and 285 MB at most.
+
+The plays had `mtu: 60000` in their scenarios. That makes them easier, so the files are back at 9,000, at which neither has passed.

@@ -16,7 +16,7 @@ load:
   rate: 12000MB/s
   size_sigma: 0.3
   work: {mean: 10s, sigma: 0.3, output: 5%}
-wan: {delay: 25ms, loss: 0.1%, link: 1.5, mtu: 60000}
+wan: {delay: 25ms, loss: 0.1%, link: 1.5}
 faults:
   - {at: 10s, for: 18s, do: sag, target: corbel, to: 40%}
   - {at: 38s, for: 12s, do: preempt, target: [ridgeway/worker, corbel/worker], share: 30%}
