@@ -19,6 +19,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -309,4 +310,36 @@ func TestWhatAnArchiveHasLostNoLongerCountsAsArchived(t *testing.T) {
 	move(&a.Archive)
 	s.expect(0, s.applying(""))
 	s.eventually(0, "verify 1", "8 frames are archived at ridgeway")
+}
+
+func TestOutputsAreBundledAndArchived(t *testing.T) {
+	s := newRetainer(t, 2)
+	a, o := s.startSiteArchive(false), s.outsider()
+	s.Config.Retention.Outputs = []string{client.Prompt}
+	s.retain(0, &a.Archive, nil)
+	sent := s.take(1, 4)
+	s.eventually(exitRefused, "bundles 1 --pass prompt", "not complete")
+	s.expect(0, "run end 1 --frames 5 --force")
+	listed := s.eventually(0, "bundles 1 --pass prompt --json --site ridgeway")
+	s.eventually(0, "bundles 1 --pass prompt --json --site corbel", strings.TrimSpace(listed))
+	bundles := decode[[]client.Bundle](t, listed)[0]
+	if len(bundles) != 4 {
+		t.Fatalf("the bundles are %v", bundles)
+	}
+	for _, b := range bundles {
+		file := a.files + "/" + b.ArchivePath
+		until(t, func() error { _, err := os.Stat(file); return err })
+		data := must(os.ReadFile(file))
+		o.serves(b.Path, data)
+		read := must(bundle.NewReader(bytes.NewReader(data)))
+		var outputs bytes.Buffer
+		must(0, read.Each(&outputs, func(bundle.Member) error { return nil }))
+		if b.Stream == "s000" && !bytes.Equal(outputs.Bytes(), sent[b.From*frameSize:][:2*frameSize]) {
+			t.Errorf("%s has other bytes than the program made", b.Path)
+		}
+		if lacksLast := len(read.Index.Lost) == 1; lacksLast != (b.To == 5) {
+			t.Errorf("%s lists %v as lost", b.Path, read.Index.Lost)
+		}
+		s.expect(1, "run restore 9 "+file, "no raw frames")
+	}
 }
