@@ -155,9 +155,12 @@ func (g *group) doneWith(m member, found finding) bool {
 
 // givenUp reports whether a frame is on record as destroyed, and all that has its parities is being drained.
 func (g *group) givenUp(m member) bool {
-	record := m.series.record
-	return record.Lost(inventory.Destroyed).Union(record.Forfeited()).Has(m.n) &&
+	return destroyedIn(m.series.record).Has(m.n) &&
 		!slices.ContainsFunc(g.parities, func(p storedParity) bool { return !p.Now().Draining })
+}
+
+func destroyedIn(r inventory.Record) frame.Set {
+	return r.Lost(inventory.Destroyed).Union(r.Forfeited())
 }
 
 // A finding is where a member of a group is.

@@ -102,13 +102,40 @@ func TestAGroupIsHeldOnlyWhileItCanLoseAnyStore(t *testing.T) {
 }
 
 func TestAParityThatOutlastsAnEvictionRebuildsNothing(t *testing.T) {
-	r, evicted := newStoreroom(2), map[string]inventory.Archived{"s": {Frames: frame.SetOf(0), Evicted: true}}
-	record := inventory.RunRecord{Retention: inventory.Retention{}.With("ridgeway", evicted)}
-	r.run(1).record = record
-	r.stocks[0].List(listingOf(0, grouped.At(0)))
-	r.hear(0)
-	if cover := r.Cover(grouped); !cover.Rebuildable.Empty() || cover.Needless.Empty() {
-		t.Errorf("the cover is %+v", cover)
+	evicted := map[string]inventory.Archived{"s": {Frames: frame.SetOf(0), Evicted: true}}
+	for _, parityFirst := range []bool{false, true} {
+		r := newStoreroom(2)
+		r.config.Retention.Archives = map[string]*cluster.Archive{"ridgeway": {}}
+		if r.stocks[0].List(listingOf(0, grouped.At(0))); parityFirst {
+			r.hear(0)
+		}
+		r.MergeRun(1, inventory.RunRecord{
+			Version: inventory.RunVersion{Revision: 1}, Retention: inventory.Retention{}.With("ridgeway", evicted),
+		})
+		r.hear(0)
+		if cover := r.Cover(grouped); !cover.Rebuildable.Empty() || cover.Needless.Empty() {
+			t.Errorf("parity first: %t; the cover is %+v", parityFirst, cover)
+		}
+	}
+}
+
+func TestADrainingStoreDropsAParityWhoseFramesAreThenFoundDestroyed(t *testing.T) {
+	loss := inventory.Record{Losses: inventory.Losses(frame.Span(0, 2), inventory.Destroyed, time.Unix(1000, 0))}
+	told := inventory.Records{Series: []inventory.SeriesRecord{{Series: grouped, Record: loss}}}
+	for who, record := range map[string]func(storeroom){
+		"this keeper":    func(r storeroom) { r.merge(grouped, loss) },
+		"another keeper": func(r storeroom) { r.stocks[1].Merge(told) },
+	} {
+		r := newStoreroom(2)
+		r.config.Nodes[0].Draining = true
+		r.stocks[0].List(listingOf(0, grouped.At(0), grouped.At(1)))
+		if r.hear(0); !r.Cover(grouped).Needless.Empty() {
+			t.Error("the parity may go before the loss is on record")
+		}
+		record(r)
+		if r.hear(1); r.Cover(grouped).Needless.Empty() {
+			t.Errorf("%s has recorded the loss, and the parity stays", who)
+		}
 	}
 }
 

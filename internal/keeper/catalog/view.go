@@ -256,10 +256,14 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	for _, stream := range merged.Streams {
 		v.touch(frame.Series{Run: id, Stream: stream})
 	}
-	for name := range r.series {
+	for name, s := range r.series {
 		if name.Raw() || forked { // the run's end bears on each, also on one that it did not begin with
 			v.touch(name)
 		}
+		v.groups.touchFrames(s, func() frame.Set {
+			here, there := v.Archived(name)
+			return here.Frames.Union(there.Frames)
+		})
 	}
 }
 
@@ -272,9 +276,15 @@ func (v *View) Expect(name frame.Series, outputs frame.Set) {
 
 func (v *View) merge(name frame.Series, record inventory.Record) {
 	s := v.touch(name)
-	s.record = s.record.Merge(record)
+	v.mergeRecord(s, record)
 	v.noteLosses(name, s)
 	v.noteConflicts(s, nil)
+}
+
+func (v *View) mergeRecord(s *series, record inventory.Record) {
+	before := s.record
+	s.record = s.record.Merge(record)
+	v.groups.touchFrames(s, func() frame.Set { return destroyedIn(s.record).Minus(destroyedIn(before)) })
 }
 
 func (v *View) noteLosses(name frame.Series, s *series) {
