@@ -41,7 +41,7 @@ func listen(ctx context.Context, n *node.Node, addr, protocol string, roles ...c
 // peerTransport reaches other members' peer ports: for etcd's streams, which are
 // never quiet, or for its single messages and snapshots.
 //
-// etcd 3.7.4 means its streams to time out, but sets that on a dialer that is never
+// etcd 3.7 means its streams to time out, but sets that on a dialer that is never
 // used. Its members would notice the end of a long cut only at TCP's next keep-alive.
 func peerTransport(n *node.Node, streams bool) *http.Transport {
 	members := n.Config.Select("", cluster.Ledger)
