@@ -43,7 +43,6 @@ def cluster(binary, tmp_path_factory):
     def add_programs(config):
         command = [sys.executable, str(REPOSITORY / "python/tests/describe.py")]
         config["programs"] |= {
-            "build-events": {"command": list(command)},  # for docs/python.md
             "plain": {"command": list(command)},
             "resident": {"command": list(command), "resident": True},
             "shared": {"command": list(command), "shared": True},

@@ -12,6 +12,7 @@ import threading
 import pytest
 import xxhash
 from cluster import REPOSITORY, until
+from guides import write_cpp_readout
 
 import butterfly
 
@@ -34,16 +35,7 @@ def test_the_guides_go(own_cluster, tmp_path):
 
 
 def test_the_guides_cpp(build, own_cluster, tmp_path):
-    [example] = re.findall(r"```cpp\n(.*?)```", (REPOSITORY / "docs/readout.md").read_text(), re.DOTALL)
-    include, _, body = example.replace("/etc/butterfly", str(tmp_path)).replace("tpc-0", "s000").partition("\n")
-    (tmp_path / "connect.json").write_text(json.dumps({**own_cluster.info, "token": ""}))
-    (tmp_path / "detector-token").write_text(own_cluster.info["token"])
-    (tmp_path / "guide.cpp").write_text(f"""{include}
-        bool running = true;
-        const std::uint64_t run = 9;
-        std::vector<std::uint8_t> read_detector() {{ running = false; return {{'a'}}; }}
-        void write_to_local_disk(const butterfly::Frame&, const std::string&) {{ std::abort(); }}
-        int main() {{ {body} }}""")
+    write_cpp_readout(own_cluster, tmp_path, 9)
     libraries = [build / "libbutterfly_sender.a", "-lcurl", "-lxxhash", "-pthread"]
     subprocess.run(["c++", "-std=c++17", "-I", REPOSITORY / "cpp/include", "guide.cpp", *libraries], cwd=tmp_path, check=True)
     subprocess.run([tmp_path / "a.out"], check=True)
