@@ -52,6 +52,7 @@ type reading struct {
 	offset   int64
 	end      int64 // of what is to be read
 	small    bool  // it reads less than a block, and shares that with the readers of the rest
+	uncached bool  // even a small copy is read past the page cache
 	err      error
 	released bool
 }
@@ -66,6 +67,19 @@ func (d *Disk) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
 		}
 	}
 	return r, err
+}
+
+// Reread is Read, but every byte comes from the device, even if memory has it.
+func (d *Disk) Reread(key frame.Key, sum frame.Sum) (*Reader, error) {
+	e, err := d.useCopy(key, sum)
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", key, err)
+	}
+	r := &Reader{disk: d, copy: e.copy(key.Series()), entry: e, reading: reading{end: e.Size, uncached: true}}
+	if err := r.open(); err != nil {
+		return nil, errors.Join(r.fail(err), r.Close())
+	}
+	return r, nil
 }
 
 // ReadRange is Read for at most length bytes from an offset. It reads only the blocks that they are in, and the first of them at once.
@@ -148,7 +162,7 @@ func (r *Reader) rest() {
 
 func (r *Reader) tryOpen() (err error) {
 	if r.file == nil {
-		if r.file, err = r.disk.fs.Open(dataName(r.entry.At.File), direct(r.copy.Size)); err != nil {
+		if r.file, err = r.disk.fs.Open(dataName(r.entry.At.File), direct(r.copy.Size) || r.uncached); err != nil {
 			return unreadable(err)
 		}
 	}
@@ -239,11 +253,23 @@ func (r *Reader) fetch(offset, end int64) ([]byte, error) {
 	length := size
 	if direct(r.copy.Size) {
 		length = alignUp(size)
+	} else if r.uncached && size > 0 {
+		return fetchUnaligned(r.file, r.entry.At.Offset+offset, size)
 	}
 	if n, err := r.file.ReadAt(r.window[:length], r.entry.At.Offset+offset); int64(n) < size {
 		return nil, unreadable(err)
 	}
 	return r.window[:size], nil
+}
+
+// fetchUnaligned reads any range of a direct file.
+func fetchUnaligned(f file, offset, size int64) ([]byte, error) {
+	skip := offset - alignDown(offset)
+	data := makeAligned(int(alignUp(skip + size)))
+	if n, err := f.ReadAt(data, offset-skip); int64(n) < skip+size {
+		return nil, unreadable(err)
+	}
+	return data[skip : skip+size], nil
 }
 
 func (r *Reader) fetchVerified(start, end int64) ([]byte, error) {

@@ -29,10 +29,12 @@ func (s *store) reread(ctx context.Context, _ wire.Peer, req protocol.RereadRequ
 }
 
 func (s *store) checksum(ctx context.Context, c frame.Copy) (frame.Sum, error) {
-	source, err := s.read(ctx, link.Background, c.Key, c.Sum)
+	reread := func() (*disk.Reader, error) { return s.storage.Disk.Reread(c.Key, c.Sum) }
+	source, err := s.openInBackground(ctx, c.Key, false, reread)
 	if err != nil {
 		return frame.Sum{}, err
 	}
+	source = gatedSource{source, s.gate.begin(ctx, link.Background)}
 	defer source.Close()
 	hasher := c.Key.Hasher()
 	_, err = source.WriteTo(hasher)

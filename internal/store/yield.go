@@ -106,10 +106,16 @@ func (u urgentSource) Close() error {
 
 // readInBackground opens a copy for a user or a later pass. Ranged says that only parts of it may be wanted.
 func (s *store) readInBackground(ctx context.Context, key frame.Key, sum frame.Sum, ranged bool) (protocol.Source, error) {
+	return s.openInBackground(ctx, key, ranged, func() (*disk.Reader, error) { return s.storage.Reader(key, sum) })
+}
+
+func (s *store) openInBackground(
+	ctx context.Context, key frame.Key, ranged bool, open func() (*disk.Reader, error),
+) (protocol.Source, error) {
 	b, volume := &backgroundSource{ranged: ranged, pieces: s.readScheduler.pieces, giveBack: func() {}}, s.storage.Disk.VolumeOf(key)
 	b.inTurn = func(read func() error) error { return s.readScheduler.inTurn(ctx, volume, read) }
 	err := b.inTurn(func() (err error) {
-		b.Reader, err = s.storage.Reader(key, sum)
+		b.Reader, err = open()
 		return err
 	})
 	if err != nil {
