@@ -9,6 +9,10 @@ import (
 // Archived is why a site has no copy of a saved frame, if its archive has. Recall brings it back.
 const Archived = "archived"
 
+// WhyVanished is said of a saved frame of which no copy is known. It gets no loss record, since it may turn up again.
+const WhyVanished = "no store has it, and no archive does any more; " +
+	"it is lost unless its bundle is put back in an archive"
+
 // An ArchiveStatus is how one site's archiving stands.
 type ArchiveStatus struct {
 	Site string `json:"site"`

@@ -359,6 +359,8 @@ type Run struct {
 	Lost     int `json:"lost"`
 	// Destroyed counts those of the lost frames that had been saved.
 	Destroyed int `json:"destroyed,omitempty"`
+	// Vanished counts those of the saved frames that no store has, and no archive does any more.
+	Vanished int `json:"vanished,omitempty"`
 	// BeyondEnd, LostBeyondEnd and Rejected count what the catalog lists under those names, apart from the counts above.
 	BeyondEnd     int `json:"beyond_end,omitempty"`
 	LostBeyondEnd int `json:"lost_beyond_end,omitempty"`

@@ -175,7 +175,7 @@ func printGaps(w io.Writer, catalog client.Catalog, gaps []gap) {
 func advice(g gap) string {
 	switch {
 	case g.state == client.Saved:
-		return "saved: safe, and will be copied here unasked. `butterfly get` reads them now."
+		return adviceOnSaved(g.missing)
 	case g.state == client.Held:
 		return "held: at one site only, and lost if that site is. They are saved once the other\n  site has them; `butterfly status` shows what is away."
 	case g.state == client.Buffered:
@@ -200,4 +200,16 @@ func advice(g gap) string {
 		return "conflict: different bytes were sent under one name. All are kept; the first are served, if known."
 	}
 	return "unknown: not sent yet, or on a machine that this site cannot hear, even a standby: `butterfly status`."
+}
+
+// adviceOnSaved goes by where the frames are now. "Saved" says only where they once were.
+func adviceOnSaved(missing string) string {
+	switch missing {
+	case client.Unknown:
+		return "saved, but NO COPY IS KNOWN NOW: no machine that answers has them, and no archive.\n" +
+			"  They are lost unless a silent store comes back, or their bundle is put back in an archive."
+	case "in_buffer":
+		return "saved, but only a buffer is known to have them now. They will be copied here unasked."
+	}
+	return "saved: the other site had them when last heard, and they will be copied here unasked."
 }

@@ -107,5 +107,8 @@ func archiveState(r client.Run) (text string) {
 	if r.Pinned {
 		text += ", pinned"
 	}
+	if r.Vanished > 0 {
+		text += fmt.Sprintf(", %d frames IN NO STORE OR ARCHIVE", r.Vanished)
+	}
 	return text
 }

@@ -34,7 +34,11 @@ func printStory(w io.Writer, story client.Story) {
 	if story.State == "" {
 		fmt.Fprintf(w, "%s is a group in run %d. These are its tasks that have frame %d.\n", story.Stream, story.Run, story.Frame)
 	} else {
-		fmt.Fprintf(w, "Frame %d of %s in run %d is %s.\n", story.Frame, story.Stream, story.Run, story.State)
+		state := story.State
+		if story.Why == client.WhyVanished {
+			state = "MISSING, although it was saved"
+		}
+		fmt.Fprintf(w, "Frame %d of %s in run %d is %s.\n", story.Frame, story.Stream, story.Run, state)
 	}
 	if story.Why != "" {
 		fmt.Fprintln(w, "Why:", story.Why)

@@ -297,7 +297,7 @@ func (v *verifier) compare(ctx context.Context, sites rereaders, name client.Nam
 	}
 	switch {
 	case len(sums) == 0:
-		v.differ(name, "neither site has a good copy", "`"+where(name)+"` names the machines that had it: bring one back")
+		v.differ(name, "neither site has a good copy", "`"+where(name)+"` says where it was: bring that back")
 	case len(bad) > 0:
 		v.differ(name, bad[0]+" has no good copy", "repair copies it from the other site unasked: verify again once `butterfly status` shows nothing owed")
 	case sums[0] != sums[1]:

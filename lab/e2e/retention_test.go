@@ -340,6 +340,6 @@ func TestOutputsAreBundledAndArchived(t *testing.T) {
 		if lacksLast := len(read.Index.Lost) == 1; lacksLast != (b.To == 5) {
 			t.Errorf("%s lists %v as lost", b.Path, read.Index.Lost)
 		}
-		s.expect(1, "run restore 9 "+file, "no raw frames")
+		s.expect(exitUsage, "run restore 9 "+file, "no raw frames")
 	}
 }

@@ -26,7 +26,7 @@ func (v *View) Archived(name frame.Series) (here, there inventory.Archived) {
 
 // noteArchives amends a summary, and returns all that the archives may have. A copy that turns up under an evicted
 // name does not count, since it may have other bytes. Once that is on record as a conflict, the frame is not evicted.
-func (v *View) noteArchives(name frame.Series, sum *Summary) frame.Set {
+func (v *View) noteArchives(name frame.Series, sum *Summary, outOfReach frame.Set) frame.Set {
 	here, there := v.Archived(name)
 	if here.Frames.Empty() && there.Frames.Empty() {
 		return nil
@@ -36,6 +36,8 @@ func (v *View) noteArchives(name frame.Series, sum *Summary) frame.Set {
 	onDisk := sum.Here.Union(sum.There)
 	sum.ArchivedHere = sum.EvictedHere.Union(here.Has().Minus(onDisk))
 	sum.ArchivedThere = sum.EvictedThere.Union(there.Has().Minus(onDisk))
+	kept := sum.KeptHere().Union(sum.KeptThere()).Union(sum.InBuffer).Union(outOfReach)
+	sum.Vanished = here.Lacks.Union(there.Lacks).Minus(kept)
 	return here.Frames.Union(there.Frames)
 }
 

@@ -32,6 +32,8 @@ type Summary struct {
 	Doubled  frame.Set // with different bytes under one name on one machine, when last heard
 	// A site's archive has what it has Evicted. Archived is that, and what else its archive has and no store does.
 	EvictedHere, EvictedThere, ArchivedHere, ArchivedThere frame.Set
+	// Vanished is the frames that an archive was found to lack, and that no other archive or machine is known to have.
+	Vanished frame.Set
 	// Conflicts is the frames that are Doubled, or have ever been found with different bytes.
 	Conflicts frame.Set
 	// BeyondEnd is the frames from Known on that were sent all the same. They are kept or lost like any other,
@@ -87,7 +89,7 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	cover := v.cover(s)
 	twice, exists = twice.Union(cover.Here).Union(cover.There), exists.Union(cover.recoverable)
 	sum.Twice, sum.Conflicts = twice, sum.Doubled.Union(v.Record(name).Lost(inventory.Conflicted))
-	stored := v.noteArchives(name, sum).Union(sum.Here).Union(sum.There).Union(exists)
+	stored := v.noteArchives(name, sum, exists).Union(sum.Here).Union(sum.There).Union(exists)
 	exists = stored.Union(sum.InBuffer)
 	sum.MeanSize = bytes / max(copies, 1)
 

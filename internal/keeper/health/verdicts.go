@@ -49,6 +49,7 @@ func (d *draft) say(detail string, args ...any) {
 // data is promises 1 to 3.
 func (f facts) data() client.Verdict {
 	d := begin("data", "Data is safe")
+	f.vanished(d)
 	if f.losing {
 		d.raise(client.Alarm, "Frames have just been lost", framesLost, "A loss record was written in the last minute.")
 	}

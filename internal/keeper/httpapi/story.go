@@ -86,6 +86,8 @@ func (a *API) state(key frame.Key) (state, why string) {
 	owed := strings.Join(lacking, " and ")
 
 	switch {
+	case s.Vanished.Has(key.N) && s.Saved.Has(key.N):
+		return client.Saved, client.WhyVanished
 	case s.BeyondEnd.Has(key.N) && s.Saved.Has(key.N):
 		return client.Saved, fmt.Sprintf("beyond the run's end at %d frames, so it is kept but not processed", s.Known)
 	case s.Conflicts.Has(key.N) && s.Saved.Has(key.N):

@@ -219,9 +219,12 @@ func (l *Locator) explainAbsence(r *http.Request, key frame.Key) error {
 		return errArchived(key)
 	}
 	l.watch.Lock()
-	seen, lost := l.watch.View.Record(key.Series()).Seen.Has(key.N), l.watch.View.Summary(key.Series()).Lost.Has(key.N)
+	sum := l.watch.View.Summary(key.Series())
+	seen, lost := l.watch.View.Record(key.Series()).Seen.Has(key.N), sum.Lost.Has(key.N)
 	l.watch.Unlock()
 	switch {
+	case sum.Vanished.Has(key.N) && !local:
+		return wire.Errorf(http.StatusConflict, "%s was saved, but %s", key, client.WhyVanished)
 	case key.Pass == "" && !local && (lost || !seen) && l.mayHaveMissed(r.Context(), key, seen):
 		return wire.Errorf(http.StatusServiceUnavailable, "%s may exist, but %w", key, ErrUnderWay)
 	}

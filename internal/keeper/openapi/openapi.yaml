@@ -214,6 +214,7 @@ components:
         deleted: {$ref: "#/components/schemas/Time"}
         archived: {type: object, additionalProperties: {type: integer}, description: The frames in each site's own archive}
         evicted: {type: object, additionalProperties: {type: integer}, description: Those of them that the site has dropped from its stores}
+        vanished: {type: integer, description: "The saved frames that no store has, and no archive does any more"}
         pinned: {type: boolean}
         grace_s: {type: number, description: For about how much longer the deletion can be undone}
         purged: {type: boolean, description: It can no longer be undone}

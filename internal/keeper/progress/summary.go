@@ -154,6 +154,7 @@ func (tr *Tracker) sumUp(id uint64) *client.Run {
 		run.Destroyed += s.Lost.Intersect(tr.watch.View.Record(name).Saved).Len()
 		run.BeyondEnd += s.BeyondEnd.Minus(s.Lost).Len()
 		run.LostBeyondEnd += s.BeyondEnd.Intersect(s.Lost).Len()
+		run.Vanished += s.Vanished.Len()
 		run.Rejected += s.Rejected.Len()
 		exists := tr.watch.View.Record(name).Seen.Minus(s.Lost)
 		for site, has := range map[string]frame.Set{here: s.KeptHere(), there: s.KeptThere()} {

@@ -187,6 +187,7 @@ class Run(Struct, frozen=True):
     passes_stale: bool = False
     archived: dict[str, int] | None = None
     evicted: dict[str, int] | None = None
+    vanished: int = 0
     pinned: bool = False
     unheard: bool = False
     queued: bool = False
