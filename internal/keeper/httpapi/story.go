@@ -12,6 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -76,14 +77,7 @@ func (a *API) state(key frame.Key) (state, why string) {
 	a.watch.Lock()
 	defer a.watch.Unlock()
 	s := a.watch.View.Summary(key.Series())
-	var lacking []string
-	if !s.KeptHere().Has(key.N) {
-		lacking = append(lacking, a.Self.Location)
-	}
-	if !s.KeptThere().Has(key.N) {
-		lacking = append(lacking, a.Config.OtherSite(a.Self.Location))
-	}
-	owed := strings.Join(lacking, " and ")
+	owed := a.sitesLacking(s, key)
 
 	switch {
 	case s.Vanished.Has(key.N) && s.Saved.Has(key.N):
@@ -108,6 +102,17 @@ func (a *API) state(key frame.Key) (state, why string) {
 		return client.Unknown, fmt.Sprintf("the stream is known to have only %d frames", s.Known)
 	}
 	return gapState(s.Catalog(key.Stream), key.N)
+}
+
+func (a *API) sitesLacking(s *catalog.Summary, key frame.Key) string {
+	var lacking []string
+	if !s.KeptHere().Has(key.N) {
+		lacking = append(lacking, a.Self.Location)
+	}
+	if !s.KeptThere().Has(key.N) {
+		lacking = append(lacking, a.Config.OtherSite(a.Self.Location))
+	}
+	return strings.Join(lacking, " and ")
 }
 
 // gapState is the state of a frame that is neither saved, held nor buffered.
