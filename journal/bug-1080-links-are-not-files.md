@@ -69,3 +69,23 @@ Mirrors now reach up to `/`, and a relative link of the source is the same link.
 **Where a program cannot be traced** (a Mac, Linux before 5.3, a machine that forbids it, a setuid helper), a process gets no stand-in. All of `dir` is copied or refused. Above it are copies of what the command names; any other path gives an error, and a listing hands the task back.
 
 The two tests that were expected to fail now pass, as does `TestWhatLiesAboveDirIsRealFiles`.
+
+## The fourth mend: nothing is missing above the `dir` of a program that is not watched
+
+Such a program took a calibration for absent, used its default, and was `ok`. A lookup of a missing name leaves no sign at all.
+
+| Option | Outcome |
+|---|---|
+| Refuse every such program | Few read above `dir`, and none would run in a container that forbids ptrace |
+| Run it in the real `dir`, or in a copy beside that | Only reasoned about. The first brings back bug 942. The second writes into users' directories, and shows in their searches |
+| Links to the real entries | Nothing can stop the process in time, so `cp -r` and `rm` could empty the source |
+| **A link that leads nowhere, for each entry** | Built: workdir/above.go. To follow or read one sets its access time. The task is then repeated with a whole copy of that entry, or handed back if that is too large |
+
+`find ../calib` only calls `lstat`. So the command, its scripts, the small texts in `dir` and each task's parameters are also searched for paths through `..`, and those are copied beforehand (workdir/mentions.go).
+Where one trial shows that following a link leaves no sign, as on a `noatime` disk, the links lead to the real entries. They read rightly, but `tar` and `cp -r` see links. Nothing was tried on a Mac.
+
+Three tests in unwatched_linux_test.go failed first. `TestAProgramThatCannotBeWatchedGetsNoLinkAndIsHeld` had asserted that a file was missing, and now asserts its size.
+
+**What is left.** If a program computes the name of an entry of a directory above `dir`, and only ever calls `lstat` on that very entry, it sees a link. `find "$(dirname "$PWD")/calib"` does, and so finds nothing, where before it failed.
+We found nothing short of tracing that tells of an `lstat`. `TestAProgramThatCannotBeWatchedMaySearchAPathThatItComputes` is expected to fail.
+Of a directory that the worker may pass through but not list, any program finds only the entries that its texts name.

@@ -197,7 +197,7 @@ func TestAProgramThatCannotBeWatchedGetsNoLinkAndIsHeld(t *testing.T) {
 	spec := above(t, script(`find ../calib -type f; eval "$BUTTERFLY_PARAM_LINE"`))
 	b := newBench(t, spec, t.TempDir())
 	b.programs.sandbox.CanWatch = false
-	if got := b.shell(t, "! stat ../../field"); got != "../calib/gains/1\n" {
+	if got := b.shell(t, "stat -c %s ../../field"); got != "../calib/gains/1\n17825792\n" {
 		t.Errorf("it found %q", got)
 	}
 	report, _ := b.try(t.Context(), "p", "a", protocol.Job{Parameters: map[string]string{"line": "ls .."}})

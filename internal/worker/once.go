@@ -61,7 +61,7 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 	if t.stderr = proc.stderr.String(); err == nil {
 		err = proc.checkWhole(ctx, t, output)
 	}
-	if err = p.judge(proc, err); err != nil {
+	if err = p.judge(proc, t, err); err != nil {
 		return nil, err
 	}
 	return output, nil

@@ -23,6 +23,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/worker/family"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
+	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -57,6 +58,7 @@ type process struct {
 	watched, unconfined bool
 	watcher             *os.File
 	extras              watch.Extras
+	checkMentions       workdir.MentionCheck
 	abandoned           atomic.Pointer[watch.Event]
 	forwards            atomic.Bool
 
@@ -127,7 +129,7 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 	view.Unconfined = proc.unconfined
 	proc.extras.Lists = space.work.SetWatched(proc.watched)
 	cmd.Dir, err = space.work.Reset(space.workRoot())
-	proc.extras.Writes = space.work.NeedsNoteWrite()
+	proc.extras.Writes, proc.checkMentions = space.work.NeedsNoteWrite(), space.work.MentionCheck()
 	for _, dir := range view.Own {
 		err = errors.Join(err, os.MkdirAll(dir, 0o700))
 	}

@@ -52,7 +52,7 @@ func (p *programs) runShared(ctx context.Context, in *installation, t *task) ([]
 			p.replaceShared(name, h)
 		}
 	})
-	t.process, err = h.process, p.judge(h.process, err)
+	t.process, err = h.process, p.judge(h.process, t, err)
 	if last := p.leaveShared(name, h, began, ctx.Err() == nil); last {
 		h.stop() // outside the lock: a stuck process may be slow to die
 	}
@@ -65,7 +65,7 @@ func (p *programs) runShared(ctx context.Context, in *installation, t *task) ([]
 	defer h.stop()
 	output, err = h.feed(ctx, t, p.maxOutput(name), func(*os.File) {})
 	t.process = h.process
-	return output, p.judge(h.process, err)
+	return output, p.judge(h.process, t, err)
 }
 
 // givenUp hangs up on a task, and reports whether the program closes its end too by the time that the task was due.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -115,7 +116,7 @@ func emptyDir(path string, but ...string) error {
 var errSharedEntry = &handBack{text: "its files may not have been its own"}
 
 // judge takes what a process's task ended with, and what its workspace shows. It returns the task's error.
-func (p *programs) judge(proc *process, err error) error {
+func (p *programs) judge(proc *process, t *task, err error) error {
 	if at := proc.abandoned.Load(); at != nil {
 		return fmt.Errorf("%w: %s", errDisturbed, whyAbandoned(*at))
 	}
@@ -125,7 +126,7 @@ func (p *programs) judge(proc *process, err error) error {
 	if !proc.spaceClosed {
 		p.inspect(proc, err != nil)
 	}
-	if proc.spaceErr != nil {
+	if proc.spaceErr = cmp.Or(proc.spaceErr, proc.checkMentions(maps.Values(t.Parameters))); proc.spaceErr != nil {
 		return fmt.Errorf("%w: %w", errSharedEntry, proc.spaceErr)
 	}
 	return err

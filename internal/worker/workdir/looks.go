@@ -97,11 +97,16 @@ func (s *Source) likenessOf(path string) likeness {
 func (d *Dir) checkLooks(m *mirror) (err error) {
 	listed := d.wasListed(m)
 	if listed && d.isPartial(m.source) {
-		return errAbove(m.source)
+		if d.leadsHome(m.source) {
+			return errAbove(m.source)
+		}
+		return d.extendReach(m.source + "/")
 	}
 	for _, e := range m.entries {
 		if e.below != nil {
 			err = worse(err, d.checkLooks(e.below))
+		} else if e.gap && d.followed(e) {
+			err = worse(err, d.extendReach(e.source+"/"))
 		} else if wanted := d.wanted(e, listed); wanted > e.likeness {
 			err = worse(err, d.source.improve(e.source, wanted, d.root))
 		}
@@ -159,18 +164,4 @@ func (d *Dir) hollow(e *entry) (made bool, err error) {
 	}
 	e.opening, err = armForOpening(d.place(e.source))
 	return true, err
-}
-
-// isPartial reports whether a directory's mirror has only what the program is known to need.
-// That is so above dir for a process that is not watched, since it could look at a link there unnoticed.
-func (d *Dir) isPartial(dir string) bool {
-	if d.watched {
-		return false
-	}
-	for path := range d.source.named {
-		if within(filepath.Join(d.home, path), dir) {
-			return false
-		}
-	}
-	return !within(d.home, dir)
 }

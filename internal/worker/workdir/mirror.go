@@ -4,8 +4,10 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -29,6 +31,7 @@ type entry struct {
 	private  bool
 	feigned  bool      // it is a link, and its source is not
 	standIn  bool      // it is so because it is in dir, and large
+	gap      bool      // it is so because it is above dir, and out of the program's known reach
 	likeness likeness  // what was asked for when it was made
 	opening  *tripwire // nil unless it is hollow
 	below    *mirror
@@ -69,7 +72,8 @@ func (d *Dir) wantsPrivate(source string) bool {
 	if d.leadsHome(source) || d.small.has(source) || d.source.isPrivate(source) {
 		return true
 	}
-	return !d.watched && !within(d.home, source) && !d.source.Apart(source) && linkText(source) == ""
+	reached := !d.watched && (d.reached.covers(source) || d.reached.leadsThrough(source))
+	return reached && !within(d.home, source) && !d.source.Apart(source) && linkText(source) == ""
 }
 
 // linkText is empty unless there is a link at the path.
@@ -79,7 +83,7 @@ func linkText(path string) string {
 }
 
 func (d *Dir) needsRenewal(e *entry) bool {
-	if e.standIn && (!d.small.leaves(e.source) || d.followed(e)) {
+	if e.standIn && (!d.small.leaves(e.source) || d.followed(e)) || e.gap && d.followed(e) {
 		return true
 	}
 	if e.likeness != d.source.likenessOf(e.source) || e.opening != nil && d.wanted(e, false) == filled {
@@ -160,9 +164,16 @@ func (d *Dir) drop(m *mirror, name string) error {
 	return RemoveAll(filepath.Join(d.place(m.source), name))
 }
 
-// refresh leaves out the directories above dir, which may be as large and busy as /tmp.
+// refreshAbove is refresh for all but dir.
+func (d *Dir) refreshAbove(m *mirror) error {
+	if m.source == d.home {
+		return nil
+	}
+	return d.refresh(m)
+}
+
+// refresh brings a mirror up to date for a running process, and those below it but that of dir.
 func (d *Dir) refresh(m *mirror) error {
-	m = d.descend(m)
 	for name, e := range m.entries {
 		if !e.isOldCopy() || !d.intact(e) {
 			continue
@@ -179,7 +190,7 @@ func (d *Dir) refresh(m *mirror) error {
 			}
 		}
 	}
-	return d.fill(m, d.refresh)
+	return d.fill(m, d.refreshAbove)
 }
 
 // descend goes from a mirror above dir to that of dir.
@@ -216,7 +227,7 @@ func (d *Dir) list(m *mirror) error {
 		return err
 	}
 	for name, e := range m.entries {
-		if !names[name] && d.intact(e) && (d.began == 0 || !d.used(e)) { // Check has yet to see one that was used
+		if !names[name] && d.goesWithItsSource(e) {
 			err = errors.Join(err, d.drop(m, name))
 		}
 	}
@@ -234,6 +245,13 @@ func (d *Dir) list(m *mirror) error {
 	return err
 }
 
+func (d *Dir) goesWithItsSource(e *entry) bool {
+	if e.below != nil {
+		return !d.leadsHome(e.source) && !within(d.home, e.source)
+	}
+	return d.intact(e) && (d.began == 0 || !d.used(e)) // Check has yet to see one that was used
+}
+
 // namesIn lists a directory. Of one that may only be passed through, it gives the names that are known.
 func (d *Dir) namesIn(dir string) (map[string]bool, error) {
 	names := map[string]bool{}
@@ -246,16 +264,15 @@ func (d *Dir) namesIn(dir string) (map[string]bool, error) {
 			names[name] = true
 		}
 	}
-	if onTheWay(d.home); !d.isPartial(dir) {
-		found, err := os.ReadDir(dir)
-		for _, f := range found {
-			names[f.Name()] = true
-		}
-		if !errors.Is(err, fs.ErrPermission) && !errors.Is(err, fs.ErrNotExist) {
-			return names, err
-		}
+	onTheWay(d.home)
+	found, err := os.ReadDir(dir)
+	for _, f := range found {
+		names[f.Name()] = true
 	}
-	for path := range d.source.named {
+	if !errors.Is(err, fs.ErrPermission) && !errors.Is(err, fs.ErrNotExist) {
+		return names, err
+	}
+	for _, path := range slices.AppendSeq(d.source.mentioned(d.small), maps.Keys(d.source.named)) {
 		onTheWay(filepath.Join(d.home, path))
 	}
 	return names, nil
@@ -293,8 +310,11 @@ func (d *Dir) link(e *entry) error {
 	if e.feigned = text == ""; e.feigned || d.leadsToAGap(e.source, text) {
 		text = e.source
 	}
+	if e.gap = e.feigned && !e.private && d.isPartial(e.source) && !d.source.Apart(e.source); e.gap {
+		text = d.gapText(e.source)
+	}
 	if err := os.Symlink(text, place); err != nil {
-		e.feigned = false
+		e.feigned, e.gap = false, false
 		return err
 	}
 	modified := int64(untouched)

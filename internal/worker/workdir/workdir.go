@@ -7,7 +7,7 @@
 // If the program names no dir, a large entry is a link too, until a task uses it. A process can write through a link
 // (check.go), or see that it is one (looks.go). Dir.Check finds both afterwards, and the task then does not count.
 // Later processes get a copy of that file, or a mirror of that directory.
-// A process that the worker cannot watch is given no link but those that dir has itself.
+// A process that the worker cannot watch is given copies of all that it reaches (above.go).
 package workdir
 
 import (
@@ -41,6 +41,11 @@ type Source struct {
 	named  map[string]bool     // the relative paths that the command names
 	secret func(*os.File) bool // see NewSource
 
+	absolute, inCommand []string // the command's absolute paths, and its mentions
+	searched            sync.Map // see mentionedInFile
+	trial               sync.Once
+	seesFollowing       bool // see gapText
+
 	surveyed, enlarged atomic.Pointer[survey]
 	used               sync.Map // has as keys the large entries that a task has used
 	last               lastVersion
@@ -51,13 +56,18 @@ type Source struct {
 	written   map[string]time.Time // by path
 	seen      map[string]likeness  // see improve
 	seenBytes int64
+	reached   reach // see extendReach
 }
 
 // NewSource takes a program's dir and the words of its command. No file is copied that secret reports.
 func NewSource(dir string, words []string, secret func(*os.File) bool) *Source {
 	s := &Source{path: dir, secret: secret, seen: map[string]likeness{}}
 	s.named, s.written = map[string]bool{}, map[string]time.Time{}
+	s.inCommand = mentionsIn(strings.Join(words, " "))
 	for _, word := range words {
+		if filepath.IsAbs(word) {
+			s.absolute = append(s.absolute, word)
+		}
 		if value := word[strings.IndexByte(word, '=')+1:]; strings.HasPrefix(filepath.Clean(value)+"/", "../") {
 			s.named[filepath.Clean(value)] = true
 		}
@@ -96,6 +106,7 @@ type Dir struct {
 	toldOfListings bool
 	tree           *mirror
 	small          *survey // says what is copied
+	reached        reach   // says what is copied above dir, unless it is watched
 	overlaid       bool
 	emptyUpper     stamp   // that of the overlay's upper layer, when it was last found empty
 	version        version // the source's at the last Refresh
@@ -138,6 +149,11 @@ func (d *Dir) Reset(root string) (string, error) {
 	}
 	if d.began, d.stale, d.small = 0, false, small; !d.overlaid {
 		if err := d.enlarge(small); err != nil {
+			return "", err
+		}
+	}
+	if !d.watched {
+		if err := d.planReach(); err != nil {
 			return "", err
 		}
 	}
@@ -195,12 +211,12 @@ func within(dir, path string) bool {
 	return found && (rest == "" || rest[0] == '/' || dir == "/")
 }
 
-// Refresh shows a running process what has changed in dir since it started, at least until some moment.
+// Refresh shows a running process what has changed in dir and above it, at least until some moment.
 func (d *Dir) Refresh(until time.Time) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.overlaid {
-		return nil
+	if err := d.refreshAbove(d.tree); err != nil || d.overlaid {
+		return err
 	}
 	now := d.source.versionSince(until)
 	if now != 0 && now == d.version {
@@ -209,7 +225,7 @@ func (d *Dir) Refresh(until time.Time) error {
 	if err := d.enlarge(d.source.survey(d.home, d.root)); err != nil {
 		return err
 	}
-	err := d.refresh(d.tree)
+	err := d.refresh(d.descend(d.tree))
 	if err == nil {
 		d.version = now
 	}
