@@ -31,6 +31,8 @@ type Health struct {
 	Buffers    []BufferHealth `json:"buffers"`
 	Sites      []SiteHealth   `json:"sites"`
 	Silence    Silence        `json:"silence,omitzero"`
+	// Refusing says that a buffer has refused a frame, or turned one away, in the last 10 s.
+	Refusing bool `json:"refusing,omitempty"`
 	// OnStandby names the standby of each stream that has sent frames to one in the last 10 s.
 	OnStandby map[string]string `json:"on_standby,omitempty"`
 	// NoBuffer is the streams of which neither the buffer nor a standby answers.
@@ -52,9 +54,20 @@ type Health struct {
 	DeadlineSeconds          float64 `json:"deadline_s"`
 	// Stuck is the oldest of them, if frames have waited 10 s for a slot while some are idle. Its Story says why.
 	Stuck *StuckFrame `json:"stuck,omitempty"`
+	// LateSeconds is how soon a result will be late, if the workers go on falling behind as in the last minute.
+	LateSeconds float64 `json:"late_s,omitempty"`
 	// The waits run from a frame's close to its prompt result, over the latest results.
 	MedianWaitSeconds  float64 `json:"median_wait_s,omitempty"`
 	LongestWaitSeconds float64 `json:"longest_wait_s,omitempty"`
+}
+
+// A KeeperStatus is a keeper as another last heard it.
+type KeeperStatus struct {
+	Name          string  `json:"name"`
+	Location      string  `json:"location"`
+	URL           string  `json:"url"`
+	Up            bool    `json:"up"`
+	SilentSeconds float64 `json:"silent_s"`
 }
 
 // A StuckFrame names a frame that waits for its prompt result while slots are idle.

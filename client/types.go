@@ -488,6 +488,7 @@ type Status struct {
 	// LedgerBackup is empty while the stores take this keeper's backups of the ledger, and otherwise says why they do not.
 	LedgerBackup  string             `json:"ledger_backup_problem,omitempty"`
 	LedgerMembers []LedgerMember     `json:"ledger_members,omitempty"`
+	Keepers       []KeeperStatus     `json:"keepers,omitempty"`
 	Nodes         []NodeStatus       `json:"nodes"`
 	Workers       map[string]Workers `json:"workers"`
 	// Runs are the newest few, and every one that is unfinished or has had saved frames destroyed; newest first.

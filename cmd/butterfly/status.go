@@ -15,23 +15,49 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cli"
 )
 
+// The exit codes of `status --check`.
+const (
+	exitWarning = 8
+	exitAlarm   = 9
+)
+
 func init() {
 	cmd := &cobra.Command{Use: "status", Short: "Show the cluster's machines, workers and recent runs", Args: cobra.NoArgs}
+	// This lets a script tell trouble without parsing. It is off because scripts use a plain `status` to see whether a
+	// keeper answers. Turn it on in a probe or a cron job. See journal/bug-1650-the-dashboard-said-what-was-not-so.md.
+	check := cmd.Flags().Bool("check", false, "exit 8 if a verdict is a warning, and 9 if one is an alarm")
 	root.AddCommand(connected(cmd, func(ctx context.Context, s *session, _ []string) error {
 		status, err := s.client.Status(ctx)
 		if err != nil {
 			return err
 		}
-		return s.print(status, func(w io.Writer) { printStatus(w, status) })
+		if err := s.print(status, func(w io.Writer) { printStatus(w, status) }); err != nil {
+			return err
+		}
+		if code, v := worst(status.Health.Verdicts); *check && code != 0 {
+			return cli.Exit(code, fmt.Errorf("%s: %s", v.Level, v.Headline))
+		}
+		return nil
 	}))
 }
 
+// worst is the first verdict of the worst level, and its exit code.
+func worst(verdicts []client.Verdict) (code int, verdict client.Verdict) {
+	for _, v := range verdicts {
+		if c := map[string]int{client.Warning: exitWarning, client.Alarm: exitAlarm}[v.Level]; c > code {
+			code, verdict = c, v
+		}
+	}
+	return code, verdict
+}
+
 func printStatus(w io.Writer, status client.Status) {
-	fmt.Fprintf(w, "As %s knew it at %s:\n\n", status.Keeper, status.AsOf.Local().Format(time.TimeOnly))
+	fmt.Fprintf(w, "As %s knew it at %s:\n\n", status.Keeper, status.AsOf.Local().Format(time.TimeOnly+" MST"))
 	printVerdicts(w, status.Health.Verdicts)
 	fmt.Fprintln(w)
 	printMachines(w, status.Nodes)
 	fmt.Fprintln(w)
+	printKeepers(w, status.Keepers)
 	printLedger(w, status.LedgerMembers)
 	cli.Row(w, "SITE", "WORKERS", "QUARANTINED", "SLOTS", "BUSY")
 	for _, site := range slices.Sorted(maps.Keys(status.Workers)) {
@@ -77,6 +103,17 @@ func printMachines(w io.Writer, nodes []client.NodeStatus) {
 		default:
 			fmt.Fprintf(w, "%s is drained, and may be removed.\n", n.Name)
 		}
+	}
+}
+
+func printKeepers(w io.Writer, keepers []client.KeeperStatus) {
+	if len(keepers) == 0 { // they have not been asked yet
+		return
+	}
+	silent := slices.DeleteFunc(slices.Clone(keepers), func(k client.KeeperStatus) bool { return k.Up })
+	fmt.Fprintf(w, "%d of %d keepers answer.\n", len(keepers)-len(silent), len(keepers))
+	for _, k := range silent {
+		fmt.Fprintf(w, "    %s has been silent for %s.\n", k.Name, time.Duration(k.SilentSeconds)*time.Second)
 	}
 }
 

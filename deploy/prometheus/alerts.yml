@@ -146,6 +146,17 @@ groups:
         annotations:
           summary: 'A frame has waited {{ $value | humanizePercentage }} of the deadline for its result'
           runbook: docs/runbook.md#resultsfallingbehind
+      - alert: ProcessingTooSlow
+        expr: |
+          max(
+            butterfly_keeper_late_seconds and butterfly_results_ledger_usable == 1
+            and on (node) node:butterfly_keeper_informed
+          ) < +Inf
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: 'Frames come faster than results, which will be late in {{ $value | humanizeDuration }}'
+          runbook: docs/runbook.md#processingtooslow
       - alert: ResultsLate
         expr: |
           min(

@@ -173,6 +173,21 @@ tests:
           - {labels: '{alertname="ResultsFallingBehind"}', value: 1}
           - {labels: '{alertname="ResultsLate"}', value: 1}
 
+  - name: The workers are too slow for a while, long before the deadline
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_keeper_late_seconds{node="r"}', values: 'Inf Inf Inf 1000-60x2 Inf Inf'}
+      - {series: 'butterfly_results_ledger_usable{node="r"}', values: '1x7'}
+      - {series: 'butterfly_keeper_silent_nodes{node="r", at="readout"}', values: '0x7'}
+      - {series: 'butterfly_keeper_watched_nodes{node="r", at="readout"}', values: '80x7'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 2m}
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="ProcessingTooSlow"}', value: 1}
+      - {expr: *firing, eval_time: 7m}
+
   - name: The prompt program begins to fail on every new frame, and is mended
     interval: 1m
     input_series:

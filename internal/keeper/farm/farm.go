@@ -38,6 +38,7 @@ type Farm struct {
 
 	votes          map[string]dispatch.Vote // by program
 	quick, sitting []string                 // see Conduct.Named
+	silentSince    map[string]time.Time     // of the keepers that did not answer
 }
 
 // Suspects names the workers whose conduct stands out: see dispatch.Conduct.Named.
@@ -93,11 +94,13 @@ func (f *Farm) add(other Farm) {
 
 // Run keeps the sum of all keepers' farms up to date.
 func (c *Counter) Run(ctx context.Context) {
-	others := slices.DeleteFunc(c.Config.Select("", cluster.Keeper), func(n *cluster.Node) bool { return n == c.Self })
+	isSelf := func(n *cluster.Node) bool { return n == c.Self }
 	for clock.Tick(ctx, watch.ChoreEvery) {
+		others := slices.DeleteFunc(c.Config.Select("", cluster.Keeper), isSelf) // a new map may have other keepers
 		last, all := c.latest.Load(), c.noFarm()
 		asking, cancel := context.WithTimeout(ctx, censusWait)
-		answers, _ := watch.AskAll(asking, c.Client, census, others, struct{}{})
+		answers, silent := watch.AskAll(asking, c.Client, census, others, struct{}{})
+		all.noteSilent(silent, last)
 		var reaches []watch.Reach
 		for _, answer := range append(answers, watch.Answer[Farm]{Node: c.Self, Value: c.ownFarm()}) {
 			reaches = append(reaches, answer.Value.Reach)

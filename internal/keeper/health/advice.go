@@ -41,6 +41,7 @@ var (
 
 	siteSilent  = advice{"SiteSilent", "Find out whether it is the site or its link. Nothing needs switching over."}
 	nodeDown    = advice{"NodeDown", "Start it again, and restart no other node meanwhile."}
+	noKeeper    = advice{"NoCatalog", "Start a keeper at that site. It needs nothing from its old disk."}
 	catchingUp  = advice{"DebtNotShrinking", "Nothing, while the debt shrinks. Put off work on the other site."}
 	behind      = advice{"DebtNotShrinking", "If its link is full, call the network's operators. If it is idle, look at that site's keepers."}
 	storeFull   = advice{"DiskNearlyFull", "Make room in the stores: delete an archived run, or add a store."}

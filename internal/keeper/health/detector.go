@@ -41,6 +41,8 @@ func (m *Monitor) findSilentStreams(now time.Time, s Sample) (silence client.Sil
 // detector says whether frames come when they should, and only then.
 func (f facts) detector(d *draft) {
 	switch s := f.Silence; {
+	case len(s.Streams) > 0 && f.refuses():
+		d.say("In run %d, no frame of %s has been taken for up to %s.", s.Run, some(s.Streams), span(s.Seconds))
 	case s.All:
 		d.raise(client.Warning, "The detector is silent", streamsSilent, "Run %d is open, and no frame has come for up to %s. If it is over, end it: `butterfly run end %[1]d --frames N`", s.Run, span(s.Seconds))
 	case len(s.Streams) > 0:

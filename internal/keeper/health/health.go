@@ -73,7 +73,7 @@ type Stream struct {
 // A Monitor turns a keeper's samples into its judgement.
 type Monitor struct {
 	config   *cluster.Config
-	readings []reading // those of the last debtWindow, oldest first
+	readings []reading // those of the last paceWindow, oldest first
 	streams  map[frame.Series]*memory
 	history  history
 	growth   [2]growth // by site
@@ -100,6 +100,7 @@ type reading struct {
 	debt      catalog.Debt
 	total     Totals
 	throttled int
+	queued    int
 }
 
 // A memory is what earlier samples said of a stream.
@@ -150,9 +151,9 @@ type streak struct {
 // Totals add up runs.
 type Totals struct {
 	Known, Saved, Held, Buffered, Lost, Unknown int
-	// Results and Failed count prompt results.
-	Results, Failed int
-	OutputsLost     int
+	// Due counts the prompt tasks, and Results and Failed their results.
+	Due, Results, Failed int
+	OutputsLost          int
 	// AfterEnd counts the frames that were sent to runs that had ended, and are no part of them.
 	AfterEnd int
 	// OverruledEnds counts the ends that lost to another command.
@@ -177,7 +178,7 @@ func Total(runs []client.Run) Totals {
 		for _, p := range r.Passes {
 			t.OutputsLost += p.OutputsLost
 			if p.Name == frame.Prompt {
-				t.Results, t.Failed = t.Results+p.Done, t.Failed+p.Failed
+				t.Due, t.Results, t.Failed = t.Due+p.Due, t.Results+p.Done, t.Failed+p.Failed
 			}
 		}
 	}
@@ -230,6 +231,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 		m.forecastRoom(&h.Sites[i], m.growth[i], s.Status)
 	}
 	m.buffers(&h)
+	m.forecastLateness(&h)
 
 	if window := m.last(rateWindow); len(s.Waits) > 0 && window[0].total.Results != m.latest().total.Results {
 		waits := slices.Sorted(slices.Values(s.Waits))
@@ -246,6 +248,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 			f.turningAway = n
 		}
 	}
+	h.Refusing = f.refuses()
 	for _, v := range []client.Verdict{f.data(), f.processing(), f.readout(), f.sites(), f.room()} {
 		if m.streaks[v.Topic].headline != v.Headline {
 			m.streaks[v.Topic] = streak{v.Headline, now}
@@ -261,6 +264,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 
 func (m *Monitor) read(now time.Time, s Sample, early bool) {
 	r := reading{at: now, nodes: s.Status.Nodes, debt: s.Debt, total: Total(s.Status.Runs)}
+	r.queued = queued(r.total, s)
 	for _, stream := range s.Streams {
 		r.throttled += stream.Throttled
 	}
@@ -287,7 +291,7 @@ func (m *Monitor) read(now time.Time, s Sample, early bool) {
 		m.readings = m.readings[:len(m.readings)-1]
 	}
 	m.readings = append(m.readings, r)
-	m.readings = m.last(debtWindow)
+	m.readings = m.last(paceWindow)
 }
 
 // age finds the oldest frames that still wait for something.

@@ -77,7 +77,7 @@ func (w *world) sample() Sample {
 		Run: 9, Known: int(w.closed) + w.refused, Saved: int(saved), Held: int(w.ridgeway - saved), Buffered: int(w.closed - w.ridgeway), Lost: w.refused,
 		Owed:      map[string]int{"ridgeway": int(w.closed - w.ridgeway), "corbel": int(w.closed - w.corbel)},
 		OwedBytes: map[string]int64{"ridgeway": int64(w.closed-w.ridgeway) * frameSize, "corbel": int64(w.closed-w.corbel) * frameSize},
-		Passes:    []client.Pass{{Name: frame.Prompt, Done: int(w.done)}},
+		Passes:    []client.Pass{{Name: frame.Prompt, Due: int(w.closed), Done: int(w.done)}},
 	}
 	// A frame is on its way for ten seconds.
 	overdue := func(has uint32) catalog.SiteDebt { return catalog.SiteDebt{Frames: max(int(w.closed-has)-10, 0)} }
@@ -264,12 +264,12 @@ func TestTheDeadlineIsSeenComing(t *testing.T) {
 	w := newWorld(t)
 	w.pass(60)
 	w.workPace = 0
-	w.pass(440)
+	w.pass(20)
 	w.troubles()
 	near(t, "the median wait, with no new result", w.health.MedianWaitSeconds, 0, 0)
-	w.pass(20)
+	w.pass(30)
 	w.troubles("warning: Processing is falling behind")
-	w.pass(450)
+	w.pass(860)
 	w.troubles("alarm: Results are late")
 
 	// A keeper that starts now has seen no frame arrive, and knows all the same.

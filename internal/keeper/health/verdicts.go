@@ -58,15 +58,11 @@ func (f facts) data() client.Verdict {
 	} else {
 		f.noBuffer(d)
 	}
-	if age := span(f.OldestExposedSeconds); f.OldestExposedSeconds > 0 {
-		if f.overdue.inBuffer > 0 && !f.cutOff() && f.total.Buffered >= f.total.Unknown {
-			d.raise(client.Alarm, "Frames are not being saved", f.orRoom(notSaved),
-				"Only a buffer has %s. The oldest has waited %s.",
-				count(f.total.Buffered, "frame"), span(f.overdue.inBuffer.Seconds()))
-		} else {
-			d.raise(client.Warning, "Some frames are unaccounted for", unaccounted,
-				"Nothing shows %s to be safe. The oldest closed %s ago.", count(f.overdue.frames, "frame"), age)
-		}
+	notBeingSaved := f.overdue.inBuffer > 0 && !f.cutOff()
+	if notBeingSaved {
+		d.raise(client.Alarm, "Frames are not being saved", f.orRoom(notSaved),
+			"Only a buffer has %s. The oldest has waited %s.",
+			count(f.total.Buffered, "frame"), span(f.overdue.inBuffer.Seconds()))
 	}
 	if f.neitherSiteAnswers() {
 		d.raise(client.Warning, "This keeper cannot tell", cannotTell, "It hears no store at either site, so it cannot know that they still have what they had.")
@@ -79,11 +75,22 @@ func (f facts) data() client.Verdict {
 			"%s held, the oldest for %s. They would survive a machine's loss, but not that site's.",
 			count(f.total.Held, "frame"), span(f.OldestUnsavedSeconds))
 	}
+	if f.OldestExposedSeconds > 0 && !notBeingSaved { // after the held frames, since any gap is so while a site is away
+		d.raise(client.Warning, "Some frames are unaccounted for", unaccounted,
+			"Nothing shows %s to be safe. The oldest closed %s ago.",
+			count(f.overdue.frames, "frame"), span(f.OldestExposedSeconds))
+	}
 	f.disks(d)
 	f.oldDisks(d)
 	if f.SavedAlone > 0 {
 		d.raise(client.Warning, "Saved frames are in one location only", inOneLocation, "Only one location is known to have %s, which might not survive its loss.", count(f.SavedAlone, "saved frame"))
 	}
+	f.tally(d)
+	return d.Verdict
+}
+
+// tally says how many of the recent frames are saved, and how many lost.
+func (f facts) tally(d *draft) {
 	if f.total.Lost > 0 && d.Level == client.Fine {
 		d.Headline = "Data is safe now"
 	}
@@ -94,7 +101,6 @@ func (f facts) data() client.Verdict {
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.LostBeyondEnd > 0 }) {
 		d.say("Run %d has lost %s beyond its end: `butterfly gaps %[1]d`", r.Run, count(r.LostBeyondEnd, "frame"))
 	}
-	return d.Verdict
 }
 
 // oldDisks names the disks that are of another incarnation of the cluster.
@@ -164,6 +170,7 @@ func (f facts) processing() client.Verdict {
 			"This keeper's last backup failed: %s. It shows only results that are backed up.",
 			clause(f.status.LedgerBackup))
 	}
+	f.pace(d) // after all that may be its cause
 	if f.total.Failed > 0 {
 		d.say("The %s program has failed on %s.", frame.Prompt, count(f.total.Failed, "frame"))
 	}
@@ -269,7 +276,7 @@ func (f facts) sites() client.Verdict {
 		case site.RepaySeconds > 0:
 			d.raise(client.Warning, title(site.Name)+" is catching up", catchingUp, "%s, and will have them in about %s.", debt, span(site.RepaySeconds))
 		case site.Behind:
-			d.raise(client.Warning, title(site.Name)+" is behind", f.orRoomAt(behind, site),
+			d.raise(client.Warning, title(site.Name)+" is behind", f.orRoomAt(f.orKeeper(behind, site), site),
 				"%s, and the debt is not shrinking.", debt)
 		}
 	}
@@ -277,7 +284,8 @@ func (f facts) sites() client.Verdict {
 		d.raise(client.Warning, "A ledger member is out of service", memberOut, "%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
 	}
 	upToDate := d.Level == client.Fine && f.uncompared == 0 && f.status.Map.Behind == ""
-	if f.checkClusterFiles(d); upToDate && d.Level != client.Fine {
+	f.checkClusterFiles(d)
+	if f.keepers(d); upToDate && d.Level != client.Fine {
 		d.say("Both sites are up to date all the same.") // procedures wait for these words
 	}
 	if d.Level == client.Fine && f.uncompared > 0 {
@@ -288,6 +296,8 @@ func (f facts) sites() client.Verdict {
 	}
 	return d.Verdict
 }
+
+func (f facts) refuses() bool { return f.refusing || f.turningAway.Name != "" }
 
 func (f facts) cutOff() bool { return len(f.Buffers) == 0 }
 

@@ -77,6 +77,8 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 		nil)
 	gauge("unprocessed_frames", "Frames without a prompt result.", float64(h.Unprocessed), nil)
 	gauge("deadline_seconds", "How long after its close a frame's prompt result is due.", h.DeadlineSeconds, nil)
+	gauge("late_seconds", "How soon a prompt result will be late. Infinite unless the queue for workers is growing.",
+		cmp.Or(h.LateSeconds, math.Inf(1)), nil)
 	gauge("stalled_prompt_passes", "Prompt passes that cannot go on until someone acts.",
 		float64(j.stalledPromptPasses(status.Runs)), nil)
 	gauge("suspect_passes", "Passes with failures that may be the program's fault, and are not redone or accepted.",

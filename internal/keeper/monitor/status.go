@@ -51,7 +51,7 @@ func (mo *Monitor) statusOf(runs []client.Run, debt catalog.Debt) client.Status 
 		Site: mo.Self.Location, Keeper: mo.Self.Name, AsOf: clock.Now().UTC(), Workers: mo.farm.Latest().Workers,
 		Runs: []client.Run{},
 	}
-	status.OddWorkers, status.Archives = mo.farm.OddWorkers(), mo.Archives()
+	status.Keepers, status.OddWorkers, status.Archives = mo.farm.Keepers(), mo.farm.OddWorkers(), mo.Archives()
 	status.QuickWorkers, status.SittingWorkers = mo.farm.Latest().Suspects()
 	if err := mo.db.Problem(); err != nil {
 		status.Ledger = err.Error()
