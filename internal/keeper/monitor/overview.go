@@ -3,6 +3,7 @@ package monitor
 import (
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/progress"
@@ -32,12 +33,41 @@ func (mo *Monitor) GetOverview(w http.ResponseWriter, r *http.Request, _ request
 	mo.healthState.mu.Lock()
 	overview.History = mo.healthState.monitor.History(query.Get("history") == "long")
 	mo.healthState.mu.Unlock()
+	mo.watch.Lock()
+	ids := mo.watch.View.NewestFirst(time.Now())
+	mo.watch.Unlock()
+	overview.Runs = make([]string, len(ids))
+	for i, id := range ids {
+		overview.Runs[i] = strconv.FormatUint(id, 10)
+	}
+	chosen := ids[:min(len(ids), 1)]
 	if query.Has("run") {
-		overview.Map = mo.mapOf(run, view)
-	} else if runs := overview.Status.Runs; len(runs) > 0 {
-		overview.Map = mo.mapOf(runs[0].Run, view)
+		chosen = []uint64{run}
+	}
+	for _, summary := range mo.progress.SummariesOf(chosen) {
+		if overview.Run = &summary; summary.Deleted.IsZero() {
+			overview.Map = mo.mapOf(summary.Run, view)
+		}
 	}
 	return wire.WriteJSON(w, http.StatusOK, overview)
+}
+
+// GetFailures answers the dashboard with the tasks that a pass counts as failed or suspect.
+func (mo *Monitor) GetFailures(w http.ResponseWriter, r *http.Request, t request.Target) error {
+	if _, err := mo.progress.Pass(r.Context(), t); err != nil {
+		return err
+	}
+	plan, record := mo.db.Plan(t.Run, t.Pass).WithStreams(mo.watch.StreamsOf(t.Run)), mo.watch.RunRecord(t.Run)
+	failures := web.Failures{Tasks: []web.Task{}}
+	for _, group := range mo.tasks.GroupsOf(t.Run, t.Pass) {
+		outputs := frame.Series{Run: t.Run, Pass: t.Pass, Stream: group}
+		_, failed := mo.db.Done(outputs)
+		if record.Ended { // a forced end leaves results beyond it, which are no part of the pass
+			failed = failed.Intersect(plan.Tasks(group, func(string) uint32 { return record.Frames }))
+		}
+		failures.Add(group, failed.Minus(mo.db.Suspects(outputs).Recovered), plan.First)
+	}
+	return wire.WriteJSON(w, http.StatusOK, failures)
 }
 
 func (mo *Monitor) mapOf(run uint64, view frame.Range) *web.Map {

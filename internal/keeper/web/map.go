@@ -28,8 +28,9 @@ type Map struct {
 	OpenedMs int64   `json:"opened"`
 	PeriodMs float64 `json:"period"`
 	Rows     []Row   `json:"rows"`
-	// Losses are the latest of the whole run.
-	Losses []Loss `json:"losses"`
+	// Losses are the latest of the whole run, and MoreLosses counts the rest.
+	Losses     []Loss `json:"losses"`
+	MoreLosses int    `json:"more_losses"`
 }
 
 // A Row is one stream at each of the two sites, and then in the prompt pass.
@@ -66,7 +67,10 @@ type Stream struct {
 
 // NewMap draws a run's frames in a range. An empty range is the whole run.
 func NewMap(run uint64, record inventory.RunRecord, streams []Stream, view frame.Range) *Map {
-	m := &Map{Run: run, OpenedMs: record.Opened, PeriodMs: record.Period.Seconds() * 1000, Rows: []Row{}, Losses: losses(streams)}
+	m := &Map{Run: run, OpenedMs: record.Opened, PeriodMs: record.Period.Seconds() * 1000, Rows: []Row{}}
+	if m.Losses = losses(streams); len(m.Losses) > maxLosses {
+		m.Losses, m.MoreLosses = m.Losses[:maxLosses], len(m.Losses)-maxLosses
+	}
 	for _, s := range streams {
 		m.Known = max(m.Known, s.Known)
 	}
@@ -135,11 +139,12 @@ func losses(streams []Stream) []Loss {
 			key := alike{frame.Range{From: gap.From, To: gap.To}, gap.Reason}
 			if _, listed := index[key]; !listed {
 				index[key] = len(list)
-				list = append(list, Loss{Range: key.frames, Reason: gap.Reason, At: gap.LostAt, Stream: s.Name})
+				reason := inventory.Reason(gap.Reason).InWords()
+				list = append(list, Loss{Range: key.frames, Reason: reason, At: gap.LostAt, Stream: s.Name})
 			}
 			list[index[key]].Streams++
 		}
 	}
 	slices.SortStableFunc(list, func(a, b Loss) int { return cmp.Compare(b.To, a.To) })
-	return list[:min(len(list), maxLosses)]
+	return list
 }

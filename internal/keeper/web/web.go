@@ -35,8 +35,12 @@ const policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-a
 type Overview struct {
 	Status  client.Status  `json:"status"`
 	History []health.Point `json:"history"`
-	// Map is absent until there is a run.
-	Map *Map `json:"map,omitempty"`
+	// Runs has the number of every run that is not deleted, the newest first. They are text, which JavaScript does not
+	// round.
+	Runs []string `json:"runs"`
+	// Run and Map are of the chosen run. Both are absent if there is no such run, and Map also if it is deleted.
+	Run *client.Run `json:"run,omitempty"`
+	Map *Map        `json:"map,omitempty"`
 }
 
 // Serve offers the page to anyone. It holds no data, and asks for a token.

@@ -16,13 +16,13 @@ export function drawCharts({status: {health, as_of}, history}, which) {
   const bySite = (field, suffix, dash) =>
     sites.map((site, i) => ({name: title(site.name) + suffix, ink: SITE_INKS[i], dash, width: i ? 1.5 : 3, of: p => p[field][i]}));
 
-  figure('fill', ...buffers(health.buffers));
+  figure('fill', ...buffers(health));
   chart('fill', time, () => linear(1, percent), [
     {name: 'fullest buffer', ink: 'first', dash: SOLID, width: 3, of: p => p.fill},
     {name: 'pinned', ink: 'second', dash: DASHED, of: p => p.pinned},
   ]);
 
-  figure('rates', `${size(health.intake_rate)}/s from the detector`,
+  figure('rates', health.buffers.length ? `${size(health.intake_rate)}/s into the buffers` : 'Intake unknown',
     sites.map(s => `${title(s.name)} ${size(s.live_rate + s.backfill_rate)}/s`).join(' · '));
   chart('rates', time, most => linear(roundStep(Math.max(most, 1e3)), y => size(y) + '/s'),
     [...bySite('live', ' live', SOLID), ...bySite('backfill', ' backfill', DASHED)]);
@@ -39,16 +39,18 @@ export function drawCharts({status: {health, as_of}, history}, which) {
   ]);
 }
 
-function buffers(all) {
+function buffers({buffers: all, refusing}) {
   if (!all.length) return ['No buffer answers', ''];
   const least = field => Math.min(...all.map(b => b[field] ?? Infinity));
   const fill = `${percent(Math.max(...all.map(b => b.fill)))} full`;
+  if (refusing) return ['Refusing frames', fill];
   if (least('throttle_s') < Infinity) return [`Throttling in ${span(least('throttle_s'))}`, fill];
-  return [fill, least('headroom_s') < Infinity ? `Room for ${span(least('headroom_s'))} without any site` : 'No frames are arriving'];
+  return [fill, least('headroom_s') < Infinity ? `Room for ${span(least('headroom_s'))} without any site` : 'No frames are being taken'];
 }
 
 function debt(sites) {
   const [site] = sites.filter(s => s.behind).sort((a, b) => b.debt_bytes - a.debt_bytes);
+  if (!site && sites.some(s => s.silent)) return ['None known', 'A site does not answer'];
   if (!site) return ['None', 'Only the newest frames are on their way'];
   const outlook = site.repay_s ? `Repaid in about ${span(Math.ceil(site.repay_s))}` : site.silent ? 'Repayment waits for its return' : 'Not shrinking';
   return [`${size(site.debt_bytes)} to ${title(site.name)}`, outlook];

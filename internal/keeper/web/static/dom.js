@@ -19,6 +19,8 @@ export const table = (heads, rows) => el('table', {},
   el('tr', {}, ...heads.map(head => el('th', {}, head))),
   ...rows.map(cells => el('tr', {}, ...cells.map(cell => el('td', {}, cell)))));
 
+export const note = (...children) => el('p', {className: 'soft'}, ...children);
+
 export const colour = name => getComputedStyle(document.documentElement).getPropertyValue('--' + name);
 
 // surface clears a canvas, and gives it a context that measures in CSS pixels.
@@ -51,6 +53,11 @@ export const number = n => n.toLocaleString('en');
 export const percent = share => Math.round(100 * share) + '%';
 export const title = name => name[0].toUpperCase() + name.slice(1);
 export const timeOfDay = time => new Date(time).toLocaleTimeString('en-GB');
+
+// Times are in the browser's zone. Only an axis leaves that out.
+const MOMENT = new Intl.DateTimeFormat('en-GB',
+  {day: 'numeric', month: 'short', year: 'numeric', hour: '2-digit', minute: '2-digit', second: '2-digit', timeZoneName: 'short'});
+export const moment = time => MOMENT.format(new Date(time));
 
 export function size(bytes) {
   const power = Math.min(Math.floor(Math.log10(Math.max(bytes, 1)) / 3), 5);

@@ -74,7 +74,7 @@ export class FrameMap {
     drawLegend();
     if (!map?.rows.length) {
       const {g, width} = surface(this.canvas, 80);
-      return label(g, 'No frames yet.', width / 2, 40, 'center');
+      return label(g, 'No frames to show.', width / 2, 40, 'center');
     }
     this.rowHeight = Math.min(Math.max(Math.floor(TALL / map.rows.length), 1), 24);
     this.height = this.rowHeight * map.rows.length;

@@ -1,8 +1,6 @@
-// The parts of the page that are text: verdicts, machines, workers, passes and loss records.
+// The parts of the page that are text: verdicts, workers, passes and loss records.
 
-import {$, el, number, percent, show, size, span, table, timeOfDay, title, SIGNS} from './dom.js';
-
-const MAX_PASSES = 6;
+import {$, el, moment, note, number, percent, show, span, table, title, SIGNS} from './dom.js';
 
 export function drawVerdicts(verdicts) {
   // Each card is shown by itself, and the time apart from the rest, which changes less often.
@@ -25,57 +23,67 @@ function action(verdict) {
   return text;
 }
 
-export function drawLists({status, map, stuck}) {
-  const locations = [...new Set(status.nodes.map(n => n.location))].sort((a, b) => (b === 'readout') - (a === 'readout'));
-  show($('machines'), ...locations.map(location => {
-    const nodes = status.nodes.filter(n => n.location === location);
-    return row(title(location), el('div', {className: 'nodes'}, ...nodes.map(machine)), `${nodes.filter(n => n.up).length} of ${nodes.length} ${nodes[0].role}s up`);
-  }), ...ledger(status.ledger_members));
-  show($('workers'), ...status.health.sites.map(({name}) => {
-    const {workers, quarantined, busy, slots} = status.workers[name];
-    const text = workers ? `${number(busy)} of ${number(slots)} slots busy${quarantined ? `, ${quarantined} quarantined` : ''}` : 'no workers';
-    return row(title(name), bar(busy / slots), text);
-  }), stuck?.because && el('p', {id: 'stuck'}, `Slots are idle while frames wait. The oldest is frame ${number(stuck.frame)} of ${stuck.stream}: ${stuck.because}.`));
-  const passes = status.runs.flatMap(r => r.passes).sort((a, b) => a.complete - b.complete).slice(0, MAX_PASSES);
-  show($('passes'), ...passes.map(p =>
-    row(`Run ${p.run}, ${p.name}`, bar(p.done / p.due), el('span', {title: p.incomplete ?? ''}, passText(p)))));
-  show($('losses'), map?.losses.length ? losses(map.losses) : el('p', {className: 'soft'}, map ? `None in run ${map.run}.` : 'None.'));
+export function drawRun({run}, chosen) {
+  $('run-state').textContent = run ? runText(run) : chosen && `${SIGNS.warning} This keeper has not heard of run ${chosen}.`;
 }
 
-function passText(p) {
-  const counts = `${number(p.done)} of ${number(p.due)}`;
-  if (p.stalled) return `${SIGNS.warning} stalled`;
-  if (p.complete) return `complete, with ${number(p.done)}`;
+const runText = r => [
+  r.opened ? `Opened ${moment(r.opened)}` : 'Never opened',
+  r.deleted ? `deleted ${moment(r.deleted)}` : r.ended ? 'ended' : 'not ended',
+  ...r.tags ?? [],
+].join(' · ');
+
+export function drawLists({status, run, map, stuck}) {
+  show($('workers'), ...status.health.sites.map(({name}) => {
+    const {workers, quarantined, busy, slots} = status.workers[name];
+    const text = workers ? `${number(busy)} of ${number(slots)} slots busy${quarantined ? `, ${quarantined} quarantined` : ''}` : 'no workers heard';
+    return row(title(name), bar(busy / slots), text);
+  }), stuck?.because && el('p', {id: 'stuck'}, `Slots are idle while frames wait. The oldest is frame ${number(stuck.frame)} of ${stuck.stream}: ${stuck.because}.`));
+  const others = status.runs.filter(r => r.run !== run?.run).flatMap(r => r.passes).filter(p => !over(p));
+  show($('other-passes'), others.length > 0 && el('h2', {}, 'Unfinished in other runs'), ...others.map(p => pass(`Run ${p.run}, ${p.name}`, p)));
+
+  for (const heading of document.querySelectorAll('.of-run')) heading.textContent = run ? ` of run ${run.run}` : '';
+  const passes = (run?.passes ?? []).toSorted((a, b) => (b.name === 'prompt') - (a.name === 'prompt') || over(a) - over(b));
+  show($('passes'), passes.length > 1 && note(`${passes.length} passes`),
+    status.ledger_problem && note('This keeper cannot use the ledger, so these may be out of date.'), ...passes.map(p => pass(p.name, p)));
+  show($('losses'), ...map ? losses(map) : []);
+}
+
+const over = p => p.complete || p.state === 'cancelled';
+
+function pass(name, p) {
+  const failures = [p.failed && `${number(p.failed)} failed`, p.suspect && `${number(p.suspect)} suspect`].filter(Boolean).join(', ');
+  const why = p.stalled ?? p.waiting ?? (p.outputs_unreadable > 0 && p.incomplete);
+  return el('div', {},
+    row(el('span', {}, name, p.owner && el('small', {}, p.owner)), bar(p.done / p.due),
+      el('span', {}, progress(p), failures && ', ', failures && el('button', {className: 'link', name: p.name, value: p.run}, failures))),
+    why && el('small', {}, `${title(why)}.`),
+    p.lost > 0 && el('small', {}, `Lost frames that it lacks: ${number(p.lost)}.`));
+}
+
+// A pass is complete even if every task has failed, so that word is kept for one that has no failure.
+function progress(p) {
+  const counts = `${number(p.done)} of ${number(p.due)}`, failures = p.failed + (p.suspect ?? 0);
+  if (p.stalled) return `${SIGNS.warning} stalled at ${counts}`;
+  if (p.discarded) return 'outputs discarded';
+  if (p.complete) return failures ? `${SIGNS.warning} ${number(p.done - failures)} ok` : `complete, with ${number(p.done)}`;
   return p.state === 'running' ? counts : `${p.state} at ${counts}`;
 }
 
 const row = (name, picture, text) => el('div', {className: 'row'}, el('span', {}, name), picture, el('span', {}, text));
 
-function filled(dimension, share) {
+function bar(share) {
   const part = el('i');
-  part.style[dimension] = percent(share || 0);
-  return part;
+  part.style.width = percent(share || 0);
+  return el('div', {className: 'bar'}, part);
 }
 
-const bar = share => el('div', {className: 'bar'}, filled('width', share));
-
-function machine(n) {
-  if (!n.up) return el('span', {className: 'node silent', title: `${n.name}: silent for ${span(n.silent_s)}`}, '×');
-  const text = `${n.name}: ${size(n.used_bytes)} of ${size(n.capacity_bytes)}${n.draining ? ', draining' : ''}`;
-  return el('span', {className: 'node', title: text}, filled('height', n.used_bytes / n.capacity_bytes));
-}
-
-function ledger(members) {
-  if (!members) return [];
-  const member = m => m.serving
-    ? el('span', {className: 'node', title: `${m.name} ${m.leads ? 'leads' : 'serves'}`})
-    : el('span', {className: 'node silent', title: `${m.name} ${m.problem}`}, '×');
-  return [row('Ledger', el('div', {className: 'nodes'}, ...members.map(member)), `${members.filter(m => m.serving).length} of ${members.length} members serve`)];
-}
-
-const losses = records => table(['Stream', 'Frames', 'Reason', 'Recorded'], records.map(l => [
-  l.stream + (l.streams > 1 ? ` and ${l.streams - 1} more` : ''),
-  el('button', {className: 'link', name: l.stream, value: l.from}, number(l.from) + (l.to - l.from > 1 ? '–' + number(l.to - 1) : '')),
-  l.reason.replace('_', ' '),
-  timeOfDay(l.at),
-]));
+const losses = ({run, losses, more_losses: more}) => !losses.length ? [note(`None in run ${run}.`)] : [
+  more > 0 && note(`These are the latest, and there are ${number(more)} more. `, el('code', {}, `butterfly gaps ${run}`), ' lists them all.'),
+  table(['Stream', 'Frames', 'Reason', 'Recorded'], losses.map(l => [
+    l.stream + (l.streams > 1 ? ` and ${l.streams - 1} more` : ''),
+    el('button', {className: 'link', name: l.stream, value: l.from}, number(l.from) + (l.to - l.from > 1 ? '–' + number(l.to - 1) : '')),
+    l.reason,
+    moment(l.at),
+  ])),
+];
