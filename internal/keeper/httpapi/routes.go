@@ -30,6 +30,8 @@ func (a *API) route() {
 	openapi.Serve(a.Server)
 	a.handle("GET /v1/status", auth.Read, watch.OnFrames, summarising(a.Monitor.GetStatus))
 	a.handle("GET /v1/overview", auth.Read, watch.OnFrames, summarising(a.Monitor.GetOverview))
+	a.report("GET /v1/overview/runs/{run}/passes/{pass}/failures", watch.OnResults, a.confirming(watch.OnResults),
+		summarising(a.Monitor.GetFailures))
 	a.report("GET /v1/runs", watch.OnFrames, a.checkSummary, summarising(a.Runs.GetRuns))
 	a.report("GET "+run, watch.OnFrames, a.checkSummary, a.vouched(summarising(a.Runs.GetRun)))
 	a.report("GET "+run+"/before", watch.OnResults, a.Passes.CheckOrder, a.Passes.GetRunBefore)

@@ -12,6 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
@@ -48,11 +49,12 @@ func (a *API) getStory(w http.ResponseWriter, r *http.Request, key request.Targe
 		Run: key.Run, Stream: key.Stream, Frame: key.N, Copies: a.copies(ctx, key), Passes: []client.Processing{},
 	}
 	story.State, story.Why = a.state(key)
+	keepers := a.Config.Select("", cluster.Keeper)
 	for _, pass := range a.db.PassesWithPrompt(key.Run) {
 		if reader, ok := a.db.PlanOf(pass).Reader(key); ok {
 			story.Passes = append(
 				story.Passes,
-				a.processingOf(r.Context(), reader, story.State == client.Lost && !pass.Gathers()),
+				a.processingOf(r.Context(), &keepers, reader, story.State == client.Lost && !pass.Gathers()),
 			)
 		}
 	}
@@ -63,10 +65,12 @@ func (a *API) getStory(w http.ResponseWriter, r *http.Request, key request.Targe
 // frame.
 func (a *API) groupStory(ctx context.Context, key frame.Key) client.Story {
 	story := client.Story{Run: key.Run, Stream: key.Stream, Frame: key.N, Copies: []client.Copy{}}
+	keepers := a.Config.Select("", cluster.Keeper)
 	for _, pass := range a.db.Passes(key.Run) {
 		if slices.Contains(a.Tasks.GroupsOf(key.Run, pass.Name), key.Stream) {
 			n, _ := a.db.PlanOf(pass).Task(key.N)
-			story.Passes = append(story.Passes, a.processingOf(ctx, key.Series().InPass(pass.Name).At(n), false))
+			task := key.Series().InPass(pass.Name).At(n)
+			story.Passes = append(story.Passes, a.processingOf(ctx, &keepers, task, false))
 		}
 	}
 	return story
@@ -119,7 +123,8 @@ func (a *API) sitesLacking(s *catalog.Summary, key frame.Key) string {
 func gapState(catalog client.StreamCatalog, n uint32) (state, why string) {
 	for _, gap := range slices.Concat(catalog.Unsaved, catalog.LostBeyondEnd) {
 		if gap.State == client.Lost && gap.From <= n && n < gap.To {
-			return client.Lost, fmt.Sprintf("%s, recorded at %s", gap.Reason, gap.LostAt.Format(time.RFC3339))
+			return client.Lost, fmt.Sprintf("%s (%s), recorded at %s",
+				inventory.Reason(gap.Reason).InWords(), gap.Reason, gap.LostAt.Format(time.RFC3339))
 		}
 	}
 	return client.Unknown, "not known to be safe; " +
@@ -162,15 +167,17 @@ func (a *API) copies(ctx context.Context, key frame.Key) []client.Copy {
 	return copies
 }
 
-// processingOf gathers a frame's result in one pass, and its attempts from every keeper.
-func (a *API) processingOf(ctx context.Context, key frame.Key, lost bool) client.Processing {
+// processingOf gathers a frame's result in one pass, and its attempts from some keepers. It drops those that are
+// silent from the list, so that a story with many passes waits for each only once.
+func (a *API) processingOf(ctx context.Context, keepers *[]*cluster.Node, key frame.Key, lost bool) client.Processing {
 	p := client.Processing{Pass: key.Pass}
-	keepers := a.Config.Select("", cluster.Keeper)
 	asking, cancel := context.WithTimeout(ctx, storyWait)
 	defer cancel()
 	decides := cmp.Or(a.db.Claimant(key), a.Self.Name)
-	answers, _ := watch.AskAll(asking, a.Client, attempts, keepers, key)
+	answers, _ := watch.AskAll(asking, a.Client, attempts, *keepers, key)
+	*keepers = nil
 	for _, told := range answers {
+		*keepers = append(*keepers, told.Node)
 		p.Attempts = append(p.Attempts, told.Value.Attempts...)
 		if told.Node.Name == decides {
 			p.Waiting = told.Value.Waiting

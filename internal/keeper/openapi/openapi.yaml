@@ -957,6 +957,18 @@ paths:
           description: The status, its history and a map of one run
           content: {application/json: {schema: {type: object, required: [status], properties: {status: {$ref: "#/components/schemas/Status"}}}}}
 
+  /v1/overview/runs/{run}/passes/{pass}/failures:
+    parameters: [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/pass"}]
+    get:
+      operationId: getOverviewOfFailures
+      summary: The failures that the dashboard lists. Its form changes with the dashboard
+      security: *read
+      responses:
+        <<: *ofRun
+        "200":
+          description: The first failed tasks, and how many more there are
+          content: {application/json: {schema: {type: object}}}
+
   /v1/cluster:
     get:
       operationId: getClusterMap

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -79,22 +80,67 @@ func evaluate[T any](b browser, script string, args ...any) T {
 	return value
 }
 
-// sees waits until an element is visible and has each text.
-func (b browser) sees(selector string, texts ...string) {
+// shows reports whether an element is visible, or is the tab's title, and has each text.
+func (b browser) shows(selector string, texts ...string) bool {
 	b.t.Helper()
-	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-		shown := evaluate[string](b, `(e => e?.checkVisibility() ? e.innerText : '')(document.querySelector(%q))`, selector)
-		all := true
-		for _, text := range texts {
-			all = all && strings.Contains(shown, text)
-		}
-		if all {
-			return
-		}
+	const script = `(e => e?.checkVisibility() || e?.tagName === 'TITLE' ? e.innerText : '')(document.querySelector(%q))`
+	shown := evaluate[string](b, script, selector)
+	return !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(shown, text) })
+}
+
+func (b browser) await(what string, done func() bool) {
+	b.t.Helper()
+	for start := time.Now(); !done(); time.Sleep(100 * time.Millisecond) {
 		if time.Since(start) > hangLimit {
-			b.t.Fatalf("%s should come to say %q, but the page says:\n%s", selector, texts, evaluate[string](b, `document.body.innerText`))
+			b.t.Fatalf("%s, but the page says:\n%s", what, evaluate[string](b, `document.body.innerText`))
 		}
 	}
+}
+
+// sees waits until an element shows each text.
+func (b browser) sees(selector string, texts ...string) {
+	b.t.Helper()
+	b.await(fmt.Sprintf("%s should come to say %q", selector, texts), func() bool { return b.shows(selector, texts...) })
+}
+
+// opens acts until the dialog has each text. Unlike the page, the dialog asks only once, and a busy keeper may not answer.
+func (b browser) opens(act func(), texts ...string) {
+	b.t.Helper()
+	b.await(fmt.Sprintf("the dialog should come to say %q", texts), func() bool {
+		b.click("#story form button")
+		act()
+		b.awaitDialog()
+		return b.shows("#story", texts...)
+	})
+	b.click("#story form button")
+}
+
+func (b browser) awaitDialog() {
+	b.t.Helper()
+	b.await("the dialog should get its answer", func() bool { return !b.shows("#story", "Asking") })
+}
+
+// clicks is a way through the dialog.
+func (b browser) clicks(selectors ...string) func() {
+	return func() {
+		for _, selector := range selectors {
+			b.click(selector)
+			b.awaitDialog()
+		}
+	}
+}
+
+// click cannot miss, however the page moves meanwhile. It does nothing if there is no such element.
+func (b browser) click(selector string) {
+	b.t.Helper()
+	evaluate[bool](b, `!document.querySelector(%q)?.click()`, selector)
+}
+
+// enter pastes text into a field, or picks it from a list.
+func (b browser) enter(selector, value string) {
+	b.t.Helper()
+	evaluate[bool](b, `Object.assign(document.querySelector(%q), {value: %q}).dispatchEvent(new Event('change'))`,
+		selector, value)
 }
 
 // find is the place on the screen of the last pixel of a colour in one of the map's three panes.

@@ -1,10 +1,7 @@
 package web
 
 import (
-	"encoding/json"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"strings"
 	"syscall"
 	"testing"
@@ -26,6 +23,16 @@ func check(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// persist repeats a command, which may time out on a busy machine, until it succeeds.
+func persist(t *testing.T, command func() error) {
+	t.Helper()
+	err := command()
+	for start := time.Now(); err != nil && time.Since(start) < hangLimit; err = command() {
+		time.Sleep(100 * time.Millisecond)
+	}
+	check(t, err)
 }
 
 func TestAShiftWithAnOutage(t *testing.T) {
@@ -76,10 +83,10 @@ func TestAShiftWithAnOutage(t *testing.T) {
 	runbook := evaluate[string](b, `document.querySelector('#sites a').href`)
 	b.sees("#passes", "30 of 30")
 	b.find("owed", 1)
-	x, y := b.find("held", 0)
-	b.do(chromedp.MouseClickXY(x-5, y-5))
-	b.sees("#story", "stream s001, frame 14", "Held", "ridgeway-store-0", "ridgeway-store-1", "Processed by ridgeway-worker-0")
-	b.do(chromedp.Click(chromedp.CSS("#story form button")))
+	b.opens(func() {
+		x, y := b.find("held", 0)
+		b.do(chromedp.MouseClickXY(x-5, y-5))
+	}, "stream s001, frame 14", "Held", "ridgeway-store-0", "ridgeway-store-1", "Processed by ridgeway-worker-0")
 
 	for _, name := range corbel {
 		check(t, c.StartNode(name))
@@ -122,33 +129,17 @@ func fullScale(lostStream int, lostFrame uint32) []Stream {
 }
 
 func TestOneLostFrameInMillionsIsSeenAndClicked(t *testing.T) {
+	overview := allWell()
+	overview.Run, overview.Map = &client.Run{Run: 1}, NewMap(1, inventory.RunRecord{}, fullScale(137, 23_456), frame.Range{})
+	keeper := newStub(t, overview)
+	keeper.answers.Store("/v1/runs/1/streams/s137/frames/23456/story",
+		client.Story{State: client.Lost, Why: markup, Copies: []client.Copy{}, Passes: []client.Processing{}})
 	b := newBrowser(t)
-	const markup = `<img src="/static/icon.svg">`
-	keeper := httptest.NewServer(func() http.Handler {
-		mux := http.NewServeMux()
-		for _, pattern := range []string{"/{$}", "/static/{file}"} {
-			mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { serveFile(w, r) })
-		}
-		mux.HandleFunc("/v1/overview", func(w http.ResponseWriter, _ *http.Request) {
-			status := client.Status{
-				Site: "here", AsOf: time.Now(), Nodes: []client.NodeStatus{}, Runs: []client.Run{}, Workers: map[string]client.Workers{"here": {}, "there": {}},
-				Health: client.Health{Verdicts: []client.Verdict{}, Buffers: []client.BufferHealth{}, Sites: []client.SiteHealth{{Name: "here"}, {Name: "there"}}},
-			}
-			json.NewEncoder(w).Encode(map[string]any{"status": status, "history": []int{}, "map": NewMap(1, inventory.RunRecord{}, fullScale(137, 23_456), frame.Range{})})
-		})
-		mux.HandleFunc("/v1/runs/1/streams/s137/frames/23456/story", func(w http.ResponseWriter, _ *http.Request) {
-			json.NewEncoder(w).Encode(client.Story{State: client.Lost, Why: markup, Copies: []client.Copy{}, Passes: []client.Processing{}})
-		})
-		return mux
-	}())
-	defer keeper.Close()
 
 	b.do(chromedp.Navigate(keeper.URL + "/#token=secret"))
 	for range 2 { // light and dark
-		x, y := b.find("bad", 1)
-		b.do(chromedp.MouseClickXY(x, y))
-		b.sees("#story", "stream s137, frame 23,456", "Lost", markup)
-		b.do(chromedp.Click(chromedp.CSS("#story form button")), chromedp.Click(chromedp.CSS("#theme")))
+		b.opens(func() { b.do(chromedp.MouseClickXY(b.find("bad", 1))) }, "stream s137, frame 23,456", "Lost", markup)
+		b.do(chromedp.Click(chromedp.CSS("#theme")))
 	}
 	if address := evaluate[string](b, `location.href`); strings.Contains(address, "secret") {
 		t.Errorf("the token is still in the address: %s", address)

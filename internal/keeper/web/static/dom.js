@@ -9,10 +9,13 @@ export function el(tag, properties, ...children) {
   return element;
 }
 
-// show replaces an element's children only if they differ, so that text stays selected and buttons keep the focus.
-export function show(parent, ...children) {
-  const next = el('div', {}, ...children);
-  if (next.innerHTML !== parent.innerHTML) parent.replaceChildren(...next.childNodes);
+// show replaces only what differs, so that text stays selected, and a button beside a changing figure can be clicked.
+export const show = (parent, ...children) => patch(parent, el('div', {}, ...children));
+
+function patch(parent, next) {
+  const [olds, news] = [[...parent.childNodes], [...next.childNodes]];
+  if (olds.length !== news.length) return parent.replaceChildren(...news);
+  olds.forEach((old, i) => old.cloneNode().isEqualNode(news[i].cloneNode()) ? patch(old, news[i]) : old.replaceWith(news[i]));
 }
 
 export const table = (heads, rows) => el('table', {},

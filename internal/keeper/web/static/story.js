@@ -69,8 +69,11 @@ const caveats = r => [
 function log(run, pass, {stream, frame, log_size: bytes}) {
   if (!bytes) return null;
   const text = el('div');
-  const fetchLog = async () => text.replaceChildren(
-    await askText(`/v1/runs/${run}/passes/${pass}/streams/${stream}/logs/${frame}`).then(log => el('pre', {className: 'log'}, log), excuse));
+  const fetchLog = async () => {
+    text.replaceChildren(note('Asking…'));
+    text.replaceChildren(await askText(`/v1/runs/${run}/passes/${pass}/streams/${stream}/logs/${frame}`)
+      .then(log => el('pre', {className: 'log'}, log), excuse));
+  };
   return el('div', {}, link(`Show its log (${size(bytes)})`, fetchLog), text);
 }
 
