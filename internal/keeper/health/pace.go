@@ -10,7 +10,7 @@ import (
 // paceWindow is how far back the workers' pace is compared with the detector's.
 const paceWindow = time.Minute
 
-// queued counts the prompt tasks that no worker has begun. A long task, or a span that is still filling, is in no queue.
+// queued counts the prompt tasks that no worker has begun. A long task, or a span that is filling, is in no queue.
 func queued(total Totals, s Sample) int {
 	unprocessed := 0 // these leave out gaps, cancelled passes, and frames that no site has
 	for _, stream := range s.Streams {

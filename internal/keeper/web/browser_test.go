@@ -83,7 +83,8 @@ func evaluate[T any](b browser, script string, args ...any) T {
 // shows reports whether an element is visible, or is the tab's title, and has each text.
 func (b browser) shows(selector string, texts ...string) bool {
 	b.t.Helper()
-	const script = `(e => e?.checkVisibility() || e?.tagName === 'TITLE' ? e.innerText : '')(document.querySelector(%q))`
+	const script = `(e => e?.checkVisibility() || e?.tagName === 'TITLE' ? e.innerText : '')(
+		document.querySelector(%q))`
 	shown := evaluate[string](b, script, selector)
 	return !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(shown, text) })
 }
@@ -100,10 +101,10 @@ func (b browser) await(what string, done func() bool) {
 // sees waits until an element shows each text.
 func (b browser) sees(selector string, texts ...string) {
 	b.t.Helper()
-	b.await(fmt.Sprintf("%s should come to say %q", selector, texts), func() bool { return b.shows(selector, texts...) })
+	b.await(fmt.Sprintf("%s should say %q", selector, texts), func() bool { return b.shows(selector, texts...) })
 }
 
-// opens acts until the dialog has each text. Unlike the page, the dialog asks only once, and a busy keeper may not answer.
+// opens acts until the dialog has each text. Unlike the page, it asks only once, and a busy keeper may not answer.
 func (b browser) opens(act func(), texts ...string) {
 	b.t.Helper()
 	b.await(fmt.Sprintf("the dialog should come to say %q", texts), func() bool {

@@ -130,7 +130,8 @@ func fullScale(lostStream int, lostFrame uint32) []Stream {
 
 func TestOneLostFrameInMillionsIsSeenAndClicked(t *testing.T) {
 	overview := allWell()
-	overview.Run, overview.Map = &client.Run{Run: 1}, NewMap(1, inventory.RunRecord{}, fullScale(137, 23_456), frame.Range{})
+	overview.Run = &client.Run{Run: 1}
+	overview.Map = NewMap(1, inventory.RunRecord{}, fullScale(137, 23_456), frame.Range{})
 	keeper := newStub(t, overview)
 	keeper.answers.Store("/v1/runs/1/streams/s137/frames/23456/story",
 		client.Story{State: client.Lost, Why: markup, Copies: []client.Copy{}, Passes: []client.Processing{}})

@@ -14,13 +14,14 @@ import (
 
 // Bugs 1653, 1656 and 1657.
 func TestAnOldRunLeadsToItsFailures(t *testing.T) {
+	const picky = "if grep -q bad; then echo '" + markup + "' >&2; exit 1; fi"
 	b := newBrowser(t)
 	c := localtest.Start(t, local.Shape{
 		Buffers: 1, Streams: []string{"s000"}, Capacity: []cluster.Size{1e6}, Ledgers: 1,
 		Sites: [2]local.SiteShape{{Stores: 1, Keepers: 1, Workers: 1, Slots: 2}, {Stores: 1, Keepers: 1}},
 		Programs: map[string]cluster.Program{
 			client.Prompt: {Command: []string{"cat"}},
-			"picky":       {Command: []string{"sh", "-c", "if grep -q bad; then echo '" + markup + "' >&2; exit 1; fi"}},
+			"picky":       {Command: []string{"sh", "-c", picky}},
 		},
 	})
 	info := c.Info()

@@ -87,7 +87,8 @@ func TestThePageIsNotGreenWhenItCannotKnow(t *testing.T) {
 	signIn(" “secret” ")
 	b.sees("title", "All is well")
 	b.sees("#machines", "flp-7", "37%", "2 of 2 keepers up")
-	b.sees("#keeper", evaluate[string](b, `new Date().toLocaleString('en-GB', {timeZoneName: 'short'}).split(' ').pop()`))
+	zone := evaluate[string](b, `new Date().toLocaleString('en-GB', {timeZoneName: 'short'}).split(' ').pop()`)
+	b.sees("#keeper", zone)
 
 	refusing := allWell()
 	refusing.Status.Health.Refusing = true
