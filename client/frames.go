@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -92,7 +93,11 @@ func (c *Client) open(ctx context.Context, name Name, query string) (*Reader, er
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{ctx: ctx, client: c, path: path + query, hasher: name.key().Hasher()}
+	return c.openPath(ctx, name, path+query)
+}
+
+func (c *Client) openPath(ctx context.Context, name Name, path string) (*Reader, error) {
+	r := &Reader{ctx: ctx, client: c, path: path, hasher: name.key().Hasher()}
 	if err := r.connect(); err != nil {
 		return nil, err
 	}
@@ -105,6 +110,8 @@ type Reader struct {
 	Size int64
 	// Checksum is a frame's XXH3-128, as `xxhsum -H2` prints it, or the first 32 digits of an output's SHA-256.
 	Checksum string
+	// Files counts the files that were committed with an output.
+	Files int
 
 	ctx     context.Context
 	client  *Client
@@ -132,6 +139,7 @@ func (r *Reader) connect() error {
 		}
 		if r.offset == 0 {
 			r.Size, r.Checksum = resp.ContentLength, resp.Header.Get(checksumHeader)
+			r.Files, _ = strconv.Atoi(resp.Header.Get("Butterfly-Files")) // mostly there is none
 		}
 		r.body = resp.Body
 		return nil

@@ -133,6 +133,9 @@ type Result struct {
 	Suspect bool `json:"suspect,omitempty"`
 	// Stderr is the end of the standard error of a program that succeeded.
 	Stderr string `json:"stderr,omitempty"`
+	// LogSize is the size of the attempt's log, and OutputFiles counts its files. See Client.Log and Client.OutputFiles.
+	LogSize     int64 `json:"log_size,omitempty"`
+	OutputFiles int   `json:"output_files,omitempty"`
 	// Missing counts the inputs that the task had to do without.
 	Missing int `json:"missing"`
 	// Conflict says that different bytes were sent under the name of one of its frames. It may be made of either.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 )
 
@@ -13,6 +14,8 @@ type Input struct {
 	Frame  uint32 `json:"frame"`
 	// Path is where its verified bytes are, until the task ends.
 	Path string `json:"path,omitempty"`
+	// Files has the path of each file that was committed with an output, by its name.
+	Files map[string]string `json:"files,omitempty"`
 	// Missing, if set, says why there are no bytes, such as "lost" or "failed".
 	Missing string `json:"missing,omitempty"`
 	// Data stands in for the file, in a test or a simulation.
@@ -36,6 +39,16 @@ func (f Frame) File(name string) string {
 		return path
 	}
 	return os.Getenv(Variable("FILE", name))
+}
+
+// OutputPath is where to write a file that is to be committed with the output. Close it before the task ends.
+// In a program that is tried from a shell, it lies in the working directory.
+func (f Frame) OutputPath(name string) string {
+	if f.OutputDir == "" {
+		return filepath.Join(os.Getenv("BUTTERFLY_OUTPUT_DIR"), name)
+	}
+	_ = os.MkdirAll(f.OutputDir, 0o700) // writing the file says what is wrong
+	return filepath.Join(f.OutputDir, name)
 }
 
 // Variable names the environment variable of a "FILE" or a "PARAM".

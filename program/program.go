@@ -40,6 +40,11 @@ type Frame struct {
 	Inputs []Input `json:"inputs,omitempty"`
 	// Files has the paths of the pass's files, for a resident or shared program. File works for any.
 	Files map[string]string `json:"files,omitempty"`
+	// OutputDir is for files that are to be committed with the output. A shared program must make it first, and
+	// any other finds it in $BUTTERFLY_OUTPUT_DIR. OutputPath works for all.
+	OutputDir string `json:"output_dir,omitempty"`
+	// LogFile is where a shared program may write this task's log, to keep it apart from other tasks'.
+	LogFile string `json:"log,omitempty"`
 }
 
 // An Answer is the line with which a resident program answers a frame: an

@@ -31,7 +31,8 @@ func init() {
 		Long: `Fetch frames, or with --pass that pass's outputs for them. FRAMES is like 7 or 0-4,9.
 
 They go to standard output one after another, or with --dir each to its own file,
-which appears only once its checksum has been checked.
+which appears only once its checksum has been checked. A task's own files are then fetched
+too, into a directory that is named as its output is, with .files at the end.
 
 Without FRAMES it fetches all that the run or the stream has, and needs --dir. It says how many
 frames are lost or have failed, and exits 3 if more are still to come.
@@ -48,6 +49,9 @@ With FRAMES, --local fetches no replacement, and exits 3 if the site knows its c
 	// do. Turn it on to check a site. See journal/reads-that-yield.md.
 	local := cmd.Flags().Bool("local", false, "read --site's own copy or fail")
 	checksum := cmd.Flags().String("checksum", "", "of different bytes sent as one frame, fetch those with this `SUM`")
+	file := cmd.Flags().String("file", "", "fetch each task's file of this `NAME`, in place of its output")
+	cmd.MarkFlagsMutuallyExclusive("file", "local")
+	cmd.MarkFlagsMutuallyExclusive("file", "checksum")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
 		if *local && s.site == "" || (s.json || len(args) < 2) && *dir == "" {
 			return cli.UsageError(errors.New("--local needs --site; --json, or a whole run or stream, needs --dir"))
@@ -55,7 +59,10 @@ With FRAMES, --local fetches no replacement, and exits 3 if the site knows its c
 		if *checksum != "" && (len(args) < 2 || *pass != "") {
 			return cli.UsageError(errors.New("--checksum needs a stream and a frame, and no --pass"))
 		}
-		g := getter{session: s, dir: *dir, local: *local, checksum: *checksum}
+		g := getter{session: s, dir: *dir, local: *local, checksum: *checksum, file: *file}
+		if *file != "" {
+			*pass = cmp.Or(*pass, client.Prompt)
+		}
 		if len(args) < 2 {
 			return g.getAll(ctx, run, *pass, strings.Join(args, ""))
 		}
@@ -76,6 +83,7 @@ type getter struct {
 	dir       string
 	local     bool
 	checksum  string
+	file      string
 	printing  sync.Mutex
 	undecided atomic.Pointer[error] // why a whole run lacks a frame that has two contents
 }
@@ -263,19 +271,29 @@ func (g *getter) getOneOfAll(ctx context.Context, name client.Name, redo string)
 func (g *getter) getFrom(ctx context.Context, name client.Name, redo string) (err error) {
 	source := name
 	source.Pass = cmp.Or(redo, name.Pass)
+	path := filepath.Join(g.dir, fmt.Sprintf("%d.%s.%06d", name.Run, name.Stream, name.Frame))
+	if name.Pass != "" {
+		path += "." + name.Pass
+	}
+	if g.file != "" {
+		return g.getFile(ctx, source, g.file, path)
+	}
 	r, err := g.open(ctx, source)
 	if err != nil {
 		return err
 	}
 	defer r.Close()
-	if g.dir == "" {
-		_, err = io.Copy(g.out, r)
+	if err := g.save(r, path); err != nil || r.Files == 0 || g.dir == "" || g.local {
 		return err
 	}
+	return g.getFiles(ctx, source, path)
+}
 
-	path := filepath.Join(g.dir, fmt.Sprintf("%d.%s.%06d", name.Run, name.Stream, name.Frame))
-	if name.Pass != "" {
-		path += "." + name.Pass
+// save writes to standard output, or with --dir to a path.
+func (g *getter) save(r *client.Reader, path string) error {
+	if g.dir == "" {
+		_, err := io.Copy(g.out, r)
+		return err
 	}
 	if err := writeWhole(path, func(w io.Writer) error { _, err := io.Copy(w, r); return err }); err != nil {
 		return err

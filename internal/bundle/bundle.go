@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/annex"
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -106,9 +107,11 @@ type Member struct {
 	File  string `json:"file"`
 	Frame uint32 `json:"frame"`
 	// Conflict marks other bytes that were sent under the name of the member before.
-	Conflict bool  `json:"conflict,omitempty"`
-	Offset   int64 `json:"offset"`
-	Size     int64 `json:"size"`
+	Conflict bool `json:"conflict,omitempty"`
+	// Annex marks a tar file with the log and the files of the member before. Its OutputChecksum is that of both.
+	Annex  bool  `json:"annex,omitempty"`
+	Offset int64 `json:"offset"`
+	Size   int64 `json:"size"`
 	// A frame has a Checksum, and an output an OutputChecksum, which is the first half of its SHA-256.
 	Checksum       string `json:"xxh128,omitempty"`
 	OutputChecksum string `json:"sha256_128,omitempty"`
@@ -124,6 +127,8 @@ type Contents struct {
 	Lost []Loss
 	// Copies are in order of frame, with the served bytes of each before any others.
 	Copies []frame.Copy
+	// Annexes has the layouts of those outputs that have a log or files.
+	Annexes map[uint32]*annex.Layout `cbor:",omitempty"`
 }
 
 // A Bundle is the layout of a tar file.
@@ -141,6 +146,8 @@ type Part struct {
 	Offset int64
 	Text   []byte
 	Copy   *frame.Copy
+	// From and To are the range of the copy's bytes.
+	From, To int64
 }
 
 // Lay works out where each byte goes.
@@ -150,15 +157,9 @@ func (c Contents) Lay() Bundle {
 	dir := fmt.Sprintf("run-%d/%s/", c.Run.Number, Directory(series(c.Run, c.Pass, c.Stream)))
 	modified := time.Unix(max(c.Run.Opened.Unix(), 1), 0)
 	var headers [][]byte
-	for i, f := range c.Copies {
-		m := Member{File: fmt.Sprintf("%s%06d", dir, f.Key.N), Frame: f.Key.N, Size: f.Size, Checksum: f.Sum.String(), Adler32: frame.FormatAdler(f.Adler)}
-		if i > 0 && c.Copies[i-1].Key == f.Key {
-			m.File, m.Conflict = m.File+"."+m.Checksum, true
-		}
-		if c.Pass != nil {
-			m.Checksum, m.OutputChecksum = "", m.Checksum
-		}
-		index.Members, headers = append(index.Members, m), append(headers, tarHeader(m.File, m.Size, modified))
+	members := c.members(dir)
+	for _, m := range members {
+		index.Members, headers = append(index.Members, m.Member), append(headers, tarHeader(m.File, m.Size, modified))
 	}
 
 	// The offsets depend on the index's length, which depends on their digits. Both only grow.
@@ -178,10 +179,10 @@ func (c Contents) Lay() Bundle {
 
 	b := Bundle{Name: index.name(text), Adler: 1}
 	between := front
-	for i := range c.Copies {
+	for i, m := range members {
 		b.addText(append(between, headers[i]...))
-		b.add(Part{Copy: &c.Copies[i]}, c.Copies[i].Size, c.Copies[i].Adler)
-		between = make([]byte, padding(c.Copies[i].Size))
+		b.add(m.part, m.Size, m.adler)
+		between = make([]byte, padding(m.Size))
 	}
 	b.addText(append(between, make([]byte, 2*tarBlock)...))
 	return b
@@ -234,6 +235,9 @@ func RangeOf(name string) frame.Range {
 // part is the contents of a range within c's.
 func (c Contents) part(r frame.Range, copies []frame.Copy) Contents {
 	part := Contents{Run: c.Run, Pass: c.Pass, Stream: c.Stream, Range: r, Copies: copies}
+	for _, f := range copies {
+		part.noteAnnex(f.Key.N, c.Annexes[f.Key.N])
+	}
 	for _, l := range c.Lost {
 		if l.From, l.To = max(l.From, r.From), min(l.To, r.To); l.From < l.To {
 			part.Lost = append(part.Lost, l)

@@ -105,7 +105,8 @@ func (c checker) program(key, name string) {
 	c.must(p.Slots >= 0, key+".slots", "must not be negative")
 	c.must(p.Slots <= 1 || slices.ContainsFunc(c.config.Nodes, func(n *Node) bool { return n.Slots >= p.Slots }),
 		key+".slots", "a task of %d slots is too large for any worker", p.Slots)
-	c.must(!p.Resident && !p.Shared || !slices.ContainsFunc([]string{InputVariable, InputListVariable, OutputVariable}, p.Mentions),
+	paths := []string{InputVariable, InputListVariable, OutputVariable, OutputDirVariable}
+	c.must(!p.Resident && !p.Shared || !slices.ContainsFunc(paths, p.Mentions),
 		key+".command", "a resident or shared program is started once for many tasks, so their paths cannot be on its command line")
 }
 

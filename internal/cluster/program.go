@@ -11,6 +11,7 @@ const (
 	InputVariable     = "BUTTERFLY_INPUT"
 	InputListVariable = "BUTTERFLY_INPUT_LIST"
 	OutputVariable    = "BUTTERFLY_OUTPUT"
+	OutputDirVariable = "BUTTERFLY_OUTPUT_DIR"
 )
 
 var programID = regexp.MustCompile(`^[0-9a-f]{16}$`)

@@ -113,9 +113,9 @@ func (b *bundleReader) ReadAt(p []byte, offset int64) (n int, err error) {
 		part := b.Parts[sort.Search(len(b.Parts), func(i int) bool { return b.Parts[i].Offset > at })-1]
 		if at -= part.Offset; part.Copy == nil {
 			n += copy(p[n:], part.Text[at:])
-		} else if err = b.seek(*part.Copy, at); err == nil {
+		} else if err = b.seek(*part.Copy, part.From+at); err == nil {
 			var read int
-			read, err = io.ReadFull(b.open, p[n:min(int64(len(p)), int64(n)+part.Copy.Size-at)])
+			read, err = io.ReadFull(b.open, p[n:min(int64(len(p)), int64(n)+part.To-part.From-at)])
 			n += read
 		}
 	}

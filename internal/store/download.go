@@ -66,11 +66,15 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 	defer source.Close()
 
 	c := source.described
-	w.Header().Set("Butterfly-Checksum", c.Sum.String())
-	return s.serve(w, r, wire.Content{
+	content := wire.Content{
 		Bytes: source, Size: c.Size, Type: "application/octet-stream",
 		Checksum: c.Sum.String(), Adler: c.Adler, Modified: time.UnixMilli(c.Closed),
-	})
+	}
+	if err := narrow(&content, r.URL.Query(), w.Header()); err != nil {
+		return err
+	}
+	w.Header().Set("Butterfly-Checksum", content.Checksum)
+	return s.serve(w, r, content)
 }
 
 // reserveForReading reserves what it takes to send a reader a copy: the disk's window on it, and the buffers on the way.

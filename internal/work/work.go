@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/halcyon-daq/butterfly/internal/annex"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -14,6 +15,15 @@ const MaxError = 512
 
 // MaxStderr bounds what is kept of a program's standard error when it succeeds. Every result may have it, so it is short.
 const MaxStderr = 128
+
+// ShortLog is the log of a success that has stored none, given the end of its standard error. So a line or two,
+// which the result has anyway, cost nothing more.
+func ShortLog(stderr string) string {
+	if stderr == "" {
+		return ""
+	}
+	return stderr + "\n"
+}
 
 // MaxProgramID bounds the ID of a program's build.
 const MaxProgramID = 64
@@ -79,7 +89,7 @@ type Report struct {
 	Error string
 	// ProgramID is the build that finished or failed.
 	ProgramID string
-	// Store, Sum and Size say where to look for a Finished attempt's output.
+	// Store, Sum and Size say where to look for a Finished attempt's output, or another's log.
 	// The result describes it as the stores do, and no time comes from a worker.
 	Store string
 	Sum   frame.Sum
@@ -87,6 +97,8 @@ type Report struct {
 	Cause Cause
 	// Held says that a Running attempt has freed its slots, and only waits for timing.StopNotice to pass.
 	Held bool
+	// Annex is set if the attempt has a log or files.
+	Annex *annex.Layout
 }
 
 // A Heartbeat is all that a worker holds, and Orders are all that should change
@@ -148,6 +160,8 @@ func (r Report) check() error {
 		return errors.New("out of bounds")
 	case r.State == Finished && len(r.Error) > MaxStderr:
 		return errors.New("too much of standard error")
+	case r.Annex.Check() != nil || r.Store != "" && !r.Annex.Fits(r.Size):
+		return annex.ErrMalformed
 	case r.Key.Pass == "" || r.Key.Stream == frame.PackStream:
 		return errors.New("not an attempt at a frame")
 	case r.State == Finished && !r.Canary && r.Sum == frame.Sum{}:

@@ -11,9 +11,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/annex"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
@@ -68,22 +70,32 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 		w.node.Log.Warn("running a task again", "attempt", job.Lease.Attempt, "error", err)
 		output, report, err = w.produce(ctx, l, job)
 	}
-	if err != nil {
-		return report
-	}
-	key := job.Lease.Key
-	if !job.Lease.Canary {
-		described := frame.Copy{Key: key, Sum: key.SumOf(output), Size: int64(len(output)), Mark: frame.Pending}
-		err = w.withPermit(ctx, l, func(use *permitUse) (err error) {
-			report.Store, err = w.store(ctx, use, described, output, job.Homes)
-			return err
-		})
-		if err != nil {
+	switch {
+	case job.Lease.Canary:
+		report.Annex = nil
+	case err == nil:
+		if err := w.keep(ctx, l, job, output, &report); err != nil {
 			return returned(job.Lease, fmt.Errorf("storing the output: %w", err))
 		}
-		report.Sum, report.Size = described.Sum, described.Size
+	case report.Annex != nil:
+		ctx, cancel := context.WithTimeout(ctx, timing.LeaseExpiry)
+		defer cancel()
+		_ = w.keep(ctx, l, job, output, &report) // a failure counts without its log too
 	}
 	return report
+}
+
+// keep stores what an attempt has made, and says in its report where.
+func (w *worker) keep(ctx context.Context, l *lease, job protocol.Job, object []byte, report *work.Report) error {
+	key := job.Lease.Key
+	described := frame.Copy{Key: key, Sum: key.SumOf(object), Size: int64(len(object)), Mark: frame.Pending}
+	return w.withPermit(ctx, l, func(use *permitUse) error {
+		store, err := w.store(ctx, use, described, object, job.Homes)
+		if err == nil {
+			report.Store, report.Sum, report.Size = store, described.Sum, described.Size
+		}
+		return err
+	})
 }
 
 // teaches reports whether the worker has learned from an error how to run the task better.
@@ -91,7 +103,8 @@ func teaches(err error) bool {
 	return errors.Is(err, errDisturbed) || errors.Is(err, errSharedEntry) && !errors.Is(err, workdir.ErrTooLarge)
 }
 
-// produce fetches a task's inputs, and runs the program once. It gives a report with an error too.
+// produce fetches a task's inputs, runs the program once, and gives the object to store.
+// It gives a report with an error too.
 func (w *worker) produce(ctx context.Context, l *lease, job protocol.Job) ([]byte, work.Report, error) {
 	t := &task{Frame: program.Frame{
 		Run: job.Lease.Key.Run, Stream: job.Lease.Key.Stream, N: job.First,
@@ -114,12 +127,20 @@ func (w *worker) produce(ctx context.Context, l *lease, job protocol.Job) ([]byt
 		if t.lackedRoom = isFull(err) || mayLackRoom && w.crowdedOut(ctx, l, job, t); t.lackedRoom {
 			err = fmt.Errorf("%w: %w", errNoRoom, err)
 		}
-		return nil, ended(job.Lease, build, err), err
+		report := ended(job.Lease, build, err)
+		if output = nil; report.State == work.Failed || report.Cause == work.Signalled { // a keeper may commit these
+			output, report.Annex = annex.Pack(job.Lease.Key, nil, nil, t.log)
+		}
+		return output, report, err
 	}
 	l.madeBy = t.process
 	w.metrics.workSeconds.Observe(time.Since(start).Seconds())
-	lastWords := lastBytes(t.stderr, work.MaxStderr)
-	return output, work.Report{Lease: job.Lease, State: work.Finished, ProgramID: build, Error: lastWords}, nil
+	report := work.Report{Lease: job.Lease, State: work.Finished, ProgramID: build}
+	if report.Error = lastBytes(lastWords(t.log), work.MaxStderr); string(t.log) == work.ShortLog(report.Error) {
+		t.log = nil
+	}
+	output, report.Annex = annex.Pack(job.Lease.Key, output, t.made, t.log)
+	return output, report, nil
 }
 
 // errEnvironment marks a failure that says nothing about the frame or the program.

@@ -84,7 +84,7 @@ func (w *worker) fetchFile(ctx context.Context, l *lease, in protocol.Input, f *
 		return seal{}, err
 	}
 	path := filepath.Join(dir, in.Sum.String())
-	if err = w.fetchToFile(ctx, l, in, path); err == nil {
+	if _, err = w.fetchToFile(ctx, l, in, path, ""); err == nil {
 		f.verified, err = sealOf(ctx, path)
 	}
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/halcyon-daq/butterfly/internal/annex"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -53,8 +54,9 @@ type task struct {
 	files []givenFile
 	// lackedRoom says that scratch filled up during its attempt.
 	lackedRoom bool
-	// stderr is the end of what the program wrote there, once it has run.
-	stderr string
+	// log is what the program wrote to standard error, and made is the files that it left, once it has run.
+	log  []byte
+	made []annex.File
 }
 
 // gather fetches all that a task reads, before the program sees any of it. So the program never gets bytes that are not
@@ -119,6 +121,7 @@ func (p *programs) makeDirs(name string, t *task, hasInputs bool) (err error) {
 	case !in.spec.Resident && !in.spec.Shared:
 		if t.space, err = in.spaces.take(p.scratch); err == nil {
 			t.dir, t.unfinished = t.space.io(), filepath.Join(t.space.io(), unfinishedFile)
+			t.OutputDir = t.space.out()
 		}
 	case hasInputs:
 		t.dir, err = newDirIn(p.scratch.inputsDir(name))
@@ -162,7 +165,8 @@ func (w *worker) fetchInputs(ctx context.Context, l *lease, inputs []protocol.In
 				return err
 			}
 			t.Inputs[i].Path = filepath.Join(t.dir, fmt.Sprintf("%s.%d", filepath.Base(in.Stream), in.N))
-			return w.fetchToFile(ctx, l, in, t.Inputs[i].Path)
+			t.Inputs[i].Files, err = w.fetchToFile(ctx, l, in, t.Inputs[i].Path, t.Inputs[i].Path+".files")
+			return err
 		})
 	}
 	stopped := ctx.Err() // before Wait, which ends ctx
@@ -223,17 +227,24 @@ func (w *worker) fetchToMemory(
 	return memory, nil
 }
 
-func (w *worker) fetchToFile(ctx context.Context, l *lease, in protocol.Input, path string) error {
-	return w.fetch(ctx, l, in, func(size int64, body io.Reader) (frame.Sum, error) {
+// fetchToFile puts an input at a path. If it is an output that has files, those go to filesDir, unless that is empty.
+func (w *worker) fetchToFile(
+	ctx context.Context, l *lease, in protocol.Input, path, filesDir string,
+) (files map[string]string, err error) {
+	err = w.fetch(ctx, l, in, func(size int64, body io.Reader) (frame.Sum, error) {
 		_ = os.Remove(path) // an earlier store may have broken off
-		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o400)
+		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o400)
 		if err != nil {
 			return frame.Sum{}, err
 		}
 		hasher := in.Key.Hasher()
 		_, err = io.CopyBuffer(io.MultiWriter(file, hasher), body, make([]byte, min(size+1, hashedAtOnce)))
+		if from := in.Key.Series(); err == nil && !from.Raw() && !from.File() {
+			files, err = unpack(file, size, filesDir)
+		}
 		return hasher.Sum(), errors.Join(err, file.Close())
 	})
+	return files, err
 }
 
 // A sink takes an input's bytes, in place of any that it was given before, and returns their checksum.

@@ -16,7 +16,6 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/worker/handover"
@@ -58,13 +57,28 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 	} else {
 		output, err = proc.outputInPipes(t, p.maxOutput(in.name))
 	}
-	if t.stderr = proc.stderr.String(); err == nil {
-		err = proc.checkWhole(ctx, t, output)
+	if err == nil {
+		err = proc.finish(ctx, t, output, p.maxOutput(in.name))
 	}
+	proc.stderr.catchUp()
+	t.log = proc.stderr.take()
 	if err = p.judge(proc, t, err); err != nil {
 		return nil, err
 	}
 	return output, nil
+}
+
+// finish gives a task its files, once its program's first process has exited with status 0.
+func (p *process) finish(ctx context.Context, t *task, output []byte, maxOutput int64) (err error) {
+	dir := outputDir(t.OutputDir)
+	used := dir.awaitWriters(ctx)
+	if used {
+		p.family.HeedAll()
+	}
+	if err = p.checkWhole(ctx, t, output); err == nil && used {
+		t.made, _, err = dir.read(ctx, maxOutput-int64(len(output)))
+	}
+	return err
 }
 
 // checkWhole fails if an output may be short, though the program's first process exited with status 0.
@@ -74,7 +88,7 @@ func (p *process) checkWhole(ctx context.Context, t *task, output []byte) error 
 	case ctx.Err() != nil: // another process may have been writing still
 		return errors.New("its output was not finished")
 	case len(output) == 0 && t.isUnfinished(): // with an output, a wrapper has fallen back on something else
-		return fmt.Errorf("the program exited with status 0 before its function had returned an output\n%s", t.stderr)
+		return fmt.Errorf("the program exited with status 0 before its function had returned an output\n%s", &p.stderr)
 	}
 	return err
 }
@@ -122,7 +136,7 @@ func (p *process) outputAt(ctx context.Context, dir *os.File, maxOutput int64) (
 	if err := p.waitAfterReading(err); err != nil {
 		return nil, err
 	}
-	file, err := openOutput(dir)
+	file, _, err := openPlain(dir, outputFile)
 	if err != nil {
 		return nil, p.explain(fmt.Errorf("the program left no file at $%s: %w", cluster.OutputVariable, err))
 	}
@@ -137,19 +151,6 @@ func (p *process) waitAfterReading(err error) error {
 		err = fmt.Errorf("%w: reading the output: %w", errEnvironment, err)
 	}
 	return cmp.Or(p.wait(), err)
-}
-
-// openOutput takes only a plain file. A link could lead to the worker's secrets, and a pipe could keep it waiting.
-func openOutput(dir *os.File) (*os.File, error) {
-	fd, err := unix.Openat(int(dir.Fd()), outputFile, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil, err
-	}
-	file := os.NewFile(uintptr(fd), outputFile)
-	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
-		return nil, errors.Join(errors.New("it is not a plain file"), err, file.Close())
-	}
-	return file, nil
 }
 
 var errLargeOutput = errors.New("the output is larger than max_frame or the program's max_output")
@@ -172,6 +173,9 @@ func (t *task) paths() map[string][]string {
 	}
 	if t.dir != "" {
 		paths[cluster.OutputVariable] = []string{filepath.Join(t.dir, outputFile)}
+	}
+	if t.OutputDir != "" {
+		paths[cluster.OutputDirVariable] = []string{t.OutputDir}
 	}
 	if t.unfinished != "" {
 		paths[program.UnfinishedVariable] = []string{t.unfinished}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"slices"
@@ -26,9 +25,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 	"github.com/halcyon-daq/butterfly/program"
 )
-
-// stderrKept is how much of a program's last words explain its failure.
-const stderrKept = 400
 
 // lastWordsWithin is how long they are waited for after it has exited, if a child keeps standard error open.
 const lastWordsWithin = time.Second
@@ -115,7 +111,8 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 		proc.overlay.Close()
 		return nil, err
 	}
-	proc.follow(stderr, hangUp, func() { stopped(proc) })
+	proc.stderr.pipe = stderr
+	proc.follow(hangUp, func() { stopped(proc) })
 	if proc.watched {
 		go watch.Serve(cmd.Process.Pid, proc.watcher, proc.extras, proc.note)
 	}
@@ -137,6 +134,9 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 		return fmt.Errorf("%w: making its working directory: %w", errEnvironment, err)
 	}
 	cmd.Env = append(cmd.Env, "PWD="+cmd.Dir, "TMPDIR="+p.scratch.shorten(space.tmp()))
+	if in.spec.Resident {
+		cmd.Env = append(cmd.Env, cluster.OutputDirVariable+"="+space.out())
+	}
 	if !in.spec.Shared && !in.spec.Mentions(cluster.OutputVariable) { // their standard output carries no output
 		cmd.Env = append(cmd.Env, program.PipesVariable+"="+space.io())
 	}
@@ -158,22 +158,26 @@ func (p *programs) launchInto(view sandbox.Task, proc *process) (err error) {
 	defer p.sandbox.Confine(proc.cmd, view)()
 	hasLauncher := proc.watched || !proc.unconfined && p.sandbox.Kind != sandbox.None
 	err = proc.family.Start(proc.cmd, hasLauncher)
-	for _, shortage := range []error{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE} {
-		if errors.Is(err, shortage) {
-			return fmt.Errorf("%w: %w", errEnvironment, err)
-		}
+	if isShortage(err) {
+		return fmt.Errorf("%w: %w", errEnvironment, err)
 	}
 	return err
 }
 
+func isShortage(err error) bool {
+	shortages := []error{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE}
+	return slices.ContainsFunc(shortages, func(shortage error) bool { return errors.Is(err, shortage) })
+}
+
 // follow looks after a process that has started, and gives it its stop.
-func (p *process) follow(stderr io.Reader, hangUp, stopped func()) {
+func (p *process) follow(hangUp, stopped func()) {
 	// Once only: when the group is gone, its number may come to mean another.
 	p.kill = sync.OnceFunc(func() { _ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL) })
 	p.stop = sync.OnceFunc(func() {
 		p.kill()
 		_ = p.cmd.Process.Kill() // in case it left its group
 		<-p.exited
+		p.stderr.catchUp()
 		hangUp()
 		p.endFreshness()
 		p.overlay.Close()
@@ -181,7 +185,7 @@ func (p *process) follow(stderr io.Reader, hangUp, stopped func()) {
 		stopped()
 	})
 	go func() {
-		_, _ = io.Copy(&p.stderr, stderr) // it ends with the last writer, or with stop
+		p.stderr.follow()
 		close(p.heard)
 	}()
 	go func() {
@@ -271,32 +275,6 @@ func summarize(words string) string {
 		return strings.TrimSpace(words[i:]) + "\n" + words
 	}
 	return words
-}
-
-// A tail keeps the last of what is written to it.
-type tail struct {
-	mu   sync.Mutex
-	last []byte
-}
-
-func (t *tail) Write(p []byte) (int, error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.last = append(t.last, p[max(0, len(p)-stderrKept):]...)
-	t.last = t.last[max(0, len(t.last)-stderrKept):]
-	return len(p), nil
-}
-
-func (t *tail) reset() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.last = nil
-}
-
-func (t *tail) String() string {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return strings.TrimSpace(string(t.last))
 }
 
 // await waits, until ctx ends, for something of which the kernel gives no notice. Mostly it has happened, or is just about to.

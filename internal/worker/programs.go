@@ -283,7 +283,7 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 // feed gives a task to a resident process, which is idle afterwards if it is still alive.
 func (p *programs) feed(ctx context.Context, name string, r *resident, t *task) ([]byte, error) {
 	output, err := r.feed(ctx, t, p.maxOutput(name))
-	t.process, t.stderr, err = r.process, r.stderr.String(), p.judge(r.process, t, err)
+	t.process, t.log, err = r.process, r.stderr.take(), p.judge(r.process, t, err)
 	if !r.alive() {
 		r.stop() // it may have left others behind
 		return output, err

@@ -3,6 +3,7 @@ package worker
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -54,7 +55,6 @@ func (p *programs) startResident(in *installation) (*resident, error) {
 // feed has the process work on one frame. After anything but exactly one answer, the process is dead.
 func (r *resident) feed(ctx context.Context, t *task, maxOutput int64) ([]byte, error) {
 	spared := context.AfterFunc(ctx, r.stop)
-	r.stderr.reset()
 	defer r.keepFresh()()
 	delivery := t.send(r.stdin)
 	used := r.used
@@ -64,10 +64,12 @@ func (r *resident) feed(ctx context.Context, t *task, maxOutput int64) ([]byte, 
 	if line, ok := errors.AsType[noAnswer](err); ok && !used && r.findOutlet(line, delivery.Ended) {
 		output, named, err = readAnswerTo(t.Attempt, r.answers, maxOutput)
 	}
+	r.stderr.catchUp()
 	if _, refused := errors.AsType[refusal](err); err == nil || refused {
 		failure := delivery.Wait()
 		r.tookFrame(delivery)
-		if err := r.checkTurn(err, spared() && failure == nil, named, used); err != nil {
+		clean, unread := r.takeFiles(ctx, t, maxOutput-int64(len(output)))
+		if err := r.checkTurn(cmp.Or(err, unread), spared() && failure == nil && clean, named, used); err != nil {
 			return nil, err
 		}
 		return output, nil
@@ -81,6 +83,21 @@ func (r *resident) feed(ctx context.Context, t *task, maxOutput int64) ([]byte, 
 		err = errors.New("the program closed its output without a whole answer")
 	}
 	return nil, r.explain(err)
+}
+
+// takeFiles moves the files of a task that has been answered out of the process's directory.
+// It also reports whether that is fit for the next task.
+func (r *resident) takeFiles(ctx context.Context, t *task, room int64) (clean bool, err error) {
+	dir, exists := outputDir(r.space.out()), false
+	r.verdict.Lock() // or the workspace could be removed meanwhile
+	defer r.verdict.Unlock()
+	if r.spaceClosed {
+		return false, errors.New("the program was stopped before its files were read")
+	}
+	if t.made, exists, err = dir.read(ctx, room); err == nil && exists && len(t.made) == 0 {
+		return true, nil
+	}
+	return dir.renew() == nil, err
 }
 
 // checkTurn stops a process that has answered, unless it is ready for another frame. It returns the task's error.

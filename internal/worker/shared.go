@@ -9,8 +9,11 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
 // errSharedDied does not say which of the shared process's frames was the cause.
@@ -47,7 +50,7 @@ func (p *programs) runShared(ctx context.Context, in *installation, t *task) ([]
 		due = due.Add(due.Sub(began))
 	}
 	p.mu.Unlock()
-	output, err := h.feed(ctx, t, p.maxOutput(name), func(line *os.File) {
+	output, err := p.feedShared(ctx, h, t, func(line *os.File) {
 		if !givenUp(line, due) {
 			p.replaceShared(name, h)
 		}
@@ -63,9 +66,38 @@ func (p *programs) runShared(ctx context.Context, in *installation, t *task) ([]
 		return nil, err
 	}
 	defer h.stop()
-	output, err = h.feed(ctx, t, p.maxOutput(name), func(*os.File) {})
+	output, err = p.feedShared(ctx, h, t, func(*os.File) {})
 	t.process = h.process
 	return output, p.judge(h.process, t, err)
+}
+
+// feedShared names a task's directory and its log, feeds it, and then reads those. The program makes them if it has
+// any use for them. Without a log of its own, the task gets all that the process printed meanwhile.
+func (p *programs) feedShared(ctx context.Context, h *sharedProcess, t *task, seeOff func(*os.File)) ([]byte, error) {
+	name := t.installation.name
+	base := filepath.Join(p.scratch.inputsDir(name), filepath.Base(p.scratch.newPath()))
+	dir, logFile := base+".out", base+".log"
+	t.OutputDir, t.LogFile = dir, logFile
+	remove := func() { _, _ = workdir.RemoveAll(dir), workdir.RemoveAll(logFile) } // or they go with scratch
+	printed := h.stderr.listen()
+	output, err := h.feed(ctx, t, p.maxOutput(name), func(line *os.File) {
+		seeOff(line)
+		remove()
+	})
+	hasDir, hasLog := false, false
+	if err == nil {
+		t.made, hasDir, err = outputDir(dir).read(ctx, p.maxOutput(name)-int64(len(output)))
+	}
+	common := printed()
+	if t.log, hasLog = readLog(logFile); !hasLog {
+		t.log = common
+	} else if _, refused := errors.AsType[refusal](err); err != nil && !refused && len(t.log) > 0 {
+		err = fmt.Errorf("%w: %s", err, summarize(lastWords(t.log)))
+	}
+	if hasDir || hasLog || err != nil {
+		remove()
+	}
+	return output, err
 }
 
 // givenUp hangs up on a task, and reports whether the program closes its end too by the time that the task was due.

@@ -28,7 +28,8 @@ type workspace struct {
 // The directories in a workspace.
 func (s *workspace) workRoot() string { return filepath.Join(s.dir, "work") }
 func (s *workspace) tmp() string      { return filepath.Join(s.dir, "tmp") }
-func (s *workspace) io() string       { return filepath.Join(s.dir, "io") } // for what it exchanges with the worker
+func (s *workspace) out() string      { return filepath.Join(s.dir, "out") } // see outputDir
+func (s *workspace) io() string       { return filepath.Join(s.dir, "io") }  // for what it exchanges with the worker
 
 // workspaces are one program's. Only their copies and links are used again, of which there may be thousands.
 type workspaces struct {
@@ -44,7 +45,8 @@ func (all *workspaces) take(in *scratch) (*workspace, error) {
 	if s == nil {
 		s = &workspace{dir: in.newPath(), work: all.source.NewDir()}
 	}
-	if err := errors.Join(os.MkdirAll(s.tmp(), 0o700), os.MkdirAll(s.io(), 0o700)); err != nil {
+	err := errors.Join(os.MkdirAll(s.tmp(), 0o700), os.MkdirAll(s.io(), 0o700), os.MkdirAll(s.out(), 0o700))
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errEnvironment, errors.Join(err, workdir.RemoveAll(s.dir)))
 	}
 	return s, nil
@@ -90,10 +92,10 @@ func (all *workspaces) trim() {
 
 // empty removes all that a process has left.
 func (s *workspace) empty() error {
-	if err := emptyDir(s.dir, s.tmp(), s.io(), s.workRoot()); err != nil {
+	if err := emptyDir(s.dir, s.tmp(), s.io(), s.out(), s.workRoot()); err != nil {
 		return err
 	}
-	return errors.Join(s.work.Clean(s.workRoot()), emptyDir(s.tmp()), emptyDir(s.io()))
+	return errors.Join(s.work.Clean(s.workRoot()), emptyDir(s.tmp()), emptyDir(s.io()), emptyDir(s.out()))
 }
 
 // emptyDir removes all of a directory's entries but some. It follows no link that a program has put in its place.

@@ -112,7 +112,8 @@ func (v *View) addDebt(r *run, s *series, kept frame.Set) {
 	}
 	for _, h := range s.holders {
 		if h.Leaving() {
-			r.debt.leave(h.Name, h.Good().Len()+h.Marked[frame.Pending].Len())
+			// Only what is committed is waited for. The logs of a stalled pass's failures may never be.
+			r.debt.leave(h.Name, h.Good().Len()+h.Marked[frame.Pending].Intersect(s.record.Seen).Len())
 		}
 	}
 	if s.name.Raw() {

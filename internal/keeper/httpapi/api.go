@@ -5,6 +5,11 @@ package httpapi
 import (
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/halcyon-daq/butterfly/internal/annex"
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/archiving"
 	"github.com/halcyon-daq/butterfly/internal/keeper/backup"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
@@ -38,6 +43,8 @@ type API struct {
 	Parts
 	watch *watch.Watcher
 	db    *resultdb.DB
+	// indexes has the files of the results that were read last, since a reader of ranges asks again and again.
+	indexes *lru.Cache[frame.Sum, []annex.Part]
 
 	mu       sync.Mutex
 	catalogs map[uint64]*catalogSnapshot
@@ -46,6 +53,7 @@ type API struct {
 // Serve adds the public routes to a keeper's server.
 func Serve(watcher *watch.Watcher, db *resultdb.DB, parts Parts) {
 	a := &API{Node: watcher.Node, Parts: parts, watch: watcher, db: db, catalogs: map[uint64]*catalogSnapshot{}}
+	a.indexes = assert.Must(lru.New[frame.Sum, []annex.Part](indexesKept))
 	attempts.Serve(a.Server, a.attempts)
 	a.route()
 }

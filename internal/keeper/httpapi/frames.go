@@ -4,9 +4,12 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/annex"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/locate"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -24,7 +27,21 @@ func (a *API) redirect(w http.ResponseWriter, r *http.Request, key request.Targe
 	if err != nil {
 		return err
 	}
+	var output *annex.Part
+	if l := c.Annex; l != nil {
+		output = &annex.Part{Size: l.Size, Checksum: l.Sum.String(), Adler: l.Adler}
+	}
+	a.sendToStore(w, r, c, output)
+	return nil
+}
+
+// sendToStore redirects a client to a copy, or to a part of it.
+func (a *API) sendToStore(w http.ResponseWriter, r *http.Request, c locate.Copy, part *annex.Part) {
 	query := url.Values{"checksum": {c.Sum.String()}, "reader": {wire.Bearer(r)}, "ticket": {c.Ticket}}
+	if part != nil {
+		query.Set("part", part.Address())
+		query.Set("files", strconv.Itoa(c.Annex.Files))
+	}
 	if r.URL.Query().Get("local") == "true" {
 		query.Set("local", "true")
 	}
@@ -39,7 +56,6 @@ func (a *API) redirect(w http.ResponseWriter, r *http.Request, key request.Targe
 	to := url.URL{Scheme: "https", Host: c.Store.Now().Addr, Path: "/v1/" + c.Key.String(), RawQuery: query.Encode()}
 	w.Header().Set("Cache-Control", "no-store")
 	http.Redirect(w, r, to.String(), http.StatusTemporaryRedirect)
-	return nil
 }
 
 // listFrames writes a line for each frame of a stream that the stores have, and fails rather than leave one out.

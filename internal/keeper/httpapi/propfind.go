@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 	"io"
 	"net/http"
+	"net/url"
 	"path"
 	"time"
 
@@ -34,6 +35,7 @@ type description struct {
 }
 
 func (e entry) describe(href string) description {
+	href = (&url.URL{Path: href}).EscapedPath()
 	d := description{Href: href, Status: "HTTP/1.1 200 OK"}
 	if e.checksum == "" {
 		d.Href, d.Prop.Type.Collection = href+"/", &struct{}{}

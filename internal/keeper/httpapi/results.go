@@ -257,11 +257,9 @@ const describedAtOnce = 16
 
 // getResult answers with one result, its inputs, and their checksums.
 func (a *API) getResult(w http.ResponseWriter, r *http.Request, key request.Target) error {
-	committed, found, err := a.db.ResultAt(r.Context(), key)
+	committed, err := a.committed(r.Context(), key)
 	if err != nil {
-		return wire.Errorf(http.StatusServiceUnavailable, "cannot read the result of %s: %v", key, err)
-	} else if !found {
-		return wire.Errorf(http.StatusNotFound, "%s has no committed result", key)
+		return err
 	}
 	listed := r.URL.Query().Get("inputs") != "false"
 	if err := a.reserveForResult(r.Context(), committed, listed, 0); err != nil {

@@ -65,6 +65,7 @@ func (a *API) route() {
 	a.handle("POST /v1/distrusts", auth.Admin, watch.OnResults, a.Passes.Distrust)
 	a.routeTree()
 	a.routeBundles()
+	a.routeAnnexes()
 	// A restore does not wait for the ledger to be usable.
 	a.handle("POST /v1/ledger/restore", auth.Admin, watch.OnFrames, a.Restorer.RestoreLedger)
 }

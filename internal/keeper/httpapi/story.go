@@ -157,6 +157,7 @@ func (a *API) copies(ctx context.Context, key frame.Key) []client.Copy {
 			copies = slices.DeleteFunc(copies, func(c client.Copy) bool { return c.Node == store.Name })
 		}
 		for _, c := range stated.Copies {
+			c, _ = a.db.AsServed(ctx, c) // or else as it is stored
 			copies = append(copies, client.Copy{
 				Node: store.Name, Location: store.Location, Mark: c.Mark.String(),
 				Size: c.Size, Checksum: c.Sum.String(), Adler32: frame.FormatAdler(c.Adler),

@@ -27,7 +27,7 @@ func (a *API) routeTree() {
 	a.collection(run+"/passes/{pass}", watch.OnResults, always("streams"))
 	for parent, b := range map[string]watch.Basis{run: watch.OnFrames, run + "/passes/{pass}": watch.OnResults} {
 		a.collection(parent+"/streams", b, a.streamEntries)
-		a.collection(parent+"/streams/{stream}", b, always("frames"))
+		a.collection(parent+"/streams/{stream}", b, a.kindEntries)
 		a.collection(parent+"/streams/{stream}/frames", b, a.copyEntries)
 		a.handle("OPTIONS "+parent+"/streams/{stream}/frames/{frame}", auth.Read, b, writeOptions)
 		a.handle("PROPFIND "+parent+"/streams/{stream}/frames/{frame}", auth.Read, b, a.statFile)
@@ -97,6 +97,10 @@ func (a *API) exists(r *http.Request, t request.Target) error {
 	if t.Stream != "" && !slices.Contains(a.Tasks.GroupsOf(t.Run, t.Pass), t.Stream) {
 		return wire.Errorf(http.StatusNotFound, "run %d has no stream %s", t.Run, t.Stream)
 	}
+	if r.PathValue("frame") != "" { // a task's files
+		_, _, err := a.filesOf(r.Context(), t)
+		return err
+	}
 	return nil
 }
 
@@ -105,7 +109,7 @@ func (a *API) statFile(w http.ResponseWriter, r *http.Request, key request.Targe
 	if err != nil {
 		return err
 	}
-	return writeProperties(w, r, a.fileEntry(c.Copy), nil)
+	return writeProperties(w, r, a.fileEntry(c.Served()), nil)
 }
 
 func (a *API) fileEntry(c frame.Copy) entry {
@@ -159,15 +163,17 @@ func (a *API) copyEntries(ctx context.Context, t request.Target) (entries []entr
 		return nil, wire.Errorf(http.StatusGone, "an admin has discarded the outputs of pass %s over run %d", t.Pass,
 			t.Run)
 	}
-	disowned := a.beyondEnd(t.Series())
+	_, failed := a.db.Done(t.Series()) // what those have stored is a log
+	disowned := a.beyondEnd(t.Series()).Union(failed)
 	due, sites := a.Locator.DueInTree(t.Series()).Minus(disowned), []string{
 		a.Self.Location, a.Config.OtherSite(a.Self.Location),
 	}
 	err = a.Locator.EachCopy(ctx, t.Series(), sites, due, entryMemory, func(c frame.Copy) error {
+		c, err := a.db.AsServed(ctx, c)
 		if !disowned.Has(c.Key.N) {
 			entries = append(entries, a.fileEntry(c))
 		}
-		return nil
+		return unreadable(c.Key, err)
 	})
 	return entries, err
 }

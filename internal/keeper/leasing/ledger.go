@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/annex"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
@@ -104,20 +105,21 @@ func serialOf(c dispatch.Commit) int64 { return min(c.Serial, dispatch.SerialOf(
 func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (dispatch.Outcome, error) {
 	r := results.Result{
 		Key: c.Key, Attempt: c.Attempt, Site: d.node.Self.Location, Worker: c.Worker.Name(), ProgramID: c.ProgramID,
-		Work: c.Work, Error: c.Error, Scope: c.Scope, Serial: serialOf(c),
+		Work: c.Work, Error: c.Error, Scope: c.Scope, Serial: serialOf(c), Annex: c.Annex,
 	}
 	closed := make(chan int64, 1)
 	d.calls.Go(func() { closed <- d.site.Closed(ctx, d.lastInput(c.Lease)) })
 	if c.State == work.Failed {
 		r.Failed, r.Suspect = true, c.Suspect
-	} else {
-		// The worker's word is not enough: a second store must read the output, and describe it.
-		output, err := d.site.CopyOutput(ctx, frame.Copy{Key: c.Key, Sum: c.Sum, Size: c.Size}, d.node.Config.Node(c.Store))
-		if err != nil {
-			return dispatch.NotCopied, err
-		}
-		r.Sum, r.Adler, r.Size = output.Sum, output.Adler, output.Size
 	}
+	object, err := d.copyObject(ctx, c)
+	if err == nil && !r.Failed && !c.Annex.Fits(object.Size) {
+		err = annex.ErrMalformed
+	}
+	if err != nil {
+		return dispatch.NotCopied, err
+	}
+	r.Sum, r.Adler, r.Size = object.Sum, object.Adler, object.Size
 	r.Closed = <-closed
 	// An output outlives its worker. But once that is revoked, `butterfly redo` may have listed its results already.
 	if heard, ok := c.Connection.(*wire.Connection); ok && !r.Failed {
@@ -139,4 +141,21 @@ func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (disp
 		d.node.Log.Warn("committed a frame's failure", "frame", c.Key.String(), "suspect", r.Suspect, "error", r.Error)
 	}
 	return dispatch.Decided, nil
+}
+
+// copyObject has a second store read what an attempt has stored, and describe it, since the worker's word is not
+// enough. A failure is committed without its log if that cannot be had soon.
+func (d *Dispatcher) copyObject(ctx context.Context, c dispatch.Commit) (frame.Copy, error) {
+	object, at := frame.Copy{Key: c.Key, Sum: c.Sum, Size: c.Size}, d.node.Config.Node(c.Store)
+	if c.State != work.Failed {
+		return d.site.CopyOutput(ctx, object, at)
+	}
+	if at != nil && c.Annex != nil {
+		ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+		defer cancel()
+		if log, err := d.site.CopyOutput(ctx, object, at); err == nil {
+			return log, nil
+		}
+	}
+	return frame.Copy{}, nil
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/annex"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
@@ -121,13 +122,13 @@ func (d *Dispatcher) admit(from wire.Peer, reports []work.Report) error {
 		return wire.Errorf(http.StatusServiceUnavailable, "this keeper is catching up with the ledger")
 	}
 	for _, r := range reports {
-		if r.State != work.Finished || r.Canary {
+		if r.State != work.Finished && r.Store == "" || r.Canary {
 			continue
 		}
 		if at := d.node.Config.Node(r.Store); at == nil || at.Role != cluster.Store || at.Location != site {
 			return wire.Errorf(http.StatusBadRequest, "%.80q is not a store of %s", r.Store, site)
 		}
-		if r.Size < 0 || r.Size > int64(d.node.Config.Now().MaxFrame) {
+		if r.Size < 0 || r.Size > int64(d.node.Config.Now().MaxFrame)+annex.MaxOverhead {
 			return wire.Errorf(http.StatusBadRequest, "%d bytes is not the size of an output", r.Size)
 		}
 	}

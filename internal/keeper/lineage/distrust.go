@@ -40,7 +40,7 @@ func (q *Inquiry) trusted(ctx context.Context, r results.Result) (bool, error) {
 	}
 	all, err := q.resultsOf(ctx, r.Key)
 	return slices.ContainsFunc(all, func(o results.Result) bool {
-		return o.Failed == r.Failed && o.Sum == r.Sum && !q.distrusted(o)
+		return o.SameOutcome(r) && !q.distrusted(o)
 	}), err
 }
 

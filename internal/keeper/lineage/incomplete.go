@@ -136,9 +136,9 @@ func (q *Inquiry) findReplacement(
 	ctx context.Context, r results.Result, s soundness, standIn string, others []results.Result,
 ) (search, error) {
 	var soundFailure string
-	var awaited []frame.Sum // of the sound outputs that come first, and are out of reach but not lost
+	var awaited []results.Result // the sound outputs that come first, and are out of reach but not lost
 	if s.Sound && !r.Failed && !q.watch.OutputLost(r.Key) {
-		awaited = append(awaited, r.Sum)
+		awaited = append(awaited, r)
 	}
 	for _, other := range others {
 		switch of, err := q.soundnessOf(ctx, other); {
@@ -151,10 +151,10 @@ func (q *Inquiry) findReplacement(
 		case other.Key.Pass == standIn || q.canRead(other.Key):
 			return search{wholeness: wholeness{
 				incomplete: !s.Sound, replacedIn: other.Key.Pass,
-				provisional: len(awaited) > 0 && awaited[0] != other.Sum,
+				provisional: len(awaited) > 0 && !awaited[0].SameButForLog(other),
 			}}, nil
 		case !q.watch.OutputLost(other.Key):
-			awaited = append(awaited, other.Sum)
+			awaited = append(awaited, other)
 		}
 	}
 	return search{soundFailure: soundFailure, above: s.above}, nil

@@ -135,7 +135,7 @@ func (q *Inquiry) judgeFile(ctx context.Context, public frame.Key, checksum stri
 		return v, nil
 	}
 	r, found, err := q.lookUp(ctx, public.Series().At(n))
-	if err != nil || !found || r.Sum.String() != checksum {
+	if err != nil || !found || r.Output().Sum.String() != checksum {
 		return v, err
 	}
 	v.Gone = false
@@ -151,7 +151,7 @@ func (q *Inquiry) judgeFile(ctx context.Context, public frame.Key, checksum stri
 	}
 	redone, _, err := q.lookUp(ctx, r.Key.InPass(w.replacedIn))
 	if !redone.Failed {
-		v.Sound, v.replacement = redone.Sum == r.Sum, public.InPass(w.replacedIn).String()
+		v.Sound, v.replacement = redone.Output().Sum == r.Output().Sum, public.InPass(w.replacedIn).String()
 	}
 	return v, err
 }

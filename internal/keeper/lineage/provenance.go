@@ -47,7 +47,7 @@ func (j *Judge) replacementsOf(ctx context.Context, in task.Input, redos []resul
 func (j *Judge) ChecksumOf(ctx context.Context, key frame.Key) string {
 	if !key.Series().Raw() {
 		if r, found, _ := j.db.Lookup(ctx, key); found {
-			return r.Sum.String()
+			return r.Output().Sum.String()
 		}
 		return ""
 	}

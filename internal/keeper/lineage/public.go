@@ -1,6 +1,7 @@
 package lineage
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // PublicResult is one result as clients see it.
@@ -23,11 +25,16 @@ func (q *Inquiry) Public(ctx context.Context, r results.Result) (client.Result, 
 		Stream: r.Key.Stream, Frame: plan.First(r.Key.N), Missing: r.Scope.Missing().Len(), Status: client.Failed,
 		Attempt: r.Attempt, Site: r.Site, Worker: r.Worker, ProgramID: r.ProgramID, Error: r.Error,
 		Closed: watch.MilliTime(r.Closed), Committed: watch.MilliTime(r.Committed), WorkSeconds: r.Work.Seconds(),
+		LogSize: r.Layout().LogSize,
 	}
 	if !r.Failed {
 		result.Error, result.Stderr = "", r.Error
 		result.Status, result.OutputLost = client.OK, q.watch.OutputLost(r.Key)
-		result.Size, result.Checksum, result.Adler32 = r.Size, r.Sum.String(), frame.FormatAdler(r.Adler)
+		c := r.Output()
+		result.Size, result.Checksum, result.Adler32 = c.Size, c.Sum.String(), frame.FormatAdler(c.Adler)
+		result.LogSize = cmp.Or(result.LogSize, int64(len(work.ShortLog(r.Error))))
+		result.OutputFiles = r.Layout().Files
+		result.OutputLost = result.OutputLost && q.Serving(ctx, r).Key == r.Key
 	}
 	w, err := q.wholenessOf(ctx, r)
 	if err == nil {

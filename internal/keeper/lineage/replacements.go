@@ -67,6 +67,18 @@ func (j *Judge) replacedIn(key frame.Key) string {
 	return ""
 }
 
+// Serving is the result whose object is read for another's output and files. That is the same one, unless it cannot be
+// read and a redo has made it again with only another log. Such an object cannot be copied to the committed name.
+func (j *Judge) Serving(ctx context.Context, r results.Result) results.Result {
+	if redo := j.replacedIn(r.Key); redo != "" && !j.db.IsDiscarded(r.Key.Series()) {
+		if again, found, _ := j.db.Lookup(ctx, r.Key.InPass(redo)); found && again.SameButForLog(r) &&
+			!j.Inquire(r.Key.Run).distrusted(again) {
+			return again
+		}
+	}
+	return r
+}
+
 // RedoOf is a pass that does all that another does again.
 func RedoOf(first results.Pass, name string) results.Pass {
 	first.Name, first.Redoes, first.Distrusts, first.Retry = name, first.Name, "", false

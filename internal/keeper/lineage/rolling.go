@@ -19,7 +19,7 @@ func (q *Inquiry) sourceOf(ctx context.Context, output frame.Key) (FileSource, e
 		err = fmt.Errorf("this keeper has no result of its file %s", output)
 	}
 	path := output.Series().At(q.planNow(output.Pass).First(output.N)).String()
-	return FileSource{path, r.Sum.String()}, err
+	return FileSource{path, r.Output().Sum.String()}, err
 }
 
 // soundnessOver is that of all the files that a pass's tasks read, if they begin at some frames.

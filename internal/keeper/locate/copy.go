@@ -23,12 +23,12 @@ type Putter func(context.Context, *wire.Client, *cluster.Node, frame.Copy, io.Re
 // Secure returns once some bytes are a file at both sites, or else on two machines of the one that can take it.
 // A large file may take longer than a client waits, so the copying goes on, and the client's next try joins it.
 func (l *Locator) Secure(ctx context.Context, source Copy, put Putter) error {
-	done := l.securing.DoChan(source.Sum.String(), func() (any, error) {
+	done := l.securing.DoChan(source.Served().Sum.String(), func() (any, error) {
 		if err := l.copyFile(l.watch.Life, source, put); err != nil {
 			return nil, err
 		}
 		// Until the view shows a copy, a pass with this file would say that it is stalled. The file is safe either way.
-		_ = watch.Await(l.watch.Life, func() error { return l.Reachable(frame.FileKey(source.Sum)) })
+		_ = watch.Await(l.watch.Life, func() error { return l.Reachable(frame.FileKey(source.Served().Sum)) })
 		return nil, nil
 	})
 	select {
@@ -44,7 +44,7 @@ func (l *Locator) Secure(ctx context.Context, source Copy, put Putter) error {
 }
 
 func (l *Locator) copyFile(ctx context.Context, source Copy, put Putter) (err error) {
-	key, first := frame.FileKey(source.Sum), source.Store
+	key, first := frame.FileKey(source.Served().Sum), source.Store
 	if source.Key != key {
 		if first, err = l.CopyAs(ctx, source, key, frame.Primary, filePatience, put); err != nil {
 			return err
@@ -56,7 +56,8 @@ func (l *Locator) copyFile(ctx context.Context, source Copy, put Putter) (err er
 			return nil
 		}
 		take := protocol.TakeRequest{
-			Key: key, Sum: source.Sum, Size: source.Size, From: first.Name, Mark: mark, Rank: link.Prompt,
+			Key: key, Sum: source.Served().Sum, Size: source.Served().Size,
+			From: first.Name, Mark: mark, Rank: link.Prompt,
 		}
 		stores := slices.DeleteFunc(l.watch.Homes(key, site), isFirst)
 		_, err := TakeAtOne(
@@ -100,7 +101,8 @@ func (l *Locator) CopyAs(
 			}
 			defer body.Close()
 			described.Key, described.Mark = key, mark
-			return home, put(ctx, l.Client, home, described, body)
+			described = source.Annex.Output(described)
+			return home, put(ctx, l.Client, home, described, io.LimitReader(body, described.Size))
 		},
 	)
 }

@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/annex"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -72,7 +74,11 @@ type Copy struct {
 	frame.Copy
 	Store  *cluster.Node
 	Ticket string
+	Annex  *annex.Layout // only Locate and LocateObject set it
 }
+
+// Served describes what a reader of the copy gets.
+func (f Copy) Served() frame.Copy { return f.Annex.Output(f.Copy) }
 
 // Find asks stores for a key's copies, and puts the one to serve first.
 // The error is that of a store that did not answer, if any.
@@ -85,7 +91,7 @@ func (l *Locator) Find(
 			silent = fmt.Errorf("%s: %v", store.Name, err) //nolint:errorlint // the store's status is not our answer's
 		}
 		for _, c := range stated.Copies {
-			copies = append(copies, Copy{c, store, stated.Ticket})
+			copies = append(copies, Copy{Copy: c, Store: store, Ticket: stated.Ticket})
 		}
 	}
 	slices.SortStableFunc(copies, Copy.compare)
@@ -128,8 +134,17 @@ var ErrUnderWay = errors.New("no store that has it can be reached yet")
 // Locate finds the copy to serve. Of outputs it is the one that the ledger names, so a losing one is never seen.
 // The key is the public one, which has a task's first frame. The copy's has the task's number.
 func (l *Locator) Locate(r *http.Request, key frame.Key) (Copy, error) {
+	return waitOut(r, func() (Copy, error) { return l.locate(r, key) })
+}
+
+// LocateObject finds a copy of what a result has stored.
+func (l *Locator) LocateObject(r *http.Request, result results.Result) (Copy, error) {
+	return waitOut(r, func() (Copy, error) { return l.locateObject(r, result) })
+}
+
+func waitOut(r *http.Request, locate func() (Copy, error)) (Copy, error) {
 	for began := time.Now(); ; {
-		c, err := l.locate(r, key)
+		c, err := locate()
 		underWay := errors.Is(err, ErrUnderWay) && time.Since(began) < watch.CatchUpWait
 		if !underWay || !clock.Sleep(r.Context(), watch.Tick/2) {
 			return c, err
@@ -170,12 +185,19 @@ func (l *Locator) locate(r *http.Request, key frame.Key) (Copy, error) {
 	case result.Failed:
 		return Copy{}, wire.Errorf(http.StatusNotFound, "%s has no output: its result is a failure: %s", key,
 			result.Error)
-	case l.db.IsDiscarded(key.Series()):
+	}
+	return l.locateObject(r, l.Serving(r.Context(), result))
+}
+
+func (l *Locator) locateObject(r *http.Request, result results.Result) (Copy, error) {
+	if key := result.Key; l.db.IsDiscarded(key.Series()) {
 		return Copy{}, wire.Errorf(http.StatusGone,
 			"an admin has discarded the outputs of pass %s over run %d: reprocess the run to have them again", key.Pass,
 			key.Run)
 	}
-	return l.nearest(r, result.Key, func(c frame.Copy) bool { return c.Sum == result.Sum })
+	c, err := l.nearest(r, result.Key, func(c frame.Copy) bool { return c.Sum == result.Sum })
+	c.Annex = result.Annex
+	return c, err
 }
 
 func (l *Locator) isLate(key frame.Key) bool {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -18,6 +19,8 @@ type Locator struct {
 	*node.Node
 	// Archived describes the frames of a stream that the site's archive has.
 	Archived func(context.Context, frame.Series) ([]frame.Copy, error)
+	// Serving is the result whose object is read for an output. Package lineage sets it.
+	Serving func(context.Context, results.Result) results.Result
 
 	watch *watch.Watcher
 	db    *resultdb.DB

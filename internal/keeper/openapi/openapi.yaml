@@ -359,6 +359,15 @@ components:
       properties:
         program_id: {type: string, minLength: 1}
 
+    OutputFile:
+      type: object
+      required: [name, size, checksum, adler32]
+      properties:
+        name: {type: string}
+        size: {$ref: "#/components/schemas/Count"}
+        checksum: {type: string, description: The first 32 digits of its SHA-256}
+        adler32: {type: string}
+
     Result:
       type: object
       description: The one committed outcome of a task. `stream` is the task's group, and `frame` the first of its span
@@ -374,6 +383,8 @@ components:
         error: {type: string, description: Why it failed}
         suspect: {type: boolean, description: "The failure may be the program's fault, and has been neither redone nor accepted. The result is incomplete meanwhile"}
         stderr: {type: string, description: The end of the standard error of a program that succeeded}
+        log_size: {$ref: "#/components/schemas/Count", description: The bytes of the attempt's log. It is left out if there are none}
+        output_files: {$ref: "#/components/schemas/Count", description: The files that were committed with the output}
         missing: {$ref: "#/components/schemas/Count", description: The inputs that the task had to do without}
         incomplete: {type: boolean, description: "One of those has turned up since, the run's end has moved, an input, a file or the output's replacement is incomplete, or the worker is distrusted"}
         redo: {type: string, description: "The next command to run for an incomplete result, which redoes an incomplete input or else the task"}
@@ -856,7 +867,7 @@ paths:
       - {$ref: "#/components/parameters/pass"}
       - {$ref: "#/components/parameters/stream"}
       - {$ref: "#/components/parameters/frame"}
-    get: {operationId: getOutput, summary: The bytes of a committed output, security: *read, parameters: &ofBytes [{$ref: "#/components/parameters/connected"}, {$ref: "#/components/parameters/local"}, {$ref: "#/components/parameters/range"}], responses: {<<: *ofRead, "409": {description: "The output is incomplete, and the request lacks Butterfly-Accept-Doubt: true", content: *problem}}}
+    get: {operationId: getOutput, summary: The bytes of a committed output, security: *read, parameters: &ofBytes [{$ref: "#/components/parameters/connected"}, {$ref: "#/components/parameters/local"}, {$ref: "#/components/parameters/range"}], responses: &ofOutput {<<: *ofRead, "409": {description: "The output is incomplete, and the request lacks Butterfly-Accept-Doubt: true", content: *problem}}}
 
   /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}/result:
     parameters: *output
@@ -869,6 +880,35 @@ paths:
       responses:
         <<: *ofRun
         "200": {description: The result, content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}}
+
+  /v1/runs/{run}/passes/{pass}/streams/{stream}/logs/{frame}:
+    parameters: *output
+    get:
+      operationId: getLog
+      summary: The standard error of the committed attempt, whether that succeeded or failed
+      security: *read
+      responses:
+        <<: *ofRun
+        "200": {description: "The log, of at most 256 KiB. It may be empty", content: {text/plain: {}}}
+
+  /v1/runs/{run}/passes/{pass}/streams/{stream}/files/{frame}:
+    parameters: *output
+    get:
+      operationId: listOutputFiles
+      summary: The files that were committed with an output
+      security: *read
+      responses:
+        <<: *ofRun
+        "200": {description: The files in order of name, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/OutputFile"}}}}}
+
+  /v1/runs/{run}/passes/{pass}/streams/{stream}/files/{frame}/{name}:
+    parameters:
+      - {$ref: "#/components/parameters/run"}
+      - {$ref: "#/components/parameters/pass"}
+      - {$ref: "#/components/parameters/stream"}
+      - {$ref: "#/components/parameters/frame"}
+      - {name: name, in: path, required: true, schema: {type: string}, example: hits.root}
+    get: {operationId: getOutputFile, summary: The bytes of one of those files, security: *read, parameters: *ofBytes, responses: *ofOutput}
 
   /v1/files/{checksum}:
     parameters:

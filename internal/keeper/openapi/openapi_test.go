@@ -40,6 +40,7 @@ var exchanged = []any{
 	client.RunSpec{}, client.RunEnd{}, client.Run{}, client.Catalog{}, client.Frame{}, client.PassSpec{}, client.BuildSwitch{},
 	client.Story{}, client.Bundle{}, client.RevokeRequest{}, client.Revoked{}, client.Revocation{}, client.Restored{},
 	client.ClusterMap{}, client.ApplyRequest{}, client.Applied{}, client.Rereading{},
+	client.OutputFile{},
 }
 
 type description struct {

@@ -111,7 +111,7 @@ func (m *Manager) secureFile(r *http.Request, pass, path string) (string, error)
 	if err == nil {
 		err = m.locator.Secure(r.Context(), source, putterFor(r, pass))
 	}
-	return source.Sum.String(), err
+	return source.Served().Sum.String(), err
 }
 
 // FixFilesFrom is fixFiles for a prompt pass that is being restored. Its files are given by checksum, since their old
@@ -186,7 +186,7 @@ func (m *Manager) findFile(r *http.Request, path string) (locate.Copy, error) {
 		}
 		return locate.Copy{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	if file := frame.FileKey(output.Sum); err == nil && m.locator.Reachable(file) == nil {
+	if file := frame.FileKey(output.Served().Sum); err == nil && m.locator.Reachable(file) == nil {
 		return m.locator.LocateFile(r, file)
 	}
 	return output, err

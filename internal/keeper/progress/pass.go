@@ -108,7 +108,7 @@ func (tr *Tracker) countResults(pass *client.Pass, plan task.Plan, record invent
 		pass.Suspect += failed.Intersect(suspects.Open).Len()
 		pass.Recovered += failed.Intersect(suspects.Recovered).Len()
 		pass.Lost += lost.Len()
-		pass.OutputsLost += tr.watch.View.Summary(outputs).Lost.Len()
+		pass.OutputsLost += tr.watch.View.Summary(outputs).Lost.Minus(failed).Len() // a failure has only a log
 		pass.OutputsUnreadable += unreadable.Len()
 		if unreadable.Empty() {
 			continue

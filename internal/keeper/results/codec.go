@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/halcyon-daq/butterfly/internal/annex"
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/work"
@@ -68,6 +69,7 @@ type table struct {
 	Serials   []byte `cbor:"4,keyasint,omitempty"` // deflated
 	Places    []byte `cbor:"5,keyasint,omitempty"` // deflated, each less the one before; not in new entries
 	Suspects  []byte `cbor:"6,keyasint,omitempty"` // deflated
+	Annexes   []byte `cbor:"7,keyasint,omitempty"` // deflated
 }
 
 // columns puts like with like, and small differences in place of large numbers.
@@ -94,6 +96,7 @@ func encodeResults(results []*Result) []byte {
 	var serials []int64
 	var places []Place
 	var suspects []bool
+	var annexes []*annex.Layout
 	previous := &Result{}
 	for _, r := range results {
 		t.Checksums = binary.BigEndian.AppendUint32(append(t.Checksums, r.Sum[:]...), r.Adler)
@@ -111,13 +114,13 @@ func encodeResults(results []*Result) []byte {
 		c.Wait = append(c.Wait, r.Committed-r.Closed-r.Work.Milliseconds())
 		scopes, suspects = append(scopes, r.Scope), append(suspects, r.Suspect)
 		serials, places = append(serials, r.Serial), append(places, r.Place-previous.Place)
-		previous = r
+		annexes, previous = append(annexes, r.Annex), r
 	}
 	if slices.ContainsFunc(scopes, func(s work.Scope) bool { return !s.IsZero() }) {
 		t.Scopes = deflate(scopes)
 	}
 	t.Columns, t.Serials, t.Places = deflate(c), deflateColumn(serials), deflateColumn(places)
-	t.Suspects = deflateColumn(suspects)
+	t.Suspects, t.Annexes = deflateColumn(suspects), deflateColumn(annexes)
 	return encode(t)
 }
 
@@ -155,7 +158,8 @@ func decodeResults(pass passID, data []byte) ([]*Result, error) {
 	serials, badSerials := inflateColumn[int64](t.Serials, len(c.Stream))
 	places, badPlaces := inflateColumn[Place](t.Places, len(c.Stream))
 	suspects, badSuspects := inflateColumn[bool](t.Suspects, len(c.Stream))
-	if err := cmp.Or(badScopes, badSerials, badPlaces, badSuspects); err != nil {
+	annexes, badAnnexes := inflateColumn[*annex.Layout](t.Annexes, len(c.Stream))
+	if err := cmp.Or(badScopes, badSerials, badPlaces, badSuspects, badAnnexes); err != nil {
 		return nil, err
 	}
 	if !c.allOfLength(len(c.Stream)) || len(t.Checksums) != len(c.Stream)*checksumBytes {
@@ -173,7 +177,7 @@ func decodeResults(pass passID, data []byte) ([]*Result, error) {
 		results[i] = &Result{
 			Key: pass.series(stream).At(uint32(n)), Failed: c.Failed[i], Error: c.Error[i], Scope: scopes[i],
 			Attempt: c.Attempt[i], Site: c.Site[i], Worker: c.Worker[i], ProgramID: c.ProgramID[i],
-			Serial: serials[i], Place: place, Suspect: suspects[i],
+			Serial: serials[i], Place: place, Suspect: suspects[i], Annex: annexes[i],
 			Sum: frame.Sum(checksums), Adler: binary.BigEndian.Uint32(checksums[len(frame.Sum{}):]), Size: c.Size[i],
 			Closed: committed - c.Work[i] - c.Wait[i], Committed: committed, Work: time.Duration(c.Work[i]) * time.Millisecond,
 		}

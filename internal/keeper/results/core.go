@@ -334,6 +334,12 @@ func (c *Core) Done(s frame.Series) (done, failed frame.Set) {
 	return o.Done, o.Failed
 }
 
+// Annexed covers the results that have an annex, and those that have files. It may cover others too.
+func (c *Core) Annexed(s frame.Series) (annexed, filed frame.Set) {
+	o := c.outcomes(s)
+	return o.Annexed, o.Filed
+}
+
 // Pass finds a pass that has begun.
 func (c *Core) Pass(run uint64, name string) (_ Pass, begun bool) {
 	if s := c.passStates[passID{run, name}]; s != nil {

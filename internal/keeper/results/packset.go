@@ -10,29 +10,50 @@ import (
 type doneSet map[string]outcomes
 
 // outcomes is the frames that have a result, those of them that failed, and those failures that are suspect.
-type outcomes struct{ Done, Failed, Suspect frame.Set }
+type outcomes struct {
+	Done, Failed, Suspect frame.Set
+	// Annexed reaches from the first result that has an annex to the last, and Filed likewise for those with files.
+	// Exact sets could be as scattered as a program's warnings.
+	Annexed, Filed frame.Set
+}
 
-// MarshalCBOR writes an array of the sets, without the last if it is empty.
+// MarshalCBOR writes an array of the sets. It leaves out empty ones at the end, but for the first two.
 func (o outcomes) MarshalCBOR() ([]byte, error) {
-	if o.Suspect.Empty() {
-		return encoding.Marshal([]frame.Set{o.Done, o.Failed})
+	sets := []frame.Set{o.Done, o.Failed, o.Suspect, o.Annexed, o.Filed}
+	for len(sets) > 2 && sets[len(sets)-1].Empty() {
+		sets = sets[:len(sets)-1]
 	}
-	return encoding.Marshal([]frame.Set{o.Done, o.Failed, o.Suspect})
+	return encoding.Marshal(sets)
 }
 
 func (o *outcomes) UnmarshalCBOR(data []byte) error {
-	var sets [3]frame.Set
+	var sets [5]frame.Set
 	err := decoding.Unmarshal(data, &sets)
-	o.Done, o.Failed, o.Suspect = sets[0], sets[1], sets[2]
+	*o = outcomes{sets[0], sets[1], sets[2], sets[3], sets[4]}
 	return err
+}
+
+// hull is the one range that covers two sets.
+func hull(a, b frame.Set) frame.Set {
+	if both := a.Union(b); !both.Empty() {
+		return frame.Span(both[0].From, both.End())
+	}
+	return nil
 }
 
 func doneSetOf(results []*Result) doneSet {
 	done, failed, suspect := map[string][]uint32{}, map[string][]uint32{}, map[string][]uint32{}
+	annexed, filed := map[string]frame.Set{}, map[string]frame.Set{}
 	for _, r := range results {
 		done[r.Key.Stream] = append(done[r.Key.Stream], r.Key.N)
 		if r.Failed {
 			failed[r.Key.Stream] = append(failed[r.Key.Stream], r.Key.N)
+		}
+		if r.Annex != nil {
+			annexed[r.Key.Stream] = hull(annexed[r.Key.Stream], frame.SetOf(r.Key.N))
+		}
+		if r.Layout().Files > 0 {
+			filed[r.Key.Stream] = hull(filed[r.Key.Stream], frame.SetOf(r.Key.N))
 		}
 		if r.Suspect {
 			suspect[r.Key.Stream] = append(suspect[r.Key.Stream], r.Key.N)
@@ -40,7 +61,10 @@ func doneSetOf(results []*Result) doneSet {
 	}
 	c := make(doneSet, len(done))
 	for stream, numbers := range done {
-		c[stream] = outcomes{frame.SetOf(numbers...), frame.SetOf(failed[stream]...), frame.SetOf(suspect[stream]...)}
+		c[stream] = outcomes{
+			frame.SetOf(numbers...), frame.SetOf(failed[stream]...), frame.SetOf(suspect[stream]...),
+			annexed[stream], filed[stream],
+		}
 	}
 	return c
 }
@@ -48,7 +72,10 @@ func doneSetOf(results []*Result) doneSet {
 func (c doneSet) add(more doneSet) {
 	for stream, o := range more {
 		had := c[stream]
-		c[stream] = outcomes{had.Done.Union(o.Done), had.Failed.Union(o.Failed), had.Suspect.Union(o.Suspect)}
+		c[stream] = outcomes{
+			had.Done.Union(o.Done), had.Failed.Union(o.Failed), had.Suspect.Union(o.Suspect),
+			hull(had.Annexed, o.Annexed), hull(had.Filed, o.Filed),
+		}
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/annex"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/task"
 	"github.com/halcyon-daq/butterfly/internal/work"
@@ -54,10 +55,12 @@ type Result struct {
 	// Scope says which inputs the attempt had.
 	Scope work.Scope
 
-	// Sum, Adler and Size describe the output.
+	// Sum, Adler and Size describe the stored object: the output, and then any annex. Users are told of Output.
+	// A failure has one only if its log was kept.
 	Sum   frame.Sum
 	Adler uint32
 	Size  int64
+	Annex *annex.Layout
 
 	Closed, Committed int64         // Unix milliseconds. Closed is zero if unknown. Commit fills in Committed if it is zero
 	Work              time.Duration // kept to the millisecond
@@ -69,7 +72,33 @@ const maxText = 512
 // Same reports whether both are what one attempt made, whenever it was offered.
 func (r Result) Same(o Result) bool {
 	return r.Key == o.Key && r.Attempt == o.Attempt && r.Site == o.Site && r.Worker == o.Worker &&
-		r.Failed == o.Failed && r.Sum == o.Sum
+		r.SameOutcome(o)
+}
+
+// SameOutcome reports whether both have failed, or have stored the very same bytes.
+func (r Result) SameOutcome(o Result) bool {
+	return r.Failed == o.Failed && (r.Failed || r.Sum == o.Sum)
+}
+
+// Object describes what is stored.
+func (r Result) Object() frame.Copy {
+	return frame.Copy{Key: r.Key, Sum: r.Sum, Adler: r.Adler, Size: r.Size}
+}
+
+// Output describes the bytes that a reader of the output gets.
+func (r Result) Output() frame.Copy { return r.Annex.Output(r.Object()) }
+
+// Layout is the zero one if there is no annex.
+func (r Result) Layout() (l annex.Layout) {
+	if r.Annex != nil {
+		l = *r.Annex
+	}
+	return l
+}
+
+// SameButForLog reports whether two successes have the same output and files, by their workers' word.
+func (r Result) SameButForLog(o Result) bool {
+	return r.Output().Sum == o.Output().Sum && r.Layout().IndexSum == o.Layout().IndexSum
 }
 
 func (r Result) check() error {
@@ -88,7 +117,11 @@ func checkResultKey(k frame.Key) error {
 
 // weight is more than the bytes that the result adds to a table.
 func (r Result) weight() int {
-	return 99 + len(r.Key.Stream) + len(r.Error) + len(r.Attempt) + len(r.Site) + len(r.Worker) + len(r.ProgramID) +
+	fixed := 99
+	if r.Annex != nil {
+		fixed += 80
+	}
+	return fixed + len(r.Key.Stream) + len(r.Error) + len(r.Attempt) + len(r.Site) + len(r.Worker) + len(r.ProgramID) +
 		len(r.Scope.Without) + len(r.Scope.Joined) + len(r.Scope.Instead)
 }
 

@@ -101,9 +101,7 @@ func (m *Manager) addOutputs(ctx context.Context, g *Gathered, name frame.Series
 			gaps = append(gaps, client.Gap{From: n, To: n + 1, State: client.Lost, Reason: why})
 			continue
 		}
-		g.Copies = append(g.Copies, frame.Copy{
-			Key: committed.Key, Sum: committed.Sum, Adler: committed.Adler, Size: committed.Size,
-		})
+		g.AddOutput(committed.Object(), committed.Annex)
 	}
 	slices.SortFunc(gaps, func(a, b client.Gap) int { return int(a.From) - int(b.From) })
 	g.Lost = losses(gaps, g.Range)

@@ -28,6 +28,8 @@ type Family struct {
 	handlers map[handler]bool // those that they have had for a signal of preemption
 	outlived map[int]bool     // the orphans that the first process left running
 	aside    map[int]bool     // those whose standard output was one of Sinks when they were last seen
+	excused  func()           // notes the end of the last of those that failed
+	heedsAll bool
 	failure  error
 	stopped  bool // one has had a signal of preemption, or may have
 	connects bool // one has connected to another process
@@ -36,6 +38,15 @@ type Family struct {
 type handler struct {
 	process int
 	signal  syscall.Signal
+}
+
+// HeedAll lets any process fail the task, whatever its standard output. Any may have been writing one of its files.
+func (f *Family) HeedAll() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.heedsAll = true; f.excused != nil {
+		f.excused()
+	}
 }
 
 // MayHideAStop reports whether the first process could exit with status 0 though preemption had cut the work short.

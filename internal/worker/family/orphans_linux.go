@@ -104,8 +104,10 @@ func (f *Family) reap() (left []int) {
 		name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid)) // it is there until it is reaped
 		if status, reaped := reapIfDead(pid); reaped {
 			noMatch := status.ExitStatus() == 1 && bytes.HasSuffix(name, []byte("grep\n")) // it filtered a log
-			if !noMatch && !f.aside[pid] {
+			if !noMatch && (f.heedsAll || !f.aside[pid]) {
 				f.noteEnd(pid, status)
+			} else if !noMatch && status != 0 {
+				f.excused = func() { f.noteEnd(pid, status) }
 			}
 			return f.reap() // it may have left orphans of its own since the list was read
 		}

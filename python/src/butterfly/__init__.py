@@ -18,7 +18,7 @@ from .errors import (
 )
 from .program import Input, Task, serve
 from .sender import Sender
-from .types import Bundle, Catalog, Frame, Gap, Pass, PassKeys, Recall, Result, ResultInput, Run, StreamCatalog
+from .types import Bundle, Catalog, Frame, Gap, OutputFile, Pass, PassKeys, Recall, Result, ResultInput, Run, StreamCatalog
 
 __all__ = [
     "BehindError",
@@ -33,6 +33,7 @@ __all__ = [
     "IncompleteError",
     "Input",
     "NotFoundError",
+    "OutputFile",
     "Pass",
     "PassKeys",
     "QueueFullError",

@@ -7,7 +7,7 @@ import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import TYPE_CHECKING, Literal, TypeVar, Unpack
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 import msgspec
 import xxhash
@@ -26,7 +26,7 @@ from .errors import (
     Unsent,
 )
 from .sender import Sender
-from .types import Bundle, Catalog, Frame, Pass, PassKeys, Recall, Result, Run, StreamCatalog
+from .types import Bundle, Catalog, Frame, OutputFile, Pass, PassKeys, Recall, Result, Run, StreamCatalog
 
 if TYPE_CHECKING:
     import pyarrow
@@ -40,6 +40,10 @@ NAME = "[A-Za-z0-9][A-Za-z0-9_-]{0,63}"
 def path_of(run: int, stream: str, frame: int, pass_name: str | None = None) -> str:
     """The path below /v1/ of a frame or, with a pass's name, of its output."""
     return f"{_run_path(run, pass_name)}/streams/{_checked(stream)}/frames/{frame:d}"
+
+
+def _task_path(run: int, stream: str, frame: int, pass_name: str, kind: str) -> str:
+    return f"{_run_path(run, pass_name)}/streams/{_checked(stream)}/{kind}/{frame:d}"
 
 
 def _recall_path(run: int, streams: Iterable[str]) -> str:
@@ -271,12 +275,16 @@ class Client:
             unlisted = _some(existing - listed.keys())
             backoff.wait(IncompleteError(f"frames {unlisted} of stream {part.stream} in run {run} exist, but no site can list them now"))
 
-    def get(self, run: int, stream: str, frame: int, pass_name: str | None = None) -> bytes:
-        """A frame or, with a pass's name, its output, checked against its checksum.
+    def get(self, run: int, stream: str, frame: int, pass_name: str | None = None, *, file: str | None = None) -> bytes:
+        """A frame or, with a pass's name, its output or else one `file` of that task, checked against its checksum.
 
         An output that has been replaced is read from its replacement. One that awaits a redo gives a GapWarning.
         Raises IncompleteError if the replacement only stands in for an output that is out of reach.
         """
+        if file is not None:
+            if file in ("", ".", "..") or "/" in file:
+                raise ValueError(f"{file!r} is not the name of a task's file")
+            pass_name = pass_name or PROMPT
         if pass_name is not None:
             result = self.outcome(path_of(run, stream, frame, pass_name))
             if result.provisional:
@@ -288,7 +296,18 @@ class Client:
                 doubt = f"different bytes were sent as a frame of {stream}/{frame}, and its output may be made of either"
                 warnings.warn(doubt, GapWarning, stacklevel=2)
             pass_name = result.replaced_in or pass_name
+            if file is not None:
+                return self._read(f"{_task_path(run, stream, frame, pass_name, 'files')}/{file}")
         return self._read(path_of(run, stream, frame, pass_name))
+
+    def output_files(self, run: int, stream: str, frame: int, pass_name: str = PROMPT) -> list[OutputFile]:
+        """The files that were committed with a task's output, in order of name."""
+        return self._call("GET", _task_path(run, stream, frame, pass_name, "files"), list[OutputFile])
+
+    def log(self, run: int, stream: str, frame: int, pass_name: str = PROMPT) -> str:
+        """The standard error of a task's committed attempt, whether that succeeded or failed."""
+        log = self._connection.ask(self._attempt("GET", _task_path(run, stream, frame, pass_name, "logs"), None))
+        return log.decode(errors="backslashreplace")
 
     def outcome(self, path: str) -> Result:
         """The result of the output at a path below /v1/, without its inputs. Gives a GapWarning if no keeper can confirm it."""
@@ -317,7 +336,7 @@ class Client:
         """The size and the checksum of the bytes at a path below /v1/."""
 
         def head(keeper: str) -> tuple[int, str]:
-            answer = self._connection.request_bytes("HEAD", keeper, path, {})
+            answer = self._connection.request_bytes("HEAD", keeper, quote(path), {})
             answer.drain_conn()
             return int(answer.headers["Content-Length"]), answer.headers[CHECKSUM_HEADER]
 
@@ -333,7 +352,8 @@ class Client:
 
     def _warn_unless_it_stands(self, path: str) -> None:
         """A path always gives the same bytes, so all that can be done for an output that is incomplete is to say so."""
-        if re.fullmatch(r"runs/\d+/passes/[^/]+/streams/[^/]+/frames/\d+", path) and (result := self.outcome(path)).incomplete:
+        task = re.fullmatch(r"(runs/\d+/passes/[^/]+/streams/[^/]+)/(?:frames/(\d+)|files/(\d+)/[^/]+)", path)
+        if task and (result := self.outcome(f"{task[1]}/frames/{task[2] or task[3]}")).incomplete:
             cure = f"run `{result.redo}`" if result.redo else f"read it from pass {result.replaced_in}"
             warnings.warn(f"{path} is incomplete: {cure}", GapWarning, stacklevel=3)
 
@@ -358,7 +378,7 @@ class Client:
         def read_rest(keeper: str) -> None:
             nonlocal start, checksum
             headers = {"Range": f"bytes={start}-{'' if stop is None else stop - 1}"} if start or stop else {}
-            answer = self._connection.request_bytes("GET", keeper, path, headers)
+            answer = self._connection.request_bytes("GET", keeper, quote(path), headers)
             checksum = checksum or answer.headers[CHECKSUM_HEADER]
             if answer.headers[CHECKSUM_HEADER] != checksum:
                 raise ChecksumError(f"{path} had the checksum {checksum}, and now has {answer.headers[CHECKSUM_HEADER]}")

@@ -24,7 +24,8 @@ from .types import Result, Run
 
 Entry = dict[str, Any]
 
-FILE = re.compile(rf"runs/\d+(/passes/{NAME})?/streams/{NAME}/frames/\d+|files/[0-9a-f]{{32}}")
+TASK_FILES = re.compile(rf"runs/(\d+)/passes/({NAME})/streams/({NAME})/files/(\d+)")
+FILE = re.compile(rf"{TASK_FILES.pattern}/[^/]+|runs/\d+(/passes/{NAME})?/streams/{NAME}/frames/\d+|files/[0-9a-f]{{32}}")
 
 
 def _file(path: str, size: int, checksum: str | None) -> Entry:
@@ -116,6 +117,9 @@ class ButterflyFileSystem(AbstractFileSystem):
     def _members(self, path: str) -> list[Entry]:
         if frames := re.fullmatch(rf"runs/(\d+)/streams/({NAME})/frames", path):
             return [_file(f"{path}/{f.frame}", f.size, f.checksum) for f in self.client.frames(int(frames[1]), frames[2])]
+        if task := TASK_FILES.fullmatch(path):
+            files = self.client.output_files(int(task[1]), task[3], int(task[4]), task[2])
+            return [_file(f"{path}/{f.name}", f.size, f.checksum) for f in files]
         if not self._is_directory(path):
             raise NotFoundError(404, f"there is no directory {path}")
         names: list[str]
@@ -134,12 +138,17 @@ class ButterflyFileSystem(AbstractFileSystem):
                 names = ["streams"]
             case ["runs", run, "passes", name, "streams"]:
                 names = sorted(self._results(int(run), name))
-            case ["runs", run, "passes", name, "streams", stream, "frames"]:
+            case ["runs", run, "passes", name, "streams", stream, kind]:
                 results = sorted(self._results(int(run), name).get(stream, []), key=lambda result: result.frame)
                 if partial := [r.frame for r in results if r.missing or r.incomplete or r.replaced_in]:
                     message = f"{len(partial)} outputs in {path} lack inputs or were replaced: see the result of frame {partial[0]}"
                     warnings.warn(message, GapWarning, stacklevel=2)
-                return [_file(f"{path}/{r.frame}", r.size, r.checksum) for r in results if r.status == "ok"]
+                if kind == "frames":
+                    return [_file(f"{path}/{r.frame}", r.size, r.checksum) for r in results if r.status == "ok"]
+                names = [str(r.frame) for r in results if r.output_files]
+            case ["runs", run, "passes", name, "streams", stream]:
+                by_stream = self._results_by_stream(int(run), name, self._version(self.client.run(int(run)), name))
+                names = ["files", "frames"] if any(r.output_files for r in by_stream.get(stream, [])) else ["frames"]
             case _:
                 names = ["frames"]  # all that is left is a stream
         return [_directory(f"{path}/{name}".lstrip("/")) for name in names]
@@ -183,8 +192,11 @@ class ButterflyFileSystem(AbstractFileSystem):
     def _is_directory(self, path: str) -> bool:
         if path in ("", "runs"):
             return True
-        parts = re.fullmatch(rf"runs/(\d+)(?:/passes|(?:/passes/({NAME}))?(?:/streams(?:/({NAME})(?:/frames)?)?)?)", path)
-        if not parts:
+        if TASK_FILES.fullmatch(path):
+            self._members(path)  # the task may have no result
+            return True
+        parts = re.fullmatch(rf"runs/(\d+)(?:/passes|(?:/passes/({NAME}))?(?:/streams(?:/({NAME})(?:/frames|(/files))?)?)?)", path)
+        if not parts or (parts[4] and not parts[2]):
             return False
         run, name, stream = int(parts[1]), parts[2], parts[3]
         if name:

@@ -22,6 +22,8 @@ class Input:
     frame: int
     path: Path | None = None
     missing: str | None = None
+    files: Mapping[str, Path] = field(default_factory=dict, hash=False)
+    """The files that were committed with it, if it is another pass's output."""
 
     def read(self) -> bytes:
         if self.path is None:
@@ -44,6 +46,11 @@ class Task:
     inputs: list[Input] = field(default_factory=list)
     files: Mapping[str, Path] = field(default_factory=dict)
     """Where the pass's files are, by their names in capitals. `file` takes the name as the pass gave it."""
+
+    @property
+    def output_dir(self) -> Path:
+        """Files that the task writes here are committed with its output. From a shell, it is the working directory."""
+        return Path(os.environ.get("BUTTERFLY_OUTPUT_DIR", "."))
 
     def file(self, name: str) -> Path:
         return self.files[_variable(name)]
@@ -120,7 +127,43 @@ def _end_fork(why: str) -> None:
 
 
 def _inputs(listed: Iterable[Mapping[str, Any]]) -> list[Input]:
-    return [Input(i["stream"], i["frame"], Path(i["path"]) if "path" in i else None, i.get("missing")) for i in listed]
+    return [_input(line) for line in listed]
+
+
+def _input(line: Mapping[str, Any]) -> Input:
+    files = {name: Path(path) for name, path in line.get("files", {}).items()}
+    return Input(line["stream"], line["frame"], Path(line["path"]) if "path" in line else None, line.get("missing"), files)
+
+
+def _summary(error: Exception) -> str:
+    """One line that says what went wrong, and where in the user's own code: the innermost call that is no library's."""
+    ours = os.path.dirname(__file__)
+    calls = traceback.extract_tb(error.__traceback__)
+    theirs = [call for call in calls if os.path.dirname(call.filename) != ours] or calls
+    where = next(call for call in reversed(theirs) if call.filename == theirs[0].filename or not _in_library(call.filename))
+    first_line = str(error).strip().partition("\n")[0]
+    return f"{type(error).__name__}: {first_line[:120]} ({where.filename}, line {where.lineno})"
+
+
+def _in_library(file: str) -> bool:
+    installed = {"site-packages", "dist-packages"}.intersection(Path(file).parts) or file.startswith(os.path.dirname(os.__file__))
+    return bool(installed) or not file.endswith(".py")
+
+
+def _flush() -> None:
+    """What a task has printed belongs in its own log."""
+    for stream in (sys.stdout, sys.stderr):
+        with contextlib.suppress(AttributeError, OSError, ValueError):  # the program has closed or replaced it
+            stream.flush()
+
+
+def _move_in(line: Mapping[str, Any]) -> None:
+    """Gives a shared program's fork the directory and the log of its one task."""
+    os.makedirs(line["output_dir"], exist_ok=True)
+    os.environ["BUTTERFLY_OUTPUT_DIR"] = line["output_dir"]
+    with open(line["log"], "ab") as log:
+        os.dup2(log.fileno(), 1)
+        os.dup2(log.fileno(), 2)
 
 
 def _task_from_environment() -> Task:
@@ -169,6 +212,9 @@ def _serve_one(process: Process, outputs: BinaryIO) -> None:
         if as_success and os.getpid() == pid:  # a fork of the function may end as it likes
             raise RuntimeError("a program's function must return bytes, and this one called sys.exit") from leaving
         raise
+    except Exception as error:
+        error.add_note(_summary(error))  # the worker takes the last line for the cause
+        raise
     finally:
         if mark and os.getpid() == pid:
             _unmark(mark, finished)
@@ -203,12 +249,14 @@ def _serve_resident(process: Process, tasks: BinaryIO, answers: BinaryIO) -> Non
             raise EOFError("the worker hung up in the middle of a frame")
         answer: dict[str, object]
         try:
+            if "log" in line:
+                _move_in(line)
             output = _output(process, _task_from_line(line, data))
             answer = {"size": len(output)}
         except Exception as error:
             traceback.print_exc()
-            where = traceback.extract_tb(error.__traceback__)[-1]
-            output, answer = b"", {"error": f"{type(error).__name__}: {error} ({where.filename}, line {where.lineno})"}
+            output, answer = b"", {"error": _summary(error)}
+        _flush()
         answers.writelines([json.dumps({"attempt": line["attempt"], **answer}).encode(), b"\n", output])
         answers.flush()
 
@@ -219,6 +267,7 @@ def _serve_shared(process: Process) -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel then reaps the forks
     while descriptors := socket.recv_fds(control, 1, 1)[1]:
         with socket.socket(fileno=descriptors[0]) as worker:
+            _flush()
             if os.fork() != 0:
                 continue
             status = 1  # it matters only to a fork of the function, which comes this way when it exits

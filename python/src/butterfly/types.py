@@ -68,6 +68,15 @@ class Frame(Struct, frozen=True):
     conflict: bool = False
 
 
+class OutputFile(Struct, frozen=True):
+    """A file that was committed with a task's output."""
+
+    name: str
+    size: int
+    checksum: str
+    adler32: str
+
+
 class Bundle(Struct, frozen=True):
     """A tar file with the frames from start to stop - 1 of one stream, for an archive."""
 
@@ -109,6 +118,8 @@ class Result(Struct, frozen=True):
     worker: str | None = None
     error: str | None = None
     stderr: str | None = None
+    log_size: int = 0
+    output_files: int = 0
     checksum: str | None = None
     adler32: str | None = None
     output_lost: bool = False

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/halcyon-daq/butterfly/internal/annex"
+)
+
+// An OutputFile is one that a task left in $BUTTERFLY_OUTPUT_DIR.
+type OutputFile struct {
+	Name string `json:"name"`
+	Size int64  `json:"size"`
+	// Checksum is the first 32 digits of its SHA-256.
+	Checksum string `json:"checksum"`
+	Adler32  string `json:"adler32"`
+}
+
+// pathOf is the path of a task's "logs" or "files".
+func (n Name) pathOf(kind string) (string, error) {
+	if n.Pass == "" {
+		return "", malformed(errors.New("only a pass has " + kind))
+	}
+	return fmt.Sprintf("/v1/%s/%s/%d", n.key().Series(), kind, n.Frame), malformed(n.key().Check())
+}
+
+// Log is the standard error of a task's committed attempt, whether that succeeded or failed.
+func (c *Client) Log(ctx context.Context, name Name) ([]byte, error) {
+	path, err := name.pathOf("logs")
+	if err != nil {
+		return nil, err
+	}
+	r, err := c.openPath(ctx, name, path)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	return io.ReadAll(r)
+}
+
+// OutputFiles lists a task's files, in order of name.
+func (c *Client) OutputFiles(ctx context.Context, name Name) ([]OutputFile, error) {
+	path, err := name.pathOf("files")
+	if err != nil {
+		return nil, err
+	}
+	var files []OutputFile
+	err = c.call(ctx, http.MethodGet, path, nil, &files)
+	return files, err
+}
+
+// OpenFile begins to read one of a task's files.
+func (c *Client) OpenFile(ctx context.Context, name Name, file string) (*Reader, error) {
+	path, err := name.pathOf("files")
+	if err = errors.Join(err, malformed(annex.CheckName(file))); err != nil {
+		return nil, err
+	}
+	return c.openPath(ctx, name, path+"/"+url.PathEscape(file))
+}
