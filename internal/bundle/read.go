@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // maxIndex is several times the index of a bundle with MaxFrames.
@@ -40,6 +42,7 @@ func NewReader(from io.Reader) (*Reader, error) {
 // Each reads every member, and checks it against the index. It writes a member's bytes to `to` as they
 // come, and calls `checked` once they have proved right.
 func (r *Reader) Each(to io.Writer, checked func(Member) error) error {
+	var hasher frame.Hasher
 	for _, m := range r.Index.Members {
 		header, err := r.tar.Next()
 		if errors.Is(err, io.EOF) {
@@ -51,7 +54,9 @@ func (r *Reader) Each(to io.Writer, checked func(Member) error) error {
 		if header.Name != m.File || header.Size != m.Size {
 			return fmt.Errorf("%s is not where the index says", m.File)
 		}
-		hasher := series(r.Index.Run, r.Index.Pass, r.Index.Stream).At(m.Frame).Hasher()
+		if !m.Annex || hasher.Writer == nil { // an annex's checksum covers its output too
+			hasher = series(r.Index.Run, r.Index.Pass, r.Index.Stream).At(m.Frame).Hasher()
+		}
 		if _, err := io.Copy(io.MultiWriter(hasher, to), r.tar); err != nil {
 			return fmt.Errorf("%s: %w", m.File, err)
 		}

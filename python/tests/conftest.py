@@ -57,6 +57,15 @@ def own_cluster(binary, tmp_path_factory):
     yield from _cluster(binary, tmp_path_factory)
 
 
+@pytest.fixture(scope="module")
+def splitting_cluster(binary, tmp_path_factory):
+    """A cluster that has the program of docs/outputs.md."""
+    script = tmp_path_factory.mktemp("program") / "split.py"
+    script.write_text((REPOSITORY / "docs/outputs.md").read_text().split("```py\n")[1].partition("```")[0])
+    program = {"command": [sys.executable, str(script)], "shared": True}
+    yield from _cluster(binary, tmp_path_factory, lambda config: config["programs"].update(split=program))
+
+
 @pytest.fixture(autouse=True)
 def no_settings_of_the_user(monkeypatch):
     for name in ("BEARER_TOKEN", "BEARER_TOKEN_FILE", "XDG_RUNTIME_DIR", "BUTTERFLY_SITE", "BUTTERFLY_CONNECT"):

@@ -64,6 +64,9 @@ def test_an_exception_fails_its_task_alone(client):
         [failure] = [result for result in client.follow(10, f"failing-{program}") if result.status != "ok"]
         assert (failure.stream, failure.frame) == ("s000", 0)
         assert "ValueError: this frame is not to my taste" in failure.error
+        assert "describe.py, line 13" in failure.error.splitlines()[0]
+        log = client.log(10, "s000", 0, f"failing-{program}")
+        assert (log.count("A stray line"), log.count("Traceback"), len(log)) == (1, 1, failure.log_size)
 
 
 def _run_alone(body):

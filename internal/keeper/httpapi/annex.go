@@ -222,3 +222,23 @@ func (a *API) fileEntries(ctx context.Context, key request.Target) (entries []en
 	}
 	return entries, err
 }
+
+// remadeEntries lists the outputs that are served from a redo's object, but for some.
+func (a *API) remadeEntries(
+	ctx context.Context, outputs frame.Series, but frame.Set,
+) (entries []entry, remade frame.Set, _ error) {
+	var replaced frame.Set
+	for _, frames := range a.Lineage.Replacements(outputs) {
+		replaced = replaced.Union(frames)
+	}
+	for n := range replaced.Minus(but).All() {
+		result, found, err := a.db.Lookup(ctx, outputs.At(n))
+		if err != nil {
+			return nil, nil, unreadable(outputs.At(n), err)
+		}
+		if found && a.Lineage.Serving(ctx, result).Key != result.Key {
+			entries, remade = append(entries, a.fileEntry(result.Output())), remade.With(n)
+		}
+	}
+	return entries, remade, nil
+}

@@ -165,6 +165,11 @@ func (a *API) copyEntries(ctx context.Context, t request.Target) (entries []entr
 	}
 	_, failed := a.db.Done(t.Series()) // what those have stored is a log
 	disowned := a.beyondEnd(t.Series()).Union(failed)
+	entries, remade, err := a.remadeEntries(ctx, t.Series(), disowned)
+	if err != nil {
+		return nil, err
+	}
+	disowned = disowned.Union(remade)
 	due, sites := a.Locator.DueInTree(t.Series()).Minus(disowned), []string{
 		a.Self.Location, a.Config.OtherSite(a.Self.Location),
 	}

@@ -1,0 +1,110 @@
+package worker
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/annex"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
+
+// A harvest is what an attempt has stored, taken apart.
+type harvest struct {
+	work.Report
+	output, log string
+	files       map[string]string
+}
+
+// harvest has runsLines run a line in the task's output directory.
+func (b bench) harvest(t *testing.T, line string) harvest {
+	job := protocol.Job{Parameters: map[string]string{"line": `cd "$BUTTERFLY_OUTPUT_DIR" || exit; ` + line}}
+	report, object := b.try(t.Context(), "p", "a", job)
+	size, files, err := annex.Unpack(strings.NewReader(object), report.Size)
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := harvest{report, object[:size], work.ShortLog(report.Error), map[string]string{}}
+	for _, f := range files {
+		h.files[f.Name] = object[f.Offset:][:f.Size]
+	}
+	if l := report.Annex; l != nil && l.LogSize > 0 {
+		h.log = object[l.LogOffset(report.Size):][:l.LogSize]
+	}
+	return h
+}
+
+func TestEachTaskHasItsOwnLogAndFiles(t *testing.T) {
+	t.Parallel()
+	type files = map[string]string
+	long := strings.Repeat("\x00", logHead) + fmt.Sprintf("\n[%d bytes are left out]\n", 1000003-logHead-logEnd) +
+		strings.Repeat("\x00", logEnd-3) + "end"
+	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
+		b := newBench(t, spec, t.TempDir())
+		for _, c := range []struct {
+			line, output, log string
+			files             files
+		}{
+			{`printf 1 >a.root; : >'é %?#'; printf o; printf ' l' >&2`, "o", " l", files{"a.root": "1", "é %?#": ""}},
+			{`printf 2 >b; echo why >&2; exit 3`, "", "why\nTraceback", nil},
+			{`head -c 1000000 /dev/zero >&2; printf end >&2`, "", long, nil},
+			{`rmdir "$PWD"`, "", "", nil},
+			{`printf 3 >c; echo short >&2`, "", "short\n", files{"c": "3"}},
+		} {
+			h := b.harvest(t, c.line)
+			if h.State == work.Failed {
+				h.log = h.log[:min(len(h.log), max(len(c.log), 1))]
+			}
+			if h.output != c.output || h.log != c.log || !maps.Equal(h.files, c.files) {
+				t.Errorf("%s gave %q, the log %.200q and %q: %s", c.line, h.output, h.log, h.files, h.Error)
+			}
+		}
+		if h := b.harvest(t, `printf plain; echo short >&2`); h.Annex != nil || h.Size != 5 {
+			t.Errorf("a plain output was stored as %+v", h.Report)
+		}
+	})
+}
+
+func TestATaskFailsRatherThanLoseAFile(t *testing.T) {
+	t.Parallel()
+	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
+		spec.MaxOutput = 1000
+		b := newBench(t, spec, t.TempDir())
+		for line, why := range map[string]string{
+			`ln -s /etc/passwd link`:              "not a plain file",
+			`mkfifo pipe`:                         "not a plain file",
+			`mkdir plots`:                         "not a plain file",
+			`: >"$(printf 'a\tb')"`:               "not a file's name",
+			`: >"$(printf '\377')"`:               "not a file's name",
+			`truncate -s 1T huge`:                 "larger than",
+			`truncate -s 400 a b; cat a`:          "larger than",
+			`touch $(seq 1000)`:                   "more than 1000 files",
+			`d=$PWD; rm -r "$d"; ln -s /etc "$d"`: "not a directory",
+		} {
+			h := b.harvest(t, ": >good; "+line)
+			if h.State != work.Failed || !strings.Contains(h.Error, why) || len(h.files) > 0 {
+				t.Errorf("%s: %s with %q: %s", line, h.State, h.files, h.Error)
+			}
+		}
+		if h := b.harvest(t, ": >alone"); h.State != work.Finished || len(h.files) != 1 {
+			t.Errorf("the next task has %q: %s", h.files, h.Error)
+		}
+	})
+}
+
+func TestAFileThatMayNotBeWholeFailsItsTask(t *testing.T) {
+	t.Parallel()
+	unclosed := served(t, "kept = []", `lambda task: kept.append(open(task.output_dir / "a", "w")) or b""`)
+	unclosed.Resident = true
+	// The shell ends once its child has the file open, and the child fails once the shell has gone.
+	orphan := script(`cd $BUTTERFLY_OUTPUT_DIR; (exec 3>a; while kill -0 $$; do sleep 0.01; done; exit 7) >/dev/null &
+		until [ -e a ]; do sleep 0.01; done`)
+	for why, spec := range map[string]cluster.Program{"still open": unclosed, "did not wait": orphan} {
+		if h := newBench(t, spec, t.TempDir()).harvest(t, ""); h.State != work.Failed || !strings.Contains(h.Error, why) {
+			t.Errorf("%s: %s: %s", why, h.State, h.Error)
+		}
+	}
+}
