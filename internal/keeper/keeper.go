@@ -77,6 +77,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 	}
 	locator := locate.New(watcher, db)
 	judge := lineage.New(watcher, db, locator)
+	locator.Serving = judge.Serving
 	if board, err = tasks.New(watcher, db, judge); err != nil {
 		return err
 	}

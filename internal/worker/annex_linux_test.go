@@ -22,7 +22,9 @@ type harvest struct {
 // harvest has runsLines run a line in the task's output directory.
 func (b bench) harvest(t *testing.T, line string) harvest {
 	job := protocol.Job{Parameters: map[string]string{"line": `cd "$BUTTERFLY_OUTPUT_DIR" || exit; ` + line}}
-	report, object := b.try(t.Context(), "p", "a", job)
+	report, _ := b.try(t.Context(), "p", "a", job)
+	var object string
+	b.site.locked(func() { object = string(b.site.outputs[report.Sum]) })
 	size, files, err := annex.Unpack(strings.NewReader(object), report.Size)
 	if err != nil {
 		t.Fatal(err)

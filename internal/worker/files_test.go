@@ -52,6 +52,9 @@ func (b bench) try(ctx context.Context, pass, attempt string, job protocol.Job) 
 	job.Holders, job.Homes = b.input(0).Holders, b.input(0).Holders
 	report = b.attempt(ctx, b.lease(), job)
 	b.site.locked(func() { output = string(b.site.outputs[report.Sum]) })
+	if report.Annex != nil {
+		output = output[:report.Annex.Size]
+	}
 	return report, output
 }
 

@@ -84,9 +84,12 @@ func TestLogsAndFilesOutliveEachSitesStoresInTurn(t *testing.T) {
 	o := u.outsider()
 	for _, site := range u.Config.Sites {
 		u.eventually(0, "verify 1")
-		for _, other := range u.Config.Sites {
-			u.requireOnDisks(other, u.expect(0, "log 1 s001 1")) // verify does not read a failure's log
-		}
+		until(t, func() error { // verify does not read a failure's log
+			if !u.onDisksOf(u.Config.OtherSite(site), []byte(u.expect(0, "log 1 s001 1"))) {
+				return errors.New("the failure's log is at one site only")
+			}
+			return nil
+		})
 		u.wipeStoresOf(site)
 		u.requireLogs(client.Prompt)
 		u.each(site, cluster.Store, u.StartNode)

@@ -33,7 +33,6 @@ func New(watcher *watch.Watcher, db *resultdb.DB, locator *locate.Locator) *Judg
 		fileVerdicts: map[FileSource]fileVerdict{},
 	}
 	j.replacements.Store(&replacements{})
-	locator.Serving = j.Serving
 	return j
 }
 

@@ -19,7 +19,7 @@ type Locator struct {
 	*node.Node
 	// Archived describes the frames of a stream that the site's archive has.
 	Archived func(context.Context, frame.Series) ([]frame.Copy, error)
-	// Serving is the result whose object is read for an output. Package lineage sets it.
+	// Serving is the result whose object is read for an output.
 	Serving func(context.Context, results.Result) results.Result
 
 	watch *watch.Watcher
