@@ -133,7 +133,7 @@ type Result struct {
 	Suspect bool `json:"suspect,omitempty"`
 	// Stderr is the end of the standard error of a program that succeeded.
 	Stderr string `json:"stderr,omitempty"`
-	// LogSize is the size of the attempt's log, and OutputFiles counts its files. See Client.Log and Client.OutputFiles.
+	// LogSize is the size of the attempt's log, and OutputFiles counts its files.
 	LogSize     int64 `json:"log_size,omitempty"`
 	OutputFiles int   `json:"output_files,omitempty"`
 	// Missing counts the inputs that the task had to do without.

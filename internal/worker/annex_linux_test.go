@@ -105,7 +105,8 @@ func TestAFileThatMayNotBeWholeFailsItsTask(t *testing.T) {
 	orphan := script(`cd $BUTTERFLY_OUTPUT_DIR; (exec 3>a; while kill -0 $$; do sleep 0.01; done; exit 7) >/dev/null &
 		until [ -e a ]; do sleep 0.01; done`)
 	for why, spec := range map[string]cluster.Program{"still open": unclosed, "did not wait": orphan} {
-		if h := newBench(t, spec, t.TempDir()).harvest(t, ""); h.State != work.Failed || !strings.Contains(h.Error, why) {
+		h := newBench(t, spec, t.TempDir()).harvest(t, "")
+		if h.State != work.Failed || !strings.Contains(h.Error, why) {
 			t.Errorf("%s: %s: %s", why, h.State, h.Error)
 		}
 	}

@@ -350,7 +350,8 @@ func TestAnOutputAtAPath(t *testing.T) {
 	} {
 		task := frameOf("")
 		output, err := allowing(t, script(text)).run(t.Context(), "p", task)
-		if err == nil && (string(output) != want || lastWords(task.log) != "chatter") || err != nil && !strings.Contains(err.Error(), want) {
+		if err == nil && (string(output) != want || lastWords(task.log) != "chatter") ||
+			err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gave %.40q, %v", text, output, err)
 		}
 	}
