@@ -146,14 +146,16 @@ func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (disp
 // copyObject has a second store read what an attempt has stored, and describe it, since the worker's word is not
 // enough. A failure is committed without its log if that cannot be had soon.
 func (d *Dispatcher) copyObject(ctx context.Context, c dispatch.Commit) (frame.Copy, error) {
-	object, at := frame.Copy{Key: c.Key, Sum: c.Sum, Size: c.Size}, d.node.Config.Node(c.Store)
-	if c.State != work.Failed {
-		return d.site.CopyOutput(ctx, object, at)
+	copyIt := func(ctx context.Context) (frame.Copy, error) {
+		return d.site.CopyOutput(ctx, frame.Copy{Key: c.Key, Sum: c.Sum, Size: c.Size}, d.node.Config.Node(c.Store))
 	}
-	if at != nil && c.Annex != nil {
+	if c.State != work.Failed {
+		return copyIt(ctx)
+	}
+	if c.Store != "" && c.Annex != nil {
 		ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 		defer cancel()
-		if log, err := d.site.CopyOutput(ctx, object, at); err == nil {
+		if log, err := copyIt(ctx); err == nil && c.Annex.Fits(log.Size) {
 			return log, nil
 		}
 	}
