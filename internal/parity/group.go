@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -149,6 +150,12 @@ type Found struct {
 	Here, There string
 	// SameRow says that it shares its row with the frame that was asked about.
 	SameRow bool
+}
+
+// Uses reports whether a store has a parity, or a frame of another row than the one that was asked about.
+func (w Whereabouts) Uses(store string) bool {
+	return slices.ContainsFunc(w.Parities, func(s Stored) bool { return s.Store == store }) ||
+		slices.ContainsFunc(w.Frames, func(f Found) bool { return f.Here == store && !f.SameRow })
 }
 
 // Find is where a frame is, if anywhere.

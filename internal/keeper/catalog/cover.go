@@ -17,6 +17,8 @@ type Cover struct {
 	// Rebuildable frames are on no store that answers, and this site can rebuild them now.
 	// Mending is the rest of their groups, which that will make safe again.
 	Rebuildable, Mending frame.Set
+	// Weakened is the part of Here that should survive two stores, and whose group could now lose only one.
+	Weakened frame.Set
 	// Needless has the first frame of each of this site's groups whose parities may go.
 	Needless frame.Set
 
@@ -25,9 +27,14 @@ type Cover struct {
 	recoverable frame.Set
 }
 
-func (c *Cover) sets() [7]*frame.Set {
-	return [...]*frame.Set{&c.Here, &c.There, &c.Rebuildable, &c.Mending, &c.Needless, &c.grouped, &c.recoverable}
+func (c *Cover) sets() [8]*frame.Set {
+	return [...]*frame.Set{
+		&c.Here, &c.There, &c.Rebuildable, &c.Mending, &c.Weakened, &c.Needless, &c.grouped, &c.recoverable,
+	}
 }
+
+// InUse is the frames whose groups at this site are of use. Each of them may be needed to rebuild another.
+func (c Cover) InUse() frame.Set { return c.Here.Union(c.Mending) }
 
 // add takes in what a group does for one of its members. Frames must be added in order.
 func (c *Cover) add(g *group, place int) {
@@ -41,6 +48,7 @@ func (c *Cover) add(g *group, place int) {
 	add(&c.There, !g.own && g.safe && !m.absent)
 	add(&c.Rebuildable, g.own && g.mendable && m.absent)
 	add(&c.Mending, g.own && g.mendable && !m.absent)
+	add(&c.Weakened, g.own && g.weakened)
 	add(&c.Needless, g.own && g.needless && place == 0)
 	add(&c.grouped, true)
 	add(&c.recoverable, g.recoverable)
@@ -50,10 +58,16 @@ func (c *Cover) add(g *group, place int) {
 func (v *View) Cover(name frame.Series) Cover { return v.cover(v.series(name)) }
 
 func (v *View) cover(s *series) Cover {
-	if c := v.groups.covered[s]; c != nil && !v.purged(s.name.Run) { // a purge removes all of the run's parities
-		return c.Cover
+	c := v.groups.covered[s]
+	if c == nil || v.purged(s.name.Run) {
+		return Cover{}
 	}
-	return Cover{}
+	// A purge removes all of the run's parities, so the frames that it will spare must have copies by then.
+	cover := c.Cover
+	if late := v.runs[s.name.Run].late(s.name, s); !late.Empty() {
+		cover.Here, cover.There = cover.Here.Minus(late), cover.There.Minus(late)
+	}
+	return cover
 }
 
 // worth is what a group does for its frames.
@@ -61,6 +75,7 @@ type worth struct {
 	own         bool // it is this site's
 	safe        bool // it can lose any one machine
 	mendable    bool // it lacks frames, and they can be rebuilt
+	weakened    bool // it is safe and lacks no frame, but cannot lose the two machines that it should
 	recoverable bool
 	needless    bool
 }
@@ -119,9 +134,10 @@ func (v *View) assess(g *group) worth {
 	for i, found := range parities {
 		e.add(parity.MaxRows+i, found)
 	}
-	recoverable := destroyed.count() <= len(parities)
+	recoverable, spare := destroyed.count() <= len(parities), len(parities)-e.worst()
 	return worth{
-		own: g.site == v.site, safe: e.worst() <= len(parities), recoverable: recoverable,
+		own: g.site == v.site, safe: spare >= 0, recoverable: recoverable,
+		weakened: spare == 0 && !lacksFrames && v.config.Hold == cluster.HoldByTwoParities,
 		mendable: lacksFrames && e.lacking.count() <= len(parities),
 		needless: needless && (destroyed&^evicted == 0 || !recoverable),
 	}
@@ -195,6 +211,11 @@ func (v *View) find(g *group, m member) (f finding) {
 // ToRebuild is what is left of a group from which a Rebuildable frame can be made. There may be several.
 func (v *View) ToRebuild(key frame.Key) []parity.Whereabouts {
 	return v.whereabouts(key, func(g *group, _ int) bool { return g.mendable })
+}
+
+// ToStrengthen is the groups of a Weakened frame.
+func (v *View) ToStrengthen(key frame.Key) []parity.Whereabouts {
+	return v.whereabouts(key, func(g *group, _ int) bool { return g.weakened })
 }
 
 // ToDrop is the groups that a Needless frame stands for.

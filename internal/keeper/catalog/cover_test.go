@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -142,7 +143,8 @@ func TestADrainingStoreDropsAParityWhoseFramesAreThenFoundDestroyed(t *testing.T
 // A keeper assesses only the groups that each piece of news touches.
 func TestAKeeperThatFollowsEachChangeAgreesWithANewOne(t *testing.T) {
 	r, random := newStoreroom(6), rand.New(rand.NewPCG(1, 1))
-	seen := [7]bool{}
+	r.config.Hold = cluster.HoldByTwoParities
+	seen := [8]bool{}
 	for step := range 5000 {
 		store, first := random.IntN(len(r.stocks)), random.Uint32N(3)
 		listing := listingOf(random.IntN(2), grouped.At(first), grouped.At(first+1))
@@ -172,7 +174,7 @@ func TestAKeeperThatFollowsEachChangeAgreesWithANewOne(t *testing.T) {
 			}
 		}
 	}
-	if seen != [7]bool{true, true, true, true, true, true, true} {
+	if slices.Contains(seen[:], false) {
 		t.Errorf("some sets were always empty: %v", seen)
 	}
 }

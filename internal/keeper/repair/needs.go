@@ -136,7 +136,8 @@ func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs
 	inHand := buffered.Union(here.pending).Union(evicted)
 	lacking := here.up.Union(there.up).Minus(here.primaryUp).Minus(here.primaryDown).Minus(inHand)
 	cover := view.Cover(name)
-	wantedTwice := here.up.Minus(there.up).Minus(there.down).Minus(there.pending).Minus(cover.Here).Minus(cover.Mending)
+	byParity := cover.InUse().Minus(cover.Weakened)
+	wantedTwice := here.up.Minus(there.up).Minus(there.down).Minus(there.pending).Minus(byParity)
 	if name.Stream == frame.PackStream {
 		wantedTwice = here.up.Minus(here.down)
 	}

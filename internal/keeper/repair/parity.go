@@ -18,18 +18,24 @@ func (p *Planner) rebuild(now time.Time, key frame.Key) []Request {
 	}
 	r := Request{Kind: Rebuild, Series: key.Series(), Frames: frame.SetOf(key.N), Group: groups[0]}
 	r.Size = p.view.Summary(r.Series).MeanSize
-	taken := func(n *cluster.Node) bool {
-		return slices.ContainsFunc(r.Group.Parities, func(s parity.Stored) bool { return s.Store == n.Name }) ||
-			slices.ContainsFunc(r.Group.Frames, func(f parity.Found) bool { return f.Here == n.Name && !f.SameRow })
-	}
-	homes := p.placement.Homes(p.view.Site(), key)
-	if r.To, r.Insist = p.target(now, r, slices.DeleteFunc(slices.Clone(homes), taken)); r.Insist {
-		r.To, _ = p.target(now, r, homes)
-	}
-	if r.To == nil {
+	if r.To, r.Insist = p.targetApart(now, r, r.Group); r.To == nil {
 		return nil
 	}
 	return []Request{r}
+}
+
+// targetApart is target, but prefers a store that has no parity and no other row of some groups.
+func (p *Planner) targetApart(now time.Time, r Request, groups ...parity.Whereabouts) (*cluster.Node, bool) {
+	homes := p.placement.Homes(p.view.Site(), r.Series.At(r.Frames[0].From))
+	if len(groups) > 0 {
+		taken := func(n *cluster.Node) bool {
+			return slices.ContainsFunc(groups, func(g parity.Whereabouts) bool { return g.Uses(n.Name) })
+		}
+		if to, insist := p.target(now, r, slices.DeleteFunc(slices.Clone(homes), taken)); !insist {
+			return to, false
+		}
+	}
+	return p.target(now, r, homes)
 }
 
 // dropParities suggests that stores drop the parities of the groups that begin with a frame.

@@ -85,7 +85,7 @@ func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Request, bool) 
 		r.Mark = frame.Extra
 	}
 
-	r.To, r.Insist = p.target(now, r, p.placement.Homes(p.view.Site(), key))
+	r.To, r.Insist = p.targetApart(now, r, p.view.ToStrengthen(key)...)
 	return r, r.To != nil
 }
 
