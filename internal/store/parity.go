@@ -18,6 +18,14 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
+// admitParity refuses the parity of a deleted run. The purge would remove it, and spare its frames.
+func (s *store) admitParity(key frame.Key) error {
+	if key.Series().Parity() && s.storage.Run(key.Run).Deleted() {
+		return wire.Errorf(http.StatusConflict, "run %d is deleted, so its new frames need copies", key.Run)
+	}
+	return nil
+}
+
 // rebuild works out a frame from the rest of its group. The frame's own checksum shows that the bytes are right.
 func (s *store) rebuild(ctx context.Context, _ wire.Peer, req protocol.RebuildRequest) (done protocol.Done, _ error) {
 	const rank = link.Backfill

@@ -53,7 +53,7 @@ func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequ
 	if from == nil || from.Role != cluster.Store && from.Role != cluster.Buffer {
 		return protocol.Taken{}, wire.Errorf(http.StatusBadRequest, "%q is no buffer or store", req.From)
 	}
-	if err := s.storage.Admit(req.Incarnation); err != nil {
+	if err := cmp.Or(s.storage.Admit(req.Incarnation), s.admitParity(req.Key)); err != nil {
 		return protocol.Taken{}, err
 	}
 	defer s.gate.watch(req.Rank, req.Filling)()

@@ -78,14 +78,16 @@ func (v *volume) learnParity(c frame.Copy) {
 	w.trace(v.machine, "parity", c.Key, header.Listing(c.Sum).Rows)
 }
 
-// checkParityDrop is promise 2 as a parity goes: all its frames have been at both sites.
+// checkParityDrop is promise 2 as a parity goes: both sites had all its frames when its store was asked to drop it.
 func (v *volume) checkParityDrop(c frame.Copy) {
 	w := v.world
 	w.trace(v.machine, "erased parity", c.Key)
 	for _, member := range slices.Concat(w.parities.groups[c.Sum].Rows...) {
-		reached := w.byName[member.Key.Stream].reached
-		if ofDetector(member.Key) && !v.rotten[c.Key] && !reached[0].Intersect(reached[1]).Has(member.Key.N) {
-			w.broken(2, "%s drops the parity of %s, which only one site has had", v.Name, member.Key)
+		if !ofDetector(member.Key) || v.rotten[c.Key] {
+			continue
+		}
+		if at := w.copiesAtDrop(v.machine, c.Key, member.Key); min(at[0], at[1]) == 0 {
+			w.broken(2, "%s drops the parity of %s, which only one site has", v.Name, member.Key)
 		}
 	}
 }

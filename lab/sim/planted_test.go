@@ -115,7 +115,7 @@ var noAssertions = lockstep.Edit{File: "internal/assert/assert.go", Old: "if !ho
 
 // The tests that build the bugs are too slow for everyday work, which is when an edit stops fitting.
 func TestPlantedBugsStillFit(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, operatedBugs) {
+	for _, bug := range slices.Concat(plantedBugs, operatedBugs, parityBugs) {
 		for _, edit := range bug.edits {
 			if text, err := os.ReadFile("../../" + edit.File); err != nil || !strings.Contains(string(text), edit.Old) {
 				t.Errorf("%s: %s no longer has %q", bug.name, edit.File, edit.Old)

@@ -10,6 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/parity"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
@@ -105,8 +106,13 @@ func (w *world) checkRelease(buffer *machine, key frame.Key) {
 // noteDrop keeps the time at which a store was asked to drop copies, until it has. If
 // a disk is given up, or the store dies, the deletion may still reach the disk.
 func (m *machine) noteDrop(req any) (ended func(error)) {
-	drop, ok := req.(protocol.DropRequest)
-	if !ok {
+	var drop protocol.DropRequest
+	switch req := req.(type) {
+	case protocol.DropRequest:
+		drop = req
+	case parity.Whereabouts:
+		drop.Series, drop.Frames = req.Key.Series(), frame.SetOf(req.Key.N)
+	default:
 		return func(error) {}
 	}
 	m.drops[&drop] = m.world.now()
@@ -119,9 +125,16 @@ func (m *machine) noteDrop(req any) (ended func(error)) {
 
 // checkDrop is promise 2 as a store drops an extra copy: both sites had one when it was asked to.
 func (w *world) checkDrop(store *machine, key frame.Key) {
+	if at := w.copiesAtDrop(store, key, key); min(at[0], at[1]) == 0 {
+		w.broken(2, "%s drops %s, leaving %d and %d copies at the sites", store.Name, key, at[0], at[1])
+	}
+}
+
+// copiesAtDrop counts a key's copies as they were when a store was asked to drop its own, or a parity.
+func (w *world) copiesAtDrop(store *machine, dropped, key frame.Key) [3]int {
 	asked := w.now()
 	for drop, at := range store.drops {
-		if drop.Series == key.Series() && drop.Frames.Has(key.N) {
+		if drop.Series == dropped.Series() && drop.Frames.Has(dropped.N) {
 			asked = min(asked, at)
 		}
 	}
@@ -135,9 +148,7 @@ func (w *world) checkDrop(store *machine, key frame.Key) {
 			at[m.location]++
 		}
 	}
-	if min(at[0], at[1]) == 0 {
-		w.broken(2, "%s drops %s, leaving %d and %d copies at the sites", store.Name, key, at[0], at[1])
-	}
+	return at
 }
 
 // checkSurvives is promise 2 as a copy goes: no node deletes the last of a frame, or of a committed output.

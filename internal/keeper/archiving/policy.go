@@ -49,6 +49,7 @@ type stream struct {
 
 	// These are the reasons to keep it in the stores.
 	pinned, buffered bool
+	grouped          bool // a parity needs its frames to rebuild others
 	recalled         int64
 	unread, awaited  bool      // by a pass, and by one that is not paused
 	owed             frame.Set // to the other site, which has them neither in its stores nor in its archive
@@ -92,7 +93,7 @@ func (s site) claim(r run) (best int64) {
 func (s site) asked(st stream) bool { return st.pinned || s.recalledAt(st) > 0 }
 
 func (s site) inUse(st stream) bool {
-	return s.asked(st) || st.unread || st.buffered || !st.owed.Union(st.archived.Lacks).Empty()
+	return s.asked(st) || st.unread || st.buffered || st.grouped || !st.owed.Union(st.archived.Lacks).Empty()
 }
 
 func (s site) room() int64 { return int64(max(s.evictAbove, crowded)*float64(s.capacity)) - s.used }

@@ -27,6 +27,7 @@ func idle(*stream)        {}
 func pinned(st *stream)   { st.pinned = true }
 func read(st *stream)     { st.unread, st.awaited = true, true }
 func uncopied(st *stream) { st.archived.Frames = nil }
+func grouped(st *stream)  { st.grouped = true }
 func owed(st *stream)     { st.owed = ten }
 
 func recalled(at int64) func(*stream) { return func(st *stream) { st.recalled = at } }
@@ -46,6 +47,7 @@ func TestWhatIsEvictedAndRecalled(t *testing.T) {
 	}{
 		"below the mark":                  {siteOf(0.5, 0, idle, idle), "", ""},
 		"above it":                        {siteOf(0.5, 0, pinned, read, uncopied, owed, recalled(5), idle), "6", ""},
+		"a parity needs it":               {siteOf(0, 0, grouped, idle), "2", ""},
 		"crowded":                         {siteOf(0.5, 40, pinned, read, recalled(6), recalled(5), idle), "5432", ""},
 		"a later recall makes room":       {siteOf(0.8, 55, recalled(5), read, evicted(recalled(6))), "1", ""},
 		"an earlier one does not":         {siteOf(0.8, 65, recalled(6), evicted(recalled(5))), "", ""},

@@ -99,6 +99,7 @@ func (s *Service) surveyStream(name frame.Series, record inventory.RunRecord) st
 		saved: sum.Saved, stored: stored.Intersect(sum.Saved), conflicts: sum.Conflicts,
 		pinned: record.Retention.Pinned, recalled: record.Retention.Recalled[name.Stream],
 		buffered: !buffered.Empty(), owed: sum.Saved.Minus(sum.There).Minus(there.Has()),
+		grouped: !view.Cover(name).InUse().Empty(),
 	}
 	st.moved = !here.Frames.Empty() && here.Place != s.place()
 	// Repair brings what the other site has, and waits for a silent store. A person who has asked does not.
