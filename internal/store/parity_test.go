@@ -10,12 +10,13 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
-	"github.com/halcyon-daq/butterfly/internal/disk/memfs"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/storage"
 	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/lab/memfs"
 )
 
 // Bug 1632. A buffer that has not heard of the deletion would let the frames go, and the purge would take their parity.
