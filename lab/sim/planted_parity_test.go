@@ -11,11 +11,13 @@ import (
 // parityBugs are named by what the checker that is on trial must say. No store is harmed, so no other can notice.
 var parityBugs = []plantedBug{{
 	name: "lets go of", promise: 2,
-	edits: []lockstep.Edit{{File: "internal/buffer/custody/groups.go", Old: "|| g.uses(n, s)", New: "|| !g.uses(n, s)"}},
+	edits: []lockstep.Edit{
+		{File: "internal/buffer/custody/groups.go", Old: "|| g.uses(n, s)", New: "|| !g.uses(n, s)"},
+	},
 }, {
 	name: "drops the parity", promise: 2,
 	edits: []lockstep.Edit{
-		{File: "internal/keeper/catalog/cover.go", Old: "found.primaries == [2]bool{true, true}", New: "found.primaries[0]"},
+		{File: "internal/keeper/catalog/cover.go", Old: "primaries == [2]bool{true, true}", New: "primaries[0]"},
 		{File: "internal/store/parity.go", Old: "(exists || !s.Self.Now().Draining) &&", New: "!exists &&"},
 	},
 }}
