@@ -24,20 +24,11 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 }
 
 // Runs sums up every run, the highest number first.
-func (c *Client) Runs(ctx context.Context) ([]Run, error) { return c.runs(ctx, true) }
+func (c *Client) Runs(ctx context.Context) ([]Run, error) { return c.FindRuns(ctx, RunFilter{}) }
 
 // RunsWithoutPasses is Runs for those who want only their frames. It does not need the ledger.
-func (c *Client) RunsWithoutPasses(ctx context.Context) ([]Run, error) { return c.runs(ctx, false) }
-
-func (c *Client) runs(ctx context.Context, passes bool) ([]Run, error) {
-	runs, first := []Run{}, fmt.Sprint("/v1/runs?passes=", passes)
-	for path := first; ; {
-		page, err := get[[]Run](ctx, c, path)
-		if runs = append(runs, page...); err != nil || len(page) == 0 {
-			return runs, err
-		}
-		path = fmt.Sprint(first, "&before=", page[len(page)-1].Run)
-	}
+func (c *Client) RunsWithoutPasses(ctx context.Context) ([]Run, error) {
+	return c.FindRuns(ctx, RunFilter{WithoutPasses: true})
 }
 
 // Run sums up one run.

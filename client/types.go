@@ -212,6 +212,9 @@ type PassSpec struct {
 	// Streams and Frames, if set, limit the pass to the tasks of these groups that have any of these frames.
 	Streams []string `json:"streams,omitempty"`
 	Frames  Ranges   `json:"frames,omitempty"`
+	// Every, if set, keeps only those of the Frames, or of an ended run's, whose numbers are its multiples.
+	// Streams may have * as in a shell. The cluster spells both out when the pass begins.
+	Every *uint32 `json:"every,omitempty"`
 	// Only, if set, limits the pass to these frames of these streams, in MaxRanges ranges at most.
 	// It can be long, so it is left out where passes are listed.
 	Only map[string]Ranges `json:"only,omitempty"`
@@ -375,6 +378,8 @@ type Run struct {
 	Archived map[string]int `json:"archived,omitempty"`
 	Evicted  map[string]int `json:"evicted,omitempty"`
 	Pinned   bool           `json:"pinned,omitempty"`
+	// Tags are the marks that people have given the run, in order.
+	Tags []string `json:"tags,omitempty"`
 
 	Passes []Pass `json:"passes"`
 	// PassesStale says that the passes were left out, or that the keeper is not following the ledger, and so may lack passes and results.

@@ -22,8 +22,23 @@ func init() {
 		Use: "cluster", Short: "Show or change the cluster's nodes, streams, programs and settings", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	group.AddCommand(applyCommand(), showClusterCommand())
+	group.AddCommand(applyCommand(), showClusterCommand(), checkClusterCommand())
 	root.AddCommand(group)
+}
+
+func checkClusterCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "check FILE", Short: "Say what is wrong with a cluster file, with no cluster", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			config, err := cluster.Load(args[0])
+			if err != nil {
+				return cli.UsageError(err)
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is valid, and has %d nodes and %d streams.\n",
+				args[0], len(config.Nodes), len(config.Streams()))
+			return err
+		},
+	}
 }
 
 func showClusterCommand() *cobra.Command {

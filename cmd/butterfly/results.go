@@ -33,6 +33,7 @@ so that other results come before it. A cursor of another run or pass is refused
 		results, cursor := s.client.Results, *after
 		if *follow {
 			results = s.client.Follow
+			go s.noteIfToCome(ctx, run)
 		}
 		// Fixed widths, since rows are printed as they come.
 		const format = "%-10s %7v  %-6s  %-10s %7s  %s\n"
@@ -63,6 +64,15 @@ so that other results come before it. A cursor of another run or pass is refused
 		}
 		return nil
 	}))
+}
+
+// noteIfToCome tells a follower why nothing is listed. It may have started ahead of the detector, or mistyped a number.
+func (s *session) noteIfToCome(ctx context.Context, run uint64) {
+	hurried := *s.client
+	hurried.Patience = 0
+	if _, err := hurried.RunWithoutPasses(ctx, run); client.StatusOf(err) == http.StatusNotFound {
+		fmt.Fprintf(s.notes, "Note: there is no run %d yet, so this waits for it to begin.\n", run)
+	}
 }
 
 // mayResume reports whether the same cursor may do better another time. It will not if it was refused, or its run was deleted.

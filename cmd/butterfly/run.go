@@ -20,7 +20,7 @@ import (
 func init() {
 	// Without a RunE, cobra would answer a mistyped subcommand with help and exit code 0.
 	cmd := &cobra.Command{
-		Use: "run", Short: "Start, end, list and delete runs", Args: cobra.NoArgs,
+		Use: "run", Short: "Start, end, tag, list and delete runs", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(runStartCommand(), runEndCommand(), runListCommand(), runDeleteCommand(), runRestoreCommand(),
@@ -29,6 +29,7 @@ func init() {
 	cmd.AddCommand(runRecallCommand(),
 		runChangeCommand("pin", "Keep a run's frames in the stores", "pinned", (*client.Client).PinRun),
 		runChangeCommand("unpin", "Let a pinned run's frames be evicted", "unpinned", (*client.Client).UnpinRun))
+	cmd.AddCommand(runTagCommands()...)
 	root.AddCommand(cmd)
 }
 
@@ -158,21 +159,42 @@ func (s *session) printRunState(run uint64, state string) error {
 }
 
 func runListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list", Short: "List every run", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "list", Short: "List every run, or those of some tags or dates", Args: cobra.NoArgs}
+	var filter client.RunFilter
+	tags := addTagFlag(cmd)
+	addDateFlags(cmd, &filter)
 	return connected(cmd, func(ctx context.Context, s *session, _ []string) error {
+		filter.Tags = *tags
 		hurried := *s.client
 		hurried.Patience = min(hurried.Patience, timing.LedgerSession) // the list is most wanted when something is away
-		runs, err := hurried.Runs(ctx)
+		runs, err := hurried.FindRuns(ctx, filter)
 		if errors.Is(err, client.ErrBehind) || errors.Is(err, client.ErrUnreachable) {
-			if runs, err = s.client.RunsWithoutPasses(ctx); len(runs) > 0 {
+			filter.WithoutPasses = true
+			if runs, err = s.client.FindRuns(ctx, filter); len(runs) > 0 {
 				fmt.Fprintln(s.notes, "Note: the passes are left out, since no keeper that answered can reach the ledger.")
 			}
 		}
 		if err != nil && len(runs) == 0 {
 			return err
 		}
-		return s.printAnswer(runs, err, func(w io.Writer) { printRuns(w, runs) })
+		return s.printAnswer(runs, err, func(w io.Writer) {
+			if len(runs) == 0 && slices.ContainsFunc([]string{"tag", "since", "until"}, cmd.Flags().Changed) {
+				fmt.Fprintln(w, "No such runs.")
+			} else {
+				printRuns(w, runs)
+			}
+		})
 	})
+}
+
+// passesInLine keeps a run with many passes from widening the whole table.
+const passesInLine = 3
+
+func openedAt(r client.Run) string {
+	if r.Opened.IsZero() {
+		return "-"
+	}
+	return r.Opened.UTC().Format(time.RFC3339)
 }
 
 func printRuns(w io.Writer, runs []client.Run) {
@@ -180,7 +202,7 @@ func printRuns(w io.Writer, runs []client.Run) {
 		fmt.Fprintln(w, "No runs yet.")
 		return
 	}
-	cli.Row(w, "RUN", "STATE", "FRAMES", "SAVED", "HELD", "BUFFERED", "LOST", "OWED", "RESULTS")
+	cli.Row(w, "RUN", "STATE", "FRAMES", "SAVED", "HELD", "BUFFERED", "LOST", "OWED", "RESULTS", "OPENED", "TAGS")
 	for _, r := range runs {
 		var owed, results []string
 		for _, site := range slices.Sorted(maps.Keys(r.Owed)) {
@@ -191,7 +213,12 @@ func printRuns(w io.Writer, runs []client.Run) {
 		for _, p := range r.Passes {
 			results = append(results, p.Name+" "+passProgress(p))
 		}
-		cli.Row(w, r.Run, runState(r), r.Known, r.Saved, r.Held, r.Buffered, r.Lost, list(owed), list(results))
+		first := min(len(results), passesInLine)
+		cli.Row(w, r.Run, runState(r), r.Known, r.Saved, r.Held, r.Buffered, r.Lost, list(owed),
+			list(results[:first]), openedAt(r), list(r.Tags))
+		for more := range slices.Chunk(results[first:], passesInLine) {
+			fmt.Fprintf(w, "\t\t\t\t\t\t\t\t%s\t\t\n", list(more))
+		}
 	}
 	for _, r := range runs {
 		if r.Archive != "" {

@@ -10,10 +10,13 @@ import (
 )
 
 func init() {
+	root.Version = fmt.Sprintf("%s (protocol %d, %s, %s/%s)",
+		version.Build(), version.Protocol, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	root.SetVersionTemplate("butterfly {{.Version}}\n")
 	root.AddCommand(&cobra.Command{
 		Use: "version", Short: "Print this program's build", Args: cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			fmt.Fprintf(cmd.OutOrStdout(), "butterfly %s (protocol %d, %s, %s/%s)\n", version.Build(), version.Protocol, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			fmt.Fprintln(cmd.OutOrStdout(), "butterfly", root.Version)
 		},
 	})
 }

@@ -5,15 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/big"
 	"os"
 	"os/signal"
-	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 )
 
 // The exit codes that every command has.
@@ -48,7 +44,7 @@ func Main(root *cobra.Command) {
 
 func execute(ctx context.Context, root *cobra.Command) int {
 	giveExitCodes(root)
-	countInTens(root)
+	readFlagsStrictly(root)
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
@@ -76,28 +72,4 @@ func giveExitCodes(cmd *cobra.Command) {
 	for _, sub := range cmd.Commands() {
 		giveExitCodes(sub)
 	}
-}
-
-// countInTens makes every flag that takes a whole number read it as decimal. Frames' numbers are often padded, and pflag takes 000012 for ten.
-func countInTens(cmd *cobra.Command) {
-	wrap := func(f *pflag.Flag) {
-		if slices.Contains([]string{"int", "int32", "int64"}, strings.TrimPrefix(f.Value.Type(), "u")) {
-			f.Value = decimal{f.Value}
-		}
-	}
-	cmd.Flags().VisitAll(wrap)
-	cmd.PersistentFlags().VisitAll(wrap)
-	for _, sub := range cmd.Commands() {
-		countInTens(sub)
-	}
-}
-
-type decimal struct{ pflag.Value }
-
-func (d decimal) Set(text string) error {
-	n, ok := new(big.Int).SetString(text, 10)
-	if !ok {
-		return errors.New("it is not a decimal number")
-	}
-	return d.Value.Set(n.String())
 }

@@ -71,6 +71,7 @@ type RunRecord struct {
 
 	Deletion  Deletion  `cbor:"15,keyasint,omitzero"`
 	Retention Retention `cbor:"80,keyasint,omitzero"`
+	Tags      Tags      `cbor:"81,keyasint,omitzero"`
 
 	// Queued travels with the copies, and is never in the ledger. It is the requests that the record does not answer.
 	Queued []RunRequest `cbor:"57,keyasint,omitempty"`

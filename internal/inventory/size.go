@@ -18,7 +18,7 @@ const (
 func (r RunRecord) Size() int {
 	size := fixedBytes + r.OpeningRequest().size() + len(r.EndTag) + len(r.Deletion.Archive) + len(r.Deletion.Met)
 	size += numberBytes*(len(r.Layouts)+len(r.Overruled)+2*len(r.Lengths)+2*len(r.Dequeued)) + sizeOfNames(r.Unheard)
-	size += r.Retention.size()
+	size += r.Retention.size() + r.Tags.size()
 	for _, q := range r.Queued {
 		size += q.size()
 	}

@@ -8,6 +8,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/halcyon-daq/butterfly/internal/bytesize"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 )
 
 var (
@@ -27,7 +28,7 @@ func scalar(n *yaml.Node, target any) bool {
 		return !unitless.MatchString(n.Value) && target.UnmarshalText([]byte(n.Value)) == nil
 	case *time.Duration:
 		var err error
-		*target, err = time.ParseDuration(n.Value)
+		*target, err = clock.ParseDuration(n.Value)
 		return err == nil
 	}
 	v := reflect.ValueOf(target).Elem()

@@ -39,7 +39,7 @@ func CheckBytes(spec client.PassSpec) error {
 	for group, patterns := range spec.Groups {
 		all += len(group) + 2*listedBytes
 		for i := 0; i < len(patterns) && all <= maxGroupBytes; i++ {
-			if all += len(patterns[i]) + listedBytes; all <= maxGroupBytes && isWild(patterns[i]) {
+			if all += len(patterns[i]) + listedBytes; all <= maxGroupBytes && IsWild(patterns[i]) {
 				wild += len(patterns[i]) + listedBytes
 			}
 		}
@@ -55,7 +55,8 @@ func CheckBytes(spec client.PassSpec) error {
 	return nil
 }
 
-func isWild(pattern string) bool { return strings.ContainsAny(pattern, `*?[\`) }
+// IsWild reports whether a pattern is more than a name.
+func IsWild(pattern string) bool { return strings.ContainsAny(pattern, `*?[\`) }
 
 // Cost is what a pass costs a keeper, in steps, if its run has so many streams.
 func (p Plan) Cost(streams int) int {

@@ -169,7 +169,7 @@ func match(patterns, streams []string, what string) (matched []string, err error
 	}
 	taken := make([]bool, len(streams))
 	for _, pattern := range patterns {
-		found, wild := false, isWild(pattern)
+		found, wild := false, IsWild(pattern)
 		for i, stream := range streams {
 			if pattern == stream || wild && matches(pattern, stream) {
 				if found = true; !taken[i] {

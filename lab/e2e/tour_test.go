@@ -73,7 +73,8 @@ func TestThePhysicistsPageAsWritten(t *testing.T) {
 	o := finish(t, shell)
 	_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // the cluster, if the page stopped short of its end
 	widths := regexp.MustCompile(`the line is ([0-9.]+)`).FindAllStringSubmatch(o.err, -1)
-	if o.code != 0 || len(widths) != 2 || !o.says("Pass retry of run 1 is complete: 6 results") {
+	finished := o.says("Pass retry of run 1 is complete: 6 results", "Pass sample of run 1 is complete: 4 results")
+	if o.code != 0 || len(widths) != 2 || !finished {
 		t.Fatal(o)
 	}
 	if before, after := must(strconv.ParseFloat(widths[0][1], 64)), must(strconv.ParseFloat(widths[1][1], 64)); before < 20 || after > 7 {

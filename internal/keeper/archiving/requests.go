@@ -125,17 +125,7 @@ func (s *Service) Pin(pinned bool) request.Handler {
 }
 
 func (s *Service) command(ctx context.Context, run uint64, change func(*inventory.Retention) error) error {
-	ctx, cancel := context.WithTimeout(ctx, timing.OpenConfirm)
-	defer cancel()
-	err := s.watch.DecideRun(ctx, run, func(record inventory.RunRecord) (inventory.RunRecord, error) {
-		record = s.watch.Begin(record)
-		err := change(&record.Retention)
-		return record, err
-	})
-	if errors.Is(err, watch.ErrUndecided) {
-		return wire.Errorf(http.StatusServiceUnavailable, "%w", err)
-	}
-	return err
+	return s.watch.AmendRun(ctx, run, func(record *inventory.RunRecord) error { return change(&record.Retention) })
 }
 
 // CheckArchive checks all of a run that only the site's archive has, as was done before it was evicted.

@@ -28,7 +28,7 @@ func (a *API) confirming(b watch.Basis) check {
 
 // checkSummary is the check of runs that are summed up, with their passes or without.
 func (a *API) checkSummary(r *http.Request, t request.Target) error {
-	if request.WithoutPasses(r) {
+	if request.WithoutPasses(r) && !r.URL.Query().Has("tag") { // only the ledger is sure to have every tag
 		return a.confirming(watch.OnFrames)(r, t)
 	}
 	return a.confirming(watch.OnResults)(r, t)

@@ -42,6 +42,8 @@ func (a *API) route() {
 	a.handle("POST "+run+"/undelete", auth.Admin, watch.OnResults, a.refreshed(a.Runs.UndeleteRun))
 	a.handle("POST "+run+"/pin", auth.Admin, watch.OnResults, a.Archiving.Pin(true))
 	a.handle("POST "+run+"/unpin", auth.Admin, watch.OnResults, a.Archiving.Pin(false))
+	a.handle("POST "+run+"/tags/{tag}", auth.Process, watch.OnResults, a.Runs.Tag)
+	a.handle("DELETE "+run+"/tags/{tag}", auth.Process, watch.OnResults, a.Runs.Untag)
 	a.handle("PUT "+run+"/recall", auth.Process, watch.OnResults, a.Archiving.Recall)
 	a.report("GET "+run+"/recall", watch.OnFrames, a.confirming(watch.OnResults), a.Archiving.GetRecall)
 	a.report("GET "+run+"/archive", watch.OnFrames, a.confirming(watch.OnFrames), a.Archiving.CheckArchive)

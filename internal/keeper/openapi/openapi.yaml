@@ -216,6 +216,7 @@ components:
         evicted: {type: object, additionalProperties: {type: integer}, description: Those of them that the site has dropped from its stores}
         vanished: {type: integer, description: "The saved frames that no store has, and no archive does any more"}
         pinned: {type: boolean}
+        tags: {type: array, items: {$ref: "#/components/schemas/Name"}}
         grace_s: {type: number, description: For about how much longer the deletion can be undone}
         purged: {type: boolean, description: It can no longer be undone}
         archive: {type: string, description: "Of a deleted run, whether the archive was checked or the check was skipped, and by whom"}
@@ -315,7 +316,8 @@ components:
         file_checksums: {type: object, additionalProperties: {type: string}, description: The cluster fills these in. Each file is then also at files/CHECKSUM}
         redoes: {type: string, description: "Another pass of the run, whose program, build and parameters this one takes, and whose lost outputs it replaces"}
         distrusts: {type: string, description: "In a redo, a worker or a job. Its results among those that are redone are incomplete from then on, unless another attempt has the same outcome"}
-        streams: {type: array, items: {$ref: "#/components/schemas/Name"}, description: Only these streams or groups}
+        streams: {type: array, items: {type: string}, description: "Only these streams or groups. * matches as in a shell, when the pass begins"}
+        every: {type: integer, minimum: 1, maximum: 4294967295, description: "Only those of `frames`, or of an ended run's, whose numbers are multiples of this. The pass lists them as its `frames`"}
         frames: {$ref: "#/components/schemas/Ranges", description: Only the tasks that have any of these frames}
         only: {type: object, additionalProperties: {$ref: "#/components/schemas/Ranges"}, description: Only these frames of these streams}
 
@@ -573,7 +575,13 @@ paths:
       operationId: listRuns
       summary: One page of the runs, the highest number first. The page after the last is empty
       security: &read [{token: [read]}]
-      parameters: [{name: before, in: query, schema: {$ref: "#/components/schemas/RunNumber"}, description: Only runs with lower numbers}, {$ref: "#/components/parameters/passes"}]
+      parameters:
+        - {name: before, in: query, schema: {$ref: "#/components/schemas/RunNumber"}, description: Only runs with lower numbers}
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/RunNumber"}, description: Only runs from this number on}
+        - {name: tag, in: query, schema: {type: array, items: {$ref: "#/components/schemas/Name"}}, description: Only runs with all these tags. This needs the ledger}
+        - {name: since, in: query, schema: {$ref: "#/components/schemas/Time"}, description: Only runs that were opened then or later}
+        - {name: until, in: query, schema: {$ref: "#/components/schemas/Time"}, description: Only runs that were opened before then}
+        - {$ref: "#/components/parameters/passes"}
       responses:
         <<: *refusals
         "200":
@@ -640,6 +648,13 @@ paths:
   /v1/runs/{run}/unpin:
     parameters: *run
     post: {operationId: unpinRun, summary: Let a pinned run's frames be evicted, security: *admin, parameters: *versioned, responses: *ofRunChange}
+
+  /v1/runs/{run}/tags/{tag}:
+    parameters:
+      - {$ref: "#/components/parameters/run"}
+      - {name: tag, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}, example: good}
+    post: {operationId: tagRun, summary: Mark a run. It may have 64 tags, security: [{token: [process]}], parameters: *versioned, responses: *ofRunChange}
+    delete: {operationId: untagRun, summary: "Take a mark off a run. Only whoever gave it, or an admin, may", security: [{token: [process]}], parameters: *versioned, responses: *ofRunChange}
 
   /v1/runs/{run}/recall:
     parameters: &someStreams

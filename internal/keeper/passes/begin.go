@@ -111,6 +111,9 @@ func (m *Manager) readPass(w http.ResponseWriter, r *http.Request, t request.Tar
 	if spec.Newest = nil; t.Pass == frame.Prompt {
 		spec = m.Config.Now().Passes[frame.Prompt].Fill(spec)
 	}
+	if err := m.spellOutStride(r.Context(), t.Run, &spec); err != nil {
+		return none, err
+	}
 	if err := m.ResolveFiles(w, r, t.Run, spec.Files); err != nil {
 		return none, err
 	}

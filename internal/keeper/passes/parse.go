@@ -71,6 +71,9 @@ func (m *Manager) ParsePass(t request.Target, spec client.PassSpec, streams []st
 	} else if err := m.resolve(&p, streams); err != nil {
 		return p, Refusal(err)
 	}
+	if err := m.spellOutStreams(&p); err != nil {
+		return p, err
+	}
 	if err := m.db.PlanOf(p).CheckCost(m.tasks.StreamCount(m.watch.RunRecord(t.Run))); err != nil {
 		return p, Refusal(err)
 	}
@@ -108,9 +111,7 @@ func (m *Manager) checkNames(t request.Target, p results.Pass, spec client.PassS
 		return wire.Errorf(http.StatusBadRequest, "%.80q is not one of the cluster's programs: %v", p.Program,
 			slices.Sorted(maps.Keys(m.Config.Now().Programs)))
 	}
-	whole := p
-	whole.Streams, whole.Frames, whole.Only = nil, nil, nil
-	streams := m.db.PlanOf(whole).GroupNames(m.watch.StreamsOf(t.Run))
+	streams := m.allGroups(p)
 	for _, stream := range slices.Concat(p.Streams, slices.Collect(maps.Keys(spec.Only))) {
 		if !slices.Contains(streams, stream) {
 			return wire.Errorf(http.StatusBadRequest, "run %d has no stream %.80q, or the pass has no such group",

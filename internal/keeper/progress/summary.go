@@ -2,6 +2,7 @@ package progress
 
 import (
 	"encoding/json"
+	"maps"
 	"slices"
 	"time"
 
@@ -141,6 +142,7 @@ func (tr *Tracker) sumUp(id uint64) *client.Run {
 		}
 	}
 	sumUpArchives(run, record)
+	run.Tags = slices.Sorted(maps.Keys(record.Tags.ByName))
 	if record.Period != 0 {
 		run.Period = record.Period.String()
 	}

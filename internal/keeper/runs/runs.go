@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/progress"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -29,17 +28,18 @@ func (m *Manager) GetRun(w http.ResponseWriter, r *http.Request, t request.Targe
 // GetRuns lists the runs, the highest number first. It answers with one page of them, and
 // links to the next: that of the numbers below `before`.
 func (m *Manager) GetRuns(w http.ResponseWriter, r *http.Request, _ request.Target) error {
-	m.watch.Lock()
-	ids := m.watch.View.Runs()
-	m.watch.Unlock()
-	if r.URL.Query().Has("before") {
-		before, err := frame.ParseRun(r.URL.Query().Get("before"))
-		if err != nil {
-			return wire.Errorf(http.StatusBadRequest, "before: %w", err)
-		}
-		below, _ := slices.BinarySearch(ids, before)
-		ids = ids[:below]
+	query := r.URL.Query()
+	wanted, err := parseFilter(query)
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
+	m.watch.Lock()
+	m.watch.HearResults()
+	ids := slices.DeleteFunc(m.watch.View.Runs(), func(id uint64) bool {
+		record, _ := m.watch.View.Run(id)
+		return !wanted.lets(id, record)
+	})
+	m.watch.Unlock()
 	slices.Reverse(ids)
 	runs := m.progress.SummariesOf(ids)
 	if request.WithoutPasses(r) {
@@ -49,7 +49,9 @@ func (m *Manager) GetRuns(w http.ResponseWriter, r *http.Request, _ request.Targ
 	}
 	page := progress.FirstPage(runs)
 	if len(page) < len(ids) {
-		w.Header().Set("Link", fmt.Sprintf(`</v1/runs?before=%d>; rel="next"`, page[len(page)-1].Run))
+		query.Set("before", fmt.Sprint(page[len(page)-1].Run))
+		query.Del("authz")
+		w.Header().Set("Link", fmt.Sprintf(`</v1/runs?%s>; rel="next"`, query.Encode()))
 	}
 	return wire.WriteJSON(w, http.StatusOK, page)
 }

@@ -2,6 +2,8 @@ package watch
 
 import (
 	"context"
+	"errors"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -10,14 +12,15 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // A Subject is something that commands change, and whose version counts them.
 type Subject struct {
-	Run           uint64
-	Pass          string
-	Deletion, Pin bool
+	Run                 uint64
+	Pass                string
+	Deletion, Pin, Tags bool
 }
 
 // EndOf is the subject of a run's ends and reopenings.
@@ -28,6 +31,9 @@ func DeletionOf(run uint64) Subject { return Subject{Run: run, Deletion: true} }
 
 // PinOf is the subject of pinning a run, and unpinning it.
 func PinOf(run uint64) Subject { return Subject{Run: run, Pin: true} }
+
+// TagsOf is the subject of tagging a run, and untagging it.
+func TagsOf(run uint64) Subject { return Subject{Run: run, Tags: true} }
 
 // ControlOf is the subject of a pass's pauses, resumptions and the like.
 func ControlOf(run uint64, pass string) Subject { return Subject{Run: run, Pass: pass} }
@@ -55,6 +61,7 @@ func (c *commands) hear(subject Subject, ledger int, version uint64) {
 func (c *commands) hearRun(run uint64, record inventory.RunRecord) {
 	c.hear(EndOf(run), record.Version.Ledger, record.EndVersion)
 	c.hear(PinOf(run), record.Version.Ledger, record.Retention.PinVersion)
+	c.hear(TagsOf(run), record.Version.Ledger, record.Tags.Version)
 	c.hear(DeletionOf(run), record.Version.Ledger, uint64(record.Deletion.Step))
 }
 
@@ -106,4 +113,19 @@ func (w *Watcher) AnnounceCommand(ctx context.Context, subject Subject) {
 		return n == w.Self || len(w.UpStores(w.Config.Select(n.Location, cluster.Store))) == 0
 	})
 	AskAll(ctx, w.Client, commanded, others, commandNews{subject, latest.ledger, latest.version})
+}
+
+// AmendRun is DecideRun for a client's command that cannot be queued.
+func (w *Watcher) AmendRun(ctx context.Context, run uint64, change func(*inventory.RunRecord) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timing.OpenConfirm)
+	defer cancel()
+	err := w.DecideRun(ctx, run, func(record inventory.RunRecord) (inventory.RunRecord, error) {
+		record = w.Begin(record)
+		err := change(&record)
+		return record, err
+	})
+	if errors.Is(err, ErrUndecided) {
+		return wire.Errorf(http.StatusServiceUnavailable, "%w", err)
+	}
+	return err
 }

@@ -3,9 +3,11 @@
 import hashlib
 import os
 import re
+import time
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from datetime import UTC, date, datetime, timedelta
 from typing import TYPE_CHECKING, Literal, TypeVar, Unpack
 from urllib.parse import quote, urlencode
 
@@ -149,10 +151,17 @@ class Client:
 
     # Runs
 
-    def runs(self, *, passes: bool = True) -> list[Run]:
-        """Every run, the highest number first. Those that were deleted have `deleted` set. Without `passes` it needs no ledger."""
+    def runs(
+        self, *, tags: str | Iterable[str] = (), since: date | None = None, until: date | None = None, passes: bool = True
+    ) -> list[Run]:
+        """Every run, the highest number first. Those that were deleted have `deleted` set. Without `passes` or `tags` it needs no ledger.
+
+        A run must have all the `tags`, and have been opened from `since` up to `until`. A date is a whole day of UTC.
+        """
+        query = {"passes": str(passes).lower(), "tag": [tags] if isinstance(tags, str) else list(tags)}
+        query |= {key: _instant(at, days) for key, at, days in [("since", since, 0), ("until", until, 1)] if at}
         runs: list[Run] = []
-        path = f"runs?passes={str(passes).lower()}"
+        path = f"runs?{urlencode(query, doseq=True)}"
         while page := self._call("GET", f"{path}&before={runs[-1].run}" if runs else path, list[Run]):
             runs += page
         return runs
@@ -186,6 +195,16 @@ class Client:
     def end_run(self, run: int, frames: int) -> Run:
         """Says that every stream should have the frames from 0 to `frames` - 1."""
         return self._change_run("POST", f"{_run_path(run)}/end", {"frames": frames})
+
+    def tag(self, runs: int | Iterable[int | Run], tag: str) -> None:
+        """Marks some runs, so that `runs(tags=...)` finds them."""
+        for run in _numbers(runs):
+            self._call("POST", f"{_run_path(run)}/tags/{_checked(tag)}", Run)
+
+    def untag(self, runs: int | Iterable[int | Run], tag: str) -> None:
+        """Undoes `tag`. Only whoever gave the tag, or an admin, may."""
+        for run in _numbers(runs):
+            self._call("DELETE", f"{_run_path(run)}/tags/{_checked(tag)}", Run)
 
     def recall(self, run: int, streams: Iterable[str] = ()) -> Recall:
         """Asks both sites to bring evicted frames back. They can be read once `recall_progress` has none `unreadable`."""
@@ -430,13 +449,37 @@ class Client:
     # Passes
 
     def begin_pass(
-        self, run: int, name: str, *, streams: Sequence[str] | None = None, frames: Iterable[int] | None = None, **keys: Unpack[PassKeys]
+        self,
+        run: int,
+        name: str,
+        *,
+        streams: Sequence[str] | None = None,
+        frames: Iterable[int] | None = None,
+        every: int | None = None,
+        **keys: Unpack[PassKeys],
     ) -> Pass:
-        """Processes a run again, or only some `streams` and `frames` of it. Beginning the same pass twice is a success."""
+        """Processes a run again, or only some `streams` and `frames` of it. Beginning the same pass twice is a success.
+
+        In `streams`, `*` matches as in a shell. `every` keeps only the frames whose numbers are its multiples.
+        """
         ranges = None if frames is None else _ranges(frames)
         if ranges == [] or (streams is not None and not streams):
             raise ValueError("the pass would have no frame")  # the cluster takes an empty list for the whole run
-        return self._call("PUT", _run_path(run, name), Pass, {"streams": streams, "frames": ranges, **keys})
+        return self._call("PUT", _run_path(run, name), Pass, {"streams": streams, "frames": ranges, "every": every, **keys})
+
+    def begin_passes(
+        self,
+        runs: Iterable[int | Run],
+        name: str,
+        *,
+        streams: Sequence[str] | None = None,
+        frames: Iterable[int] | None = None,
+        every: int | None = None,
+        **keys: Unpack[PassKeys],
+    ) -> list[Pass]:
+        """`begin_pass` for each of some runs. It stops at the first error, and can be called again."""
+        frames = None if frames is None else list(frames)
+        return [self.begin_pass(run, name, streams=streams, frames=frames, every=every, **keys) for run in _numbers(runs)]
 
     def passes(self, run: int) -> list[Pass]:
         return self.run(run).passes
@@ -533,6 +576,23 @@ class Client:
                 self._check_whole(state)
                 return state
 
+    def wait_all(self, runs: Iterable[int | Run], name: str = PROMPT, progress: Callable[[int, int], object] | None = None) -> list[Pass]:
+        """`wait` for each of some runs. Now and then it gives `progress` the results that all of them have, and those that are due."""
+        states = {run: self.get_pass(run, name) for run in _numbers(runs)}
+        while True:
+            if progress:
+                progress(sum(state.done for state in states.values()), sum(state.due for state in states.values()))
+            running = [run for run, state in states.items() if state.state not in ("complete", "cancelled")]
+            if not running:
+                break
+            for run in running:
+                time.sleep(max(0.5 / len(running), 0.01))
+                with suppress(BehindError):  # the ledger or the link may come back
+                    states[run] = self.get_pass(run, name)
+        for state in states.values():
+            self._check_whole(state)
+        return list(states.values())
+
     def _list_results(self, run: int, name: str, cursor: str | None, follow: bool, inputs: bool = False) -> Iterator[Result]:
         """Reads one listing to its end. If its keeper fails, it goes on behind the last result at another."""
 
@@ -576,3 +636,18 @@ def _ranges(frames: Iterable[int]) -> list[dict[str, int]]:
         else:
             ranges.append({"from": n, "to": n + 1})
     return ranges
+
+
+def _numbers(runs: int | Iterable[int | Run]) -> list[int]:
+    """A Run that was deleted is left out, so that a listing can be passed on as it is. No run at all is most likely a mistake."""
+    given = runs if isinstance(runs, Iterable) else [runs]
+    numbers = [run.run if isinstance(run, Run) else run for run in given if not (isinstance(run, Run) and run.deleted)]
+    if not numbers:
+        raise ValueError("no run was given")
+    return numbers
+
+
+def _instant(at: date, days_later: int) -> str:
+    if not isinstance(at, datetime):
+        at = datetime(at.year, at.month, at.day, tzinfo=UTC) + timedelta(days=days_later)
+    return at.astimezone(UTC).isoformat()

@@ -200,6 +200,7 @@ class Run(Struct, frozen=True):
     evicted: dict[str, int] | None = None
     vanished: int = 0
     pinned: bool = False
+    tags: list[str] = []
     unheard: bool = False
     queued: bool = False
     overruled_ends: list[int] | None = None
