@@ -47,6 +47,9 @@ def cluster(binary, tmp_path_factory):
             "resident": {"command": list(command), "resident": True},
             "shared": {"command": list(command), "shared": True},
         }
+        for name in ("plain", "resident", "shared"):
+            loading = [sys.executable, str(REPOSITORY / "python/tests/loading.py")]
+            config["programs"][f"loading-{name}"] = config["programs"][name] | {"command": loading}
 
     yield from _cluster(binary, tmp_path_factory, add_programs)
 

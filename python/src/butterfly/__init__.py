@@ -16,6 +16,7 @@ from .errors import (
     Unsent,
     UnsentError,
 )
+from .loading import Settings
 from .program import Input, Task, serve
 from .sender import Sender
 from .types import Bundle, Catalog, Frame, Gap, OutputFile, Pass, PassKeys, Recall, Result, ResultInput, Run, StreamCatalog
@@ -44,6 +45,7 @@ __all__ = [
     "RevokedError",
     "Run",
     "Sender",
+    "Settings",
     "StatusError",
     "StreamCatalog",
     "Task",

@@ -1,6 +1,7 @@
 """Turns a function into a processing program, of any of the conventions in docs/programs.md."""
 
 import contextlib
+import functools
 import json
 import os
 import select
@@ -9,9 +10,11 @@ import socket
 import sys
 import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, BinaryIO
+
+from .loading import KEPT, Settings, serve_by_settings, variable
 
 
 @dataclass(frozen=True)
@@ -44,6 +47,8 @@ class Task:
     data: bytes = b""
     """The frame. It is empty if the task has `inputs`."""
     inputs: list[Input] = field(default_factory=list)
+    loaded: Any = field(default=None, kw_only=True)
+    """What the `setup` that was given to `serve` has returned for the pass."""
     files: Mapping[str, Path] = field(default_factory=dict)
     """Where the pass's files are, by their names in capitals. `file` takes the name as the pass gave it."""
 
@@ -53,30 +58,37 @@ class Task:
         return Path(os.environ.get("BUTTERFLY_OUTPUT_DIR", "."))
 
     def file(self, name: str) -> Path:
-        return self.files[_variable(name)]
-
-
-def _variable(name: str) -> str:
-    return name.upper().replace("-", "_")
+        return self.files[variable(name)]
 
 
 Process = Callable[[Task], bytes]
+Setup = Callable[[Settings], object]
 
 
-def serve(process: Process) -> None:
+def serve(process: Process, *, setup: Setup | None = None) -> None:
     """Calls `process` for each task that the worker gives this program, and returns when there are no more.
 
     What it returns is the task's output, and an exception or an exit fails the task. A shared program calls it in a fork for each task.
     From here on all that is printed to standard output, also by C++ libraries, goes to standard error.
     What was printed before is no part of an output either, unless a wrapper reads the program's standard output.
+
+    `setup` loads what all of a pass's tasks need. A process calls it once for each of the `Settings` that it meets, and their
+    tasks find the outcome in `loaded`. They must not change it. If it raises, the task fails, and the next tries again.
     """
+    if setup:
+        setup = functools.lru_cache(KEPT)(setup)
+        process = functools.partial(_after_setup, setup, process)
     with _take_standard_output() as outputs:
         if os.environ.get("BUTTERFLY_SHARED") == "1":
-            _serve_shared(process)
+            _serve_shared(process, setup)
         elif os.environ.get("BUTTERFLY_RESIDENT") == "1":
             _serve_resident(process, sys.stdin.buffer, outputs)
         else:
             _serve_one(process, outputs)
+
+
+def _after_setup(setup: Setup, process: Process, task: Task) -> bytes:
+    return process(replace(task, loaded=setup(Settings(dict(task.parameters), dict(task.files)))))
 
 
 @contextlib.contextmanager
@@ -192,7 +204,7 @@ def _task_from_line(line: Mapping[str, Any], data: bytes) -> Task:
         parameters=line["parameters"] or {},
         data=data,
         inputs=_inputs(line.get("inputs", [])),
-        files={_variable(name): Path(path) for name, path in line.get("files", {}).items()},
+        files={variable(name): Path(path) for name, path in line.get("files", {}).items()},
     )
 
 
@@ -261,9 +273,23 @@ def _serve_resident(process: Process, tasks: BinaryIO, answers: BinaryIO) -> Non
         answers.flush()
 
 
-def _serve_shared(process: Process) -> None:
-    """Forks for each task, so that tasks run on separate cores and share what was loaded before."""
-    control = socket.socket(fileno=3)
+def _serve_shared(process: Process, setup: Setup | None) -> None:
+    def load_and_serve(control: socket.socket, settings: Settings | None) -> None:
+        if setup and settings:
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # for the sake of its subprocesses
+            with contextlib.suppress(Exception, SystemExit):  # each task then tries for itself, and says why it fails
+                setup(settings)
+        _fork_for_each_task(process, control)
+
+    if setup:
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+        serve_by_settings(socket.socket(fileno=3), load_and_serve)
+    else:
+        _fork_for_each_task(process, socket.socket(fileno=3))
+
+
+def _fork_for_each_task(process: Process, control: socket.socket) -> None:
+    """Tasks so run on separate cores, and share what was loaded before."""
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel then reaps the forks
     while descriptors := socket.recv_fds(control, 1, 1)[1]:
         with socket.socket(fileno=descriptors[0]) as worker:
