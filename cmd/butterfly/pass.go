@@ -52,7 +52,9 @@ func init() {
 // passCommand makes a command that does something to a pass, and then shows it. The
 // pass must always be named, so that a forgotten argument cannot stop the prompt pass.
 func passCommand(name, short, long string, act func(*client.Client, context.Context, uint64, string) (client.Pass, error)) *cobra.Command {
-	cmd := &cobra.Command{Use: name + " RUNS PASS", Short: short, Long: short + ".\n\n" + long, Args: cobra.ExactArgs(2)}
+	cmd := &cobra.Command{
+		Use: name + " RUNS PASS", Short: short, Long: short + ".\n\n" + long, Args: cobra.ExactArgs(2),
+	}
 	return onRuns(cmd, func(ctx context.Context, s *session, chosen selection, args []string) error {
 		return chosen.each(ctx, func(run uint64) error { return s.printPass(act(s.client, ctx, run, args[0])) })
 	})
