@@ -1,0 +1,23 @@
+# Bug 1480: frames were called lost, and then turned up
+
+**How it showed.** In [a starved drill](small-frames.md), the detector gave up on 23,072 frames. The judge said of 57 frames that they had been called lost, and were at a site in the end. That play's history was not kept, so we cannot look at those 57.
+
+**Verdict.** We found no fault. The same thing happens whenever a buffer reads a request after its sender has given up, and the promises allow it: a verified copy supersedes a loss record.
+
+**Every way to `lost`.** A catalog says so for three kinds of record.
+
+| Record | Could slowness alone make it false? |
+|---|---|
+| `throttled` | No. The buffer answers 503, and 410 from then on. With a standby, it also takes a search |
+| `destroyed` | No. A disk lists a copy before its commit returns, and a buffer frees a frame only after that. Each store must lack the frame in an answer to a question that was sent after the gap was seen |
+| `never_received` | No, but it can be overtaken. A buffer lists the uploads under way before it lists what it has, so a frame that it has met is in one of the two. It cannot know of a request that is still in a socket, or in the detector |
+
+**What we ran.**
+
+- `TestOnAStarvedMachineOnlyUnreadFramesAreCalledLost` delays each frame, question and answer at random. Of 640 frames, 55 are called lost and end up saved. The buffer met each of them only after the time in its record. The test fails if a search ignores uploads under way, or dates its record by the keeper's last step.
+- On real processes, once, we sent 100 frames that had loss records, and hung up on each without an answer. All 100 were saved and processed.
+
+**Why the judge complained.** It excuses a record only if a catalog showed it before the frame's request ended. For an abandoned request that is when the detector gave up, which may be long before the buffer reads it.
+We left that rule as strict as it was, since such a play fails anyway. Its message now says when and how the request ended, so the next case explains itself.
+
+**Not done.** A buffer could drop a frame whose sender has hung up. The record would then stay true, at the cost of data that cannot be taken again.
