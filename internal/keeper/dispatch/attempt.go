@@ -97,6 +97,9 @@ func (t *Table) begin(w *worker, p *pass, r work.Report) *attempt {
 	w.attempts, w.byName[a.Attempt] = append(w.attempts, a), a
 	p.running = append(p.running, a)
 	p.slots, p.granted = p.slots+p.width, t.now
+	if p.priority == background {
+		t.granted += p.width
+	}
 	t.resize(w, w.slots, w.busy+p.width)
 	return a
 }

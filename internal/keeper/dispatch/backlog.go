@@ -178,8 +178,11 @@ func (t *Table) maxUncommitted() int { return 4*t.counts.Slots + maxClaim }
 // uncommittedFor counts the outputs that hold a pass back. Those of later passes, which may find no room for their second copies, do not hold a prompt one.
 func (t *Table) uncommittedFor(p *pass) int {
 	count := t.counts.Uncommitted
+	if p.priority == background {
+		return count
+	}
 	for _, other := range t.passes {
-		if p.priority != background && other.priority == background {
+		if other.priority == background {
 			count -= other.uncommitted
 		}
 	}

@@ -6,6 +6,9 @@ func (t *Table) Configure(config Config) {
 	for i, stream := range config.Streams {
 		t.streams[stream] = i
 	}
+	for name, o := range t.owners {
+		o.weight = float64(config.Weight(name))
+	}
 	for i, node := range config.Workers {
 		t.places[node] = uint32(i)
 	}

@@ -50,6 +50,8 @@ type Facts struct {
 	Program string
 	// ProgramID is the only build of it whose results count. It is empty until one is named, or the pass has a result.
 	ProgramID string
+	// Owner is the identity whose share the pass uses. Those that every run gets have none, and share as one owner.
+	Owner string
 	// Halted, if set, says why the pass is to have no attempts, such as "the pass is paused".
 	Halted string
 	// AcceptFailures says that failures are committed however many frames fail.

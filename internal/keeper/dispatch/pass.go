@@ -22,6 +22,7 @@ type pass struct {
 	fixedBuild string   // see Facts.ProgramID
 	streams    []string // today's, and any other in which it has had work
 	priority   priority
+	owner      *owner
 	began      time.Time // when this keeper first had work in it
 	touched    time.Time // when its facts last changed
 	moved      time.Time // when it last got an output here, or a result at any keeper
@@ -34,6 +35,7 @@ type pass struct {
 	slots    int       // those that its attempts fill
 	claiming int       // the attempts that wait for its claims to come back, in this Step
 	queued   int       // and the frames that wait for a slot
+	promised int       // the slots that those need now
 	claimed  time.Time // when it last had its share
 	granted  time.Time // and when its last attempt began
 	saving   *worker   // see saveUp
@@ -103,7 +105,7 @@ func (t *Table) pass(s *series) *pass {
 	if !found {
 		p := &pass{id: id, program: s.facts.Program, streams: slices.Clip(t.config.Streams), began: t.now, touched: t.now, moved: t.now, canaryWanted: t.now}
 		p.build, p.fixedBuild = s.facts.ProgramID, s.facts.ProgramID
-		p.retries = s.facts.Retries
+		p.retries, p.owner = s.facts.Retries, t.ownerNamed(s.facts.Owner)
 		p.width, p.longestOf = max(t.config.Widths[p.program], 1), map[shape]time.Duration{}
 		t.passes = slices.Insert(t.passes, i, p)
 	}
@@ -157,7 +159,7 @@ const (
 	urgent priority = iota
 	// older is the prompt passes of older runs, the oldest first.
 	older
-	// background is later passes, and prompt passes that hang. They share what is left equally.
+	// background is later passes, and prompt passes that hang. They share what is left; see shares.go.
 	background
 )
 
@@ -201,8 +203,14 @@ func (t *Table) prioritize() {
 			p.priority = older
 		}
 	}
+	t.weighOwners()
 	t.order = append(t.order[:0], t.passes...)
-	slices.SortStableFunc(t.order, func(a, b *pass) int { return cmp.Compare(a.priority, b.priority) })
+	slices.SortStableFunc(t.order, func(a, b *pass) int {
+		if a.priority == background && b.priority == background {
+			return compareGrants(a, b)
+		}
+		return cmp.Compare(a.priority, b.priority)
+	})
 }
 
 func (p *pass) noteOutput(now time.Time, by *worker) {

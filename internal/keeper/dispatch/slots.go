@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/work"
@@ -63,7 +62,7 @@ func (t *Table) saveUp() {
 // savedFrom reports whether a worker is being saved up by a pass whose turn comes before this one's.
 func (t *Table) savedFrom(w *worker, p *pass) bool {
 	return p.priority == background && slices.ContainsFunc(t.savers, func(saver *pass) bool {
-		return saver.saving == w && cmp.Or(cmp.Compare(saver.slots, p.slots), saver.granted.Compare(p.granted)) < 0
+		return saver.saving == w && compareGrants(saver, p) < 0
 	})
 }
 

@@ -21,7 +21,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"container/list"
 	"maps"
 	"slices"
@@ -77,6 +76,8 @@ type Config struct {
 	Timeouts map[string]time.Duration
 	// Builds has the ID of the build that a program's new passes take, if the cluster file names one.
 	Builds map[string]string
+	// Weight is an owner's part of the slots that prompt passes leave. It is at least 1.
+	Weight func(owner string) int
 	// Streams is every stream, in the same order at every keeper.
 	Streams []string
 	// Workers and Programs are those that the cluster file lists. The workers are in the same order at every keeper.
@@ -124,6 +125,11 @@ type Table struct {
 	savers []*pass // those that are saving up a worker's slots
 	series map[frame.Series]*series
 
+	// owners are those of the passes, and weights is the sum for those that compete; see shares.go.
+	owners  map[string]*owner
+	weights float64
+	granted int // slots, to background passes, since the owners were last weighed
+
 	workers map[WorkerID]*worker
 	roster  []*worker            // the same, in order of arrival
 	ready   list.List            // those with a free slot; the longest without a grant first
@@ -148,6 +154,7 @@ type Table struct {
 func New(config Config) *Table {
 	t := &Table{
 		series:   map[frame.Series]*series{},
+		owners:   map[string]*owner{},
 		workers:  map[WorkerID]*worker{},
 		allotted: map[string]int{},
 		readyOn:  map[string][]*worker{},
@@ -199,22 +206,6 @@ func (t *Table) Step(now time.Time, self KeeperState) Actions {
 	return actions
 }
 
-// share lets one of the background passes claim: of those that can, the one with the fewest
-// slots. It gets only its part of the free slots, so each Step evens them out a little more.
-func (t *Table) share(later []*pass, slots *budget) {
-	slices.SortStableFunc(later, func(a, b *pass) int {
-		return cmp.Or(cmp.Compare(a.slots+a.claiming*a.width, b.slots+b.claiming*b.width), a.claimed.Compare(b.claimed))
-	})
-	for _, p := range later {
-		slots.resume(p)
-		t.claim(p, slots, min(max(slots.spare(t)/len(later), 1), maxClaim))
-		if slots.own > p.claiming {
-			p.claimed = t.now
-			return
-		}
-	}
-}
-
 // since is how long ago something happened, not counting from before this keeper's last pause.
 func (t *Table) since(then time.Time) time.Duration {
 	return min(t.now.Sub(then), t.now.Sub(t.awake))
@@ -244,6 +235,7 @@ func (t *Table) sweep() {
 	t.passes = slices.DeleteFunc(t.passes, func(p *pass) bool {
 		return !p.busy() && t.now.Sub(p.touched) > forgetAfter && len(p.running)+len(p.overdue)+len(p.suspects) == 0
 	})
+	t.forgetOwners()
 }
 
 // A budget shares out the free slots during one Step, pass by pass.
@@ -255,6 +247,7 @@ type budget struct {
 	ahead, queued int
 	first         *pass // the one with the highest priority
 	reserve       int   // the headroom that this pass must leave free
+	borrows       bool  // it may claim for a slot that another pass is about to free
 }
 
 // next moves the budget on to the next pass, in order of priority.
@@ -287,8 +280,11 @@ func (b *budget) spare(t *Table) int {
 // claimable is how many more frames the pass may claim, if it is to take only so many of the free slots.
 func (b *budget) claimable(t *Table, p *pass, limit int) int {
 	room := min(b.spare(t), t.freeFor(p, b.kept()+limit)-b.kept())
-	if b.ahead == 0 || p.yields || p.contained {
-		return room
+	if b.ahead > 0 && !p.yields && !p.contained {
+		room = min(room+max(b.ahead-b.own, 0)-b.queued, maxClaim)
 	}
-	return min(room+max(b.ahead-b.own, 0)-b.queued, maxClaim)
+	if b.borrows {
+		return max(room, 1)
+	}
+	return room
 }

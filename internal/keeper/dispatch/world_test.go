@@ -34,6 +34,8 @@ type world struct {
 	counted time.Time // when their builds last were
 
 	programs  map[string]string // by pass
+	owners    map[string]string // by pass
+	weights   map[string]int    // by owner
 	controls  map[PassID]Facts  // each pass's ProgramID, Halted and AcceptFailures
 	closed    map[frame.Key]time.Time
 	worked    map[string]time.Duration // by attempt
@@ -108,6 +110,7 @@ func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 			Name: fmt.Sprint("k", i), Streams: w.streams, Deadline: time.Minute, Programs: []string{"prompt"},
 			MaxSlots: func(string) int { return work.MaxSlots },
 			JobSlots: func(string) int { return work.MaxSlots },
+			Weight:   func(owner string) int { return cmp.Or(w.weights[owner], 1) },
 			Facts: func(s frame.Series) Facts {
 				f := w.facts(k, s)
 				f.Due, f.Coming = f.Due.Minus(k.lacking), k.coming
@@ -142,6 +145,7 @@ func (w *world) facts(k *keeper, s frame.Series) Facts {
 	e := w.entries(s)
 	f := w.controls[PassID{s.Run, s.Pass}]
 	f.Program, f.Done, f.Failed, f.Mine = w.programs[s.Pass], e.done, e.failed, e.claims[k]
+	f.Owner = w.owners[s.Pass]
 	if f.active() && !f.AcceptFailures {
 		f.Suspect = e.suspect
 	}

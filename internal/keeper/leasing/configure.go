@@ -28,5 +28,6 @@ func (d *Dispatcher) configure() {
 	}
 	c.MaxSlots = func(node string) int { return inAll[node] }
 	c.JobSlots = func(node string) int { return ofJob[node] }
+	c.Weight = func(owner string) int { return config.Limit(owner).Weight }
 	d.table.Configure(c)
 }

@@ -283,7 +283,7 @@ func (d *Dispatcher) facts(s frame.Series) (f dispatch.Facts) {
 	if p.Name == "" {
 		return f
 	}
-	f.Program = p.Program
+	f.Program, f.Owner = p.Program, p.Owner
 	switch {
 	case p.Gathers():
 		group := d.site.Group(s)
