@@ -243,7 +243,7 @@ type Pass struct {
 	// That lets a stalled pass end; there is no gain to measure. It is off because a broken program would fail every sound frame. Turn it on, with
 	// `pass accept-failures`, once you know that the frames are at fault. See journal/bug-501-accept-failures-does-nothing.md.
 	AcceptFailures bool `json:"accept_failures,omitempty"`
-	// Discarded says that an admin has given its outputs up, to get their room back. Its results stay, and it counts as cancelled.
+	// Discarded says that its outputs were given up. Its results stay, and it counts as cancelled.
 	Discarded bool `json:"discarded,omitempty"`
 	// Tasks that should get a result are Due: those known so far. Lost is the lost frames that get none, or that its tasks do without.
 	Due         int `json:"due"`

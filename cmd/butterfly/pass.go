@@ -31,7 +31,7 @@ func init() {
 				"It no longer keeps the run from being deleted.",
 			(*client.Client).CancelPass),
 		passCommand("discard", "Delete a later pass's outputs for good, to get their room back",
-			"It needs the admin's token, and cannot be undone. The pass is cancelled, even if it was complete.\n"+
+			"Its owner or an admin may do this. It cannot be undone, and cancels even a complete pass.\n"+
 				"Its results stay, and so do the run's frames and its other passes.",
 			(*client.Client).DiscardPass),
 		passCommand("accept-failures", "Commit a pass's failures even though most of its frames fail",

@@ -56,3 +56,13 @@ func (c checker) limits() {
 		c.must(limit.Weight > 0 || !c.Has(key+".weight"), key+".weight", "must be more than 0")
 	}
 }
+
+// LimitsOutputs reports whether anybody has a quota of bytes.
+func (c *Config) LimitsOutputs() bool {
+	for _, limit := range c.Limits {
+		if limit.OutputBytes > 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -4,7 +4,7 @@
 // A store decides almost nothing. A buffer or a keeper tells it to take a copy from some node. It
 // fetches the bytes, verifies their checksum, syncs them, and only then acknowledges. The one
 // order that it does not take on trust is to drop a copy: it first asks a store at each site itself.
-// The outputs of a later pass it deletes on a keeper's word, once an admin has discarded them.
+// The outputs of a later pass it deletes on a keeper's word, once they have been discarded.
 //
 // It also serves clients that a keeper has redirected to it (download.go, bundle.go), serves workers that have
 // a lease (workers.go), and rereads every copy from time to time to find those that have rotted (scrub.go).

@@ -90,7 +90,7 @@ func (s *store) putOutput(from wire.Peer, token permit.Token, c frame.Copy, body
 	return err
 }
 
-// discard deletes outputs that an admin has given up. Nothing else can be deleted in this way.
+// discard deletes outputs that were given up. Nothing else can be deleted in this way.
 func (s *store) discard(_ context.Context, _ wire.Peer, req protocol.Selection) (protocol.Done, error) {
 	if !req.Series.Discardable() {
 		return protocol.Done{}, wire.Errorf(http.StatusForbidden, "%s are not the outputs of a later pass", req.Series)

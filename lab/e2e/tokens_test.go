@@ -44,8 +44,13 @@ func startIssuer(t *testing.T) issuer {
 	return issuer{config, key, "k", server.Close}
 }
 
-func (i issuer) token(scope string, life time.Duration) string {
-	claims := map[string]any{"wlcg.ver": "1.0", "iss": i.Issuer, "aud": i.Audience, "sub": "ada", "exp": time.Now().Add(life).Unix(), "scope": scope}
+func (i issuer) token(scope string, life time.Duration) string { return i.tokenOf("ada", scope, life) }
+
+func (i issuer) tokenOf(subject, scope string, life time.Duration) string {
+	claims := map[string]any{
+		"wlcg.ver": "1.0", "iss": i.Issuer, "aud": i.Audience, "sub": subject, "exp": time.Now().Add(life).Unix(),
+		"scope": scope,
+	}
 	return oidctest.SignIDToken(i.key, i.keyID, oidc.ES256, string(must(json.Marshal(claims))))
 }
 

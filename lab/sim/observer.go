@@ -49,11 +49,15 @@ func (p *process) ask(method, path string, body []byte, read func(*json.Decoder)
 // askFor makes a request of the public interface, below /v1/ unless the path begins with
 // a slash. It has read take an answer that is a success. The status is 0 if none came.
 func (p *process) askFor(method, path string, body []byte, read func(io.Reader) error) (status int, err error) {
+	return p.askWith(p.world.token, method, path, body, read)
+}
+
+func (p *process) askWith(token, method, path string, body []byte, read func(io.Reader) error) (status int, err error) {
 	if !strings.HasPrefix(path, "/") {
 		path = "/v1/" + path
 	}
 	request := value(http.NewRequestWithContext(p.alive, method, "https://"+p.Addr+path, bytes.NewReader(body)))
-	request.Header.Set("Authorization", "Bearer "+p.world.token)
+	request.Header.Set("Authorization", "Bearer "+token)
 	request.Header.Set(client.DoubtHeader, "true") // so that a cut-off site's listings are judged too
 	response, err := p.client.Do(request)
 	if err != nil {

@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -37,6 +38,7 @@ const (
 	PausePass        Verb = "pause"
 	ResumePass       Verb = "resume"
 	CancelPass       Verb = "cancel"
+	DiscardPass      Verb = "discard"
 	AcceptFailures   Verb = "accept-failures"
 	AcceptParameters Verb = "accept-parameters"
 	SwitchBuild      Verb = "switch-build"
@@ -65,6 +67,8 @@ type Command struct {
 	Span   *uint32
 	// OneStream has an opening name only the first stream. The others send their frames all the same.
 	OneStream bool
+	// Physicist has it sent with that token, in place of the admin's.
+	Physicist bool
 }
 
 func (c Command) String() string {
@@ -151,7 +155,9 @@ func (w *world) call(r *runHistory, k *process, command Command) {
 	}
 	w.trace(k.machine, "command", command)
 	var pass struct{ State string } // empty, unless the answer is a pass
-	status, err := k.ask(method, path, body, func(answer *json.Decoder) error { return answer.Decode(&pass) })
+	status, err := k.askWith(w.tokenFor(command), method, path, body, func(answer io.Reader) error {
+		return json.NewDecoder(answer).Decode(&pass)
+	})
 	c.status, c.state, c.answered = status, pass.State, w.now()
 	w.trace(k.machine, "answer to", c.Verb, c.Run, c.Pass, status, c.state, err)
 	if c.succeeded() {

@@ -147,7 +147,7 @@ func (w *world) passesFinished(k *process, r *runHistory, passes []client.Pass) 
 			return w.inCalm(4, "%s has forgotten that it was answered %d %s", c.Command, c.status, c.state)
 		}
 	}
-	var v *Violation
+	v := w.ownersServed(k, r, passes)
 	for _, pass := range passes { // all of them, so that they are helped on together
 		if unfinished := w.passFinished(k, r, pass, passes); v == nil {
 			v = unfinished

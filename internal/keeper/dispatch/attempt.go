@@ -98,7 +98,7 @@ func (t *Table) begin(w *worker, p *pass, r work.Report) *attempt {
 	p.running = append(p.running, a)
 	p.slots, p.granted = p.slots+p.width, t.now
 	if p.priority == background {
-		t.granted += p.width
+		t.granted, p.owner.slots = t.granted+p.width, p.owner.slots+p.width
 	}
 	t.resize(w, w.slots, w.busy+p.width)
 	return a

@@ -203,7 +203,7 @@ func (t *Table) awaitFrame(it *item, slots *budget) {
 // place finds a worker for a claimed item, or else lets other keepers have it.
 func (t *Table) place(it *item, slots *budget) {
 	// The headroom has done its part when the frame was claimed.
-	if w := t.workerFor(it); w != nil && slots.spare(t)+slots.reserve > 0 {
+	if w := t.workerFor(it); w != nil && slots.spare(t)+slots.reserve > 0 && !t.hasHadItsTurn(it.pass) {
 		t.grant(w, it)
 		it.needySince = time.Time{}
 		return

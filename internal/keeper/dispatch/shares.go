@@ -83,6 +83,17 @@ func (t *Table) weighOwners() {
 	}
 }
 
+// hasHadItsTurn reports whether a background pass's grants in this Step have taken it past the next one that has
+// frames waiting for a slot. If that one cannot use the rest, it is first in the next Step, and leaves them.
+func (t *Table) hasHadItsTurn(p *pass) bool {
+	if p.priority != background {
+		return false
+	}
+	rest := t.order[slices.Index(t.order, p)+1:]
+	next := slices.IndexFunc(rest, func(other *pass) bool { return other.queued > 0 })
+	return next >= 0 && compareTurns(rest[next], p) < 0
+}
+
 // share lets the background passes claim, in their turns. Each gets only its part of the free slots, and none if an
 // owner that has had its part is still no better off. So each Step evens the loads out a little more.
 func (t *Table) share(later []*pass, slots *budget) {

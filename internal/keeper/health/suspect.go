@@ -6,8 +6,10 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 )
 
-// HasSuspects reports whether a pass has suspect failures that somebody should see to.
-func HasSuspects(p client.Pass) bool { return p.Suspect > 0 && p.State != client.Cancelled }
+// HasSuspects reports whether a pass has suspect failures that the shift crew should see to.
+func HasSuspects(p client.Pass) bool {
+	return p.Suspect > 0 && p.State != client.Cancelled && concernsShift(p)
+}
 
 func (f facts) suspects(d *draft) {
 	affected := func(r client.Run) bool { return slices.ContainsFunc(r.Passes, HasSuspects) }

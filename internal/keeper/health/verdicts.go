@@ -180,7 +180,7 @@ func (f facts) processing() client.Verdict {
 	return d.Verdict
 }
 
-func stalled(p client.Pass) bool { return p.Stalled != "" }
+func stalled(p client.Pass) bool { return p.Stalled != "" && concernsShift(p) }
 func waiting(p client.Pass) bool { return p.Waiting != "" }
 
 func promptIs(r client.Run, state string) bool {

@@ -55,7 +55,8 @@ func (a *API) route() {
 	for name := range a.Passes.Actions() {
 		a.handle("POST "+pass+"/"+name, auth.Process, watch.OnResults, a.Passes.ControlPass(name))
 	}
-	a.handle("POST "+pass+"/discard", auth.Admin, watch.OnResults, a.Passes.DiscardPass)
+	a.handle("POST "+pass+"/discard", auth.Process, watch.OnResults, a.Passes.DiscardPass)
+	a.report("GET /v1/owners", watch.OnResults, a.confirming(watch.OnResults), summarising(a.Passes.GetOwners))
 	a.report("GET "+pass, watch.OnResults, a.confirming(watch.OnResults), summarising(a.Passes.GetPass))
 	a.report("GET "+pass+"/results", watch.OnResults, a.confirming(watch.OnResults), a.listResults)
 	a.handle("GET "+pass+one, auth.Read, watch.OnResults, a.redirect)

@@ -160,7 +160,7 @@ func (a *API) streamEntries(_ context.Context, t request.Target) ([]entry, error
 
 func (a *API) copyEntries(ctx context.Context, t request.Target) (entries []entry, err error) {
 	if a.db.IsDiscarded(t.Series()) {
-		return nil, wire.Errorf(http.StatusGone, "an admin has discarded the outputs of pass %s over run %d", t.Pass,
+		return nil, wire.Errorf(http.StatusGone, "the outputs of pass %s over run %d were discarded", t.Pass,
 			t.Run)
 	}
 	_, failed := a.db.Done(t.Series()) // what those have stored is a log

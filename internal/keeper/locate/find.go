@@ -192,7 +192,7 @@ func (l *Locator) locate(r *http.Request, key frame.Key) (Copy, error) {
 func (l *Locator) locateObject(r *http.Request, result results.Result) (Copy, error) {
 	if key := result.Key; l.db.IsDiscarded(key.Series()) {
 		return Copy{}, wire.Errorf(http.StatusGone,
-			"an admin has discarded the outputs of pass %s over run %d: reprocess the run to have them again", key.Pass,
+			"the outputs of pass %s over run %d were discarded: reprocess the run to have them again", key.Pass,
 			key.Run)
 	}
 	c, err := l.nearest(r, result.Key, func(c frame.Copy) bool { return c.Sum == result.Sum })

@@ -354,6 +354,28 @@ components:
         conflict: {type: boolean, description: It is stalled because it began otherwise than its run was opened or because two runs share its number}
         waiting: {type: string, description: Why a prompt pass has not begun}
 
+    Owner:
+      type: object
+      required: [name, weight, passes, unfinished, output_bytes]
+      properties:
+        name: {type: string, description: "An identity, such as token:physicist or user:SUBJECT"}
+        weight: {type: integer, description: Its part of the slots that prompt passes leave}
+        passes: {$ref: "#/components/schemas/Count", description: "Its passes and their redos, in all runs that are not deleted"}
+        unfinished: {$ref: "#/components/schemas/Count", description: Those that are neither complete nor cancelled}
+        output_bytes: {type: integer, description: One copy of each of their outputs that the stores have}
+        max_own_passes: {type: integer, description: "Its quota of passes in one run, if it has one"}
+        max_output_bytes: {type: integer, description: "Its quota of output_bytes, if it has one"}
+        largest: {type: array, items: {$ref: "#/components/schemas/OwnedPass"}, description: "Up to 1,000 of its passes, the largest first"}
+
+    OwnedPass:
+      type: object
+      required: [run, name, state, output_bytes]
+      properties:
+        run: {$ref: "#/components/schemas/RunNumber"}
+        name: {$ref: "#/components/schemas/Name"}
+        state: {enum: [running, paused, stalled, cancelled, complete]}
+        output_bytes: {type: integer}
+
     BuildSwitch:
       type: object
       additionalProperties: false
@@ -834,7 +856,19 @@ paths:
 
   /v1/runs/{run}/passes/{pass}/discard:
     parameters: *pass
-    post: {operationId: discardPass, summary: Cancel a later pass and delete its outputs for good. Its results stay, security: *admin, parameters: *versioned, responses: *ofPassChange}
+    post: {operationId: discardPass, summary: Cancel a later pass and delete its outputs for good. Its results stay, security: *process, parameters: *versioned, responses: *ofPassChange}
+
+  /v1/owners:
+    get:
+      operationId: listOwners
+      summary: Those who own passes, with their weights and quotas, by name
+      security: *read
+      parameters: [{name: name, in: query, schema: {type: string}, description: "Only this identity, with its `largest` passes"}]
+      responses:
+        <<: *refusals
+        "200":
+          description: The owners
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Owner"}}}}
 
   /v1/runs/{run}/passes/{pass}/accept-failures:
     parameters: *pass

@@ -162,6 +162,9 @@ func (m *Manager) checkPassLimit(identity string, p results.Pass) error {
 			"ask an admin to begin this one, or to raise `passes` under `limits` in the cluster file", p.Run, count,
 			identity)
 	}
+	if err := m.checkQuotas(identity, p); err != nil {
+		return err
+	}
 	return m.checkBudget(identity, p)
 }
 

@@ -222,7 +222,8 @@ func (tr *Tracker) WithWorkers(pass client.Pass) client.Pass {
 	if pass.State != client.Running {
 		return pass
 	}
-	if why := cmp.Or(tr.locator.WhyNoFile(pass.PassSpec), tr.farm.Stalled(pass.Run, pass.Name)); why != "" {
+	quota := tr.tasks.HeldByQuota(pass.Run, pass.Name)
+	if why := cmp.Or(quota, tr.locator.WhyNoFile(pass.PassSpec), tr.farm.Stalled(pass.Run, pass.Name)); why != "" {
 		pass.State, pass.Stalled = client.Stalled, why
 	}
 	return pass

@@ -25,6 +25,7 @@ type Tracker struct {
 
 	// runSummaries goes out of date in the same step as the view changes, so the view's lock guards it.
 	runSummaries map[uint64]runSummary
+	outputSizes  map[uint64]outputSizes // likewise
 }
 
 // New makes a keeper's Tracker.
@@ -35,6 +36,6 @@ func New(
 	return &Tracker{
 		Node: watcher.Node, watch: watcher, db: db,
 		locator: locator, lineage: judge, tasks: board, farm: workers, purger: purger,
-		runSummaries: map[uint64]runSummary{},
+		runSummaries: map[uint64]runSummary{}, outputSizes: map[uint64]outputSizes{},
 	}
 }

@@ -30,7 +30,7 @@ type Control struct {
 	// AcceptConflict lets a prompt pass go on although its run was opened with
 	// another program or other parameters.
 	AcceptConflict bool `cbor:"5,keyasint,omitempty"`
-	// Discarded says that an admin has given the pass's outputs up, to get their room back. Such a pass is also Cancelled.
+	// Discarded says that the pass's outputs were given up, to get their room back. Such a pass is also Cancelled.
 	Discarded bool `cbor:"6,keyasint,omitempty"`
 	// Validity is set if a file of the prompt pass follows this pass.
 	Validity task.Validity `cbor:"30,keyasint,omitzero"`

@@ -76,7 +76,7 @@ func (s site) Halts(run uint64, pass string) string {
 	case pass == frame.Prompt && s.Conflict(run, frame.Prompt, record) != "":
 		return "the pass conflicts with its run's record"
 	}
-	return ""
+	return s.HeldByQuota(run, pass)
 }
 
 // Closed is only for people and for figures, so a result does not wait long for it.

@@ -19,7 +19,22 @@ from .errors import (
 from .loading import Settings
 from .program import Input, Task, serve
 from .sender import Sender
-from .types import Bundle, Catalog, Frame, Gap, OutputFile, Pass, PassKeys, Recall, Result, ResultInput, Run, StreamCatalog
+from .types import (
+    Bundle,
+    Catalog,
+    Frame,
+    Gap,
+    OutputFile,
+    OwnedPass,
+    Owner,
+    Pass,
+    PassKeys,
+    Recall,
+    Result,
+    ResultInput,
+    Run,
+    StreamCatalog,
+)
 
 __all__ = [
     "BehindError",
@@ -35,6 +50,8 @@ __all__ = [
     "Input",
     "NotFoundError",
     "OutputFile",
+    "OwnedPass",
+    "Owner",
     "Pass",
     "PassKeys",
     "QueueFullError",

@@ -28,7 +28,7 @@ from .errors import (
     Unsent,
 )
 from .sender import Sender
-from .types import Bundle, Catalog, Frame, OutputFile, Pass, PassKeys, Recall, Result, Run, StreamCatalog
+from .types import Bundle, Catalog, Frame, OutputFile, Owner, Pass, PassKeys, Recall, Result, Run, StreamCatalog
 
 if TYPE_CHECKING:
     import pyarrow
@@ -484,10 +484,15 @@ class Client:
     def passes(self, run: int) -> list[Pass]:
         return self.run(run).passes
 
+    def owners(self, name: str = "") -> list[Owner]:
+        """Those who own passes, with their weights and quotas. With a `name`, only that one, with its `largest` passes."""
+        return self._call("GET", f"owners?{urlencode({'name': name})}", list[Owner])
+
     def get_pass(self, run: int, name: str = PROMPT) -> Pass:
         return self._call("GET", _run_path(run, name), Pass)
 
-    def control_pass(self, run: int, name: str, action: Literal["pause", "resume", "cancel", "accept-failures"]) -> Pass:
+    def control_pass(self, run: int, name: str, action: Literal["pause", "resume", "cancel", "discard", "accept-failures"]) -> Pass:
+        """Controls one of your passes. "discard" cancels it and deletes its outputs, which cannot be undone."""
         return self._call("POST", f"{_run_path(run, name)}/{_checked(action)}", Pass)
 
     def result(self, run: int, stream: str, frame: int, pass_name: str = PROMPT) -> Result:

@@ -139,6 +139,28 @@ class Newest(Struct, frozen=True):
     note: str | None = None
 
 
+class OwnedPass(Struct, frozen=True):
+    """One of an owner's passes, and the room that it takes."""
+
+    run: int
+    name: str
+    state: str
+    output_bytes: int
+
+
+class Owner(Struct, frozen=True):
+    """An identity that has begun passes: what it uses, and what it may."""
+
+    name: str
+    weight: int
+    passes: int
+    unfinished: int
+    output_bytes: int
+    max_own_passes: int | None = None
+    max_output_bytes: int | None = None
+    largest: list[OwnedPass] = []
+
+
 class Pass(Struct, frozen=True):
     """A pass over one run, and how far it has got."""
 
@@ -160,6 +182,8 @@ class Pass(Struct, frozen=True):
     span: int | None = None
     input: str | None = None
     redoes: str | None = None
+    owner: str | None = None
+    discarded: bool = False
     incomplete: str | None = None
     suspect: int = 0
     recovered: int = 0

@@ -1,0 +1,56 @@
+package progress
+
+import (
+	"sync"
+
+	"github.com/halcyon-daq/butterfly/client"
+)
+
+// outputSizes has the bytes of a run's passes, for as long as the view of the run has one version.
+type outputSizes struct {
+	version uint64
+	byPass  map[string]int64
+}
+
+// Owners sums up the passes of the owners that are wanted, by their names. Largest has all, in no order.
+func (tr *Tracker) Owners(wanted func(name string) bool) map[string]client.Owner {
+	owners := map[string]client.Owner{}
+	for _, run := range tr.Summaries() {
+		sizes := sync.OnceValue(func() map[string]int64 { return tr.outputBytes(run.Run) })
+		for _, p := range run.Passes {
+			if p.Owner == "" || !wanted(p.Owner) {
+				continue
+			}
+			o, owned := owners[p.Owner], client.OwnedPass{Run: p.Run, Name: p.Name, State: p.State}
+			if !p.Discarded {
+				owned.OutputBytes = sizes()[p.Name]
+			}
+			o.Passes, o.OutputBytes, o.Largest = o.Passes+1, o.OutputBytes+owned.OutputBytes, append(o.Largest, owned)
+			if !p.Over() {
+				o.Unfinished++
+			}
+			owners[p.Owner] = o
+		}
+	}
+	return owners
+}
+
+// outputBytes gives, by pass, the size of one copy of each of a run's outputs that the stores have. It goes by the mean
+// size of all copies, so it is exact only while each output has equally many. The map must not be changed.
+func (tr *Tracker) outputBytes(run uint64) map[string]int64 {
+	tr.watch.Lock()
+	defer tr.watch.Unlock()
+	_, version := tr.watch.View.Run(run)
+	if known := tr.outputSizes[run]; known.version == version {
+		return known.byPass
+	}
+	byPass := map[string]int64{}
+	for name := range tr.watch.View.AllSeries(run) {
+		if name.Discardable() {
+			s := tr.watch.View.Summary(name)
+			byPass[name.Pass] += s.MeanSize * int64(s.Here.Union(s.There).Len())
+		}
+	}
+	tr.outputSizes[run] = outputSizes{version, byPass}
+	return byPass
+}
