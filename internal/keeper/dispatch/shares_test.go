@@ -30,7 +30,8 @@ func newContest(t testing.TB, slotsAKeeper int, parties ...party) contest {
 	c.programs, c.owners, c.weights = map[string]string{}, map[string]string{}, map[string]int{}
 	random := rand.New(rand.NewPCG(1, 1))
 	c.program = func(_ *process, l work.Lease) (time.Duration, work.State) {
-		return time.Duration(float64(parties[c.partyOf[l.Key.Pass]].takes) * (0.8 + 0.4*random.Float64())), work.Finished
+		takes := parties[c.partyOf[l.Key.Pass]].takes
+		return time.Duration(float64(takes) * (0.8 + 0.4*random.Float64())), work.Finished
 	}
 	for _, k := range c.keepers {
 		c.hire(k, slotsAKeeper)

@@ -84,7 +84,8 @@ func (m *Manager) othersUseOf(pass results.Pass) (user results.Pass, found bool)
 	}
 	for _, run := range m.db.Runs() {
 		for _, p := range m.db.Passes(run) {
-			if p.Owner != pass.Owner && slices.ContainsFunc(sourcesOf(p), uses) && !m.db.Control(run, p.Name).Discarded {
+			if p.Owner != pass.Owner && slices.ContainsFunc(sourcesOf(p), uses) &&
+				!m.db.Control(run, p.Name).Discarded {
 				return p, true
 			}
 		}

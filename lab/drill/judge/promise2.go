@@ -24,7 +24,8 @@ func (c *Case) noSavedFrameIsLost() {
 		switch {
 		case f.survives():
 			c.broken(2, "frame %s was called lost at %s, though no fault could have destroyed it; "+
-				"its request had ended at %s (%s)", f.key, seconds(f.lost), seconds(f.answered), outcome(f.put.Exchange))
+				"its request had ended at %s (%s)",
+				f.key, seconds(f.lost), seconds(f.answered), outcome(f.put.Exchange))
 		case f.firstSaved() < never:
 			c.broken(2, "frame %s was called saved at %s, and neither site has it in the end", f.key, seconds(f.firstSaved()))
 		case f.held < never:
