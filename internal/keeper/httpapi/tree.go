@@ -97,7 +97,7 @@ func (a *API) exists(r *http.Request, t request.Target) error {
 	if t.Stream != "" && !slices.Contains(a.Tasks.GroupsOf(t.Run, t.Pass), t.Stream) {
 		return wire.Errorf(http.StatusNotFound, "run %d has no stream %s", t.Run, t.Stream)
 	}
-	if r.PathValue("frame") != "" { // a task's files
+	if t.Pass != "" && r.PathValue("frame") != "" { // a task's files
 		_, _, err := a.filesOf(r.Context(), t)
 		return err
 	}
