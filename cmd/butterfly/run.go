@@ -211,7 +211,11 @@ func printRuns(w io.Writer, runs []client.Run) {
 			}
 		}
 		for _, p := range r.Passes {
-			results = append(results, p.Name+" "+passProgress(p))
+			if progress := p.Name + " " + passProgress(p); p.Name == client.Prompt {
+				results = slices.Insert(results, 0, progress)
+			} else {
+				results = append(results, progress)
+			}
 		}
 		first := min(len(results), passesInLine)
 		cli.Row(w, r.Run, runState(r), r.Known, r.Saved, r.Held, r.Buffered, r.Lost, list(owed),
