@@ -202,6 +202,7 @@ func endingOf(in io.Reader, vouched bool) ending {
 func readUpTo(r io.Reader, size int64) ([]byte, error) {
 	const ordinary = 64 << 20
 	data := bytes.NewBuffer(make([]byte, 0, min(size, ordinary)+bytes.MinRead))
+	prefault(data.AvailableBuffer()[:data.Cap()])
 	_, err := data.ReadFrom(io.LimitReader(r, size))
 	return data.Bytes(), err
 }
