@@ -1,6 +1,7 @@
 package program
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -44,11 +45,12 @@ func (f Frame) File(name string) string {
 // OutputPath is where to write a file that is to be committed with the output. Close it before the task ends.
 // In a program that is tried from a shell, it lies in the working directory.
 func (f Frame) OutputPath(name string) string {
-	if f.OutputDir == "" {
-		return filepath.Join(os.Getenv("BUTTERFLY_OUTPUT_DIR"), name)
+	dir := cmp.Or(f.OutputDir, os.Getenv("BUTTERFLY_OUTPUT_DIR"))
+	if dir == "" && f.Attempt != "" { // a wrapper has dropped it, and the file must not be lost unnoticed
+		dir = os.DevNull + "/BUTTERFLY_OUTPUT_DIR is not set"
 	}
-	_ = os.MkdirAll(f.OutputDir, 0o700) // writing the file says what is wrong
-	return filepath.Join(f.OutputDir, name)
+	_ = os.Mkdir(dir, 0o700) // mostly it is there, and writing the file says what else is wrong
+	return filepath.Join(dir, name)
 }
 
 // Variable names the environment variable of a "FILE" or a "PARAM".

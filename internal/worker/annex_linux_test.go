@@ -111,3 +111,20 @@ func TestAFileThatMayNotBeWholeFailsItsTask(t *testing.T) {
 		}
 	}
 }
+
+func TestASharedProgramThatKeepsNoLogsHasOneInCommon(t *testing.T) {
+	t.Parallel()
+	spec := python("import json, os, socket, sys", "control = socket.socket(fileno=3)",
+		"while fds := socket.recv_fds(control, 1, 1)[1]:",
+		" with open(fds[0], 'rb') as f:",
+		"  task = json.loads(f.readline()); f.read(task['size'])",
+		"  print(task['parameters']['line'][-3:] * 99, file=sys.stderr)",
+		`  os.write(fds[0], b'{"size": 0}\n')`)
+	spec.Shared = true
+	b := newBench(t, spec, t.TempDir())
+	for _, word := range []string{"one", "two"} {
+		if h := b.harvest(t, word); h.log != strings.Repeat(word, 99)+"\n" {
+			t.Errorf("%s has the log %q: %s", word, h.log, h.Error)
+		}
+	}
+}

@@ -136,6 +136,8 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 	cmd.Env = append(cmd.Env, "PWD="+cmd.Dir, "TMPDIR="+p.scratch.shorten(space.tmp()))
 	if in.spec.Resident {
 		cmd.Env = append(cmd.Env, cluster.OutputDirVariable+"="+space.out())
+	} else if in.spec.Shared { // unset, it would lead files to the working directory, where they are lost unnoticed
+		cmd.Env = append(cmd.Env, cluster.OutputDirVariable+"="+os.DevNull+"/use-the-output_dir-of-each-shared-task")
 	}
 	if !in.spec.Shared && !in.spec.Mentions(cluster.OutputVariable) { // their standard output carries no output
 		cmd.Env = append(cmd.Env, program.PipesVariable+"="+space.io())

@@ -55,7 +55,7 @@ class Task:
     @property
     def output_dir(self) -> Path:
         """Files that the task writes here are committed with its output. From a shell, it is the working directory."""
-        return Path(os.environ.get("BUTTERFLY_OUTPUT_DIR", "."))
+        return Path(os.environ["BUTTERFLY_OUTPUT_DIR"] if self.attempt else os.environ.get("BUTTERFLY_OUTPUT_DIR", "."))
 
     def file(self, name: str) -> Path:
         return self.files[variable(name)]
@@ -171,11 +171,12 @@ def _flush() -> None:
 
 def _move_in(line: Mapping[str, Any]) -> None:
     """Gives a shared program's fork the directory and the log of its one task."""
-    os.makedirs(line["output_dir"], exist_ok=True)
     os.environ["BUTTERFLY_OUTPUT_DIR"] = line["output_dir"]
-    with open(line["log"], "ab") as log:
-        os.dup2(log.fileno(), 1)
-        os.dup2(log.fileno(), 2)
+    with contextlib.suppress(OSError):  # scratch is full, or a container hides it; only a task that writes a file then fails
+        os.mkdir(line["output_dir"])
+        with open(line["log"], "ab") as log:
+            os.dup2(log.fileno(), 1)
+            os.dup2(log.fileno(), 2)
 
 
 def _task_from_environment() -> Task:
