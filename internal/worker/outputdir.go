@@ -42,11 +42,11 @@ func (d outputDir) open() (dir *os.File, names []string, _ error) {
 func (d outputDir) awaitWriters(ctx context.Context) (used bool) {
 	await(ctx, func() bool {
 		dir, names, err := d.open()
-		defer dir.Close()
+		defer closeAll(dir)
 		used = len(names) > 0 || err != nil
 		return !slices.ContainsFunc(names, func(name string) bool {
 			file, _, err := openPlain(dir, name)
-			defer file.Close()
+			defer closeAll(file)
 			return err == nil && beingWritten(file)
 		})
 	})
@@ -56,7 +56,7 @@ func (d outputDir) awaitWriters(ctx context.Context) (used bool) {
 // read gives all its files, or fails. They may have so many bytes together.
 func (d outputDir) read(ctx context.Context, room int64) (files []annex.File, exists bool, _ error) {
 	dir, names, err := d.open()
-	defer dir.Close()
+	defer closeAll(dir)
 	for i := 0; i < len(names) && err == nil; i++ {
 		f := annex.File{Name: names[i]}
 		if f.Data, err = readFile(ctx, dir, f.Name, room); err != nil {
