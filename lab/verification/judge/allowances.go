@@ -12,7 +12,7 @@ const (
 	deadline    = 15 * time.Minute       // promise 4
 	peerLag     = 3 * time.Second        // docs/drills.md: between two keepers of a site, when peerMayLag
 	silence     = 15 * time.Second       // docs/drills.md: a keeper with no catalog
-	inTransit   = 5 * time.Second        // docs/promises.md: "a few seconds" for a copy to be made, or a gap to be noticed
+	inTransit   = 5 * time.Second        // ours: for a copy to be made, or a gap to be noticed
 	leastWait   = 5 * time.Second        // docs/promises.md: before a gap becomes a loss record
 	restart     = 10 * time.Second       // ours: from a process's start until it listens
 	failover    = 15 * time.Second       // ours: a 5 s session, a 3 s election, and a frame's work, with room to spare

@@ -71,6 +71,7 @@ var Parts = []Part{
 	}},
 	{Name: "users", stores: 4, settings: light + standingPass, programs: limitedProgram, idle: userActs},
 	{Name: "edges", stores: 3, settings: light + fmt.Sprintf("deadline: %v\n", shortDeadline), programs: waywardPrograms, idle: edgeActs},
+	{Name: "owners", stores: 3, settings: light, programs: filingProgram, acts: fileActs, idle: ownerActs},
 	{Name: "strangers", stores: 3, settings: light, idle: strangerActs},
 	{Name: "tasks", Tasks: true, stores: 4, settings: light + fmt.Sprintf("deadline: %v\nbundle_size: 5MB\n", shortDeadline), acts: taskActs, idle: []act{
 		{"a lost frame turns up after its tasks have their results", turnUp},
