@@ -691,8 +691,11 @@ Meanwhile the part's *acts* are played, each once the cluster is whole again. An
 | Data taking's passes and their redos need the control scope | A physicist begins, redoes, pauses, cancels and discards the prompt pass and the cluster file's, at each keeper. Both must then finish | `data-taking-passes` |
 | A definition that is too heavy gets 413, and nothing begins | Too many groups, wildcards and ranges at each keeper, and too many groups in an opening. A light definition must then work under the same name | `heavy-definitions` |
 | A pass that was complete when it was paused or cancelled gets no more results | Its run is reopened and grows, and a site's keepers restart. Another pass must get the new results | `stopped-when-complete` |
-| Only an admin discards outputs, and only that pass's go | A site is dark meanwhile. Each output must read 410 at every keeper, while the frames and two other passes' outputs stay | `discard` |
+| Only an admin discards somebody else's outputs, and only that pass's go | A site is dark meanwhile. Each output must read 410 at every keeper, while the frames and two other passes' outputs stay | `discard` |
 | `timeout`, `memory` and `max_output` bind a task, and an output may be empty | A child goes on writing after its program has exited; 200 MB are allocated; outputs have no bytes, all that are allowed, and one more | `program-limits` |
+| A task's output, log and files are all of the attempt that was committed | Each names its attempt. Workers are killed and preempted between the two files, while one site's stores lose power. The other's are then destroyed | `output-files` |
+| An owner at its quota begins no pass, until it discards one. Others are not held up | Each keeper is asked, and half have just restarted | `quotas` |
+| A tag, a range, `--every` and a pattern choose exactly their runs and frames | The commands first ask a cut-off site, which has not heard of one tag | `many-runs` |
 | A cluster file with a mistake is refused with exit 2 | An unknown key, a name or a stream used twice, two stores on one machine, and a ledger that one location can outvote | `cluster-file` |
 | A site evicts only what its own archive has, and nothing that is pinned. Evicted frames stay saved, and can be recalled | A stand-in archive forgets bundles, or lets them rot. Each frame that a site stops serving is looked for in its archive's bytes. One site's archive must then bring a run back to both | `eviction`, `1-both-sites` |
 | A run is deleted only when the archive has every bundle on tape, with `--force` too | At a stand-in archive one bundle is absent, short, of another checksum, only on disk, or rotten under its checksum. A keeper whose file names no archive is asked too | `archive` |

@@ -45,6 +45,8 @@ type Lab struct {
 	lastRun  int64                   // the highest number in use
 	visitors map[string]*node        // streams that the load does not know, and their buffers
 	archives map[string]*siteArchive // by site, once an act has named them
+
+	physicistQuota string // further keys of its limits
 }
 
 type node struct {
@@ -131,7 +133,8 @@ func (l *Lab) writeClusterFile() error {
 	}
 	var b strings.Builder
 	fmt.Fprintf(&b, "name: %s\nsites: [%s, %s]\nmount_check: false\n%s\n", l.name, ridgeway, corbel, l.settings)
-	fmt.Fprintf(&b, "limits: {token:physicist: {requests: %d, bytes: %dB}}\n", physicistRequests, physicistBytes)
+	fmt.Fprintf(&b, "limits: {token:physicist: {requests: %d, bytes: %dB%s}}\n",
+		physicistRequests, physicistBytes, l.physicistQuota)
 	fmt.Fprintf(&b, "programs:\n  prompt: {command: [%q, program], resident: true}\n  once: {command: [%[1]q, once]}\n", self)
 	fmt.Fprintf(&b, "  versioned: {command: [%q, once], build: [%q]}\n", self, filepath.Join(buildDir, "program"))
 	fmt.Fprintf(&b, "  gather: {command: [%q, gather]}\n", self)

@@ -81,7 +81,7 @@ func reachQuota(s *stage, a, b string) {
 	}
 	begin(s.keeper(a), "trial", http.StatusCreated)
 	s.awaitState(check, "trial", "complete")
-	s.settings += "limits: {token:physicist: {output_bytes: 1kB}}\n"
+	s.physicistQuota = ", output_bytes: 1kB"
 	s.apply(a, 0)
 	s.awaitMap("output_bytes")
 	s.hold(1, s.kill(s.at(b, "keeper")))
