@@ -36,3 +36,6 @@ The run's record has its archived frames, the checksum of its manifest, and whet
 **Tests.** `TestThirtyRunsPassThroughStoresThatHoldFive` has a calibration chain, two XRootD servers, a dark site, a dead buffer and an archive's outage.
 In `TestRetention`, the simulation's archives lose answers and bundles, and spoil a tenth of what they are sent. Each copy that a store drops must be readable from its own site's archive.
 With the proof taken out, that check failed in the fifth schedule.
+
+The test of thirty runs failed in the second of its first two plays. The kernel's log showed that XRootD 5.5.3 had died of a null pointer in `libXrdUtils`, after about 1,670 connections.
+Its site kept the frames and reported the stuck archive, but nothing started the server again. The tests now restart a server that dies of a signal, as a site's systemd would. What triggers the crash is unknown.

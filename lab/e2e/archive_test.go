@@ -18,6 +18,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,14 +85,29 @@ func (a archivist) name(archive cluster.Archive) {
 	a.each("", cluster.Keeper, func(name string) error { return a.WaitReady(ctx, name) })
 }
 
+// supervise starts another project's server again if it crashes, as a site would. XRootD 5.5.3 has done so under load.
+func supervise(t *testing.T, log *os.File, command []string) {
+	for {
+		cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)
+		cmd.Stdout, cmd.Stderr = log, log
+		err := cmd.Run()
+		if t.Context().Err() != nil {
+			return
+		}
+		t.Logf("%s has ended: %v", command[0], err)
+		if cmd.ProcessState == nil || cmd.ProcessState.Exited() {
+			return
+		}
+	}
+}
+
 // daemon runs a server until the test ends, and waits until it listens, unless the port is 0.
 func daemon(t *testing.T, port int, command ...string) {
 	log := must(os.Create(filepath.Join(t.TempDir(), "log")))
-	cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)
-	cmd.Stdout, cmd.Stderr = log, log
-	must(0, cmd.Start())
+	var running sync.WaitGroup
+	running.Go(func() { supervise(t, log, command) })
 	t.Cleanup(func() {
-		_ = cmd.Wait()
+		running.Wait()
 		log.Close()
 		if text := must(os.ReadFile(log.Name())); t.Failed() {
 			t.Logf("the log of %s ends with:\n%s", command[0], text[max(0, len(text)-3000):])
