@@ -1,4 +1,4 @@
-# Bugs 1650 to 1658: the dashboard said what was not so
+# Bugs 1650 to 1659: the dashboard said what was not so
 
 Somebody who had not written the page used it in Chromium through a series of faults. Half of what they found was in
 the keeper's judgement, and so in `butterfly status` too. It is mended there.
@@ -13,7 +13,13 @@ the keeper's judgement, and so in `butterfly status` too. It is mended there.
 | 1655 | "All is well" on the tab after a revocation; "does not answer" for a token in curly quotes | The title was not reset. And `fetch` throws on such a header, which looked like silence |
 | 1656 | Old runs did not exist, and passes stopped at six | The page had only the status's runs. It now gets all numbers, and the chosen run whole. Each list that is cut says by how much |
 | 1657 | "complete, with 79" with two failures; a group's story hung | Failures were counted as results, and a story without a state threw |
-| 1658 | "The keeper could not tell" for a frame with five passes | The story waited a second for a silent keeper in every pass. Now it waits once |
+| 1658 | "The keeper could not tell" for a frame with five passes | The story waited a second for a silent keeper in every pass. Now it waits once: 1.4 s for ten passes, with three keepers paused |
+| 1659 | "Slots are idle all the same" on an overloaded farm | One slot between two tasks was enough. Now over a tenth must have been free for 10 s |
+
+A real cluster of 41 processes and 240 streams showed bug 1659, with every unit test passing. It also showed "Corbel is
+catching up", with nothing to do, while all of Corbel's keepers were paused: the frames on their way had tilted the line.
+A site without a keeper now gets no forecast. On that cluster an overview took 6 ms and 33 kB with one run, and 5 ms and
+44 kB with 300 (medians of nine).
 
 ## Telling that processing is too slow
 
@@ -27,6 +33,7 @@ Three measures were thought through, and the last was built.
 A straight line through the queue would take one step, such as a wave of preemptions, for a trend. So the least queue in
 each 20 s must have grown twice running, by over a tenth of what arrived. In the model, workers that are 2, 5 or 50 times
 too slow are reported within 50 s, and at 5 times the forecast of the first late result is within 5%.
+On the real cluster, in one trial at 5 times, the warning came after 36 s, and went 28 s after the cure.
 
 A wrong guess: the first version counted frames that no site had, and advised more workers when both sites were down.
 An older test caught it. Spans longer than 20 s may show the trend only now and then, and a queue that is long but no

@@ -27,6 +27,13 @@ groups:
         annotations:
           summary: 'A frame has been neither found nor recorded as lost for {{ $value | humanizeDuration }}'
           runbook: docs/runbook.md#framesunaccountedfor
+      - alert: SavedFramesUnreachable
+        expr: min(butterfly_keeper_unreachable_frames and on (node) node:butterfly_keeper_informed) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} saved frames are on no machine that answers, and in no archive'
+          runbook: docs/runbook.md#savedframesunreachable
       - alert: FramesAtOneSite
         expr: |
           max(butterfly_keeper_frames{state="held"} and on (node) node:butterfly_keeper_informed) > 0

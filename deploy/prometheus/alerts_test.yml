@@ -173,6 +173,20 @@ tests:
           - {labels: '{alertname="ResultsFallingBehind"}', value: 1}
           - {labels: '{alertname="ResultsLate"}', value: 1}
 
+  - name: A store is down at each site, and some frames were on just those two
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_keeper_unreachable_frames{node="r"}', values: '0 40x6 0'}
+      - {series: 'butterfly_keeper_silent_nodes{node="r", at="readout"}', values: '0x8'}
+      - {series: 'butterfly_keeper_watched_nodes{node="r", at="readout"}', values: '80x8'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 2m}
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="SavedFramesUnreachable"}', value: 1}
+      - {expr: *firing, eval_time: 8m}
+
   - name: The workers are too slow for a while, long before the deadline
     interval: 1m
     input_series:

@@ -100,6 +100,7 @@ type reading struct {
 	debt      catalog.Debt
 	total     Totals
 	throttled int
+	workers   client.Workers // of both sites
 	queued    int
 }
 
@@ -158,6 +159,8 @@ type Totals struct {
 	AfterEnd int
 	// OverruledEnds counts the ends that lost to another command.
 	OverruledEnds int
+	// Vanished counts the evicted frames that no archive has any more.
+	Vanished int
 
 	owed      map[string]int
 	owedBytes map[string]int64
@@ -170,6 +173,7 @@ func Total(runs []client.Run) Totals {
 		t.Known, t.Saved, t.Held = t.Known+r.Known, t.Saved+r.Saved, t.Held+r.Held
 		t.Buffered, t.Lost = t.Buffered+r.Buffered, t.Lost+r.Lost
 		t.OverruledEnds += len(r.OverruledEnds)
+		t.Vanished += r.Vanished
 		t.AfterEnd += r.BeyondEnd + r.LostBeyondEnd + r.Rejected
 		for site, owed := range r.Owed {
 			t.owed[site] += owed
@@ -221,7 +225,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 	m.read(now, s, early)
 	h := client.Health{DeadlineSeconds: m.config.Deadline.Seconds(), SavedAlone: s.Debt.Alone, SavedUnreachable: s.Debt.Unreachable}
 	m.age(now, s.Streams, early, &h)
-	if !m.waitBesideIdleSlots(h.Unprocessed, s.Status.Workers) {
+	if !m.waitBesideIdleSlots(h.Unprocessed) {
 		h.Stuck = nil
 	}
 	h.OnStandby, h.NoBuffer = s.OnStandby, s.NoBuffer
@@ -264,7 +268,10 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 
 func (m *Monitor) read(now time.Time, s Sample, early bool) {
 	r := reading{at: now, nodes: s.Status.Nodes, debt: s.Debt, total: Total(s.Status.Runs)}
-	r.queued = queued(r.total, s)
+	for _, w := range s.Status.Workers {
+		r.workers.Slots, r.workers.Busy = r.workers.Slots+w.Slots, r.workers.Busy+w.Busy
+	}
+	r.queued = queued(r, s.Streams)
 	for _, stream := range s.Streams {
 		r.throttled += stream.Throttled
 	}
@@ -325,13 +332,12 @@ func (m *Monitor) age(now time.Time, streams []Stream, early bool, h *client.Hea
 }
 
 // waitBesideIdleSlots reports whether slots are free while frames wait that have neither only just closed nor got a slot.
-func (m *Monitor) waitBesideIdleSlots(unprocessed int, workers map[string]client.Workers) bool {
-	slots, busy := 0, 0
-	for _, w := range workers {
-		slots, busy = slots+w.Slots, busy+w.Busy
-	}
-	justClosed := m.last(timing.UnsavedAlarm).rise(func(r reading) int64 { return int64(r.total.Known) })
-	return busy < slots && int64(unprocessed-busy) > justClosed
+// Some are always between two tasks, so over a tenth must have been free all the while.
+func (m *Monitor) waitBesideIdleSlots(unprocessed int) bool {
+	w := m.last(timing.UnsavedAlarm)
+	full := func(r reading) bool { return 10*r.workers.Busy >= 9*r.workers.Slots }
+	justClosed := w.rise(func(r reading) int64 { return int64(r.total.Known) })
+	return !slices.ContainsFunc(w, full) && int64(unprocessed-m.latest().workers.Busy) > justClosed
 }
 
 func (m *Monitor) site(index int) client.SiteHealth {

@@ -11,16 +11,12 @@ import (
 const paceWindow = time.Minute
 
 // queued counts the prompt tasks that no worker has begun. A long task, or a span that is filling, is in no queue.
-func queued(total Totals, s Sample) int {
+func queued(r reading, streams []Stream) int {
 	unprocessed := 0 // these leave out gaps, cancelled passes, and frames that no site has
-	for _, stream := range s.Streams {
+	for _, stream := range streams {
 		unprocessed += stream.Unprocessed.Minus(stream.Exposed).Len()
 	}
-	tasks := min(total.Due-total.Results, unprocessed)
-	for _, w := range s.Status.Workers {
-		tasks -= w.Busy
-	}
-	return max(tasks, 0)
+	return max(min(r.total.Due-r.total.Results, unprocessed)-r.workers.Busy, 0)
 }
 
 // shortfall is the share of new prompt tasks that the workers do not keep up with, or 0 if it is under a tenth.

@@ -155,3 +155,29 @@ func TestKeepersThatAreGoneAreNamed(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1653. The frames that are on their way make any debt go up and down.
+func TestASiteWithoutAKeeperIsNotCatchingUp(t *testing.T) {
+	w := newWorld(t)
+	w.corbelPace = 0
+	w.pass(24)
+	w.corbelPace, w.alter = 2, func(s *Sample) {
+		s.Status.Keepers = []client.KeeperStatus{{Location: "ridgeway"}, {Location: "corbel", SilentSeconds: 30}}
+	}
+	w.pass(5)
+	w.troubles("warning: Corbel has no keeper")
+	near(t, "the time to repay", w.health.Sites[1].RepaySeconds, 0, 0)
+}
+
+// Bug 1659.
+func TestSlotsBetweenTwoTasksAreNotIdle(t *testing.T) {
+	w := newWorld(t)
+	w.workPace, w.alter = 0, func(s *Sample) {
+		s.Status.Workers = map[string]client.Workers{"ridgeway": {Slots: 64, Busy: []int{63, 40, 61}[w.closed%3]}}
+	}
+	for range 60 {
+		if w.pass(1); w.health.Stuck != nil {
+			t.Fatalf("%+v", w.health.Verdicts[1])
+		}
+	}
+}

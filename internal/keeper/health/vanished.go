@@ -2,7 +2,7 @@ package health
 
 import "github.com/halcyon-daq/butterfly/client"
 
-var archivesLost = advice{"FramesUnaccountedFor", "Call the archives' operators, and have the bundles put back."}
+var archivesLost = advice{"SavedFramesUnreachable", "Call the archives' operators, and have the bundles put back."}
 
 // vanished names the runs with evicted frames that no archive has any more.
 func (f facts) vanished(d *draft) {

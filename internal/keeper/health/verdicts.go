@@ -266,19 +266,7 @@ func (f facts) sites() client.Verdict {
 		}
 	}
 	for _, site := range f.Sites {
-		debt := fmt.Sprintf("%s is owed %s (%s)", title(site.Name), count(site.DebtFrames, "frame"), size(f.total.owedBytes[site.Name]))
-		if site.DebtOthers > 0 {
-			debt += fmt.Sprintf(" and %s (%s)", count(site.DebtOthers, "other item"), size(site.DebtBytes-f.total.owedBytes[site.Name]))
-		}
-		switch {
-		case site.Behind && site.Name == f.status.Site && len(f.silent(site.Name)) > 0:
-			d.say("%s lacks or cannot read %s.", title(site.Name), count(site.DebtFrames, "frame")) // its own silent stores' copies do not count
-		case site.RepaySeconds > 0:
-			d.raise(client.Warning, title(site.Name)+" is catching up", catchingUp, "%s, and will have them in about %s.", debt, span(site.RepaySeconds))
-		case site.Behind:
-			d.raise(client.Warning, title(site.Name)+" is behind", f.orRoomAt(f.orKeeper(behind, site), site),
-				"%s, and the debt is not shrinking.", debt)
-		}
+		f.debt(d, site)
 	}
 	for _, m := range first(f.status.LedgerMembers, func(m client.LedgerMember) bool { return m.OutSeconds > timing.UnsavedAlarm.Seconds() }) {
 		d.raise(client.Warning, "A ledger member is out of service", memberOut, "%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
@@ -295,6 +283,27 @@ func (f facts) sites() client.Verdict {
 		d.say("Every store answers. Each site has every frame, output and file, but for those that have only just been made and are on their way.")
 	}
 	return d.Verdict
+}
+
+// debt says what a site lacks, and whether it is getting it.
+func (f facts) debt(d *draft, site client.SiteHealth) {
+	name, frameBytes := title(site.Name), f.total.owedBytes[site.Name]
+	debt := fmt.Sprintf("%s is owed %s (%s)", name, count(site.DebtFrames, "frame"), size(frameBytes))
+	if site.DebtOthers > 0 {
+		debt += fmt.Sprintf(" and %s (%s)", count(site.DebtOthers, "other item"), size(site.DebtBytes-frameBytes))
+	}
+	switch {
+	case !site.Behind:
+	case site.Name == f.status.Site && len(f.silent(site.Name)) > 0: // its own silent stores' copies do not count
+		d.say("%s lacks or cannot read %s.", name, count(site.DebtFrames, "frame"))
+	case !site.Silent && f.unkept(site.Name):
+		d.raise(client.Warning, hasNoKeeper(site), noKeeper, "%s.", debt)
+	case site.RepaySeconds > 0:
+		d.raise(client.Warning, name+" is catching up", catchingUp,
+			"%s, and will have them in about %s.", debt, span(site.RepaySeconds))
+	default:
+		d.raise(client.Warning, name+" is behind", f.orRoomAt(behind, site), "%s, and the debt is not shrinking.", debt)
+	}
 }
 
 func (f facts) refuses() bool { return f.refusing || f.turningAway.Name != "" }

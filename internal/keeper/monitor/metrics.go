@@ -73,6 +73,8 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 		h.OldestExposedSeconds, nil)
 	gauge("oldest_buffered_seconds", "Age of the oldest frame that for 10 s only a buffer has had.",
 		h.OldestBufferedSeconds, nil)
+	gauge("unreachable_frames", "Saved frames that no machine which answers has, or that the archives have lost.",
+		float64(max(h.SavedUnreachable, total.Vanished)), nil)
 	gauge("oldest_unprocessed_seconds", "Age of the oldest frame without a prompt result.", h.OldestUnprocessedSeconds,
 		nil)
 	gauge("unprocessed_frames", "Frames without a prompt result.", float64(h.Unprocessed), nil)

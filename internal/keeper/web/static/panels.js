@@ -43,30 +43,30 @@ export function drawLists({status, run, map, stuck}) {
   show($('other-passes'), others.length > 0 && el('h2', {}, 'Unfinished in other runs'), ...others.map(p => pass(`Run ${p.run}, ${p.name}`, p)));
 
   for (const heading of document.querySelectorAll('.of-run')) heading.textContent = run ? ` of run ${run.run}` : '';
-  const passes = (run?.passes ?? []).toSorted((a, b) => (b.name === 'prompt') - (a.name === 'prompt') || over(a) - over(b));
+  const passes = (run?.passes ?? []).toSorted((a, b) => (b.name === 'prompt') - (a.name === 'prompt') || !failures(a) - !failures(b) || over(a) - over(b));
   show($('passes'), passes.length > 1 && note(`${passes.length} passes`),
     status.ledger_problem && note('This keeper cannot use the ledger, so these may be out of date.'), ...passes.map(p => pass(p.name, p)));
   show($('losses'), ...map ? losses(map) : []);
 }
 
 const over = p => p.complete || p.state === 'cancelled';
+const failures = p => p.failed + (p.suspect ?? 0);
 
 function pass(name, p) {
-  const failures = [p.failed && `${number(p.failed)} failed`, p.suspect && `${number(p.suspect)} suspect`].filter(Boolean).join(', ');
+  const failed = [p.failed && `${number(p.failed)} failed`, p.suspect && `${number(p.suspect)} suspect`].filter(Boolean).join(', ');
   const why = p.stalled ?? p.waiting ?? (p.outputs_unreadable > 0 && p.incomplete);
   return el('div', {},
-    row(el('span', {}, name, p.owner && el('small', {}, p.owner)), bar(p.done / p.due),
-      el('span', {}, progress(p), failures && ', ', failures && el('button', {className: 'link', name: p.name, value: p.run}, failures))),
-    why && el('small', {}, `${title(why)}.`),
-    p.lost > 0 && el('small', {}, `Lost frames that it lacks: ${number(p.lost)}.`));
+    row(name, bar(p.done / p.due),
+      el('span', {}, progress(p), failed && ', ', failed && el('button', {className: 'link', name: p.name, value: p.run}, failed))),
+    el('small', {}, [p.owner && `begun by ${p.owner}`, p.lost && `${number(p.lost)} of its frames lost`, why].filter(Boolean).join(' · ')));
 }
 
 // A pass is complete even if every task has failed, so that word is kept for one that has no failure.
 function progress(p) {
-  const counts = `${number(p.done)} of ${number(p.due)}`, failures = p.failed + (p.suspect ?? 0);
+  const counts = `${number(p.done)} of ${number(p.due)}`;
   if (p.stalled) return `${SIGNS.warning} stalled at ${counts}`;
   if (p.discarded) return 'outputs discarded';
-  if (p.complete) return failures ? `${SIGNS.warning} ${number(p.done - failures)} ok` : `complete, with ${number(p.done)}`;
+  if (p.complete) return failures(p) ? `${SIGNS.warning} ${number(p.done - failures(p))} ok` : `complete, with ${number(p.done)}`;
   return p.state === 'running' ? counts : `${p.state} at ${counts}`;
 }
 
