@@ -231,7 +231,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 	h.OnStandby, h.NoBuffer = s.OnStandby, s.NoBuffer
 	h.Silence = m.findSilentStreams(now, s)
 	for i := range m.config.Sites {
-		h.Sites = append(h.Sites, m.site(i))
+		h.Sites = append(h.Sites, m.site(i, s.Status))
 		m.forecastRoom(&h.Sites[i], m.growth[i], s.Status)
 	}
 	m.buffers(&h)
@@ -340,7 +340,7 @@ func (m *Monitor) waitBesideIdleSlots(unprocessed int) bool {
 	return !slices.ContainsFunc(w, full) && int64(unprocessed-m.latest().workers.Busy) > justClosed
 }
 
-func (m *Monitor) site(index int) client.SiteHealth {
+func (m *Monitor) site(index int, status client.Status) client.SiteHealth {
 	name, now := m.config.Sites[index], m.latest()
 	debt := now.debt.Sites[index]
 	debtBytes := func(r reading) int64 { return r.total.owedBytes[name] + r.debt.Sites[index].OtherBytes }
@@ -357,7 +357,7 @@ func (m *Monitor) site(index int) client.SiteHealth {
 
 	// How the debt grew while the site was away says nothing of how it shrinks now.
 	back := m.last(debtWindow).since(func(r reading) bool { return r.silent(name) })
-	if slope := back.slope(debtBytes); site.Behind && slope < 0 {
+	if slope := back.slope(debtBytes); site.Behind && slope < 0 && !unkept(status, name) {
 		site.RepaySeconds = float64(site.DebtBytes) / -slope
 	}
 	return site

@@ -296,7 +296,7 @@ func (f facts) debt(d *draft, site client.SiteHealth) {
 	case !site.Behind:
 	case site.Name == f.status.Site && len(f.silent(site.Name)) > 0: // its own silent stores' copies do not count
 		d.say("%s lacks or cannot read %s.", name, count(site.DebtFrames, "frame"))
-	case !site.Silent && f.unkept(site.Name):
+	case !site.Silent && unkept(f.status, site.Name):
 		d.raise(client.Warning, hasNoKeeper(site), noKeeper, "%s.", debt)
 	case site.RepaySeconds > 0:
 		d.raise(client.Warning, name+" is catching up", catchingUp,

@@ -54,7 +54,7 @@ const failures = p => p.failed + (p.suspect ?? 0);
 
 function pass(name, p) {
   const failed = [p.failed && `${number(p.failed)} failed`, p.suspect && `${number(p.suspect)} suspect`].filter(Boolean).join(', ');
-  const why = p.stalled ?? p.waiting ?? (p.outputs_unreadable > 0 && p.incomplete);
+  const why = p.stalled ?? p.waiting ?? (p.outputs_unreadable > 0 && `${number(p.outputs_unreadable)} of its outputs cannot be read`);
   return el('div', {},
     row(name, bar(p.done / p.due),
       el('span', {}, progress(p), failed && ', ', failed && el('button', {className: 'link', name: p.name, value: p.run}, failed))),
