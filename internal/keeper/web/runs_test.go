@@ -48,7 +48,7 @@ func TestAnOldRunLeadsToItsFailures(t *testing.T) {
 	page := info.Sites[local.Ridgeway][0] + "/"
 	b.do(chromedp.Navigate(page + "?run=1#token=" + info.Token))
 	b.sees("#lists", "OF RUN 1", "never received, as far as", "8 passes", "complete, with 2", "2 ok, 1 failed")
-	b.opens(b.clicks("#passes button", "#story li button"), "stream s000, frame 1", "PASS TRIAL", "Failed at", markup)
+	b.opens(b.clicks("#passes button", "#story li button"), "s000, frame 1", "Saved", "PASS TRIAL", "Failed at", markup)
 	b.await("the failure should lead to its log", func() bool {
 		b.clicks("#passes button", "#story li button", "#story-body button")()
 		return b.shows("#story .log", markup)
