@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"hash/crc32"
 	"maps"
 	"math"
 	"slices"
@@ -19,6 +20,9 @@ type owner struct {
 	// lead is how far its load has been above the mean, added up over time. It makes the shares come out right in the
 	// long run where they cannot at any one moment, as with fewer slots than owners.
 	lead float64
+	// phase, from 0 to 1, is how much of its wait between turns it has before the first. Owners who came together would
+	// otherwise have their turns together, and keep a heavier one waiting meanwhile.
+	phase float64
 }
 
 // maxLead bounds a lead, in slots of the lightest owner. So the past cannot outweigh the present by much.
@@ -40,10 +44,15 @@ func compareGrants(a, b *pass) int { return cmp.Or(compareTurns(a, b), a.granted
 // ownerNamed finds an owner, or starts keeping track of it.
 func (t *Table) ownerNamed(name string) *owner {
 	if t.owners[name] == nil {
-		t.owners[name] = &owner{weight: float64(t.config.Weight(name))}
+		phase := float64(crc32.ChecksumIEEE([]byte(name))) / (1 << 32)
+		o := &owner{weight: float64(t.config.Weight(name)), phase: phase}
+		o.lead, t.owners[name] = t.firstLead(o), o
 	}
 	return t.owners[name]
 }
+
+// firstLead is where an owner joins those that compete.
+func (t *Table) firstLead(o *owner) float64 { return t.front + o.phase/o.weight }
 
 // forgetOwners forgets those that have no pass left.
 func (t *Table) forgetOwners() {
@@ -74,11 +83,10 @@ func (t *Table) weighOwners() {
 	rounds := float64(t.granted) / float64(max(slots, t.granted, 1))
 	t.granted, t.weights = 0, weights
 	for _, o := range t.owners {
+		o.lead += rounds * (float64(o.slots)/o.weight - float64(slots)/max(weights, 1))
 		if o.passes == 0 {
-			o.lead = max(o.lead, 0) // an idle owner saves nothing up
-			continue
+			o.lead = max(o.lead, t.firstLead(o)) // an idle owner saves nothing up
 		}
-		o.lead += rounds * (float64(o.slots)/o.weight - float64(slots)/weights)
 		o.lead = min(max(o.lead, -maxLead/lightest), maxLead/lightest)
 	}
 }
@@ -115,6 +123,7 @@ func (t *Table) share(later []*pass, slots *budget) {
 		t.claim(p, slots, t.partOf(p, slots.spare(t)))
 		if claimed := slots.own - p.claiming; claimed > 0 {
 			p.claimed, p.owner.promised = t.now, p.owner.promised+claimed*p.width
+			t.front = p.owner.lead
 			level, unpromised = min(level, p.owner.load()), unpromised-claimed*p.width
 		}
 	}

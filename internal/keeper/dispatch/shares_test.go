@@ -91,6 +91,13 @@ func TestOwnersShareTheSlotsByTheirWeights(t *testing.T) {
 	}
 }
 
+func TestALatecomerDoesNotWaitUntilAllOthersHaveHadATurn(t *testing.T) {
+	c := newContest(t, 8, party{300, 1, 1, 2 * time.Second}, party{1, 1, 100, 2 * time.Second})
+	if parts, _ := c.play(16 * time.Second); math.Abs(parts[1]-0.25) > 0.08 {
+		t.Errorf("it had %.2f of the slots, and not a quarter", parts[1])
+	}
+}
+
 func TestNoWeightDelaysThePromptPass(t *testing.T) {
 	c := newContest(t, 10, party{3, 3, 1000, 2 * time.Second})
 	c.programs[frame.Prompt] = "prompt"

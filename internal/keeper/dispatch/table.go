@@ -128,7 +128,8 @@ type Table struct {
 	// owners are those of the passes, and weights is the sum for those that compete; see shares.go.
 	owners  map[string]*owner
 	weights float64
-	granted int // slots, to background passes, since the owners were last weighed
+	front   float64 // the lead of the owner that claimed last
+	granted int     // slots, to background passes, since the owners were last weighed
 
 	workers map[WorkerID]*worker
 	roster  []*worker            // the same, in order of arrival
