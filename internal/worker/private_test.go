@@ -20,7 +20,13 @@ func served(t *testing.T, lines, function string) cluster.Program {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const text = "import os, signal, subprocess, sys, time\nsys.path.append(%q)\nimport program\n%s\nprogram.serve(%s)"
+	// The package's own __init__ is passed over, since it needs the client's libraries.
+	const text = `import os, signal, subprocess, sys, time
+sys.modules["butterfly"] = type(sys)("butterfly")
+sys.modules["butterfly"].__path__ = [%q]
+from butterfly import program
+%s
+program.serve(%s)`
 	return cluster.Program{Command: []string{"python3", "-B", "-c", fmt.Sprintf(text, library, lines, function)}}
 }
 
