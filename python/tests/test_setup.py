@@ -12,7 +12,7 @@ import pytest
 from cluster import REPOSITORY, take_run
 
 import butterfly
-from butterfly.loading import KEPT
+from butterfly.program import KEPT
 
 
 @pytest.mark.parametrize(("run", "program"), [(971, "plain"), (972, "resident"), (973, "shared")])

@@ -16,8 +16,7 @@ from .errors import (
     Unsent,
     UnsentError,
 )
-from .loading import Settings
-from .program import Input, Task, serve
+from .program import Input, Settings, Task, serve
 from .sender import Sender
 from .types import (
     Bundle,

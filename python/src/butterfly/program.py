@@ -1,4 +1,7 @@
-"""Turns a function into a processing program, of any of the conventions in docs/programs.md."""
+"""Turns a function into a processing program, of any of the conventions in docs/programs.md.
+
+This file imports only the standard library, and works outside its package.
+"""
 
 import contextlib
 import functools
@@ -14,7 +17,26 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, BinaryIO
 
-from .loading import KEPT, Settings, serve_by_settings, variable
+KEPT = 8
+"""For how many settings a process keeps what it has loaded."""
+
+
+def _variable(name: str) -> str:
+    return name.upper().replace("-", "_")
+
+
+@dataclass(frozen=True)
+class Settings:
+    """All that a `setup` may depend on. Passes that have the same, over any runs, share what it returns."""
+
+    parameters: Mapping[str, str]
+    files: Mapping[str, Path]
+
+    def file(self, name: str) -> Path:
+        return self.files[_variable(name)]
+
+    def __hash__(self) -> int:
+        return hash((frozenset(self.parameters.items()), frozenset(self.files.items())))
 
 
 @dataclass(frozen=True)
@@ -58,7 +80,7 @@ class Task:
         return Path(os.environ["BUTTERFLY_OUTPUT_DIR"] if self.attempt else os.environ.get("BUTTERFLY_OUTPUT_DIR", "."))
 
     def file(self, name: str) -> Path:
-        return self.files[variable(name)]
+        return self.files[_variable(name)]
 
 
 Process = Callable[[Task], bytes]
@@ -205,7 +227,7 @@ def _task_from_line(line: Mapping[str, Any], data: bytes) -> Task:
         parameters=line["parameters"] or {},
         data=data,
         inputs=_inputs(line.get("inputs", [])),
-        files={variable(name): Path(path) for name, path in line.get("files", {}).items()},
+        files={_variable(name): Path(path) for name, path in line.get("files", {}).items()},
     )
 
 
@@ -284,7 +306,7 @@ def _serve_shared(process: Process, setup: Setup | None) -> None:
 
     if setup:
         signal.signal(signal.SIGCHLD, signal.SIG_IGN)
-        serve_by_settings(socket.socket(fileno=3), load_and_serve)
+        _serve_by_settings(socket.socket(fileno=3), load_and_serve)
     else:
         _fork_for_each_task(process, socket.socket(fileno=3))
 
@@ -330,3 +352,59 @@ def _serve_guarded(process: Process, worker: socket.socket) -> None:
     events.poll()
     os.killpg(task, signal.SIGKILL)
     os.waitpid(task, 0)
+
+
+def _serve_by_settings(control: socket.socket, serve: Callable[[socket.socket, Settings | None], None]) -> None:
+    """Hands each of a shared program's tasks to a fork that serves all those with its settings.
+
+    So one pass's setup holds up no other pass, even if it hangs or crashes, and its memory goes with that fork.
+    """
+    forks: dict[Settings | None, socket.socket] = {}  # the last used last
+    while descriptors := socket.recv_fds(control, 1, 1)[1]:
+        with socket.socket(fileno=descriptors[0]) as worker:
+            settings = _peek(worker)
+            fork = forks.pop(settings, None)
+            if fork is None or not _hand(fork, worker):
+                fork = _start(serve, settings, [control, worker, *forks.values()])
+                _hand(fork, worker)
+            forks[settings] = fork
+            if len(forks) > KEPT:
+                forks.pop(next(iter(forks))).close()
+
+
+def _peek(worker: socket.socket) -> Settings | None:
+    """A task whose line is too long for the socket, since it has thousands of inputs, must load for itself."""
+    worker.setblocking(True)
+    try:
+        line: dict[str, Any] = json.loads(worker.recv(1 << 18, socket.MSG_PEEK).partition(b"\n")[0])
+    except (OSError, ValueError):
+        return None
+    return Settings(line["parameters"] or {}, {_variable(name): Path(path) for name, path in line.get("files", {}).items()})
+
+
+def _hand(fork: socket.socket, worker: socket.socket) -> bool:
+    try:
+        socket.send_fds(fork, [b"\0"], [worker.fileno()])
+    except OSError:  # it has died
+        fork.close()
+        return False
+    return True
+
+
+def _start(
+    serve: Callable[[socket.socket, Settings | None], None], settings: Settings | None, not_its_own: list[socket.socket]
+) -> socket.socket:
+    ours, theirs = socket.socketpair()
+    if os.fork() != 0:
+        theirs.close()
+        return ours
+    try:
+        for other in (ours, *not_its_own):
+            other.close()
+        serve(theirs, settings)
+        with contextlib.suppress(ChildProcessError):  # SIGCHLD is ignored, so this waits for all its tasks
+            os.wait()
+    except Exception:
+        traceback.print_exc()
+    finally:
+        os._exit(0)
