@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/link"
@@ -21,6 +23,8 @@ const (
 	fullStep = 256 * frame.KiB
 	// One that is held back still gets a leastStep in each maxHold, or its peer would give it up as stalled.
 	leastStep, maxHold = 8 * frame.KiB, time.Second
+	// Downloads may always have one part in spareShare of what the store has shown that it can spare.
+	spareShare = 8
 )
 
 // A gate keeps the order of classes on a store's own network and processors, whose capacity nobody configures.
@@ -31,13 +35,15 @@ const (
 //     if the cause is the site's link, and not the store.
 //   - While a filling buffer cannot free a frame for want of a late copy, only the prompt pass's reads keep that.
 //
-// Each class may always move its share.
+// Each class may always move its share. But copies are also late when only the link is short, and a share of
+// what an idle store moves is next to nothing. So downloads, for which somebody waits, also get a part of what is spare.
 type gate struct {
 	// The transfers of a class wait in line, and the first of them is woken when the class's slice is free.
 	line, sliceFreed [link.Classes]chan struct{}
 	intakes          [link.Classes]intake
 	disks            int
 	nearby           nearbyMeter
+	spare            *rate.Limiter // of downloads' bytes
 
 	mu          sync.Mutex
 	late        [link.Classes]int // transfers
@@ -53,7 +59,7 @@ type slice struct {
 }
 
 func newGate(disks int) *gate {
-	g := &gate{disks: disks}
+	g := &gate{disks: disks, spare: rate.NewLimiter(leastRate, fullStep)}
 	for class := range link.Classes {
 		g.line[class], g.sliceFreed[class] = make(chan struct{}, 1), make(chan struct{}, 1)
 		g.intakes[class] = intake{line: make(chan struct{}, 1), ended: make(chan struct{}, 1)}
@@ -97,7 +103,8 @@ type flow struct {
 	class    link.Class
 	lane     link.Class // the class whose line, slice and share it uses
 	done     func()
-	nearby   bool  // the gate's nearbyMeter counts it
+	nearby   bool // the gate's nearbyMeter counts it
+	download bool
 	held     bool  // it has had to wait
 	admitted int64 // the bytes that it may still move without asking
 }
@@ -128,6 +135,13 @@ func (g *gate) beginInput(ctx context.Context, rank link.Rank) *flow {
 		f.lane = link.FrameClass
 		f.countAsNearby()
 	}
+	return f
+}
+
+// beginDownload is begin for a user's read.
+func (g *gate) beginDownload(ctx context.Context) *flow {
+	f := g.begin(ctx, link.Background)
+	f.download = true
 	return f
 }
 
@@ -168,6 +182,9 @@ func (f *flow) await(bytes int64) bool {
 	f.held = true
 	ctx, cancel := context.WithTimeout(f.ctx, maxHold)
 	defer cancel()
+	if f.download && g.awaitSpare(ctx, bytes) {
+		return true
+	}
 	select {
 	case g.line[f.lane] <- struct{}{}:
 	case <-ctx.Done():
@@ -180,6 +197,15 @@ func (f *flow) await(bytes int64) bool {
 		}
 	}
 	return true
+}
+
+// awaitSpare waits until so many bytes can be spared while a buffer is held. It gives up at once if ctx would end first.
+func (g *gate) awaitSpare(ctx context.Context, bytes int64) bool {
+	g.mu.Lock()
+	held := g.buffersHeld > 0
+	g.mu.Unlock()
+	g.spare.SetLimit(rate.Limit(leastRate + g.nearby.shown().Spare/spareShare))
+	return held && g.spare.WaitN(ctx, int(bytes)) == nil
 }
 
 // admit lets a flow move some bytes now, if it may. Only the first in line gets its class's share or slice.

@@ -112,3 +112,58 @@ func TestThePromptPassReadsOnWhileABufferWaits(t *testing.T) {
 		}
 	})
 }
+
+// downloadRate is the MiB/s that some downloads get beside three scrubbers, while a filling buffer waits for a copy.
+// Each second workers read so many MiB, which takes them so long.
+func downloadRate(t *testing.T, downloads, read int, took time.Duration) float64 {
+	const lasting = 5 * time.Second
+	g := newGate(3)
+	defer g.watch(link.First, true)()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*lasting)
+	defer cancel()
+	var all sync.WaitGroup
+	var scrubbed, downloaded atomic.Int64
+	repeat := func(f *flow, moved *atomic.Int64) {
+		defer f.end()
+		for ctx.Err() == nil {
+			moved.Add(int64(f.step(fullStep)))
+			time.Sleep(time.Millisecond)
+		}
+	}
+	all.Go(func() {
+		for ; ctx.Err() == nil && read > 0; time.Sleep(time.Second - took) {
+			g.nearby.count(1, 0)
+			time.Sleep(took)
+			g.nearby.count(-1, read*frame.MiB)
+		}
+	})
+	time.Sleep(lasting)
+	for range 3 {
+		all.Go(func() { repeat(g.begin(ctx, link.Background), &scrubbed) })
+	}
+	for range downloads {
+		all.Go(func() { repeat(g.beginDownload(ctx), &downloaded) })
+	}
+	all.Wait()
+	return float64(downloaded.Load()) / frame.MiB / lasting.Seconds()
+}
+
+// Bug 1610. While a site caught up, its idle stores took over five seconds to serve a frame of 200 kB.
+func TestDownloadsGetAPartOfWhatIsSpareWhileABufferWaits(t *testing.T) {
+	for name, c := range map[string]struct {
+		downloads, read int
+		took            time.Duration
+		least, most     float64
+	}{
+		"an idle network of 200 MiB/s":     {1, 4, 20 * time.Millisecond, 20, 30},
+		"the same, with many downloads":    {48, 4, 20 * time.Millisecond, 20, 30},
+		"a busy network of 200 MiB/s":      {48, 180, 900 * time.Millisecond, 0.1, 5},
+		"a network that nothing has tried": {48, 0, 0, 0.1, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			if got := downloadRate(t, c.downloads, c.read, c.took); got < c.least || got > c.most {
+				t.Errorf("%s: downloads got %.2f MiB/s, want %g to %g", name, got, c.least, c.most)
+			}
+		})
+	}
+}

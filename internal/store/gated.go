@@ -37,7 +37,7 @@ func (s *store) readPiece(_ wire.Peer, p protocol.Piece) (protocol.PieceSource, 
 
 // serve answers a user's download.
 func (s *store) serve(w http.ResponseWriter, r *http.Request, content wire.Content) error {
-	f := s.gate.begin(r.Context(), link.Background)
+	f := s.gate.beginDownload(r.Context())
 	defer f.end()
 	content.Bytes = struct {
 		io.Reader

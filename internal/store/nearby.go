@@ -34,12 +34,17 @@ func (m *nearbyMeter) count(transfers, bytes int) {
 }
 
 // read takes a network that has not lately been used for a quick one. That guess weighs less than a small frame.
-func (m *nearbyMeter) read() link.Network {
+func (m *nearbyMeter) read() link.Network { return m.with(leastStep) }
+
+// shown is read without that guess.
+func (m *nearbyMeter) shown() link.Network { return m.with(0) }
+
+func (m *nearbyMeter) with(guessedBytes float64) link.Network {
 	const guess = 1000 * frame.MiB
 	m.count(0, 0)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	speed := (m.bytes + leastStep) / (m.seconds + float64(leastStep)/guess)
+	speed := (m.bytes + guessedBytes) / (m.seconds + float64(leastStep)/guess)
 	use := m.seconds / nearbyMemory.Seconds()
 	return link.Network{Nearby: speed * use, Spare: speed * (1 - use)}
 }
