@@ -169,7 +169,7 @@ func (f timedFile) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func (f timedFile) WriteRun(parts [][]byte, offset int64) error {
-	defer f.lag.time(deviceWrite)()
+	defer f.lag.time(f.writes)()
 	return f.file.WriteRun(parts, offset)
 }
 
