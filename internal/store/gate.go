@@ -199,12 +199,12 @@ func (f *flow) await(bytes int64) bool {
 	return true
 }
 
-// awaitSpare waits until so many bytes can be spared while a buffer is held. It gives up at once if ctx would end first.
+// awaitSpare waits until some bytes can be spared while a buffer is held. It gives up at once if ctx would end first.
 func (g *gate) awaitSpare(ctx context.Context, bytes int64) bool {
 	g.mu.Lock()
 	held := g.buffersHeld > 0
 	g.mu.Unlock()
-	g.spare.SetLimit(rate.Limit(leastRate + g.nearby.shown().Spare/spareShare))
+	g.spare.SetLimit(rate.Limit(leastRate + g.nearby.shownSpare()/spareShare))
 	return held && g.spare.WaitN(ctx, int(bytes)) == nil
 }
 

@@ -167,3 +167,17 @@ func TestDownloadsGetAPartOfWhatIsSpareWhileABufferWaits(t *testing.T) {
 		})
 	}
 }
+
+// A site that has been cut off has given its workers nothing to read.
+func TestAnUnusedNetworkStaysAsQuickAsItWas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m nearbyMeter
+		m.count(1, 0)
+		time.Sleep(10 * time.Millisecond)
+		m.count(-1, 2*frame.MiB)
+		time.Sleep(2 * time.Hour)
+		if got := m.shownSpare() / frame.MiB; got < 195 || got > 205 {
+			t.Errorf("%.0f MiB/s are spare, want 200", got)
+		}
+	})
+}

@@ -17,6 +17,7 @@ type nearbyMeter struct {
 	// These are as of at, and fade in nearbyMemory. The seconds are those in which any was under way.
 	bytes, seconds float64
 	at             time.Time
+	lastSpeed      float64 // when a transfer last ended
 }
 
 const nearbyMemory = 2 * time.Second
@@ -31,20 +32,26 @@ func (m *nearbyMeter) count(transfers, bytes int) {
 		m.seconds += (1 - kept) * nearbyMemory.Seconds()
 	}
 	m.underWay, m.bytes, m.at = m.underWay+transfers, m.bytes*kept+float64(bytes), now
+	if transfers < 0 && m.bytes >= leastStep && m.seconds > 0 {
+		m.lastSpeed = m.bytes / m.seconds
+	}
+}
+
+// shownSpare is read's Spare without the guess: a network that is not used stays as quick as it last was.
+func (m *nearbyMeter) shownSpare() float64 {
+	m.count(0, 0)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.lastSpeed * (1 - m.seconds/nearbyMemory.Seconds())
 }
 
 // read takes a network that has not lately been used for a quick one. That guess weighs less than a small frame.
-func (m *nearbyMeter) read() link.Network { return m.with(leastStep) }
-
-// shown is read without that guess.
-func (m *nearbyMeter) shown() link.Network { return m.with(0) }
-
-func (m *nearbyMeter) with(guessedBytes float64) link.Network {
+func (m *nearbyMeter) read() link.Network {
 	const guess = 1000 * frame.MiB
 	m.count(0, 0)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	speed := (m.bytes + guessedBytes) / (m.seconds + float64(leastStep)/guess)
+	speed := (m.bytes + leastStep) / (m.seconds + float64(leastStep)/guess)
 	use := m.seconds / nearbyMemory.Seconds()
 	return link.Network{Nearby: speed * use, Spare: speed * (1 - use)}
 }
