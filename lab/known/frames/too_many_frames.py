@@ -1,8 +1,12 @@
 """A buffer with one core is offered 6,000 small frames a second, over at most 6,000 connections.
 In the second half it must still take 0.9 of its best rate. This plays BenchmarkFlood of lab/load."""
+
+import os
 import re
 import statistics
-from common import *
+import subprocess
+
+from common import main, need
 
 
 def case() -> tuple[bool, str]:
