@@ -6,7 +6,7 @@ This bug was mended by [one rule for denials](one-rule-for-denials.md). The firs
 
 **Cause.** It is on purpose. For a frame that no machine is known to have had, a search leaves out stores that are gone. A frame that was ever seen waits for them all.
 
-**Why it stays.** Two promises conflict. If the search waited, one dead store would keep every run with a skipped frame from settling. A later pass with groups or spans waits for an unknown input without limit, so the saved frames of that task would get no result until an operator removed the store. The brief allows no single machine to do that. Nor can a keeper tell the two cases apart: a buffer with a new disk and a silent store say the same, whether or not that store has the frame.
+**Why it stays.** Two promises conflict. If the search waited, one dead store would keep every run with a skipped frame from settling. A later pass with groups or spans waits for an unknown input without limit, so the saved frames of that task would get no result until an operator removed the store. The promises allow no single machine to do that. Nor can a keeper tell the two cases apart: a buffer with a new disk and a silent store say the same, whether or not that store has the frame.
 
 **What is at stake.** The record is false only if the dead store alone had the frame, its buffer has forgotten it, and no keeper heard of it from either. That takes two failures, and the frame was never saved. If the store returns, its copy supersedes the record.
 
