@@ -210,14 +210,14 @@ func BenchmarkTwoDarkHours(b *testing.B) {
 	before := heapMB()
 	after, start := hearAll()
 	hold(7200, 7208)
-	_, eightSeconds := hearAll()
+	_, following := hearAll()
 	for b.Loop() {
 		r.Miss(time.Unix(1000, 0), r.sources[0])
 		r.hear(0)
 	}
 	b.ReportMetric(after-before, "MB")
 	b.ReportMetric(start.Seconds(), "s/start")
-	b.ReportMetric(eightSeconds.Seconds()/8, "cores")
+	b.ReportMetric(following.Seconds()/8, "cores")
 }
 
 func heapMB() float64 {
