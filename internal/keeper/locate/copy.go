@@ -127,33 +127,26 @@ func TakeWith(c *wire.Client) Taker {
 }
 
 // TakeAtOne has one of some stores take a copy. A store whose disks are slow declines, so that
-// a quicker one is asked at once. If there is none, it is asked again and waited for.
+// a quicker one is asked at once. If none is prompt, it is asked again and waited for.
 func TakeAtOne(
 	ctx context.Context, stores []*cluster.Node, patience time.Duration, request protocol.TakeRequest,
 	take Taker,
 ) (frame.Copy, error) {
-	var declined sync.Map
-	taken, err := protocol.Hedge(
-		ctx,
-		stores,
-		patience,
-		func(ctx context.Context, store *cluster.Node) (frame.Copy, error) {
-			taken, err := take(ctx, store, request)
-			if wire.Status(err) == http.StatusServiceUnavailable {
-				declined.Store(store, true)
-			}
-			return taken, err
-		},
-	)
-	slow := slices.DeleteFunc(slices.Clone(stores), func(n *cluster.Node) bool {
-		_, is := declined.Load(n)
-		return !is
-	})
-	if err == nil || len(slow) == 0 {
+	var answers sync.Map // each store's first
+	try := func(ctx context.Context, store *cluster.Node) (frame.Copy, error) {
+		first, again := answers.LoadOrStore(store, errUnanswered)
+		if err, _ := first.(error); again && wire.Status(err) != http.StatusServiceUnavailable {
+			return frame.Copy{}, err
+		}
+		request := request
+		request.Insist = request.Insist || again
+		taken, err := take(ctx, store, request)
+		if err != nil && !again {
+			answers.Store(store, err)
+		}
 		return taken, err
 	}
-	request.Insist = true
-	return protocol.Hedge(ctx, slow, patience, func(ctx context.Context, store *cluster.Node) (frame.Copy, error) {
-		return take(ctx, store, request)
-	})
+	return protocol.Hedge(ctx, slices.Concat(stores, stores), patience, try)
 }
+
+var errUnanswered = errors.New("the store has yet to answer")
