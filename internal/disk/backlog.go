@@ -11,6 +11,9 @@ import (
 // backlogMemory is for about how much of its busy time a disk's rate is remembered. An idle hour teaches nothing.
 const backlogMemory = time.Second
 
+// guessWeight is how many bytes the guess of usualRate weighs. No disk seems to write less in a second.
+const guessWeight = 16 * frame.KiB
+
 // A backlog is the bytes of copies that a disk has been given and has yet to write, and how quickly it has lately got through such.
 type backlog struct {
 	mu            sync.Mutex
@@ -44,11 +47,22 @@ func (b *backlog) done(bytes int64) {
 	b.bytes, b.at, b.written, b.busy = b.bytes-bytes, now, b.written*kept+weight*float64(bytes), b.busy*kept+weight*took
 }
 
-// read returns the waiting bytes, and the rate in bytes a second. The guess of usualRate weighs as much as a MiB.
+// read returns the waiting bytes, and the rate in bytes a second.
 func (b *backlog) read() (bytes int64, rate float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.bytes, (b.written + frame.MiB) / (b.busy + frame.MiB/float64(usualRate))
+	return b.bytes, (b.written + guessWeight) / (b.busy + guessWeight/float64(usualRate))
+}
+
+// timeFor is how long some bytes may take. A disk that has written nothing yet may be as slow as any.
+func (b *backlog) timeFor(bytes int64) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	seconds := float64(bytes) / guessWeight
+	if b.written > 0 {
+		seconds = min(seconds, float64(bytes)*b.busy/b.written)
+	}
+	return time.Duration(seconds * float64(time.Second))
 }
 
 // Backlogs tells of each disk in service how many bytes wait to be written, and how many it writes in a second.

@@ -43,8 +43,9 @@ func choose(candidates []candidate, key frame.Key, size int64) *Volume {
 		return float64(c.free) / -math.Log((float64(hash>>12)+0.5)/(1<<52))
 	}
 	soonest := time.Duration(math.MaxInt64)
+	allSlow := !slices.ContainsFunc(candidates, func(c candidate) bool { return c.free > size && c.lag <= SlowAt })
 	for _, c := range candidates {
-		if c.free > size && c.lag <= SlowAt {
+		if c.free > size && (c.lag <= SlowAt || allSlow) {
 			soonest = min(soonest, c.needs)
 		}
 	}
@@ -73,7 +74,7 @@ func (a *Array) CreateWhere(key frame.Key, size int64, allowed func(*Volume) boo
 	var candidates []candidate
 	for _, v := range a.inService() {
 		_, room := v.Usage()
-		candidates = append(candidates, candidate{v, room, v.disk.pace.timeFor(v.disk.promised.Load() + size), v.disk.Lag(), v.has(key)})
+		candidates = append(candidates, candidate{v, room, v.disk.needs(size), v.disk.Lag(), v.has(key)})
 	}
 	if len(candidates) == 0 {
 		return nil, cmp.Or(a.Problem(), ErrOutOfService)
@@ -99,6 +100,13 @@ func (a *Array) CreateWhere(key frame.Key, size int64, allowed func(*Volume) boo
 		return nil, cmp.Or(v.disk.failure(), ErrFull)
 	}
 	return writer, nil
+}
+
+// needs is how long the disk would take for its unfinished copies and one more. The pace knows only of large copies.
+// The backlog's rate is never forgotten, so it must not be held against an idle disk.
+func (d *Disk) needs(size int64) time.Duration {
+	unfinished := d.promised.Load()
+	return max(d.pace.timeFor(unfinished+size), d.backlog.timeFor(unfinished))
 }
 
 // Promised is the room that is kept for the copies that are still being written to the disk.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
+
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
@@ -119,6 +121,21 @@ func (s *segment) writeAndSync(record *unwritten) error {
 		return s.failed
 	})
 	return cmp.Or(record.err, err)
+}
+
+// writeVisibly writes in two halves what might take a crawling disk so long that it seemed to hang.
+func (s *segment) writeVisibly(p []byte, offset int64) error {
+	var half int64
+	if s.disk.backlog.timeFor(int64(len(p))) > timing.DiskHang/2 {
+		half = alignDown(int64(len(p) / 2))
+	}
+	if half > 0 {
+		if _, err := s.file.WriteAt(p[:half], offset); err != nil {
+			return err
+		}
+	}
+	_, err := s.file.WriteAt(p[half:], offset+half)
+	return err
 }
 
 // void wipes the trailer of a record that the log had no room for. Its sender is told

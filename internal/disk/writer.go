@@ -238,7 +238,7 @@ func (w *Writer) writeEnd(s *segment, at extent, trailerPayload []byte, rest *un
 	if at.Length <= maxUnwritten {
 		*rest = unwritten{bytes: bytes.Clone(end[:length]), offset: at.Offset}
 	} else {
-		_, err = s.file.WriteAt(end[:length], at.Offset+w.spilled)
+		err = s.writeVisibly(end[:length], at.Offset+w.spilled)
 	}
 	if w.Size() < minRecent && w.spilled == 0 {
 		w.recent.keepSmall(w.window[:w.filled])

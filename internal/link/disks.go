@@ -14,6 +14,8 @@ import (
 const (
 	// A disk is given what it writes in diskTime, and at least leastForADisk, so that small copies share their syncs.
 	diskTime, leastForADisk = 500 * time.Millisecond, 2 * frame.MiB
+	// On a crawling disk that is cut to longestQueue, since what a disk has been given cannot be called off.
+	longestQueue = 4 * time.Second
 	// Copies from a neighbour need no credit and are there at once, so they would always get in first. They wait
 	// until a disk is down to one part in nearbyShare of that, which it is not while better copies keep it busy.
 	nearbyShare = 2
@@ -32,7 +34,9 @@ type Disk struct {
 // more it could move.
 type Network struct{ Nearby, Spare float64 }
 
-func (d Disk) fill() int64 { return max(int64(d.Rate*diskTime.Seconds()), leastForADisk) }
+func (d Disk) fill() int64 {
+	return max(int64(d.Rate*diskTime.Seconds()), min(leastForADisk, int64(d.Rate*longestQueue.Seconds())))
+}
 
 // heldUp reports whether so much of a copy waits for its disk that no more should be asked for.
 // That must last the disk until further pieces can have come, and leave memory for the next copy and the other disks.
