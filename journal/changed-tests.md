@@ -581,3 +581,20 @@ Each was read beside what it replaced, by someone who wrote none of them. No bug
 | The programs with traps and handlers now get their signal, and one whose handler is unused is not held | **Looser**, and rightly: the worker now sees each signal that arrives. A program with a handler and a connection, which may be a relay, is still held |
 | The simulation's judge counts a parity, and a site's archive, in place of a copy | It follows the new promises. It asks the disks and the archive's bytes, and no keeper. A pinned frame still needs both sites |
 | The simulation rots every record of a copy, and harms a store once frames are held again | Stricter |
+
+## A second reading of parity's checkers, and of three other tests
+
+The reader wrote none of them.
+
+| Change | As strict? |
+|---|---|
+| A buffer may let go of a frame that has a parity | Yes. The checker reads the parities from the disks, and takes away each store in turn. A planted bug, which puts a parity beside its frames, is caught |
+| A frame that can be rebuilt counts as existing | Yes. In calm it must still be at both sites |
+| A parity could be dropped if its frames had **ever** been at both sites | **No.** An extra copy's drop needs them there when the store is asked. Both now share that rule, and a planted early drop is caught |
+| `held` is judged when a keeper first says it | It is new. It does not show that `held` is withdrawn after a loss. `TestAGroupIsHeldOnlyWhileItCanLoseAnyStore` does |
+| The drill's judge | Parity did not change it. It asks only whether a held frame survived. No scenario sets `hold` |
+| `TestBothEndsUseBBR` became `TestBothEndsUseBBRUnlessTheyAreKnownToBeNear` | **No.** It sets the round trip by hand, so it would pass if dialling and accepting never looked at it. Nothing in it is near |
+| `TestAFastStoreKeepsMoreThanTheChunksOfItsReadersAndWriters` | Rightly changed, for the new bound of 400 chunks. Its lower limit is looser, but is still what its name says |
+| `TestWhichProgramsMayHideAStop` sends the signal that each handler waits for | Rightly. Each program that could have been cut short is still held. The skip on older kernels went, which is stricter |
+
+`TestAParityThatOutlastsAnEvictionRebuildsNothing` now gives its site an archive, and tries both orders of the news. Its demand is the same.

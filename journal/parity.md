@@ -75,4 +75,25 @@ The last row's plays therefore had their filesystem in memory.
 `TestParity` harms the stores of a site that is alone, and `TestParityBesideAnySchedule` adds parity to the other tests' schedules. The checkers read each parity's header from the disk, and judge releases, `held`, losses and drops by what could truly be rebuilt.
 316 different seeds were played, on several builds, and in them over 700 frames that had no copy left were rebuilt.
 One failed, seed 1027 of `TestParity`, and that was the simulation's fault. It had flipped a bit in the dead twin of an output's record, and took the live one for corrupt. It now flips both.
-`TestLargeFramesAreRebuiltFromTheirParity` does it on real processes, with frames of 50 MB. No second reader has attacked any of this, and it has not run on many machines.
+`TestLargeFramesAreRebuiltFromTheirParity` does it on real processes, with frames of 50 MB. It has not run on many machines.
+
+## A second reading
+
+Someone who wrote none of it read each path for a frame that is `held` and would not survive one machine. The faults were shown in the packages' own tests, and not on real processes.
+
+| Bug | Fault | Mend |
+|---|---|---|
+| 1630 | A group was assessed anew only when a store's holdings changed. After an eviction, a keeper could go on trying to rebuild. A draining store could keep the parity of destroyed frames for ever | A run's record and a loss record count as changes too |
+| 1631 | A group that lost one of two parities survived only one store from then on. `held` stayed true, since it promises no more | Its frames get copies, on a store outside the group if there is one. On each other's stores they would not survive two |
+| 1632 | A purge removes all of a run's parities, but spares the frames that its deletion did not name. Those had one copy until repair noticed | They get copies during the grace, and no store takes a parity of a deleted run |
+| 1633 | Eviction could take frames that were needed to rebuild another of their group, such as one beyond the run's end | Such a stream counts as in use. Like any other, it still goes if the stores are nearly full. Only the policy has a test |
+
+`TestAParityThatOutlastsAnEvictionRebuildsNothing` had failed since its site had no archive in the cluster file, and so counted as having given it up. Telling the keeper of the eviction in the usual way then showed bug 1630.
+
+These held, by reading:
+
+- **A drain.** A frame leaves a draining store only once both sites have it, and a parity counts in the bytes that keep a store from being drained.
+- **A buffer's restart, and a standby.** The frame joins a second group. It is safe if either is, and each parity is dropped by itself.
+- **Two runs** never share a group.
+- **A corrupt frame or parity** leaves the inventory, and is then a lost one. Until it is found, one store's loss costs that group frames. That is so for a copy too, but a group has up to nine times the bytes that could have rotted.
+- **Two contents under one name.** Keepers know members only by name, but the audit puts both contents on both stores within seconds.

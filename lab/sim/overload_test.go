@@ -189,3 +189,22 @@ func TestTheRefusalsOfAFullBufferOnBusyDisksEnd(t *testing.T) {
 	s.DiskSpeed, s.Frames, s.RealBytes = [2]float64{2, 2}, 180, false
 	play(t, s)
 }
+
+// Bug 1637. These are other timings of one of TestSlowDisks' schedules, and about one in twelve fails.
+func TestNeedlessCopiesFillABufferOnCrawlingDisks(t *testing.T) {
+	needs(t, full, takesAMinute)
+	t.Parallel()
+	s := SlowDisks(24)
+	for range 48 {
+		s.Seed += 1000
+		outcome, err := simulator.Run(s)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if v := outcome.Violation; v != nil && v.Promise == 6 {
+			t.Skipf("expected to fail: %v; see journal/bug-1634-waste-on-crawling-disks.md", v)
+		} else if v != nil {
+			t.Fatalf("seed %d: %v", s.Seed, v)
+		}
+	}
+}
