@@ -136,7 +136,7 @@ func TestARunIsOpenedAndEndedAtASiteThatIsConnected(t *testing.T) {
 	}
 }
 
-// The client used to give its error to a loop that had ended, which is a panic.
+// The client must not give its error to a loop that had ended, which is a panic.
 func TestACallerMayLeaveTheResultsOfAKeeperThatIsBehind(t *testing.T) {
 	c := twoSites(t, cutOff(knowing(2)), hangUp)
 	c.Patience = 0

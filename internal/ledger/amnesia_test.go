@@ -93,7 +93,8 @@ func TestALedgerWhoseMajorityLostItsDisksWaits(t *testing.T) {
 	b.verify()
 }
 
-// The old disk has the longer log, and has seen more elections. It used to win the next one, or make the leader panic.
+// The old disk has the longer log, and has seen more elections. It must not win the next one, or make the leader
+// panic.
 func TestADiskFromBeforeARestoreIsSetAside(t *testing.T) {
 	b := newBench(t, "guarded", 1)
 	for range 2 {

@@ -47,7 +47,7 @@ func TestADatabaseIsCheckedWithoutBeingHeldInMemory(t *testing.T) {
 	}
 }
 
-// Bug 510. A file that grew while a site was dark used to keep its size for good.
+// Bug 510. A file that grew while a site was dark must not keep its size for good.
 func TestAMemberGivesBackFreePagesWhenItStarts(t *testing.T) {
 	const victim = "corbel-ledger-0"
 	b := newBench(t, "guarded", 1)

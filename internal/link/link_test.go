@@ -609,7 +609,8 @@ func TestAStoreThatStartsOnAFullLinkGoesByItsSitesQuickestConnection(t *testing.
 	}
 }
 
-// Half a frame frees no room. Older frames used to overtake those that had begun, until a full buffer had many half across.
+// Half a frame frees no room. Older frames must not overtake those that have begun, until a full buffer has many
+// half across.
 func TestAFirstCopyThatHasBegunIsFinishedFirst(t *testing.T) {
 	m := newModel(megabyte, megabyte, 1)
 	q := m.stores[0]

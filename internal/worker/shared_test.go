@@ -112,7 +112,7 @@ func TestASharedProgramIsReplacedOnlyIfItMayBeStuck(t *testing.T) {
 	}
 }
 
-// A process that is stuck in the kernel outlives SIGKILL. Its worker used to fall silent until it had gone.
+// A process that is stuck in the kernel outlives SIGKILL. Its worker must not fall silent until it has gone.
 func TestASharedProgramThatIsSlowToDieHoldsUpNothingElse(t *testing.T) {
 	p, pid := sharing(t)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -29,7 +29,7 @@ var schedules = map[string][]Fault{
 	},
 }
 
-// A full buffer with a hot stream used to go on refusing long after a site had come back.
+// A full buffer with a hot stream must not go on refusing long after a site has come back.
 func TestAHotBufferGetsItsShareAfterAnOutage(t *testing.T) {
 	needs(t, full, "a minute of CPU: use -full")
 	t.Parallel()

@@ -8,8 +8,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// The buffer used to go on asking for an extra copy of a first copy that had rotted. Repair
-// leaves a buffer's frames to the buffer, so the frame waited for the dark site to return.
+// The buffer must not go on asking for an extra copy of a first copy that has rotted. Repair
+// leaves a buffer's frames to the buffer, so the frame would wait for the dark site to return.
 func TestAFirstCopyRotsWhileASiteIsDark(t *testing.T) {
 	needs(t, full, "a minute of CPU: use -full")
 	t.Parallel()
@@ -26,7 +26,7 @@ func TestAFirstCopyRotsWhileASiteIsDark(t *testing.T) {
 	}
 }
 
-// With nothing else on the link, pieces and the gate's window used to shrink each other.
+// With nothing else on the link, pieces and the gate's window must not shrink each other.
 func TestALoneFrameIsRepairedAtSpeed(t *testing.T) {
 	t.Parallel()
 	setup := Halcyon(2.5, time.Second).Part(10)
@@ -37,7 +37,7 @@ func TestALoneFrameIsRepairedAtSpeed(t *testing.T) {
 	}
 }
 
-// A new keeper used to go by the other site's records, though that site had just lost them.
+// A new keeper must not go by the other site's records, when that site has just lost them.
 func TestANewKeeperWhoseRecordsAreOnSilentStoresWithdrawsNothing(t *testing.T) {
 	t.Parallel()
 	setup := Halcyon(2.5, 20*time.Second).Part(10)
@@ -51,7 +51,7 @@ func TestANewKeeperWhoseRecordsAreOnSilentStoresWithdrawsNothing(t *testing.T) {
 	measure(t, setup)
 }
 
-// Keepers used to tell only their stores of the frames that they had found to be saved.
+// Keepers must not tell only their stores of the frames that they have found to be saved.
 func TestAnEmptiedSiteLearnsWhatIsSavedFromTheBuffers(t *testing.T) {
 	t.Parallel()
 	for name, earlier := range map[string]Fault{
@@ -98,7 +98,7 @@ func TestAKeeperThatMissedTheStoresLastWordLearnsItElsewhere(t *testing.T) {
 	}
 }
 
-// Slow stores used to tell one keeper what was saved long before the next.
+// Slow stores must not tell one keeper what was saved long before the next.
 func TestAClientThatChangesKeepersSeesNothingWithdrawn(t *testing.T) {
 	t.Parallel()
 	setup := Halcyon(2.5, 40*time.Second).Part(10)
@@ -128,7 +128,7 @@ func TestOutputsThatAreDestroyedWithTheirSiteAreReplaced(t *testing.T) {
 	}
 }
 
-// Results used to come back from keepers' memory, and be guessed from outputs if the keepers had restarted.
+// Results must not depend on keepers' memory, nor be guessed from outputs if the keepers have restarted.
 func TestALostLedgerComesBackFromTheStores(t *testing.T) {
 	t.Parallel()
 	for name, earlier := range map[string][]Fault{
@@ -173,7 +173,8 @@ func TestOnlyALackExcusesALateResult(t *testing.T) {
 	}
 }
 
-// Keepers that remembered nothing used to take up the old ledger, and give second results to the frames that the restored one had.
+// Keepers that remember nothing must not take up the old ledger, and give second results to the frames that the
+// restored one has.
 func TestALedgerFromBeforeARestoreIsNotTakenUp(t *testing.T) {
 	t.Parallel()
 	setup := Random(1)
@@ -186,7 +187,8 @@ func TestALedgerFromBeforeARestoreIsNotTakenUp(t *testing.T) {
 	measure(t, setup)
 }
 
-// The site that had been dark used to begin a new ledger, since the stores had no output yet, and the other site refused that one for good.
+// The site that was dark must not begin a new ledger because the stores have no output yet. The other site would
+// refuse that one for good.
 func TestALedgerThatIsLostBeforeItsFirstResultIsNotBegunAgain(t *testing.T) {
 	t.Parallel()
 	setup := Random(1)
@@ -217,7 +219,7 @@ func TestALedgerThatIsLostJustAfterASitesStores(t *testing.T) {
 	}
 }
 
-// Bug 867. The next full backup used to be up to a minute away, and these keepers did not live to make it.
+// Bug 867. The next full backup must not be a minute away, since these keepers do not live to make it.
 func TestEmptiedStoresGetAFullBackupAtOnce(t *testing.T) {
 	t.Parallel()
 	for name, frames := range map[string]uint32{"while results come that the other site misses": 30, "in a pause": 2} {
@@ -299,7 +301,7 @@ func TestAKeeperThatIsCutOffWithdrawsNothing(t *testing.T) {
 	measure(t, setup)
 }
 
-// A keeper used to answer 404 for whatever it had not heard of within 400 ms.
+// A keeper must not answer 404 for whatever it has not heard of within 400 ms.
 func TestAKeeperThatIsBehindDeniesNoSavedFrame(t *testing.T) {
 	t.Parallel()
 	for name, behind := range map[string]func(*Setup){
@@ -323,7 +325,7 @@ func TestAKeeperThatIsBehindDeniesNoSavedFrame(t *testing.T) {
 	}
 }
 
-// A listing used to fail whenever a keeper had heard that a frame was saved, but not yet where it was.
+// A listing must not fail whenever a keeper has heard that a frame is saved, but not yet where it is.
 func TestALiveRunCanAlwaysBeListed(t *testing.T) {
 	t.Parallel()
 	for name, trouble := range map[string]func(*Setup){
@@ -350,7 +352,7 @@ func TestALiveRunCanAlwaysBeListed(t *testing.T) {
 	}
 }
 
-// Once a keeper had given its peer up, it used to go by a store's last word, however old that was.
+// Once a keeper has given its peer up, it must not go by a store's last word, however old that is.
 func TestKeepersThatCannotReachEachOtherWithdrawNothing(t *testing.T) {
 	t.Parallel()
 	setup := Halcyon(2.5, 2*time.Minute).Part(10)
@@ -360,7 +362,7 @@ func TestKeepersThatCannotReachEachOtherWithdrawNothing(t *testing.T) {
 	measure(t, setup)
 }
 
-// The keeper used to keep its share of the streams, and nobody else had their frames fetched.
+// The keeper must not keep its share of the streams, or nobody else has their frames fetched.
 func TestAKeeperWithoutARouteHoldsUpNoRepair(t *testing.T) {
 	t.Parallel()
 	setup := Halcyon(2.5, 45*time.Second).Part(10)
@@ -407,7 +409,7 @@ func TestARunOpenedAtBothSitesOfANewClusterWhoseKeepersRestart(t *testing.T) {
 	}
 }
 
-// Bug 868. Each site used to redo the redos that the other had made, for as long as the cut lasted.
+// Bug 868. While the cut lasts, neither site may redo the redos that the other has made.
 func TestSitesThatAreApartDoNotRedoEachOthersRedos(t *testing.T) {
 	t.Parallel()
 	setup := chainThrough(Fault{At: 5 * time.Second, For: 80 * time.Second, Kind: Cut, Location: Sites[0], Other: Sites[1]})

@@ -174,7 +174,7 @@ func TestOnlyAFullBufferRefuses(t *testing.T) {
 	s.expect("", "")
 }
 
-// Pins used to fill it, and the buffer then refused every frame until the dark site returned.
+// Pins must not fill it, or the buffer refuses every frame until the dark site returns.
 func TestADiskWithLessRoomThanThePinsStillLetsFramesThrough(t *testing.T) {
 	const disk = 20
 	s := newStory(t)
@@ -338,7 +338,7 @@ func TestACopyThatBrokeGoesBackToItsStoreOnce(t *testing.T) {
 	}
 }
 
-// A second broken connection, or one that took a second to mend, used to send the frame across the link again.
+// A second broken connection, or one that takes a second to mend, must not send the frame across the link again.
 func TestACopyGoesBackToItsStoreWheneverOnlyTheConnectionBroke(t *testing.T) {
 	s := newStory(t)
 	s.frame(0, 10)

@@ -36,7 +36,7 @@ func TestAnOutputThatCannotBeCopiedIsMadeAgain(t *testing.T) {
 	w.expectWaste(1)
 }
 
-// They used to fill the frame's attempts for good, so that it waited for another keeper's workers.
+// They must not fill the frame's attempts for good, so that it waits for another keeper's workers.
 func TestAFrameWhoseOutputsAreAllDestroyedIsMadeAgain(t *testing.T) {
 	w := newWorld(t, 1, 1, 0)
 	w.keepers[0].config.Deadline = 15 * time.Minute
@@ -52,7 +52,7 @@ func TestAFrameWhoseOutputsAreAllDestroyedIsMadeAgain(t *testing.T) {
 	w.settle(5 * time.Minute)
 }
 
-// A frame that has been tried is in no backlog, and used to wait until the later pass was done with a slot.
+// A frame that has been tried is in no backlog, yet must not wait until the later pass is done with a slot.
 func TestAPromptFrameThatHasFailedEvictsALaterPassToo(t *testing.T) {
 	for _, workers := range []int{2, 4} {
 		w := newWorld(t, 4, 1, 0)

@@ -69,7 +69,7 @@ func TestAFrameThatKillsItsWorkersFails(t *testing.T) {
 	}
 }
 
-// Its rests used to add up to 36 minutes, during which its keeper kept it from all others.
+// Its rests must stay short, since meanwhile its keeper keeps it from all others.
 func TestASoundFrameThatLosesSixWorkersIsNotLate(t *testing.T) {
 	for keepers, limit := range map[int]time.Duration{1: 15 * time.Minute, 4: 2 * time.Minute} {
 		w := newWorld(t, 1, 2, 0)
@@ -133,7 +133,8 @@ func FuzzPreemptionFailsNoFrame(f *testing.F) {
 	})
 }
 
-// The failure has the name of the frame's last attempt, and the ledger's answer used to go to the wrong one of the two.
+// The failure has the name of the frame's last attempt, and the ledger's answer must not go to the wrong one of
+// the two.
 func TestAFailureIsStillCommittedIfItsWorkerTurnsUpMeanwhile(t *testing.T) {
 	w := newWorld(t, 2, 1, 0)
 	k, deadly := w.keepers[0], prompt("s000", 0)

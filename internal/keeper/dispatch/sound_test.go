@@ -101,7 +101,8 @@ func TestTheFirstVictimOfAFlakyProgramIsNotFailed(t *testing.T) {
 	w.settle(time.Minute)
 }
 
-// Bug 886. The stale site's workers prove themselves on old frames, and the other site's successes used to prove the program for it.
+// Bug 886. The stale site's workers prove themselves on old frames, and the other site's successes must not prove
+// the program for it.
 func TestASiteThatFailsOnNewFramesLeavesThemToTheOther(t *testing.T) {
 	for _, c := range []struct{ streams, keepers, workers int }{{4, 1, 4}, {1, 1, 4}, {4, 2, 4}, {16, 3, 4}, {2, 1, 1}} {
 		for stale := range 2 {

@@ -13,7 +13,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
-// A large ledger's full backup takes longer than a reader will wait. It used to be given up then, and begun again, for ever.
+// A large ledger's full backup takes longer than a reader will wait. It must not be given up then, and begun
+// again, for ever.
 func TestASlowFullBackupEnds(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
@@ -48,7 +49,8 @@ func TestAFailedIncrementalBackupNeedsNoFullOne(t *testing.T) {
 	k.holds(t, shown)
 }
 
-// Readers used to go on after five seconds. If the keeper and the ledger were lost then, a restore lacked what they had seen, and had no doubt.
+// Readers must not go on without the backup. If the keeper and the ledger were lost then, a restore would lack
+// what they had seen, and have no doubt.
 func TestSlowStoresLoseNoResultThatWasShown(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
@@ -85,7 +87,7 @@ func (k *resultDB) hides(t *testing.T, n uint32) {
 }
 
 // A backup needs the packs that are only in the ledger. When the ledger was lost before one had been
-// read, its results used to be shown all the same, and the restore then refused to go on without them.
+// read, its results must not be shown, or the restore would refuse to go on without them.
 func TestALedgerThatIsLostDuringABackupIsRestoredWithoutDoubt(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
@@ -142,7 +144,8 @@ func TestARunCanBeDeletedWhileBackupsFail(t *testing.T) {
 	eventually(t, "the run is purged", func() bool { return k.StoredRun(1).Purged() })
 }
 
-// To make room, a run must first be read and archived. A keeper that had restarted beside full stores used to show none of it.
+// To make room, a run must first be read and archived. A keeper that has restarted beside full stores must still
+// show it.
 func TestResultsThatTheStoresHaveBackedUpNeedNoNewBackup(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
@@ -172,7 +175,8 @@ type noPacks struct{ results.Archive }
 
 func (noPacks) PutHere(context.Context, frame.Key, []byte) error { return errCut }
 
-// A restored ledger uses again the numbers of packs that no backup named. A keeper used to take the new pack for the one that it had stored.
+// A restored ledger uses again the numbers of packs that no backup named. A keeper must not take the new pack for
+// the one that it had stored.
 func TestAPackWhoseNumberIsUsedAgainIsBackedUp(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
@@ -215,7 +219,8 @@ func (c *countedPacks) PutHere(ctx context.Context, key frame.Key, data []byte) 
 	return c.Archive.PutHere(ctx, key, data)
 }
 
-// Bug 511. While a site is dark, the packs stay in the ledger, and a keeper used to store them all again before it showed anything new.
+// Bug 511. While a site is dark, the packs stay in the ledger, and a keeper must not store them all again before
+// it shows anything new.
 func TestARestartedKeeperStoresOnlyThePacksThatTheStoresLack(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)

@@ -123,7 +123,8 @@ func TestEmptyLedgerIsRefused(t *testing.T) {
 	}
 }
 
-// A keeper that had been dark used to begin a new ledger then, which the keeper that knew the old one refused for good.
+// A keeper that was dark must not begin a new ledger then, which the keeper that knows the old one would refuse
+// for good.
 func TestAnEmptyLedgerIsRefusedThoughItNeverHadAResult(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)

@@ -327,7 +327,7 @@ func TestMirrorSurvivesRestartAndCompaction(t *testing.T) {
 	})
 }
 
-// A keeper whose mirror was behind used to deny a result that another keeper had shown.
+// A keeper whose mirror is behind must not deny a result that another keeper has shown.
 func TestAMirrorThatIsBehindDeniesNoResult(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)

@@ -321,7 +321,7 @@ func TestABackupThatIsCutOffOrOfAnotherVersionIsNotRestored(t *testing.T) {
 	if err := restore(backup); !strings.Contains(fmt.Sprint(err), "only version 2") {
 		t.Errorf("a later version: %v", err)
 	}
-	// One that ends where it begins used to follow itself until memory ran out.
+	// One that ends where it begins must not follow itself until memory runs out.
 	check(t, restore((&results.Backup{Keeper: "a"}).Bytes()))
 }
 
@@ -395,7 +395,8 @@ func TestAHungDiskHoldsUpNoKeeper(t *testing.T) {
 	}
 }
 
-// A change that the mirror lacks is in no backup. One used to be acknowledged all the same, once the wait for the mirror had run out.
+// A change that the mirror lacks is in no backup. One must not be acknowledged all the same, once the wait for the
+// mirror has run out.
 func TestAChangeIsNotAcknowledgedBeforeTheMirrorHasIt(t *testing.T) {
 	t.Parallel()
 	k := newBed(t).keeper("a")
