@@ -40,6 +40,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Runs in the ledger](runs-in-the-ledger.md) | One record, changed by compare-and-swap. It replaces the merging of the entries above | Different histories had left the same merged records |
 | [The founding](founding.md) | The ledger draws it, and a disk of another stays out of service. It replaces setting aside | The installation needs no new command |
 | [The cluster's map](cluster-map.md) | The ledger orders maps, and they spread with revocations | A store is added and another drained with no restart |
+| [Parity in place of the extra copy](parity.md) | Copies by default, and parity while the stores cannot keep up | With disks of 1.5 times the data rate, copies refused 28 to 52 frames, and the default none (simulated) |
 | **Processing them** | | |
 | [Sharing work](sharing-work.md) | Claims pulled as slots come free, not a fixed split | Worst added wait 1.9 to 2.0 s, against 2.6 to 3.1 |
 | [Leases and blame](leases.md) | One heartbeat says everything; a backup starts after twice the longest recent work | 0.14% of attempts wasted, against 6% at three times the mean (simulated) |
@@ -65,7 +66,9 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Records outlive bytes](records-outlive-bytes.md) | A purge keeps passes and results | Three checks against losing a mark had each been passed |
 | [Distrust in the ledger](distrust-in-the-ledger.md) | One record, by worker and serial | Listing a result after many redos takes 1.7 ms, where it took 28 |
 | [The keeper's packages](keeper-packages.md) | Fifteen packages, which the keeper only wires | 145 lines, where there were 8,234 |
+| [Shares and quotas](fair-shares.md) | A free slot goes to the owner with the least load | One pass against nine had 0.10 of the slots; nine contests now come within 0.01 of their weights |
 | **At size** | | |
+| [The fixed cost of a small frame](small-frames.md) | Small outputs have turns of their own, and writes are shared | At f8cda1f, 2,400 frames a second were too many for 32 cores |
 | [A keeper with a year of runs](keeper-at-scale.md) | Settled runs are reviewed one at a time; long spans of frames share a home | Their ranges take 63 MB of heap, down from 463 |
 | [A store serves new frames from memory](recent-copies.md) | It keeps up to 1.5 s of what it writes, and only while new copies are read | Bytes read for each one written: 0.93, then 0.47 |
 | [The failures at their true length](true-length.md) | No verdict on the testbed. On one machine the sag passed, and so did the outage at a tenth of its size | Memory levels off; a sag leaves many short gaps |
@@ -99,6 +102,10 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [The layout](layout.md) | Decisions beneath their roles, `lab/` apart; durations in one place; six assertions | The linter holds it. The code did not get smaller |
 | [Pruning](pruning.md) | One way for each thing; eight small features went | 473 lines, where we hoped for 1,000; another 538 only moved to the lab |
 | [Words](words.md) | The field's words replace our metaphors. It has the key to the older entries | Argued, not measured |
+| [Logs and output files](logs-and-output-files.md) | One object: the output, a tar file and a trailer | A failure had kept about 400 bytes of standard error |
+| [A setup that runs once](load-once.md) | A fork for each set of parameters and files | 48 tasks with a load of 2 s take 4 s, where they took 14 |
+| [Tags, ranges and samples](many-runs.md) | Tags are in the run's record, and the client loops over runs | Tagging 200 runs takes 1.1 s |
+| [The first release](release.md) | One script, and a test that uses each file away from the source | That test took 168 s on a busy machine |
 | **Checking it** | | |
 | [The time that CI takes](ci-time.md) | Steps play side by side, in lanes | The aim of 40 minutes is missed: the simulation alone takes 35,000 CPU seconds |
 | [Opening what the last release stored](upgrade-fixture.md) | A cluster that f8cda1f wrote is kept as a fixture | 310 answers must stay the same |
@@ -379,3 +386,10 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [1522](bug-1522-frames-stranded-at-a-slow-site.md): a full buffer waited for the slow site (mended)
 - [1422](bug-1422-pinned-frames-gave-way-past-their-deadline.md): pinned frames gave way past their deadline (mended)
 - [1440](bug-1440-busy-sites-bar-a-split.md): busy sites bar a split
+- [1480](bug-1480-lost-frames-that-turned-up.md): frames were called lost, and then turned up (no fault found)
+- [1540](bug-1540-a-liar-hid-a-stall.md): a worker without outputs hid a stall
+- [1650 to 1659](bug-1650-the-dashboard-said-what-was-not-so.md): the dashboard said what was not so
+- [1690](bug-1690-brief-tasks-starved-other-passes.md): a pass of brief tasks starved every other later pass
+- [1710](bug-1710-safe-in-no-archive.md): frames that both archives had lost were called safe
+- [1711](bug-1711-verify-read-memory.md): `verify` checked memory in place of the disk
+- [1730](bug-1730-stale-above-dir.md): a resident program read an old calibration from above its `dir`

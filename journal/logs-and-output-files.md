@@ -2,7 +2,7 @@
 
 ## The problem
 
-A physicist who tried Butterfly could not debug a program. A failure kept about 400 bytes of standard error, a shared
+In our trial of a physicist's work, a program could not be debugged. A failure kept about 400 bytes of standard error, a shared
 program kept none, and the one line that Python gave named a library's file. Files written beside the output were dropped,
 and the result was `ok`.
 

@@ -1,6 +1,6 @@
 # Tags, ranges and samples
 
-**The problem.** A trial user could not find runs by kind or date, needed two shell loops for fifty runs, and wrote every hundredth frame with `seq`.
+**The problem.** In a trial of a physicist's work, we could not find runs by kind or date, needed two shell loops for fifty runs, and wrote every hundredth frame with `seq`.
 
 | Question | Options | Chosen |
 |---|---|---|

@@ -17,7 +17,7 @@ import (
 )
 
 // Bug 115. A buffer that relays has checksums only in memory, so with no keeper to ask it takes a name in each life.
-// Bug 819: it must not do so within one life either.
+// Bug 819: it must not take one twice within one life.
 func TestADeletionSparesOtherBytesUnderANameThatWasTakenThreeTimes(t *testing.T) {
 	r := newMachineRoom(t, 1, 0.25)
 	buffer := r.Config.Select("", cluster.Buffer)[0]
