@@ -34,13 +34,15 @@ type lease struct {
 }
 
 func (l lease) report(build string, state int, output []any, store string) []any {
-	var sum, size any
+	var sum, size, annex any // it has no log or files
 	if output != nil {
 		sum, size = output[1], output[3]
 	}
 	oneFrame := []any{0, ""} // the scope of a task that gathers no inputs
 	const cause, held = 0, false
-	return []any{l.Attempt, l.Key, oneFrame, false, l.Serial, l.MAC, state, "", build, store, sum, size, cause, held}
+	return []any{
+		l.Attempt, l.Key, oneFrame, false, l.Serial, l.MAC, state, "", build, store, sum, size, cause, held, annex,
+	}
 }
 
 // A rogue is a worker's certificate in other hands. Its secret makes it a process.
