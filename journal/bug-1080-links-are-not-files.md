@@ -89,3 +89,5 @@ Three tests in unwatched_linux_test.go failed first. `TestAProgramThatCannotBeWa
 **What is left.** If a program computes the name of an entry of a directory above `dir`, and only ever calls `lstat` on that very entry, it sees a link. `find "$(dirname "$PWD")/calib"` does, and so finds nothing, where before it failed.
 We found nothing short of tracing that tells of an `lstat`. `TestAProgramThatCannotBeWatchedMaySearchAPathThatItComputes` is expected to fail.
 Of a directory that the worker may pass through but not list, any program finds only the entries that its texts name.
+
+Under `strace`, a real cluster repeated its first task at each site, and then gave outputs of the right size for two frames of 50 MB.

@@ -66,3 +66,6 @@ Before, in six plays with 6,000 connections, a buffer of one core took none in t
 **What is left is speed.** A sender with no bound on its connections still sees many of them fail, and knows that those frames were not acknowledged.
 The rate is not yet 0.9 of the best, which is about 1,600 here. With 500 connections and no refusals, a full buffer also passes on only 560 to 1,040 a second.
 The stores' profile shows copies between neighbours, so we suspect extra copies: a store that is short of processors does not say that it is busy.
+
+**The test.** `scripts/known-bugs 952` is expected to fail. In its one play on three cores, a full buffer's rate fell from about 1,000 frames a second to under ten within 20 s.
+Its sender shared two cores with the stores and keepers, and gives a frame up after 10 s, so that fall may be the sender's own queue. We did not trace it.

@@ -47,7 +47,7 @@ Each build ran three times, in turn, on 32 quiet cores. The new one also has oth
 
 So the sandbox and the watch add 3.7 ms to a start, and 4.2 ms of CPU. The benchmark flatters f8cda1f, since a test's binary initialises far fewer packages than the real one.
 
-The last row is worse, and has not been traced. That run lasts a second, and up to 64 resident programs start within it. On four cores of another machine, one such run gave 0.86 ms, with a flat profile. Next, time ten times the frames, which tells the starts from the frames.
+The last row is worse, and [was looked into later](cost-at-the-release.md). That run lasts a second, and up to 64 resident programs start within it. On four cores of another machine, one such run gave 0.86 ms, with a flat profile. Next, time ten times the frames, which tells the starts from the frames.
 
 **What the watch costs.** A watched call, such as `lstat`, takes 95 to 113 µs on these virtual machines. ROOT makes about 630 as it starts, and Python two. A `find` over 155,000 files took 6 s in place of 0.3 on busy cores.
 Mounts in place of stand-ins would need no such stops, but only in a namespace, and would be a third way to show a directory.
