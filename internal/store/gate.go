@@ -36,7 +36,7 @@ const (
 //   - While a filling buffer cannot free a frame for want of a late copy, only the prompt pass's reads keep that.
 //
 // Each class may always move its share. But copies are also late when only the link is short, and a share of
-// what an idle store moves is next to nothing. So downloads, for which somebody waits, also get a part of what is spare.
+// what an idle store moves is next to nothing. So downloads also get a part of what is spare.
 type gate struct {
 	// The transfers of a class wait in line, and the first of them is woken when the class's slice is free.
 	line, sliceFreed [link.Classes]chan struct{}
