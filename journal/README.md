@@ -393,3 +393,5 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [1710](bug-1710-safe-in-no-archive.md): frames that both archives had lost were called safe
 - [1711](bug-1711-verify-read-memory.md): `verify` checked memory in place of the disk
 - [1730](bug-1730-stale-above-dir.md): a resident program read an old calibration from above its `dir`
+# An idle store starved its readers (bugs 1610 and 1611)
+- [1634 to 1636](bug-1634-waste-on-crawling-disks.md): crawling disks wasted their time
