@@ -89,6 +89,12 @@ func (c *Custody) storesSetThePace() bool { return c.routes[0].strained() || c.r
 
 func (c *Custody) bothStrained() bool { return c.routes[0].strained() && c.routes[1].strained() }
 
+// splitHasServed reports whether a split leaves little backlog, and both sites busy. Its own extra copies may then be
+// all that makes frames late, so it would never end. If it is still needed, the backlog grows and it begins again.
+func (c *Custody) splitHasServed(backlog int64) bool {
+	return c.split.on && c.bothStrained() && backlog < c.room()/marginShare
+}
+
 // decideSplit begins or ends a split, and reports whether it has.
 func (c *Custody) decideSplit(now time.Time) bool {
 	s, was := &c.split, c.split.on
@@ -101,7 +107,7 @@ func (c *Custody) decideSplit(now time.Time) bool {
 		s.barred, s.proven = c.storesSetThePace(), false
 	case s.barred && (losing || grown && !c.bothStrained()):
 		s.barred, s.proven = false, true
-	case c.storesSetThePace() && (losing || !s.proven):
+	case c.storesSetThePace() && (losing || !s.proven), c.splitHasServed(backlog):
 		s.barred = true
 	}
 	if s.on = needed && !s.barred; s.on != was || !needed {
