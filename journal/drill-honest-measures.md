@@ -53,3 +53,15 @@ From 3 s to 9 s it is 0.994 and 0.995 (one run, on a busy machine). So the rest 
 ## Link use when both sites owe
 It was the lower of the two sites' figures. In site-dark.yaml a moment's debt at the healthy site made that 0.67, while the returning site used 0.96 of its link for minutes. Bytes and times are now added over both.
 The case "the lower of two" in `TestLinkUse` became "two sites owe", with the same history and the new sum.
+
+## The drills' figures before the scheduler was replaced
+
+From `butterfly-lab drill`, with links of about 1.5 times the data rate, 25 ms each way and 0.1% loss. No promise was broken. Each is a single run, with four drills at a time on 32 cores, from before the scheduler of copies was replaced.
+
+| | steady | corbel-sag | site-dark | slow-connections | odd-links |
+|---|---|---|---|---|---|
+| Added wait, from a frame's close to its result, less its own work: median (worst) | 0.77 s (2.1) | 0.80 s (2.4) | 0.88 s (4.4) | 1.0 s (5.7) | 1.3 s (7.5) |
+| Catch-up, over what the link allows | | 1.21 | 1.12 | 1.23 | 1.32 |
+| Link use while catching up; the aim is 0.95 to 0.97 | | 1.01 | **0.93** | 0.97 | 0.95 |
+| Live transit p99 while catching up; the aim is 2.5 s | | 1.7 s | 1.9 s | 2.5 s | **7.9 s** |
+| WAN bytes for each byte | 2.10 | 2.10 | 2.13 | 2.08 | 2.08 |
