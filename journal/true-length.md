@@ -65,3 +65,8 @@ Its link use reads 1.12, so frames this small flatter the link. We suppose that 
 
 The sizing comes from two shorter plays with 50 MB frames, `story=dark,stores=8,outage=400,after=0`. With `disk=2.7,machine=5`, the fullest buffer stays at 29%, and the stores write 2.1 times the rate and move 4.15.
 With four fifths of both it reaches 58%, in a straight line, and a third of the results are owed. Our arithmetic had given such a site 35 minutes, and that line gives it 17.
+
+Later the whole sag was played with 50 MB frames, on thinner stores: `story=sag,streams=24,stores=8,outage=1200,after=1400,disk=1.8,machine=3.5`. It took 70 CPU minutes, so 240 streams would take at least twelve hours.
+None of 62,880 frames was refused, and the fullest buffer was at 32%. The debt was repaid in 1,318 s, where the link allows 1,163. Link use was 0.96, live transit 2.6 s at p99 while catching up, and the worst added wait 6.8 s.
+In the sag Ridgeway's stores wrote 1.57 times the data rate and moved 3.16 times it, and needed no parity. The catalog had 8,048 gaps at the peak.
+Two dark hours and their repayment, with six streams of 5 MB on the same stores, were **stopped unfinished** after more than 80 CPU minutes. They had broken no promise, but a play gives its figures only at its end.
