@@ -135,6 +135,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Twelve gigabytes a second](twelve-gigabytes.md) | No decision: the record of the large plays | 3.6 GB/s passed, and 12 GB/s lost 398 of 28,800 frames |
 | [What the redesigns cost](cost-of-the-redesigns.md) | No decision: a comparison with f8cda1f | Workers use 74% more CPU in steady.yaml, and the other roles the same |
 | [What the control plane costs](control-plane-cost.md) | No change: two savings showed no gain | A keeper uses 0.4 cores at Halcyon's counts; overload still collapses |
+| [The cost at release 0.1.0](cost-at-the-release.md) | No decision: a comparison with f8cda1f | The whole job takes 10.9 CPU s/GB, where it took 15.0; the aim is 7.5 |
 
 ## Bugs
 
@@ -393,5 +394,5 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [1710](bug-1710-safe-in-no-archive.md): frames that both archives had lost were called safe
 - [1711](bug-1711-verify-read-memory.md): `verify` checked memory in place of the disk
 - [1730](bug-1730-stale-above-dir.md): a resident program read an old calibration from above its `dir`
-# An idle store starved its readers (bugs 1610 and 1611)
 - [1634 to 1636](bug-1634-waste-on-crawling-disks.md): crawling disks wasted their time
+- [1610 and 1611](bug-1610-starved-downloads.md): an idle store starved its readers
