@@ -393,6 +393,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [1690](bug-1690-brief-tasks-starved-other-passes.md): a pass of brief tasks starved every other later pass
 - [1710](bug-1710-safe-in-no-archive.md): frames that both archives had lost were called safe
 - [1711](bug-1711-verify-read-memory.md): `verify` checked memory in place of the disk
+- [1720](bug-1720-xrootd-loses-answers.md): XRootD loses answers, and two tests hung
 - [1730](bug-1730-stale-above-dir.md): a resident program read an old calibration from above its `dir`
 - [1634 to 1636](bug-1634-waste-on-crawling-disks.md): crawling disks wasted their time
 - [1610 and 1611](bug-1610-starved-downloads.md): an idle store starved its readers

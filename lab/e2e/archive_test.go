@@ -9,8 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"os/exec"
 	"path"
@@ -146,7 +144,7 @@ oss.localroot %[2]s/data
 all.adminpath %[2]s
 all.pidpath %[2]s
 `, port, dir), 0o644))
-	command := []string{"xrootd", "-c", dir + "/config"}
+	command := []string{xrootdProgram(), "-c", dir + "/config"}
 	if os.Geteuid() == 0 { // as which it refuses to run
 		a.works("chown", "-R", "nobody", dir)
 		command = append(command, "-R", "nobody")
@@ -162,7 +160,7 @@ func (a archivist) xrdcp(b client.Bundle, to string) {
 // tapeStandIn answers the Tape REST API with one locality for every file, and passes all else on to a real server.
 func (a archivist) tapeStandIn(host string, locality *atomic.Value) cluster.Archive {
 	mux := http.NewServeMux()
-	mux.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: host}))
+	mux.Handle("/", xrootdDoor(host))
 	mux.HandleFunc("GET /.well-known/wlcg-tape-rest-api", func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `{"sitename": "test", "endpoints": [{"uri": "https://%s/api/v1", "version": "v1"}]}`, r.Host)
 	})

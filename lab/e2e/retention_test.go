@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,7 +16,6 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
@@ -38,8 +35,7 @@ type siteArchive struct {
 func (u user) startSiteArchive(tape bool) *siteArchive {
 	host, data := archivist{gridUser: gridUser{user: u}}.startXRootD()
 	a := &siteArchive{files: data + "/raw"}
-	mux, server := a.tapeAPI(), httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: host})
-	server.Transport = &http.Transport{DisableKeepAlives: true}
+	mux, server := a.tapeAPI(), xrootdDoor(host)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if a.shut.Load() || r.Method == http.MethodGet && a.locality(r.URL.Path) == "TAPE" {
 			w.WriteHeader(http.StatusForbidden)
@@ -162,8 +158,8 @@ func (s *shift) reads(line, want string) {
 func TestARunIsArchivedEvictedAndRecalled(t *testing.T) {
 	s := newRetainer(t, 2)
 	tape := s.startSiteArchive(true)
-	host, _ := archivist{gridUser: gridUser{user: s.user}}.startXRootD()
-	disk := cluster.Archive{URL: "https://" + host + "/halcyon/raw", DiskOnly: true, CA: auth.CAPath(s.Config)}
+	disk := s.startSiteArchive(false).Archive
+	disk.URL = strings.TrimSuffix(disk.URL, "/raw") + "/halcyon/raw"
 	sent := s.takeWhole(1)
 	s.expect(0, "run pin 1")
 	s.eventually(0, "verify 1")
