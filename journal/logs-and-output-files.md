@@ -48,6 +48,14 @@ A success whose whole log is the 128 bytes that its result keeps anyway stores n
 - **A background process with its standard output at `/dev/null` could not fail a task.** Once there are files, any process can.
 - The keeper serves logs itself, since the dashboard cannot follow a redirect to a store.
 
+## `max_output` bounds the whole object
+
+At first a store took 4 MB more than `max_output`, for a log and an index, and a test was eased to match. That broke the promise
+that a worker writes at most `max_output`, even with no log, and the probe `limits` found it. Declaring an annex in the upload would
+not help, since a thief would declare one too. So the store's limit is exact again, and the worker shortens or drops the log to fit.
+A keeper commits only what a store has taken, so it needs no check of its own. The cost is that the packing of files counts, as
+does the 1 KiB annex of an output that ends in the magic, and that a full output keeps only 128 bytes of log.
+
 ## Figures
 
 Taken on `butterfly up`, with three cores of a machine whose load average was over 200, and data in memory. Each is three runs, in ms.

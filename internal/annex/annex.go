@@ -22,8 +22,6 @@ const (
 	MaxLog = 256 << 10
 	// MaxFiles bounds the files of one attempt.
 	MaxFiles = 1000
-	// MaxOverhead is more than an object has beyond the bytes of its output and its files.
-	MaxOverhead = MaxLog + maxIndex + (MaxFiles+2)*4*block
 
 	maxName  = 255
 	maxIndex = MaxFiles * (6*maxName + 256) // JSON may take six bytes for one

@@ -40,7 +40,7 @@ func TestTheLargestAnnexKeepsToItsBoundsAndIsATarFile(t *testing.T) {
 	object, l := Pack(key, []byte("out"), files, log)
 	size := int64(len(object))
 	_, parts, err := Unpack(bytes.NewReader(object), size)
-	if err != nil || l.Check() != nil || !l.Fits(size) || size > MaxOverhead {
+	if err != nil || l.Check() != nil || !l.Fits(size) || size > MaxLog+maxIndex+(MaxFiles+2)*4*block {
 		t.Fatalf("%d bytes have the layout %+v: %v", size, l, err)
 	}
 	same := func(p Part, f File) bool { return p.Name == f.Name && bytes.Equal(object[p.Offset:][:p.Size], f.Data) }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -66,6 +67,24 @@ func Pack(key frame.Key, output []byte, files []File, log []byte) ([]byte, *Layo
 	l.AnnexAdler = adler.Sum32()
 	return object.Bytes(), l
 }
+
+// PackWithin is Pack, but shortens the log, or leaves it out, so that the object has at most limit bytes.
+// It never cuts an output or a file, so the object may be larger even so.
+func PackWithin(limit int64, key frame.Key, output []byte, files []File, log []byte) ([]byte, *Layout) {
+	object, l := Pack(key, output, files, log)
+	excess := int64(len(object)) - limit
+	if excess <= 0 || len(log) == 0 {
+		return object, l
+	}
+	room := int(padded(l.LogSize)-padded(excess)) - len(cutMark)
+	if room <= 0 {
+		return Pack(key, output, files, nil)
+	}
+	head := room / 4
+	return Pack(key, output, files, slices.Concat(log[:head], []byte(cutMark), log[len(log)-(room-head):]))
+}
+
+const cutMark = "\n[cut to fit max_output]\n"
 
 // Unpack says how much of an object is its output, and where its files are.
 func Unpack(object io.ReaderAt, size int64) (outputSize int64, files []Part, _ error) {

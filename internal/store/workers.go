@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/annex"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/link"
@@ -79,7 +78,7 @@ func (s *store) putOutput(from wire.Peer, token permit.Token, c frame.Copy, body
 	if !p.Writes(c.Key) || c.Mark != frame.Pending {
 		return s.forbid(from, "%s, marked %s, is not the output of the lease %s", c.Key, c.Mark, p.Attempt)
 	}
-	if c.Size > p.MaxOutput+annex.MaxOverhead {
+	if c.Size > p.MaxOutput {
 		return wire.Errorf(http.StatusRequestEntityTooLarge, "this program's output may have at most %d bytes", p.MaxOutput)
 	}
 	if !s.outputs.begin(p.Attempt, c) {

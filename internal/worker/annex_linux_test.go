@@ -73,7 +73,7 @@ func TestEachTaskHasItsOwnLogAndFiles(t *testing.T) {
 func TestATaskFailsRatherThanLoseAFile(t *testing.T) {
 	t.Parallel()
 	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
-		spec.MaxOutput = 1000
+		spec.MaxOutput = 10000
 		b := newBench(t, spec, t.TempDir())
 		for line, why := range map[string]string{
 			`ln -s /etc/passwd link`:              "not a plain file",
@@ -82,7 +82,7 @@ func TestATaskFailsRatherThanLoseAFile(t *testing.T) {
 			`: >"$(printf 'a\tb')"`:               "not a file's name",
 			`: >"$(printf '\377')"`:               "not a file's name",
 			`truncate -s 1T huge`:                 "larger than",
-			`truncate -s 400 a b; cat a`:          "larger than",
+			`truncate -s 4000 a b; cat a`:         "larger than",
 			`touch $(seq 1000)`:                   "more than 1000 files",
 			`d=$PWD; rm -r "$d"; ln -s /etc "$d"`: "not a directory",
 		} {

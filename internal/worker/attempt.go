@@ -77,7 +77,7 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 		if err := w.keep(ctx, l, job, output, &report); err != nil {
 			return returned(job.Lease, fmt.Errorf("storing the output: %w", err))
 		}
-	case report.Annex != nil:
+	case len(output) > 0:
 		ctx, cancel := context.WithTimeout(ctx, timing.LeaseExpiry)
 		defer cancel()
 		_ = w.keep(ctx, l, job, output, &report) // a failure counts without its log too
@@ -129,18 +129,35 @@ func (w *worker) produce(ctx context.Context, l *lease, job protocol.Job) ([]byt
 		}
 		report := ended(job.Lease, build, err)
 		if output = nil; report.State == work.Failed || report.Cause == work.Signalled { // a keeper may commit these
-			output, report.Annex = annex.Pack(job.Lease.Key, nil, nil, t.log)
+			output, report.Annex = w.packFailure(job, t.log)
 		}
 		return output, report, err
 	}
 	l.madeBy = t.process
 	w.metrics.workSeconds.Observe(time.Since(start).Seconds())
 	report := work.Report{Lease: job.Lease, State: work.Finished, ProgramID: build}
+	log := t.log
 	if report.Error = lastBytes(lastWords(t.log), work.MaxStderr); string(t.log) == work.ShortLog(report.Error) {
-		t.log = nil
+		log = nil
 	}
-	output, report.Annex = annex.Pack(job.Lease.Key, output, t.made, t.log)
-	return output, report, nil
+	limit := w.node.Config.Now().MaxOutput(job.Program)
+	output, report.Annex = annex.PackWithin(limit, job.Lease.Key, output, t.made, log)
+	if report.Annex != nil && int64(len(output)) > limit {
+		err = fmt.Errorf("packed with its files into %d bytes, %w", len(output), tooLarge(limit))
+		report = ended(job.Lease, build, err)
+		output, report.Annex = w.packFailure(job, t.log)
+	}
+	return output, report, err
+}
+
+// packFailure gives the object with a failure's log. If max_output has no room for one, it gives only a layout, which
+// tells readers that there was a log.
+func (w *worker) packFailure(job protocol.Job, log []byte) ([]byte, *annex.Layout) {
+	object, layout := annex.PackWithin(w.node.Config.Now().MaxOutput(job.Program), job.Lease.Key, nil, nil, log)
+	if layout == nil && len(log) > 0 {
+		layout = &annex.Layout{LogSize: int64(len(log))}
+	}
+	return object, layout
 }
 
 // errEnvironment marks a failure that says nothing about the frame or the program.

@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/annex"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/node"
@@ -167,8 +166,7 @@ func TestALeaseAllowsItsInputAndOneOutput(t *testing.T) {
 	wantStatus(t, http.StatusForbidden, "another pass's output", put(store, key.InPass("other"), output))
 	wantStatus(t, http.StatusForbidden, "a raw frame", put(store, key.InPass(""), output))
 	wantStatus(t, http.StatusForbidden, "its output at the other site", put(far, key, output))
-	tooLarge := noise(1001 + annex.MaxOverhead) // a store allows for a log, and the worker holds the output to the byte
-	wantStatus(t, http.StatusRequestEntityTooLarge, "too large an output", put(store, key, tooLarge))
+	wantStatus(t, http.StatusRequestEntityTooLarge, "too large an output", put(store, key, noise(1001)))
 	must(0, get(store, key.InPass("")))
 	must(0, put(store, key, output))
 	must(0, put(store, key, output)) // as after a lost answer

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/annex"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
@@ -128,7 +127,7 @@ func (d *Dispatcher) admit(from wire.Peer, reports []work.Report) error {
 		if at := d.node.Config.Node(r.Store); at == nil || at.Role != cluster.Store || at.Location != site {
 			return wire.Errorf(http.StatusBadRequest, "%.80q is not a store of %s", r.Store, site)
 		}
-		if r.Size < 0 || r.Size > int64(d.node.Config.Now().MaxFrame)+annex.MaxOverhead {
+		if r.Size < 0 || r.Size > int64(d.node.Config.Now().MaxFrame) {
 			return wire.Errorf(http.StatusBadRequest, "%d bytes is not the size of an output", r.Size)
 		}
 	}
