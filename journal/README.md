@@ -397,3 +397,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [1730](bug-1730-stale-above-dir.md): a resident program read an old calibration from above its `dir`
 - [1634 to 1636](bug-1634-waste-on-crawling-disks.md): crawling disks wasted their time
 - [1610 and 1611](bug-1610-starved-downloads.md): an idle store starved its readers
+- [1638](bug-1638-a-split-fed-itself.md): a split fed itself
