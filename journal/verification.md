@@ -2,6 +2,43 @@
 
 [docs/verification.md](../docs/verification.md) describes the check as it is. This file has every run, what each found, and each change that was made to the check after it had failed.
 
+## The runs for release 0.1.0
+
+[The table](../docs/verification.md#the-last-run) has the last of them. They were played by a checker who wrote none of the product.
+
+**At `7a32259`** (seed 1082233), `passes`, `users`, `edges` and `tasks` held, and `access` failed in two checks.
+`worker-commits` failed because our forged reports lacked a new field, and so were refused as malformed. They now have it, with the same demands. `limits` found bug 1756.
+
+These were found on real processes:
+
+| Bug | What was seen |
+|---|---|
+| 1750 | An archive that lost bundles of outputs never got them again, and nothing said so. The manual now does |
+| 1751 | `where` called every stream a group, and gave no frame's state |
+| 1752 | `get --dir` panicked if a fetch failed while the listing went on |
+| 1753 | `get --file` of a whole pass stopped at the first task without that file |
+| 1754 | A file with a name of 254 bytes was committed, and `get --dir` of its pass then failed |
+| 1755 | Half of an output file was committed, when a background job that nobody waited for wrote it in two steps |
+| 1756 | A store took a worker's output of more than `max_output`, since it allowed 4 MB for a log that was not there |
+
+These attacks held. Each was played once, the first six at `fcb5097`.
+
+| Attack | Outcome |
+|---|---|
+| Frames of 50 MB are held by one parity. Four stores are emptied in turn, one of them while it drains, and so are the buffers | All 32 came to be identical at both sites, and the parities were dropped |
+| Frames of 1 B to 3 MB are held by two parities, and two stores are emptied at once. In another play a store is emptied between a deletion and its undoing | All 180, and all 100 |
+| A drill for bug 1440: an uplink of 1.3 times the rate, disks of 1.5, buffers of 15 s | None of 600 frames was refused. The build before the mend was not played, so this does not show that the mend was needed |
+| A cluster of f8cda1f is killed in mid-run with a site dark, and is opened by the new build | All 76 results stayed, and the run was finished |
+| Raw bundles are deleted, shortened and changed, and then a whole archive is emptied | Each was back when we looked, 55 s later, with a `scrub_period` of 20 s |
+| 1,760 small outputs are made while two stores, and then a site's, are emptied | None was lost |
+| Outputs are destroyed whose logs differ at each attempt | They came back under their own names |
+| One owner's nine passes meet another's one | 73 results against 71, in 10 s |
+
+**Two wrong guesses.** One play lost frames, but it had destroyed disks in two locations. And if a site returns for seconds and goes dark again, some `held` frames read `unknown` until it is back:
+8 of 240 with copies, and 32 and 70 with parity. We took them for exposed, but in the play where we looked, the dark site had all 32. Only the confirmation had been cut short.
+
+No bug has been planted for the new part `owners`.
+
 ## The runs at `710fb4c` and `5dfb076`
 
 [The table](../docs/verification.md#the-last-run) has them. They were played by a checker who wrote none of the product. The parts had 18 cores for twelve minutes. Five at once filled those, so allow nearly four cores a part.
