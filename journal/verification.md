@@ -9,6 +9,17 @@
 **At `7a32259`** (seed 1082233), `passes`, `users`, `edges` and `tasks` held, and `access` failed in two checks.
 `worker-commits` failed because our forged reports lacked a new field, and so were refused as malformed. They now have it, with the same demands. `limits` found bug 1756.
 
+**At `b405773`** the load average reached 582. Four checks failed, and none was played again or changed.
+
+- `limits` is bug 1756, whose mend came later.
+- `revocation` opens a run, and at once kills every worker but one. The keeper logged that too few workers agreed on a build, and that it would wait up to five minutes. The act waits two. We take that for a race in the act.
+- `redone-outputs` (**bug 1757, suspected**). One site was cut off for about three seconds, and the other's stores were emptied. Four of six outputs were made again. Two never were, and the pass was called complete.
+  By reading, a small output travels inside a keeper's request, which TCP can deliver after the cut, so they may have survived. The act does not read them, so the record cannot tell. If they did not, outputs were lost in silence.
+- In the check of the commands, a pass over two frames had no result after 180 s. That run's two other later passes had none either until about 390 s, and then finished. We infer that the prompt passes took every slot.
+
+Of the review's cases, 104 held at `7a32259` and 62 at `b405773`, where time ran out. Five for bug 205 were given `Butterfly-Accept-Doubt`, and that for 408 today's protocol. One for 102 no longer needs `wait` to exit 0.
+One for 403 could not be set up at either commit, since its gap was not recorded within 90 s. We did not find out why.
+
 These were found on real processes:
 
 | Bug | What was seen |
