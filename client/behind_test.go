@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"iter"
@@ -194,5 +195,18 @@ func TestASiteThatIsCutOffIsReadOnlyIfTheOtherCannotBe(t *testing.T) {
 		if size != s.size {
 			t.Errorf("%s: got a frame of %d bytes, not %d", situation, size, s.size)
 		}
+	}
+}
+
+// Bug 1752. Nor may it give the context's error to a loop that has ended.
+func TestACallerMayCancelAndLeaveTheResults(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for _, err := range twoSites(t, knowing(2), hangUp).Results(ctx, 1, Prompt, "") {
+		if err != nil {
+			t.Error(err)
+		}
+		cancel()
+		break
 	}
 }

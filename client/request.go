@@ -111,8 +111,8 @@ func (c *Client) ask(ctx context.Context, b *backoff, try func(*keeper) error) e
 		if StatusOf(err) == http.StatusPreconditionFailed { // see connectedUnlessAlone; this costs no patience
 			err = c.round(ctx, try)
 		}
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, errStopped) { // a caller that has left its loop may have ended ctx too
+			return err
 		}
 		if err := b.wait(ctx, c.Patience, err); err != nil {
 			if behind, ok := errors.AsType[behindAt](err); ok {
