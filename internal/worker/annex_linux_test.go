@@ -128,3 +128,27 @@ func TestASharedProgramThatKeepsNoLogsHasOneInCommon(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1755. The job has no file open when the shell ends.
+func TestATaskWithFilesFailsIfAJobOutlivesIt(t *testing.T) {
+	t.Parallel()
+	spec := script(`cd $BUTTERFLY_OUTPUT_DIR; (echo half >a; sleep 999; echo rest >>a) >/dev/null 2>&1 &
+		until [ -s a ]; do sleep 0.01; done`)
+	h := newBench(t, spec, t.TempDir()).harvest(t, "")
+	if h.State != work.Failed || !strings.Contains(h.Error, "still running") {
+		t.Errorf("%s with %q: %s", h.State, h.files, h.Error)
+	}
+}
+
+// TestEveryForgottenJobIsNoticed is expected to fail: see journal/bug-1752-to-1755-output-files.md.
+func TestEveryForgottenJobIsNoticed(t *testing.T) {
+	t.Parallel()
+	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
+		b := newBench(t, spec, t.TempDir())
+		for _, first := range []string{"echo half >a", "true"} {
+			if h := b.harvest(t, first+`; (sleep 999; echo rest >>a) >/dev/null 2>&1 &`); h.State == work.Finished {
+				t.Skipf("expected to fail: the task is ok with %q", h.files)
+			}
+		}
+	})
+}

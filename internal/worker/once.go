@@ -75,10 +75,29 @@ func (p *process) finish(ctx context.Context, t *task, output []byte, maxOutput 
 	if used {
 		p.family.HeedAll()
 	}
-	if err = p.checkWhole(ctx, t, output); err == nil && used {
+	if err = p.checkWhole(ctx, t, output); err != nil || !used {
+		return err
+	}
+	if err = p.checkAlone(ctx); err == nil {
 		t.made, _, err = dir.read(ctx, maxOutput-int64(len(output)))
 	}
 	return err
+}
+
+// checkAlone fails unless all the program's processes end soon, and well. One that lives on may have more to write.
+func (p *process) checkAlone(ctx context.Context) error {
+	soon, cancel := context.WithTimeout(ctx, exitWithin)
+	defer cancel()
+	left := 0
+	await(soon, func() bool {
+		left, _, _ = p.family.Orphans()
+		return left == 0
+	})
+	if left > 0 {
+		return p.explain(errors.New("a process for which the program did not wait is still running, " +
+			"so the files may not be whole: wait for it before the task ends"))
+	}
+	return p.waitForOrphans(ctx)
 }
 
 // checkWhole fails if an output may be short, though the program's first process exited with status 0.
