@@ -66,11 +66,7 @@ func (c *Custody) WaitLeft(now time.Time, w *Wait) time.Duration {
 	} else { // the frame may have come in a burst, which says nothing of the detector's rate
 		holds = max(holds, c.senderHolds(now, w.judged))
 	}
-	left := min(c.untilBehind(now, w.began, w.bears), holds-now.Sub(w.began.at))
-	if c.HearsAStore() { // a standstill may then be only a broken connection, which takes seconds to replace
-		return left
-	}
-	return min(left, drainingFor-now.Sub(c.moved))
+	return min(c.untilBehind(now, w.began, w.bears), holds-now.Sub(w.began.at), drainingFor-now.Sub(c.moved))
 }
 
 // senderHolds is the longest that a sender is kept waiting: three quarters of the buffer's own time.

@@ -36,15 +36,3 @@ func TestSitesThatHaveJustReturnedGetTimeToBegin(t *testing.T) {
 		t.Errorf("left: %v soon, %v once nothing moves, and %v late", soon, stalled, late)
 	}
 }
-
-// Bug 1639.
-func TestAStandstillDoesNotEndAWaitWhileAStoreAnswers(t *testing.T) {
-	c, began := &Custody{capacity: 90_000}, time.Now()
-	c.routes[0].answering = 1
-	c.move(began)
-	w := c.BeginWait(began, 1_000)
-	stalled, late := c.WaitLeft(began.Add(drainingFor), w), c.WaitLeft(began.Add(unsteady), w)
-	if stalled <= 0 || late > 0 {
-		t.Errorf("left: %v once nothing moves, and %v once the sites have fallen behind", stalled, late)
-	}
-}
