@@ -399,3 +399,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [1610 and 1611](bug-1610-starved-downloads.md): an idle store starved its readers
 - [1638](bug-1638-a-split-fed-itself.md): a split fed itself
 - [1752 to 1755](bug-1752-to-1755-output-files.md): half an output file was committed, and `get --dir` failed (partly mended)
+- [1639](bug-1639-copies-stall-after-a-cut.md): a buffer's copies stall after a cut (open)
