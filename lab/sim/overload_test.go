@@ -143,6 +143,9 @@ func TestFullBuffersAtTheEdge(t *testing.T) {
 				t.Run(fmt.Sprint(s.Seed), func(t *testing.T) {
 					t.Parallel()
 					if filepath.Base(path) == "random-1679.json" && timing.Seed == 1701 {
+						patient := timing // a refusal ends the play, so this one judges the other promises
+						patient.Wait = 30 * time.Second
+						play(t, patient)
 						expectARefusal(t, timing, "bug-1639-copies-stall-after-a-cut.md")
 						return
 					}
