@@ -598,3 +598,12 @@ The reader wrote none of them.
 | `TestWhichProgramsMayHideAStop` sends the signal that each handler waits for | Rightly. Each program that could have been cut short is still held. The skip on older kernels went, which is stricter |
 
 `TestAParityThatOutlastsAnEvictionRebuildsNothing` now gives its site an archive, and tries both orders of the news. Its demand is the same.
+
+## A second reading of the changes for bugs 1639 and 1720
+
+The reader wrote neither, and planted no bug.
+
+| Change | As strict? |
+|---|---|
+| One timing of `TestFullBuffersAtTheEdge` is expected to fail (`3e82efa7`) | **No.** The test was right, and the system is not mended. Any breach of promise 6 is excused in that timing. The play ends there, so its later losses and its recovery go unjudged, which `playOn` would avoid. The other timings keep their demands |
+| The archive's tests prefer XRootD 5.9, behind a door that asks again (`191ba75e`) | The demands are the same, but **the surroundings are easier.** The door repeats a HEAD, and turns other silence into a 502. The test of retention no longer reaches XRootD directly. A new unit test shows that a silent request is given up, but not that a keeper then tries again |

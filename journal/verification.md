@@ -9,13 +9,22 @@
 **At `7a32259`** (seed 1082233), `passes`, `users`, `edges` and `tasks` held, and `access` failed in two checks.
 `worker-commits` failed because our forged reports lacked a new field, and so were refused as malformed. They now have it, with the same demands. `limits` found bug 1756.
 
-**At `b405773`** the load average reached 582. Four checks failed, and none was played again or changed.
+**At `b405773`** the load average reached 582. Four checks failed, and none was changed.
 
 - `limits` is bug 1756, whose mend came later.
 - `revocation` opens a run, and at once kills every worker but one. The keeper logged that too few workers agreed on a build, and that it would wait up to five minutes. The act waits two. We take that for a race in the act.
 - `redone-outputs` (**bug 1757, suspected**). One site was cut off for about three seconds, and the other's stores were emptied. Four of six outputs were made again. Two never were, and the pass was called complete.
   By reading, a small output travels inside a keeper's request, which TCP can deliver after the cut, so they may have survived. The act does not read them, so the record cannot tell. If they did not, outputs were lost in silence.
 - In the check of the commands, a pass over two frames had no result after 180 s. That run's two other later passes had none either until about 390 s, and then finished. We infer that the prompt passes took every slot.
+
+**At `6b777fc`**, `access`, `disasters`, `owners` and the check of the commands were played once more, with the same seeds and demands. The load average reached 300. Two checks failed again.
+
+- `access` and `owners` held. `limits` had been mended. Nothing was mended for `revocation`, so its race remains.
+- `redone-outputs` **failed again**, since one of six outputs was not made again. This time an uncommitted probe read each output after the act's demands. All four keepers served that one, with its first attempt and the right input.
+  We then played the act twelve more times with the probe. Of 72 outputs, 60 were marked lost and replaced, and the other 12 were all served in the same way. None was both unreadable and unmarked.
+  So **bug 1757 is the act's mistake**: it assumes that no output outlives a brief cut. The act is unchanged. The two outputs of the first run can no longer be read, and we did not trace how the survivors crossed.
+- In the check of the commands, `accepted` **failed again**, in the same place: the pass `retry` of run 1 had 0 of 2 results after 180 s. Meanwhile a store was killed, then Corbel for long, and then Ridgeway was cut off.
+  The other 26 rules held, over 2,955 frames and 6 acts. Overload is still only our guess. It has not been played on a quiet machine, so a fault in scheduling is not ruled out.
 
 Of the review's cases, 104 held at `7a32259` and 62 at `b405773`, where time ran out. Five for bug 205 were given `Butterfly-Accept-Doubt`, and that for 408 today's protocol. One for 102 no longer needs `wait` to exit 0.
 One for 403 could not be set up at either commit, since its gap was not recorded within 90 s. We did not find out why.
