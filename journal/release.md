@@ -19,3 +19,6 @@ installed package's plain `butterfly up`, and the README's block as it stands. I
 etcd went from 3.7.4 to 3.7.5, and bbolt from 1.5.0 to 1.5.1.
 
 **Not tried.** The units have never been started by a real systemd. The package is installed by `dpkg --root` into an empty directory.
+
+**The last drills.** By mistake, big-frames.yaml was played on one disk with four other drills and the fuzzers or benchmarks. It lost 19 of 270 frames, and bad-disks.yaml 12 of 3,000, with late results.
+Alone, as it asks to be played, big-frames.yaml passed. bad-disks.yaml was not played to its end again, so a fault in the mends of bugs 1634 to 1638 is not ruled out. It had passed before those.
