@@ -136,9 +136,7 @@ func (a *Array) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
 
 // Reread is Disk.Reread, on the first disk that can give the copy.
 func (a *Array) Reread(key frame.Key, sum frame.Sum) (*Reader, error) {
-	return a.read(key, func(v *Volume) (*Reader, error) {
-		return v.openReader(func() (*Reader, error) { return v.disk.Reread(key, sum) })
-	})
+	return a.read(key, func(v *Volume) (*Reader, error) { return v.Reread(key, sum) })
 }
 
 // ReadRange is Disk.ReadRange, on the first disk that can give the copy.

@@ -17,8 +17,11 @@ type request struct {
 	refused error
 }
 
-// spare is how much of the log's reserve the request must leave.
-func (r *request) spare() int64 {
+// spare is how much of the log's reserve a request must leave.
+func (d *Disk) spare(r *request) int64 {
+	if !d.opened { // its copies are on the disk already
+		return 0
+	}
 	switch r.changes[0].Op {
 	case opPut:
 		return reserve
@@ -107,7 +110,7 @@ func (d *Disk) admit(requests []*request) (batch []*request, payload []byte) {
 	for _, r := range requests {
 		r.refused = unready
 		if r.refused == nil {
-			r.refused = d.log.makeRoom(envelopeSize(len(payload)+len(r.encoded), mirrored), r.spare())
+			r.refused = d.log.makeRoom(envelopeSize(len(payload)+len(r.encoded), mirrored), d.spare(r))
 		}
 		if r.refused == nil {
 			r.refused = d.loadFor(r.changes)

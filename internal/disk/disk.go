@@ -78,6 +78,10 @@ type Disk struct {
 	failed    atomic.Pointer[error]
 	release   func() error // gives up the directory
 
+	// These do not change once Open has returned.
+	opened   bool
+	unlogged bool // see ifRoom
+
 	secret        secret
 	secretKept    atomic.Bool
 	keepingSecret ioLock

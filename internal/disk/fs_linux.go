@@ -10,11 +10,14 @@ import (
 // tune asks for what saves time; a file that refuses works all the same. With
 // access times, a read would have to wait for the filesystem's journal.
 func tune(f *os.File, direct bool) {
-	flags := unix.O_NOATIME
+	flags := 0
 	if direct {
-		flags |= unix.O_DIRECT
+		flags = unix.O_DIRECT
 	}
-	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, flags)
+	// Only a file's owner may do without access times.
+	if _, err := unix.FcntlInt(f.Fd(), unix.F_SETFL, flags|unix.O_NOATIME); errors.Is(err, unix.EPERM) {
+		_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, flags)
+	}
 }
 
 // preferHugePages makes memory cheaper for the kernel to pin in direct I/O.

@@ -78,6 +78,7 @@ func open(fs filesystem, opt Options, limits limits) (*Disk, error) {
 	if err := d.recover(); err != nil {
 		return nil, errors.Join(err, d.closeLog())
 	}
+	d.opened = true
 	for at := range d.lost { // the rebuild has found their copies
 		d.forgetLostPage(at)
 	}
@@ -120,11 +121,11 @@ func (d *Disk) recover() error {
 	if err := d.loadLargeNotes(); err != nil {
 		return err
 	}
-	if err := d.mend(files, past); errors.Is(err, ErrFull) {
-		d.index.damaged = d.index.damaged || len(files) > 0
-		d.logger.Error("the index is not mended until the next start", "error", err)
-	} else if err != nil {
+	if err := d.mend(files, past); err != nil {
 		return err
+	}
+	if d.unlogged && len(files) > 0 {
+		d.index.damaged = true // so that the next Open does whatever could not be written
 	}
 	if d.index.damaged {
 		clear(d.space.garbage) // the files that it is in may have forgotten copies too
@@ -266,7 +267,7 @@ func (d *Disk) mend(files []uint64, past replayed) error {
 		}
 	}
 	if d.log == nil || x.damaged {
-		if err := d.checkpoint(); err != nil {
+		if err := d.ifRoom(d.checkpoint); err != nil {
 			return err
 		}
 	}
@@ -274,6 +275,41 @@ func (d *Disk) mend(files []uint64, past replayed) error {
 		return err
 	}
 	return d.rebuild(files)
+}
+
+// ifRoom makes a part of the mending durable. Once there is no room for one, the rest is done in memory alone, so that
+// the index is whole all the same. The log is then closed: the first change begins a new one, with that index in it.
+func (d *Disk) ifRoom(write func() error) error {
+	if d.unlogged {
+		return nil
+	}
+	err := write()
+	if !errors.Is(err, ErrFull) {
+		return err
+	}
+	d.logger.Error("no room for the index; the disk gives out its copies, but changes nothing until there is", "error", err)
+	d.unlogged = true
+	return d.closeLog()
+}
+
+// amend makes the changes that Open has found necessary.
+func (d *Disk) amend(changes []change) error {
+	for some := range slices.Chunk(changes, maxChanges) {
+		if err := d.ifRoom(func() error { return d.commit(some...) }); err != nil {
+			return err
+		}
+		if !d.unlogged {
+			continue
+		}
+		if err := d.loadFor(some); err != nil {
+			return err
+		}
+		for _, c := range some {
+			d.apply(c)
+		}
+		d.index.settle()
+	}
+	return nil
 }
 
 // checkNewest drops copies whose records had not yet been written when their

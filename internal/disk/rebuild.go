@@ -59,10 +59,10 @@ func (d *Disk) recount(files []uint64) error {
 		return nil
 	}
 	d.logger.Error("copies are gone with their data files", "copies", len(gone))
-	if err := d.checkpoint(); err != nil { // so that the files are on record as missing
+	if err := d.ifRoom(d.checkpoint); err != nil { // so that the files are on record as missing
 		return err
 	}
-	return d.commitAll(gone)
+	return d.amend(gone)
 }
 
 // listed reports whether a data file is among some sorted ones.
@@ -113,19 +113,19 @@ func (d *Disk) rebuild(files []uint64) error {
 			}
 		}
 		if len(found) >= maxChanges || i == len(files)-1 {
-			if err := d.commitAll(found); err != nil {
+			if err := d.amend(found); err != nil {
 				return err
 			}
 			found = nil
 		}
 	}
-	if err := d.setAsideUnused(files); err != nil {
+	if err := d.ifRoom(func() error { return d.setAsideUnused(files) }); err != nil {
 		return err
 	}
 	clear(d.space.garbage)
 	d.index.damaged = false
 	d.index.missing = slices.DeleteFunc(d.index.missing, func(id uint64) bool { return listed(files, id) })
-	return d.checkpoint()
+	return d.ifRoom(d.checkpoint)
 }
 
 // scan finds the records in a data file. Of a file too long to be a segment it
@@ -146,7 +146,10 @@ func (d *Disk) scan(id uint64) ([]change, error) {
 	if size > maxSegment {
 		from.offset = longFileTail(size)
 	}
-	data, _, err := readAround(f, from.offset, size)
+	data, holes, err := readAround(f, from.offset, size)
+	if holes {
+		err = d.keepUnread(id)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -49,9 +49,10 @@ func (d *Disk) salvage(files []uint64, lastKnown uint64) error {
 	}
 	d.logger.Warn("recovered copies that the log did not name", "copies", len(found))
 	// A checkpoint closes the accounts, so there must be none before all of these are in the log.
-	d.log.retry = math.MaxInt64
-	defer func() { d.log.retry = 0 }()
-	return d.commitAll(found)
+	log := d.log
+	log.retry = math.MaxInt64
+	defer func() { log.retry = 0 }()
+	return d.amend(found)
 }
 
 // salvageFile lists a put for each intact record in some parts of a data file, and makes those records durable.
@@ -110,13 +111,23 @@ func (d *Disk) setAsideLog() {
 	d.logger.Error("damaged log set aside", "in", name, "error", err)
 }
 
+func asideName(id uint64) string { return fmt.Sprintf("%s/data.%d", damagedDir, id) }
+
+// keepUnread keeps a data file that a rebuild could not read whole. It may have more copies than were found.
+func (d *Disk) keepUnread(id uint64) error {
+	if err := d.fs.Link(dataName(id), asideName(id)); !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return nil
+}
+
 // setAsideUnused keeps the data files in which a rebuild found nothing. It may only have failed to read them.
 func (d *Disk) setAsideUnused(files []uint64) error {
 	for _, id := range files {
 		if d.index.files[id] > 0 {
 			continue
 		}
-		err := d.fs.Rename(dataName(id), fmt.Sprintf("%s/data.%d", damagedDir, id))
+		err := d.fs.Rename(dataName(id), asideName(id))
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}

@@ -104,12 +104,13 @@ func (d *Disk) copyOut(at extent, name string) error {
 
 // verify reads a record's copy from the device, and fails unless it is right.
 func (d *Disk) verify(s suspect) error {
-	f, err := d.fs.Open(dataName(s.Entry.At.File), direct(s.Entry.Size))
+	f, err := d.fs.Open(dataName(s.Entry.At.File), true)
 	if err != nil {
 		return unreadable(err)
 	}
 	defer f.Close()
-	r := Reader{copy: s.Entry.copy(s.Series), entry: s.Entry, reading: reading{file: f, window: takeWindow(s.Entry.Size)}}
+	r := Reader{copy: s.Entry.copy(s.Series), entry: s.Entry, reading: reading{file: f, uncached: true}}
+	r.window = takeWindow(s.Entry.Size)
 	defer r.window.giveBack()
 	return r.verifyAll(func([]byte) {})
 }

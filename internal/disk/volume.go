@@ -170,6 +170,11 @@ func (v *Volume) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
 	return v.openReader(func() (*Reader, error) { return v.disk.Read(key, sum) })
 }
 
+// Reread is Read, but every byte comes from the device.
+func (v *Volume) Reread(key frame.Key, sum frame.Sum) (*Reader, error) {
+	return v.openReader(func() (*Reader, error) { return v.disk.Reread(key, sum) })
+}
+
 func (v *Volume) readRange(key frame.Key, sum frame.Sum, offset, length int64) (*Reader, error) {
 	if r := v.readInMemory(key, sum, offset); r != nil {
 		r.narrow(offset, length)

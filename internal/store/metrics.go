@@ -31,7 +31,6 @@ func newMetrics(s *store) *metrics {
 		defer s.mu.Unlock()
 		return float64(len(s.taking))
 	})
-	period := with.NewGaugeVec(prometheus.GaugeOpts{Name: "scrub_period_seconds", Help: "The time within which every copy should be reread."}, []string{"disk"})
 	m := &metrics{
 		fetches:       with.NewCounterVec(prometheus.CounterOpts{Name: "fetches_total", Help: "Copies fetched from other nodes: done or failed."}, []string{"outcome"}),
 		forbidden:     with.NewCounter(prometheus.CounterOpts{Name: "forbidden_total", Help: "Requests of a worker that no lease of its own allowed."}),
@@ -40,7 +39,10 @@ func newMetrics(s *store) *metrics {
 		scrubProgress: with.NewGaugeVec(prometheus.GaugeOpts{Name: "scrub_progress_ratio", Help: "The share of this round's bytes that it has reread."}, []string{"disk"}),
 	}
 	for _, v := range s.storage.Disk.Volumes() {
-		period.WithLabelValues(v.Dir).Set(s.Config.Now().ScrubPeriod.Seconds())
+		with.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "scrub_period_seconds", Help: "The time within which every copy should be reread.",
+			ConstLabels: prometheus.Labels{"disk": v.Dir},
+		}, func() float64 { return s.Config.Now().ScrubPeriod.Seconds() })
 		m.scrubBegan.WithLabelValues(v.Dir).Set(float64(clock.Now().Unix()))
 		m.scrubProgress.WithLabelValues(v.Dir)
 	}

@@ -55,6 +55,22 @@ func (s *store) scrubRound(ctx context.Context, v *disk.Volume, place frame.Key)
 	}
 	s.metrics.scrubBegan.WithLabelValues(v.Dir).Set(float64(clock.Now().Unix()))
 	began, noted := time.Now(), time.Now()
+	// pace waits until the next copy is due. It looks at the period anew each second, since a new map may change it.
+	pace := func(next frame.Key) error {
+		progress := float64(done) / float64(max(total, done, 1))
+		s.metrics.scrubProgress.WithLabelValues(v.Dir).Set(progress)
+		for unnoted := true; ; {
+			due := began.Add(time.Duration(float64(s.Config.Now().ScrubPeriod/2) * progress))
+			wait := max(time.Until(due), 0)
+			if unnoted && time.Since(noted)+wait > scrubNoteEvery {
+				noted, unnoted = time.Now(), false
+				s.notePlace(v, next)
+			}
+			if wait == 0 || !clock.Sleep(ctx, min(wait, time.Second)) {
+				return ctx.Err()
+			}
+		}
+	}
 	for _, series := range slices.SortedFunc(maps.Keys(holdings), frame.Series.Compare) {
 		left := holdings[series].Good()
 		if order := series.Compare(place.Series()); order < 0 {
@@ -68,28 +84,21 @@ func (s *store) scrubRound(ctx context.Context, v *disk.Volume, place frame.Key)
 				return err
 			}
 			for _, c := range copies {
+				if err := pace(c.Key); err != nil {
+					return err
+				}
 				s.scrubCopy(v, c)
 				done += c.Size
-				s.metrics.scrubProgress.WithLabelValues(v.Dir).Set(float64(done) / float64(max(total, done, 1)))
-				period := s.Config.Now().ScrubPeriod
-				due := began.Add(time.Duration(float64(period/2) * float64(done) / float64(max(total, done, 1))))
-				if !clock.Sleep(ctx, time.Until(due)) {
-					return ctx.Err()
-				}
-				if time.Since(noted) > scrubNoteEvery {
-					noted = time.Now()
-					s.notePlace(v, c.Key)
-				}
 			}
 		}
 	}
-	return nil
+	return pace(frame.Key{})
 }
 
 // scrubCopy rereads a copy. If it is sound, the store needs no second one on another
 // disk, as it has after a disk was away and its copies were replaced meanwhile.
 func (s *store) scrubCopy(v *disk.Volume, c frame.Copy) {
-	if s.verify(v.Read, c) != nil {
+	if s.verify(v, c) != nil {
 		return // logged there
 	}
 	if err := s.storage.Disk.DropTwins(v, c); err != nil {
@@ -104,9 +113,9 @@ func (s *store) notePlace(v *disk.Volume, key frame.Key) {
 	}
 }
 
-// verify rereads a copy. The disk takes a corrupt one out of the inventory, and repair does the rest.
-func (s *store) verify(read func(frame.Key, frame.Sum) (*disk.Reader, error), c frame.Copy) error {
-	reader, err := read(c.Key, c.Sum)
+// verify reads a copy from the device. The disk takes a corrupt one out of the inventory, and repair does the rest.
+func (s *store) verify(v *disk.Volume, c frame.Copy) error {
+	reader, err := v.Reread(c.Key, c.Sum)
 	if err == nil {
 		defer reader.Close()
 		flow := s.gate.begin(s.life, link.Background)
