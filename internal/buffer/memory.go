@@ -42,7 +42,8 @@ func (b *buffer) announce(saved []frame.Key) {
 	}
 	var records inventory.Records
 	for _, key := range saved {
-		records.Series = append(records.Series, inventory.SeriesRecord{Series: key.Series(), Record: inventory.Record{Saved: frame.SetOf(key.N)}})
+		record := inventory.SavedSomehow(frame.SetOf(key.N))
+		records.Series = append(records.Series, inventory.SeriesRecord{Series: key.Series(), Record: record})
 	}
 	b.storage.Remember(records)
 	b.keepLater(records.Series)

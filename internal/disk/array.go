@@ -171,6 +171,16 @@ func (a *Array) Mark(copies ...frame.Copy) error {
 	})
 }
 
+// Demote turns primary copies into extra ones.
+func (a *Array) Demote(copies ...frame.Copy) error {
+	copies = slices.Clone(copies)
+	for i := range copies {
+		copies[i].Mark = frame.Extra
+	}
+	isPrimary := func(h frame.Holding, c frame.Copy) bool { return h.Marked[frame.Primary].Has(c.Key.N) }
+	return a.changeEach(copies, (*Disk).Mark, isPrimary)
+}
+
 // Delete is Disk.Delete, on the disks that have the copies.
 func (a *Array) Delete(copies ...frame.Copy) error {
 	return a.changeEach(copies, (*Disk).Delete, func(h frame.Holding, c frame.Copy) bool { return h.Marked[c.Mark].Has(c.Key.N) })

@@ -24,7 +24,8 @@ func (fs cachedFS) Open(name string, direct bool) (file, error) {
 func TestThePageCacheDoesNotVouchForASuspect(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		device, c := &misreading{filesystem: memfs.New()}, newCopy(raw.At(0), 0, 20_000, frame.Primary)
-		a, err := OpenArray(t.Context(), []string{"a"}, ArrayOptions{Open: Open, Options: Options{FS: cachedFS{device}}})
+		options := ArrayOptions{Open: Open, Options: Options{FS: cachedFS{device}}}
+		a, err := OpenArray(t.Context(), []string{"a"}, options)
 		must(t, err)
 		defer a.Close()
 		play(t, a.volumes[0].disk, newModel(), put(c))

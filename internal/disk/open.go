@@ -287,7 +287,7 @@ func (d *Disk) ifRoom(write func() error) error {
 	if !errors.Is(err, ErrFull) {
 		return err
 	}
-	d.logger.Error("no room for the index; the disk gives out its copies, but changes nothing until there is", "error", err)
+	d.logger.Error("no room for the index; until there is, the disk only gives out its copies", "error", err)
 	d.unlogged = true
 	return d.closeLog()
 }

@@ -27,12 +27,13 @@ type Entries []Entry
 
 var errMalformedEntries = errors.New("malformed entries of an inventory")
 
-func (e *Entry) sets() (sets [frame.Marks + 4]*frame.Set) {
+func (e *Entry) sets() (sets [frame.Marks + 5]*frame.Set) {
 	sets[0], sets[1] = &e.Record.Seen, &e.Record.Saved
 	for mark := range frame.Marks {
 		sets[2+mark] = &e.Holding.Marked[mark]
 	}
 	sets[frame.Marks+2], sets[frame.Marks+3] = &e.Holding.Doubled, &e.Holding.Offline
+	sets[frame.Marks+4] = &e.Record.Unpaired
 	return sets
 }
 

@@ -22,7 +22,7 @@ func someEntries() Entries {
 
 func TestAnUpdateSurvivesItsEncoding(t *testing.T) {
 	fields := func(of any) int { return reflect.TypeOf(of).NumField() }
-	if fields(Entry{})+fields(Record{})+fields(frame.Holding{})+fields(frame.Series{}) != 17 {
+	if fields(Entry{})+fields(Record{})+fields(frame.Holding{})+fields(frame.Series{}) != 18 {
 		t.Fatal("an entry has gained or lost a field, and codec.go must follow")
 	}
 	sent := Update{Boot: 1, Entries: someEntries(), Runs: RunRecords{}}

@@ -84,7 +84,23 @@ type Record struct {
 	Saved frame.Set
 	// Losses are sorted by reason and frame. A copy supersedes one without erasing it.
 	Losses []Loss
+	// Unpaired is the part of Saved that no keeper has yet seen at both sites, since a pin stood in for one.
+	Unpaired frame.Set
 }
+
+type plainRecord Record
+
+// UnmarshalCBOR reads a record with Unpaired or without.
+func (r *Record) UnmarshalCBOR(data []byte) error {
+	*r = Record{}
+	return optional.Unmarshal(data, (*plainRecord)(r), 4)
+}
+
+// SavedSomehow records that frames are saved, and leaves open whether both sites have had them.
+func SavedSomehow(frames frame.Set) Record { return Record{Saved: frames, Unpaired: frames} }
+
+// Paired is the frames that both sites have had.
+func (r Record) Paired() frame.Set { return r.Saved.Minus(r.Unpaired) }
 
 // Merge is all that either record says. The order of merges does not matter.
 func (r Record) Merge(o Record) Record {
@@ -92,12 +108,15 @@ func (r Record) Merge(o Record) Record {
 		Seen:   r.Seen.Union(o.Seen),
 		Saved:  r.Saved.Union(o.Saved),
 		Losses: mergeLosses(r.Losses, o.Losses),
+
+		Unpaired: r.Unpaired.Minus(o.Paired()).Union(o.Unpaired.Minus(r.Saved)),
 	}
 }
 
 // Equal reports whether two records say the same.
 func (r Record) Equal(o Record) bool {
-	return r.Seen.Equal(o.Seen) && r.Saved.Equal(o.Saved) && slices.Equal(r.Losses, o.Losses)
+	return r.Seen.Equal(o.Seen) && r.Saved.Equal(o.Saved) && slices.Equal(r.Losses, o.Losses) &&
+		r.Unpaired.Equal(o.Unpaired)
 }
 
 // Lost is the frames that have a loss record with the given reason.

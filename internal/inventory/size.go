@@ -49,7 +49,8 @@ func (q RunRequest) size() int {
 // Size bounds the bytes that the record takes in a message.
 func (s SeriesRecord) Size() int {
 	names := len(s.Series.Pass) + len(s.Series.Stream)
-	return fixedBytes + names + rangeBytes*(len(s.Record.Seen)+len(s.Record.Saved)) + lossBytes*len(s.Record.Losses)
+	ranges := len(s.Record.Seen) + len(s.Record.Saved) + len(s.Record.Unpaired)
+	return fixedBytes + names + rangeBytes*ranges + lossBytes*len(s.Record.Losses)
 }
 
 func (e Entry) size() int {

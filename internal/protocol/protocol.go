@@ -15,8 +15,9 @@
 //	keeper store   store          List     the copies of many keys
 //	keeper         store          Digests  checksums of what List would say, for several selections
 //	keeper         store          Reread   check these copies on your disks
+//	store          store          Vouch    the primary copies of these keys that you have now read from the device
 //	keeper         store          Decide   the ledger has named these outputs' winners
-//	keeper         store          Drop     these extra copies may have become needless
+//	keeper         store          Drop     these copies may have become needless
 //	keeper         store          Rebuild  work out this frame from its group's parity, which DropParity later frees
 //	keeper         store          BackUp   keep this backup of the ledger
 //	keeper         store          Backups  list your backups, whose parts BackupParts reads

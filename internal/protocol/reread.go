@@ -8,6 +8,10 @@ import (
 // Reread has a store read some copies from its disks, and compare them with their checksums.
 var Reread = method[RereadRequest, Rereading]("reread", cluster.Keeper)
 
+// Vouch is List for a store that is about to delete a copy. It gives only primary copies, and reads each from its
+// device first.
+var Vouch = method[Selection, []frame.Copy]("vouch", cluster.Store)
+
 // A RereadRequest names the copies, and the identity whose limit their bytes count against.
 type RereadRequest struct {
 	Selection

@@ -78,7 +78,7 @@ func (s *store) opener(ctx context.Context, where parity.Whereabouts, rank link.
 	}
 }
 
-// dropParity deletes a parity, once it has itself heard a store of each site list each of its frames as primary.
+// dropParity deletes a parity, once a store of each site has vouched for each of its frames.
 // Only a draining store takes a keeper's word that a frame is beyond rebuilding, or it could never become empty.
 func (s *store) dropParity(ctx context.Context, _ wire.Peer, where parity.Whereabouts) (done protocol.Done, _ error) {
 	at := slices.IndexFunc(where.Parities, func(p parity.Stored) bool { return p.Store == s.Self.Name })
@@ -118,14 +118,14 @@ func (s *store) confirmAtBoth(ctx context.Context, c frame.Copy, found parity.Fo
 	one := protocol.Selection{Series: c.Key.Series(), Frames: frame.SetOf(c.Key.N)}
 	var here []frame.Copy
 	if found.Here == s.Self.Name { // repair has put it beside its parity
-		here, err = s.list(ctx, wire.Peer{}, one)
+		here, err = s.vouch(ctx, wire.Peer{}, one)
 	} else {
-		here, err = s.copiesAt(ctx, found.Here, s.Self.Location, one)
+		here, err = s.ask(ctx, protocol.Vouch, found.Here, s.Self.Location, one)
 	}
 	if err != nil {
 		return err
 	}
-	there, err := s.copiesAt(ctx, found.There, s.Config.OtherSite(s.Self.Location), one)
+	there, err := s.ask(ctx, protocol.Vouch, found.There, s.Config.OtherSite(s.Self.Location), one)
 	if c.Mark = frame.Extra; err == nil && len(retention.Needless([]frame.Copy{c}, here, there, false)) == 0 {
 		return wire.Errorf(http.StatusConflict, "%s still needs its parity", c.Key)
 	}

@@ -33,8 +33,9 @@ func newScrubRig(t *testing.T, period time.Duration, disks ...string) scrubRig {
 		devices[dir] = &rottingFS{FS: memfs.New()}
 	}
 	n := &node.Node{
-		Self: &cluster.Node{Role: cluster.Store, Disks: disks}, Config: cluster.NewLive(&cluster.Config{ScrubPeriod: period}),
-		Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Self:   &cluster.Node{Role: cluster.Store, Disks: disks},
+		Config: cluster.NewLive(&cluster.Config{ScrubPeriod: period}),
+		Log:    slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		Env: node.Env{OpenDisk: func(dir string, opt disk.Options) (*disk.Disk, error) {
 			opt.FS = devices[dir]
 			return disk.Open(dir, opt)
@@ -42,12 +43,13 @@ func newScrubRig(t *testing.T, period time.Duration, disks ...string) scrubRig {
 	}
 	host := assert.Must(storage.Open(t.Context(), n))
 	t.Cleanup(host.Disk.Close)
-	s := &store{Node: n, life: t.Context(), storage: host, readScheduler: newReadScheduler(host.Disk.Volumes()), gate: newGate(len(disks))}
+	s := &store{Node: n, life: t.Context(), storage: host, gate: newGate(len(disks))}
 	gauge := prometheus.NewGaugeVec(prometheus.GaugeOpts{Name: "scrub"}, []string{"disk"})
 	s.metrics = &metrics{scrubBegan: gauge, scrubProgress: gauge}
 	for _, v := range host.Disk.Volumes() {
 		for n := range uint32(10) {
-			writer := assert.Must(host.Disk.CreateWhere(scrubbed.At(n), 2000, func(o *disk.Volume) bool { return o == v }))
+			here := func(o *disk.Volume) bool { return o == v }
+			writer := assert.Must(host.Disk.CreateWhere(scrubbed.At(n), 2000, here))
 			assert.Must(writer.ReadFrom(bytes.NewReader(bytes.Repeat([]byte{1}, 2000))))
 			assert.Must(writer.Commit(frame.Copy{Mark: frame.Primary}))
 			writer.Abort()

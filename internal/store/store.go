@@ -3,7 +3,7 @@
 //
 // A store decides almost nothing. A buffer or a keeper tells it to take a copy from some node. It
 // fetches the bytes, verifies their checksum, syncs them, and only then acknowledges. The one
-// order that it does not take on trust is to drop a copy: it first asks a store at each site itself.
+// order that it does not take on trust is to drop a copy: it first has a store at each site read its own (drop.go).
 // The outputs of a later pass it deletes on a keeper's word, once they have been discarded.
 //
 // It also serves clients that a keeper has redirected to it (download.go, bundle.go), serves workers that have
@@ -113,6 +113,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.Stat.Serve(n.Server, s.stat)
 	protocol.List.Serve(n.Server, s.list)
 	protocol.Reread.Serve(n.Server, s.reread)
+	protocol.Vouch.Serve(n.Server, s.vouch)
 	protocol.Digests.Serve(n.Server, s.digests)
 	protocol.Decide.Serve(n.Server, s.decide)
 	protocol.Drop.Serve(n.Server, s.drop)
@@ -227,42 +228,9 @@ func (s *store) decide(_ context.Context, _ wire.Peer, winners []frame.Copy) (pr
 	return protocol.Done{}, errors.Join(s.storage.Disk.Mark(keep...), s.storage.Disk.Delete(lose...))
 }
 
-// drop asks the two witnesses itself, and deletes the copies that they make needless.
-func (s *store) drop(ctx context.Context, _ wire.Peer, req protocol.DropRequest) (protocol.Done, error) {
-	here, err := s.copiesAt(ctx, req.Here, s.Self.Location, req.Selection)
-	if err != nil {
-		return protocol.Done{}, err
-	}
-	there := s.evictedThere(here)
-	if req.There != "" {
-		there, err = s.copiesAt(ctx, req.There, s.Config.OtherSite(s.Self.Location), req.Selection)
-	}
-	if err != nil {
-		return protocol.Done{}, err
-	}
-	own, err := s.storage.Disk.Select(req.Series, req.Frames)
-	if err != nil {
-		return protocol.Done{}, err
-	}
-	draining := s.Self.Now().Draining
-	needless := retention.Needless(own, here, there, draining)
-	assert.That(draining || all(needless, frame.Extra), "a store drops only extra copies", req.Series)
-	return protocol.Done{}, s.storage.Disk.Delete(needless...)
-}
-
 // all reports whether every copy has the mark.
 func all(copies []frame.Copy, mark frame.Mark) bool {
 	return !slices.ContainsFunc(copies, func(c frame.Copy) bool { return c.Mark != mark })
-}
-
-// copiesAt is what another store, which must be of the given site, has now.
-func (s *store) copiesAt(ctx context.Context, name, site string, frames protocol.Selection) ([]frame.Copy, error) {
-	witness := s.Config.Node(name)
-	if witness == nil || witness == s.Self || witness.Role != cluster.Store || witness.Location != site ||
-		witness.Now().Draining {
-		return nil, wire.Errorf(http.StatusBadRequest, "%q cannot be the witness for %s", name, site)
-	}
-	return protocol.List.Call(ctx, s.Client, witness, frames)
 }
 
 // list says what the store has. A draining store calls all of it extra, in case

@@ -67,6 +67,9 @@ func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequ
 
 	boot := s.storage.Boot()
 	kept, err := s.storage.Find(req.Key, req.Sum)
+	if err == nil && asker.Role == cluster.Buffer { // which may free its own copy on this answer
+		err = s.proveKept(kept)
+	}
 	if errors.Is(err, disk.ErrNotFound) {
 		kept, err = s.fetch(ctx, t, from, req)
 		s.metrics.fetched(err)
@@ -84,6 +87,20 @@ func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequ
 	}
 	taken := protocol.Taken{Copy: kept, Boot: boot, Welcome: s.receiver.welcomes(req.Rank.Class())}
 	return taken, storage.Explain(req.Key, err)
+}
+
+// proveKept reads a copy from its device. It gives disk.ErrNotFound if that has set the copy aside.
+func (s *store) proveKept(c frame.Copy) error {
+	reader, err := s.storage.Disk.Reread(c.Key, c.Sum)
+	if err == nil {
+		_, err = reader.WriteTo(io.Discard)
+		err = errors.Join(err, reader.Close())
+	}
+	if errors.Is(err, disk.ErrCorrupt) {
+		_, absent := s.storage.Find(c.Key, c.Sum)
+		return cmp.Or(absent, err)
+	}
+	return err
 }
 
 // A turn is the right to fetch a key.

@@ -39,7 +39,8 @@ func (v *View) Adopt(other Shown, own inventory.Incarnation) bool {
 	for _, stream := range slices.Sorted(maps.Keys(other.Saved)) {
 		name, saved := frame.Series{Run: other.Run, Stream: stream}, other.Saved[stream]
 		if s := v.series(name); !saved.Minus(s.shown).Empty() {
-			v.merge(name, inventory.Record{Saved: saved})
+			v.merge(name, inventory.SavedSomehow(saved))
+			v.notePaired(v.series(name))
 			v.series(name).shown = s.shown.Union(saved)
 		}
 	}

@@ -10,8 +10,6 @@
 package repair
 
 import (
-	"slices"
-
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -29,7 +27,7 @@ type needs struct {
 	silent frame.Set
 	// A frame that the other site lacks should be on two machines here, and so should every pack of results.
 	double frame.Set
-	// An extra copy, or one on a draining store, is needless once both sites have a primary.
+	// An extra copy, a second primary, or one on a draining store, is needless once both sites have a primary.
 	drop frame.Set
 	// An output's copies should be kept or deleted once the ledger has named the winner.
 	pending frame.Set
@@ -82,14 +80,15 @@ func spare(h catalog.Holder) frame.Set {
 	return h.Marked[frame.Extra]
 }
 
-// otherSiteUnheard reports whether one of the other site's stores has never answered this keeper.
-func otherSiteUnheard(view *catalog.View) bool {
-	return slices.ContainsFunc(view.Sources(), func(s *catalog.Source) bool {
-		return s.Asked.IsZero() && !s.Gone && s.Role == cluster.Store && s.Location != view.Site()
-	})
+// keptOnce picks those of some frames of which a site needs only one primary copy. A name with two contents needs two.
+func keptOnce(view *catalog.View, name frame.Series, frames frame.Set) frame.Set {
+	if frames.Empty() || name.Stream == frame.PackStream || name.File() {
+		return nil
+	}
+	return frames.Minus(view.Summary(name).Conflicts)
 }
 
-func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs {
+func needsOf(view *catalog.View, name frame.Series) needs {
 	var here, there siteCopies
 	// While a buffer has a frame, making its copies is first of all the buffer's job.
 	var buffered, deliverable frame.Set
@@ -111,11 +110,10 @@ func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs
 		}
 	}
 
-	// A keeper that starts while the other site is dark has only the record to go
-	// by. Without it, it would make an extra copy of every frame it has.
-	if otherSiteUnheard {
-		record := view.Record(name)
-		there.down = there.down.Union(record.Saved.Minus(record.Forfeited()))
+	// A store that this keeper has never heard has the same grace as one that fell silent later.
+	there.down = there.down.Union(view.Presumed(name, view.OtherSite()))
+	if name.Stream != frame.PackStream {
+		here.primaryDown = here.primaryDown.Union(view.Presumed(name, view.Site()).Minus(here.up))
 	}
 
 	// A site processes nothing of a pass without its files, so it does not wait for a store that is down.
@@ -141,13 +139,14 @@ func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs
 	if name.Stream == frame.PackStream {
 		wantedTwice = here.up.Minus(here.down)
 	}
+	surplus := keptOnce(view, name, here.upTwice)
 	return needs{
 		fetch:       lacking.Minus(here.up),
 		undelivered: deliverable.Minus(here.up).Minus(here.primaryDown).Minus(evicted),
 		silent:      silent.Minus(evicted),
 		restore:     lacking.Intersect(here.up),
 		double:      wantedTwice.Minus(here.upTwice).Minus(inHand).Minus(lacking),
-		drop:        here.spare.Intersect(here.primaryUp).Intersect(there.primaryUp),
+		drop:        here.spare.Union(surplus).Intersect(here.primaryUp).Intersect(there.primaryUp),
 		pending:     here.pending,
 		rebuild:     cover.Rebuildable,
 		dropParity:  cover.Needless,

@@ -216,12 +216,11 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Request {
 }
 
 func (p *Planner) refresh(mine func(frame.Series) bool) {
-	unheard := otherSiteUnheard(p.view)
 	for name := range p.stale {
 		if !mine(name) {
 			continue
 		}
-		n := needsOf(p.view, name, unheard)
+		n := needsOf(p.view, name)
 		if p.siteStores < 2 {
 			n.double = nil // or the packs of every pass would stay in the plan for ever
 		}
@@ -241,7 +240,7 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 	}
 	due := [kinds]frame.Set{Double: w.alone.of(now, now, patience, w.double), Drop: w.drop}
 	due[Rebuild], due[DropParity] = w.missed.of(now, now, patience, w.rebuild), w.dropParity
-	// An extra copy may be heard of before its primary, and a second primary would stay for ever.
+	// An extra copy may be heard of before its primary.
 	due[Restore] = w.orphaned.of(now, heard, patience, w.restore)
 	fetch := w.fetch.Union(w.overdue.of(now, now, deliveryTime, w.undelivered))
 	if name.Raw() {

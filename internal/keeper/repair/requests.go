@@ -160,10 +160,11 @@ func (p *Planner) batches(kind Kind, name frame.Series, frames frame.Set) []Requ
 		return requests
 	}
 
+	surplus := p.surplus(name, frames, here)
 	for _, h := range here {
-		left := spare(h).Intersect(frames)
+		left := spare(h).Intersect(frames).Union(surplus[h.Node])
 		for _, near := range here {
-			witnessed := left.Intersect(near.Marked[frame.Primary])
+			witnessed := left.Intersect(near.Marked[frame.Primary]).Minus(surplus[near.Node])
 			if witnessed.Empty() || near.Node == h.Node || near.Now().Draining {
 				continue
 			}
@@ -179,6 +180,28 @@ func (p *Planner) batches(kind Kind, name frame.Series, frames frame.Set) []Requ
 		}
 	}
 	return requests
+}
+
+// surplus is each store's primary copies of those of some frames that a better home has too.
+func (p *Planner) surplus(name frame.Series, frames frame.Set, here []catalog.Holder) map[*cluster.Node]frame.Set {
+	var once, twice frame.Set
+	primaries := map[*cluster.Node]frame.Set{}
+	for _, h := range here {
+		if own := h.Marked[frame.Primary].Intersect(frames); !h.Now().Draining {
+			primaries[h.Node], once, twice = own, once.Union(own), twice.Union(once.Intersect(own))
+		}
+	}
+	twice = keptOnce(p.view, name, twice)
+	for store, own := range primaries {
+		primaries[store] = own.Intersect(twice)
+	}
+	for n := range twice.All() {
+		homes := p.placement.Homes(p.view.Site(), name.At(n))
+		if i := slices.IndexFunc(homes, func(home *cluster.Node) bool { return primaries[home].Has(n) }); i >= 0 {
+			primaries[homes[i]] = primaries[homes[i]].Without(n)
+		}
+	}
+	return primaries
 }
 
 // stores is the holders of a series that are up, at this site or at the other.

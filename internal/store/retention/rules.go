@@ -9,7 +9,7 @@ import "github.com/halcyon-daq/butterfly/internal/frame"
 func Raised(has, asked frame.Mark) frame.Mark { return min(has, asked) }
 
 // Needless picks those of a store's copies that two other stores, one at each site,
-// have just listed as primary. A primary is never dropped unless its store is
+// have just called primary. A primary is never dropped as such unless its store is
 // draining, and a draining store is no witness, so two drops cannot rest on each other.
 func Needless(own, here, there []frame.Copy, draining bool) []frame.Copy {
 	type bytes struct {

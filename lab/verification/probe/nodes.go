@@ -44,6 +44,7 @@ var (
 		{"read-small", stores, keepers},
 		{"put-small", stores, []string{"worker"}},
 		{"reread", stores, keepers},
+		{"vouch", stores, stores},
 		{"decide", stores, keepers},
 		{"drop", stores, keepers},
 		{"discard", stores, keepers},

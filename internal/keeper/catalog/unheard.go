@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+// A silent store is taken to have what it had, until it is Gone. A keeper that has never heard it has only the
+// records to go by. So those say which saved frames both sites have had.
+
+// notePaired records that of the saved frames which stores of both sites have listed.
+func (v *View) notePaired(s *series) {
+	unpaired := s.record.Unpaired
+	if unpaired.Empty() {
+		return
+	}
+	var at [2]frame.Set
+	for _, h := range s.holders {
+		if site := slices.Index(v.config.Sites[:], h.Location); site >= 0 && h.Holding != &noCopies {
+			at[site] = at[site].Union(unpaired.Intersect(h.Good()))
+		}
+	}
+	s.record.Unpaired = unpaired.Minus(at[0].Intersect(at[1]))
+}
+
+// Unheard reports whether one of a site's stores has never answered, and is not yet Gone.
+func (v *View) Unheard(site string) bool {
+	unheard := func(s *Source) bool { return s.Asked.IsZero() && !s.Gone && s.Location == site }
+	return slices.ContainsFunc(v.stores(), unheard)
+}
+
+// Presumed is the frames that a site's Unheard stores may have. It excuses a repair, and vouches for no copy.
+func (v *View) Presumed(name frame.Series, site string) frame.Set {
+	if !v.Unheard(site) {
+		return nil
+	}
+	record := v.Record(name)
+	frames := record.Paired().Minus(record.Lost(inventory.DestroyedSaved))
+	for _, h := range v.Holders(name) { // the site's copy of these is known to have been on another store
+		if h.Location == site && h.Gone {
+			frames = frames.Minus(h.Good())
+		}
+		if h.Location == site {
+			frames = frames.Minus(h.Offline)
+		}
+	}
+	for _, s := range v.stores() {
+		for _, e := range s.unreadable {
+			if s.Location == site && e.Series == name {
+				frames = frames.Minus(e.Frames)
+			}
+		}
+	}
+	return frames
+}
