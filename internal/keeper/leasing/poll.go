@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/base32"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -33,8 +34,13 @@ const briefWithin = timing.KeeperAnswer / 4
 
 // poll takes a worker's heartbeat, and answers as soon as there is something to say.
 func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.PollRequest) (protocol.PollAnswer, error) {
-	if err := d.admit(from, req.Heartbeat.Reports); err != nil {
+	if err := d.admit(from); err != nil {
 		return protocol.PollAnswer{}, err
+	}
+	for i, r := range req.Heartbeat.Reports {
+		if err := d.checkOutput(r); err != nil { // it may have been right under an earlier map
+			req.Heartbeat.Reports[i] = work.Report{Lease: r.Lease, State: work.Returned, Error: err.Error()}
+		}
 	}
 	id := identify(from, req.Secret)
 	woken := make(chan struct{})
@@ -111,8 +117,8 @@ func (d *Dispatcher) answer(id dispatch.WorkerID) {
 	}
 }
 
-// admit refuses a caller that is not one of the site's workers, and reports that no honest worker would send.
-func (d *Dispatcher) admit(from wire.Peer, reports []work.Report) error {
+// admit refuses a caller that is not one of the site's workers.
+func (d *Dispatcher) admit(from wire.Peer) error {
 	site := d.node.Self.Location
 	if from.Location != site {
 		return wire.Errorf(http.StatusForbidden, "%s is not a worker of %s", from.Name, site)
@@ -120,16 +126,20 @@ func (d *Dispatcher) admit(from wire.Peer, reports []work.Report) error {
 	if !d.resultDB.Loaded() {
 		return wire.Errorf(http.StatusServiceUnavailable, "this keeper is catching up with the ledger")
 	}
-	for _, r := range reports {
-		if r.State != work.Finished && r.Store == "" || r.Canary {
-			continue
-		}
-		if at := d.node.Config.Node(r.Store); at == nil || at.Role != cluster.Store || at.Location != site {
-			return wire.Errorf(http.StatusBadRequest, "%.80q is not a store of %s", r.Store, site)
-		}
-		if r.Size < 0 || r.Size > int64(d.node.Config.Now().MaxFrame) {
-			return wire.Errorf(http.StatusBadRequest, "%d bytes is not the size of an output", r.Size)
-		}
+	return nil
+}
+
+// checkOutput says why the output or log that a report names is of no use under today's map, or is nil.
+func (d *Dispatcher) checkOutput(r work.Report) error {
+	if r.State != work.Finished && r.Store == "" || r.Canary {
+		return nil
+	}
+	site := d.node.Self.Location
+	if at := d.node.Config.Node(r.Store); at == nil || at.Role != cluster.Store || at.Location != site {
+		return fmt.Errorf("%.40q is not a store of %s", r.Store, site)
+	}
+	if r.Size < 0 || r.Size > int64(d.node.Config.Now().MaxFrame) {
+		return fmt.Errorf("max_frame allows no output of %d bytes", r.Size)
 	}
 	return nil
 }
@@ -181,7 +191,7 @@ func (d *Dispatcher) firstPass(p results.Pass) string {
 }
 
 func (d *Dispatcher) weigh(_ context.Context, from wire.Peer, _ struct{}) (protocol.Weight, error) {
-	return d.weight(), d.admit(from, nil)
+	return d.weight(), d.admit(from)
 }
 
 func (d *Dispatcher) weight() protocol.Weight {
