@@ -237,7 +237,10 @@ func (t *Table) reclaim(it *item, needy bool, slots *budget) {
 	}
 	if !needy {
 		t.askClaim(it)
-	} else if hasWorker := slots.spare(t) > 0 && t.workerFor(it) != nil; hasWorker {
+		return
+	}
+	it.offered = true // any keeper could have claimed it, also if an attempt ended here after it was given back
+	if hasWorker := slots.spare(t) > 0 && t.workerFor(it) != nil; hasWorker {
 		t.askClaim(it)
 		slots.own++
 	}
