@@ -86,6 +86,21 @@ func (v *View) Begin(record inventory.RunRecord) inventory.RunRecord {
 // NextSequence is the Sequence of a run that begins now.
 func (v *View) NextSequence() uint64 { return v.lastSequence + 1 }
 
+// PlaceQueued is the Sequence of a run whose queued opening the ledger is taking. The opening's own is too low if its
+// keeper was cut off while other runs were opened. The run then comes where its first frame did, which is at seen, or
+// last of all if its frames are still to come.
+func (v *View) PlaceQueued(opened inventory.RunRecord, seen uint64) uint64 {
+	if seen != 0 || opened.Ended {
+		return max(seen, opened.Sequence)
+	}
+	for _, r := range v.runs {
+		if r.record.Opened != 0 && !r.record.Unconfirmed && r.record.Sequence >= opened.Sequence {
+			return v.NextSequence()
+		}
+	}
+	return opened.Sequence
+}
+
 // Longest is the length of a run's longest stream, going by the frames that were taken or refused.
 func (v *View) Longest(id uint64) (frames uint32) {
 	for _, name := range v.Series(id, "") {

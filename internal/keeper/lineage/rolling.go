@@ -70,7 +70,7 @@ func (q *Inquiry) newestFiles(ctx context.Context, plan task.Plan, n uint32) (ma
 }
 
 // Calibration is the output that a task offers as a file: its own, or its replacement. It has none if it has no result,
-// has failed, had no input at all, awaits a redo, or rests on two contents under one name.
+// has failed, has no frame beneath it, awaits a redo, or rests on two contents under one name.
 func (q *Inquiry) Calibration(ctx context.Context, key frame.Key) (output frame.Key, ok bool, _ error) {
 	r, found, err := q.lookUp(ctx, key)
 	if err != nil || !found {
@@ -83,15 +83,28 @@ func (q *Inquiry) Calibration(ctx context.Context, key frame.Key) (output frame.
 	if err != nil || result.Redo != "" || result.Conflict {
 		return output, false, err
 	}
-	if r, found, err = q.lookUp(ctx, output); err != nil || !found || r.Failed {
-		return output, false, err
+	ok, err = q.restsOnAFrame(ctx, output)
+	return output, ok, err
+}
+
+// restsOnAFrame reports whether any raw frame went into an output, directly or through other passes.
+func (q *Inquiry) restsOnAFrame(ctx context.Context, output frame.Key) (bool, error) {
+	r, found, err := q.lookUp(ctx, output)
+	if err != nil || !found || r.Failed {
+		return false, err
 	}
 	for in := range q.planNow(output.Pass).Inputs(r.Key, r.Scope) {
-		if !in.Missing {
-			return output, true, nil
+		if in.Missing {
+			continue
+		}
+		if in.Read.Pass == "" || !q.planNow(in.Read.Pass).Gathers() {
+			return true, nil
+		}
+		if rests, err := q.restsOnAFrame(ctx, in.Read); rests || err != nil {
+			return rests, err
 		}
 	}
-	return output, false, nil
+	return false, nil
 }
 
 // Stands reports whether a file is known to be sound, and is in no doubt.

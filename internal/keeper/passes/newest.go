@@ -51,6 +51,9 @@ func (m *Manager) BeginIfCalibrated(ctx context.Context, run uint64, mayWait boo
 	if _, begun := m.db.Pass(run, frame.Prompt); begun || len(prompt.Newest) == 0 || m.db.Problem() != nil {
 		return
 	}
+	if m.watch.RunCopy(run).Awaits(inventory.Open) {
+		return // the ledger has yet to give the run its place
+	}
 	ctx, cancel := context.WithTimeout(ctx, controlWithin) // a large file goes on being copied
 	defer cancel()
 	err := m.chooseNewest(ctx, &prompt, mayWait)

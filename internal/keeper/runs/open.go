@@ -74,7 +74,7 @@ func (m *Manager) openInLedger(ctx context.Context, o opening) (status int, err 
 	status = http.StatusOK
 	err = m.decide(ctx, o.prompt.Run, func(record inventory.RunRecord) (inventory.RunRecord, error) {
 		if record.Opened == 0 {
-			status = http.StatusCreated
+			status, o.Sequence = http.StatusCreated, m.watch.NextSequence() // the keeper has caught up by now
 		}
 		return m.open(record, o)
 	})

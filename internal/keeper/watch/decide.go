@@ -64,7 +64,14 @@ func (w *Watcher) takeUp(ctx context.Context, run uint64) (results.StoredRun, er
 	if stored.Equal(known) || stored.FromLedger() && stored.Equal(stored.Merge(known)) {
 		return stored, nil
 	}
-	err := w.db.SwapRun(ctx, run, stored, stored.TakeUp(known))
+	next := stored.TakeUp(known)
+	if known.Opened == 0 && stored.Opened == 0 && next.Opened != 0 {
+		w.Change(func() {
+			w.HearResults()
+			next.Sequence = w.View.PlaceQueued(next, known.Sequence)
+		})
+	}
+	err := w.db.SwapRun(ctx, run, stored, next)
 	if err == nil && !known.FromLedger() && known.Sequence != 0 {
 		w.Log.Info("migrated a run's record to the ledger", "run", run)
 	}

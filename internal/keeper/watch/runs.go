@@ -34,6 +34,7 @@ func (w *Watcher) Begin(record inventory.RunRecord) inventory.RunRecord {
 func (w *Watcher) NextSequence() uint64 {
 	w.Lock()
 	defer w.Unlock()
+	w.HearResults()
 	return w.View.NextSequence()
 }
 
