@@ -315,7 +315,7 @@ components:
         newest: {type: object, additionalProperties: {$ref: "#/components/schemas/Newest"}, description: "The files that were given as newest:PASS. The cluster fills this in"}
         file_checksums: {type: object, additionalProperties: {type: string}, description: The cluster fills these in. Each file is then also at files/CHECKSUM}
         redoes: {type: string, description: "Another pass of the run, whose program, build and parameters this one takes, and whose lost outputs it replaces"}
-        distrusts: {type: string, description: "In a redo, a worker or a job. Its results among those that are redone are incomplete from then on, unless another attempt has the same outcome"}
+        distrusts: {type: string, description: "In an admin's redo, a worker or a job. Its results among those that are redone are incomplete from then on, unless another attempt has the same outcome"}
         streams: {type: array, items: {type: string}, description: "Only these streams or groups. * matches as in a shell, when the pass begins"}
         every: {type: integer, minimum: 1, maximum: 4294967295, description: "Only those of `frames`, or of an ended run's, whose numbers are multiples of this. The pass lists them as its `frames`"}
         frames: {$ref: "#/components/schemas/Ranges", description: Only the tasks that have any of these frames}

@@ -53,7 +53,7 @@ func (m *Manager) BeginPass(w http.ResponseWriter, r *http.Request, t request.Ta
 	if err != nil {
 		return err
 	}
-	if err := m.mayChange(r, t, wanted.Redoes); err != nil {
+	if err := m.mayBegin(r, t, wanted.PassSpec); err != nil {
 		return err
 	}
 	// The run's first frame may have had its 201 only a moment ago.

@@ -40,10 +40,15 @@ func (m *Manager) checkAgainstRun(p results.Pass) error {
 		return wire.Errorf(http.StatusConflict, "run %d was opened with %s for its prompt pass: choose a new name",
 			p.Run, tasks.Describe(opened))
 	}
-	_, begun := m.db.Pass(p.Run, p.Name)
-	if !begun && record.Ended && !p.Frames.Empty() && p.Frames[0].From >= record.Frames {
+	if _, begun := m.db.Pass(p.Run, p.Name); begun || p.Frames.Empty() {
+		return nil
+	}
+	if record.Ended && p.Frames[0].From >= record.Frames {
 		return wire.Errorf(http.StatusBadRequest, "run %d has %d frames a stream, and so none of %.80s", p.Run,
 			record.Frames, p.Frames)
+	}
+	if err := m.db.PlanOf(p).CheckUndivided(lineage.LengthOf(record)("")); err != nil {
+		return Refusal(err)
 	}
 	return nil
 }
@@ -74,10 +79,18 @@ func (m *Manager) ParsePass(t request.Target, spec client.PassSpec, streams []st
 	if err := m.spellOutStreams(&p); err != nil {
 		return p, err
 	}
+	if err := m.checkNames(t, p, spec); err != nil {
+		return p, err
+	}
+	if p.Redoes != "" {
+		if err := m.db.Plan(p.Run, p.Redoes).Narrow(&p.PassSpec); err != nil {
+			return p, Refusal(err)
+		}
+	}
 	if err := m.db.PlanOf(p).CheckCost(m.tasks.StreamCount(m.watch.RunRecord(t.Run))); err != nil {
 		return p, Refusal(err)
 	}
-	return p, m.checkNames(t, p, spec)
+	return p, nil
 }
 
 // parseRedo makes a redo of the pass that spec names, over the tasks that spec selects.

@@ -16,6 +16,16 @@ import (
 
 // A route's scope covers what its path names. These are the checks of what a request reaches beyond that.
 
+// mayBegin is mayChange for a new pass. A distrust spoils the worker's results in others' passes too.
+func (m *Manager) mayBegin(r *http.Request, t request.Target, spec client.PassSpec) error {
+	if spec.Distrusts != "" {
+		if err := m.Server.Allows(r, auth.Admin, r.URL.Path); err != nil {
+			return err
+		}
+	}
+	return m.mayChange(r, t, spec.Redoes)
+}
+
 // mayChange refuses a redo of one of data taking's passes, or a change to such a redo, to those who do not control
 // runs. A redo's results stand in for those of the pass that it goes back to, whatever it is called.
 // Any other pass needs the process scope, even under a name that is kept for those redos.

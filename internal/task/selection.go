@@ -1,0 +1,72 @@
+package task
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// CheckUndivided refuses a choice of frames that cuts through a task, in a run of some length, since the task would
+// read the rest too. A redo's choice only names tasks, which must read what they read before.
+func (p Plan) CheckUndivided(length uint32) error {
+	if p.Frames.Empty() || p.Redoes != "" {
+		return nil
+	}
+	if rest := p.covered(frame.Span(0, length)).Minus(p.Frames); !rest.Empty() {
+		return fmt.Errorf("its tasks would also read the frames %.80s, since a span is never divided: choose whole "+
+			"spans, or choose the frames in a pass with no span, and take that as the input", rest)
+	}
+	return nil
+}
+
+// covered is those of some frames that go into the pass, in any stream.
+func (p Plan) covered(frames frame.Set) frame.Set {
+	if p.input != nil {
+		frames = p.input.covered(frames)
+	}
+	if frames.Empty() {
+		return nil
+	}
+	return p.within(frames, p.Frames)
+}
+
+// within is those of some frames whose tasks a choice selects. Either set stands for all frames if it is empty.
+func (p Plan) within(frames, chosen frame.Set) frame.Set {
+	if chosen.Empty() {
+		return frames
+	}
+	if chosen = p.Spans(p.TasksOf(chosen)); frames.Empty() {
+		return chosen
+	}
+	return frames.Intersect(chosen)
+}
+
+// Narrow keeps the choice of one of the pass's redos to the tasks that the pass has. It refuses if none is left.
+func (p Plan) Narrow(redo *client.PassSpec) error {
+	streams := p.Streams
+	if len(redo.Streams) > 0 {
+		streams = slices.DeleteFunc(slices.Clone(redo.Streams), func(group string) bool { return !p.names(group) })
+	}
+	frames, only := p.within(redo.Frames, p.Frames), p.narrowOnly(redo.Only)
+	if len(streams) == 0 && len(redo.Streams) > 0 || frames.Empty() && !redo.Frames.Empty() ||
+		len(only) == 0 && len(redo.Only) > 0 {
+		return fmt.Errorf("pass %s has no task among those streams and frames", p.Name)
+	}
+	redo.Streams, redo.Frames, redo.Only = streams, frames, only
+	return nil
+}
+
+func (p Plan) narrowOnly(asked map[string]frame.Set) map[string]frame.Set {
+	if len(p.Only) == 0 {
+		return asked
+	}
+	only := map[string]frame.Set{}
+	for group, chosen := range p.Only {
+		if frames := p.within(asked[group], chosen); !frames.Empty() && (len(asked) == 0 || asked[group] != nil) {
+			only[group] = frames
+		}
+	}
+	return only
+}
