@@ -1,7 +1,19 @@
-"""A detector opens a connection to its buffer ahead of its first frame. Meanwhile a stranger opens 5,000 from eight other addresses, or with the argument `same` from the detector's.
-The frame must be taken on that connection, as must one of 50 MB on a used one. With the argument `control`, the flood comes from one other address."""
+"""A detector opens a connection to its buffer ahead of its first frame. Meanwhile a stranger opens
+5,000 from eight other addresses, or with the argument `same` from the detector's.
+The frame must be taken on that connection, as must one of 50 MB on a used one. With the
+argument `control`, the flood comes from one other address."""
+
+import contextlib
+import http.client
+import os
 import resource
-from common import *
+import socket
+import sys
+import time
+import urllib.parse
+
+from access.common import Site, main, shape, verdict
+from cluster import need
 
 
 def play():
@@ -19,7 +31,12 @@ def play():
 
         def put(link, n, size):
             with contextlib.suppress(OSError, http.client.HTTPException):
-                link.request("PUT", f"/v1/runs/1/streams/{stream}/frames/{n}?wait=30s", os.urandom(size), {"Authorization": "Bearer " + c.token("detector")})
+                link.request(
+                    "PUT",
+                    f"/v1/runs/1/streams/{stream}/frames/{n}?wait=30s",
+                    os.urandom(size),
+                    {"Authorization": "Bearer " + c.token("detector")},
+                )
                 answer = link.getresponse()
                 answer.read()
                 return answer.status
@@ -29,7 +46,13 @@ def play():
         flood = [socket.create_connection((address.hostname, address.port), 20, (sources[i % len(sources)], 0)) for i in range(5000)]
         time.sleep(3)
         old, pooled, new = put(used, 1, 50_000_000), put(unused, 2, 1000), put(opened(), 3, 1000)
-        return verdict({old, pooled, new} != {201}, f"after {len(flood)} connections from {len(sources)} addresses, frames got {old} on a used connection, {pooled} on an unused one and {new} on a new one")
+        return verdict(
+            {old, pooled, new} != {201},
+            (
+                f"after {len(flood)} connections from {len(sources)} addresses, frames got "
+                f"{old} on a used connection, {pooled} on an unused one and {new} on a new one"
+            ),
+        )
 
 
 main(play)

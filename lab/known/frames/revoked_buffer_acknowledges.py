@@ -1,7 +1,15 @@
-"""A frame that `send` calls durable is in its buffer. Here a thief answers at the address of a buffer whose key has been revoked, and keeps nothing.
+"""A frame that `send` calls durable is in its buffer. Here a thief answers at the address
+of a buffer whose key has been revoked, and keeps nothing.
 No keeper is left to tell the sender. With the argument `control`, they run."""
-from common import *
+
 import http.server
+import os
+import ssl
+import sys
+import threading
+
+from cluster import need
+from frames.common import Lab, main, shape
 
 
 class Thief(http.server.BaseHTTPRequestHandler):

@@ -1,6 +1,12 @@
-"""`saved` is never withdrawn. Here frames are saved at Ridgeway and in their buffer while Corbel is down. Ridgeway is then destroyed while that buffer is silent.
+"""`saved` is never withdrawn. Here frames are saved at Ridgeway and in their buffer while
+Corbel is down. Ridgeway is then destroyed while that buffer is silent.
 With the argument `control`, the buffer stays up."""
-from common import *
+
+import os
+import sys
+
+from cluster import until
+from frames.common import Lab, main, shape
 
 
 def case():

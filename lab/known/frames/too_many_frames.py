@@ -6,7 +6,8 @@ import re
 import statistics
 import subprocess
 
-from common import main, need
+from cluster import need
+from frames.common import main
 
 
 def case() -> tuple[bool, str]:

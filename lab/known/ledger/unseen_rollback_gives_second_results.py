@@ -1,5 +1,10 @@
-"""A frame gets one result. The ledger's members come back with older disks, while every keeper and store that knows of the lost writes is silent."""
-from common import *
+"""A frame gets one result. The ledger's members come back with older disks, while every
+keeper and store that knows of the lost writes is silent."""
+
+import shutil
+
+from cluster import until
+from ledger.common import C, verdict, within
 
 with C() as c:
     members, corbel = [n for n in c.nodes if n["role"] == "ledger"], [n for n in c.pick("corbel") if n["role"] != "ledger"]

@@ -1,6 +1,10 @@
-"""A wrong frame number costs no other frame. Here a stream sends one that is ten ahead, and the detector then pauses for up to 30 s before it goes on.
+"""A wrong frame number costs no other frame. Here a stream sends one that is ten ahead,
+and the detector then pauses for up to 30 s before it goes on.
 With --control there is no stray frame."""
-from common import *
+
+import sys
+
+from passes.common import JOIN, Small, await_, verdict, within
 
 with Small({"prompt": JOIN}, {"prompt": {"span": 2}}, streams=1, workers=1) as c:
     c.send(range(2))
