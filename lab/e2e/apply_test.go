@@ -77,6 +77,7 @@ func TestTheClusterChangesDuringARunWithNoRestart(t *testing.T) {
 			c.Programs["count"] = cluster.Program{Command: []string{"wc", "-c"}, Unconfined: true}
 		}, "~ stream s000: readout-buffer-0 -> readout-buffer-1", "+ programs.count.command")
 		s.expect(0, "reprocess 1 sizes --program count")
+		s.expectBesideALiveRun("wait 1 --pass sizes")
 		until(t, func() error {
 			log := must(os.ReadFile(s.LogPath("corbel-worker-0")))
 			return check(bytes.Contains(log, []byte(`"program":"count","program_id"`)), "the worker lacks the program")

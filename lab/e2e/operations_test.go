@@ -229,6 +229,7 @@ func TestADeletedRunNeverComesBack(t *testing.T) {
 		s.expect(0, "reprocess 100 again --site ridgeway")
 		s.eventually(exitRefused, deleteIt+" --site ridgeway", "pass again", "not complete")
 		s.start(workers...)
+		s.expectBesideALiveRun("wait 100 --pass again --site ridgeway")
 	})
 	// A later pass gets only the slots that a live run leaves, which on a busy machine may be none.
 	s.expect(0, "wait 100 --pass again --site ridgeway")

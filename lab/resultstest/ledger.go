@@ -32,7 +32,10 @@ func (l *Ledger) Write(t results.Txn) (made bool) {
 	if slices.ContainsFunc(t.Then, func(op results.Op) bool { return op.Session != 0 && !l.sessions[op.Session] }) {
 		return false
 	}
-	l.revision++
+	// As in etcd, a transaction that changes no key takes no revision.
+	if slices.ContainsFunc(t.Then, func(op results.Op) bool { return !op.Delete || l.between(op.Key, op.End) != nil }) {
+		l.revision++
+	}
 	for _, op := range t.Then {
 		if !op.Delete {
 			l.put(op)

@@ -27,6 +27,9 @@ func Parse(text []byte) (*Scenario, error) {
 	err := strictyaml.Read(text, func(top strictyaml.Mapping) {
 		s.Name = top.Required("name").Text()
 		s.Seed = top.Optional("seed").Seed()
+		if flood := top.Optional("flood"); !flood.Absent() {
+			s.Flood = flood.Boolean()
+		}
 		s.Sizing = sizing.Read(top)
 		s.readWAN(top.Optional("wan").Mapping())
 		s.readFaults(top.Optional("faults"))

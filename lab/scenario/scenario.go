@@ -17,6 +17,8 @@ type Scenario struct {
 
 	Name string
 	Seed int64
+	// Flood has the detector open a connection at once for each frame that finds none idle.
+	Flood bool
 
 	sizing.Sizing
 	WAN WAN

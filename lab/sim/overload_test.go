@@ -143,10 +143,10 @@ func TestFullBuffersAtTheEdge(t *testing.T) {
 				t.Run(fmt.Sprint(s.Seed), func(t *testing.T) {
 					t.Parallel()
 					if filepath.Base(path) == "random-1679.json" && timing.Seed == 1701 {
-						patient := timing // a refusal ends the play, so this one judges the other promises
+						patient := timing
 						patient.Wait = 30 * time.Second
 						play(t, patient)
-						expectARefusal(t, timing, "bug-1639-copies-stall-after-a-cut.md")
+						expectLateRefusals(t, timing, "bug-1639-copies-stall-after-a-cut.md")
 						return
 					}
 					play(t, timing)
@@ -205,23 +205,12 @@ func TestTheRefusalsOfAFullBufferOnBusyDisksEnd(t *testing.T) {
 func TestNeedlessCopiesFillABufferOnCrawlingDisks(t *testing.T) {
 	needs(t, full, takesAMinute)
 	t.Parallel()
-	s := SlowDisks(24)
-	for range 48 {
-		s.Seed += 1000
-		expectARefusal(t, s, "bug-1634-waste-on-crawling-disks.md")
-	}
-}
-
-// expectARefusal is for an open bug that breaks promise 6. Any other broken promise fails the test.
-func expectARefusal(t *testing.T, s Setup, entry string) {
-	t.Helper()
-	outcome, err := simulator.Run(s)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if v := outcome.Violation; v != nil && v.Promise == 6 {
-		t.Skipf("expected to fail: %v; see journal/%s", v, entry)
-	} else if v != nil {
-		t.Fatalf("seed %d: %v", s.Seed, v)
+	for i := range uint64(48) {
+		s := SlowDisks(24)
+		s.Seed += 1000 * (i + 1)
+		t.Run(fmt.Sprint(s.Seed), func(t *testing.T) {
+			t.Parallel()
+			expectLateRefusals(t, s, "bug-1634-waste-on-crawling-disks.md")
+		})
 	}
 }

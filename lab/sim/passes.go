@@ -204,9 +204,9 @@ func cureFor(pass client.Pass) Verb {
 		return ResumePass
 	case pass.Conflict:
 		return AcceptParameters
-	case pass.Complete && !pass.Gathers(): // a chain's suspect failures must be settled unasked
-		return AcceptFailures
-	case pass.State != client.Stalled || pass.Parameters["fails"] == "" || pass.Parameters["fails"] == "never":
+	case pass.State != client.Stalled && (!pass.Complete || pass.Gathers()): // a chain's must be settled unasked
+		return ""
+	case pass.Parameters["fails"] == "" || pass.Parameters["fails"] == "never":
 		return ""
 	case pass.Done == pass.Failed || pass.Parameters["fails"] == "on-most":
 		return AcceptFailures

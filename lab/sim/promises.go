@@ -374,8 +374,8 @@ func (w *world) noteAbility() {
 		var offered [3]float64
 		for site := range Sites {
 			if stores[site] >= 2 && w.cut[readout][site] == 0 && b.running() && b.isolated == 0 && !b.unwell() {
-				offered[site] = min(w.capacity(site), w.holdingRate(site, stores[site]))
-				offered[2] += offered[site]
+				offered[site] = min(w.capacity(site), w.holdingRate(site, stores[site], movesAlone))
+				offered[2] += min(w.capacity(site), w.holdingRate(site, stores[site], movesTogether))
 			}
 		}
 		for i, capacity := range offered {

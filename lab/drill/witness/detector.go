@@ -3,9 +3,12 @@ package witness
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -69,6 +72,10 @@ func (d *detector) makeLines() {
 	d.lines = map[string]*line{}
 	for buffer, count := range streams {
 		d.lines[buffer] = newLine(d.caller, count, len(streams))
+		if d.Plan.Scenario.Flood {
+			d.lines[buffer].opens.SetLimit(rate.Inf)
+			d.lines[buffer].spare = math.MaxInt
+		}
 	}
 }
 

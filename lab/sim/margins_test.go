@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// expectLateRefusals is for an open bug that makes a buffer refuse frames while the sites could take them.
+// The play goes on to its end, and must keep every other promise.
+func expectLateRefusals(t *testing.T, s Setup, entry string) {
+	t.Helper()
+	s.SlowDrain = time.Hour
+	if o := play(t, s); o.LateRefusal > 0 {
+		t.Skipf("expected to fail: of %d refusals, one came when the sites could take frames for %s; see journal/%s",
+			o.Refused, o.LateRefusal, entry)
+	}
+}
+
+// These are the schedules of bugs 301 and 304, with a detector that can hold a frame for only four seconds.
+func TestAnImpatientDetectorIsNotRefused(t *testing.T) {
+	needs(t, full, takesAMinute)
+	t.Parallel()
+	const bug301, bug304 = "bug-301-overload-outlasts-its-outage.md", "bug-304-a-full-buffer-drains-late.md"
+	playTimings := func(name string, s Setup, timings int, entry string) {
+		s.Wait = 4 * time.Second
+		for i := range uint64(timings) {
+			timing := s
+			timing.Seed += i
+			t.Run(fmt.Sprint(name, "/", timing.Seed), func(t *testing.T) {
+				t.Parallel()
+				expectLateRefusals(t, timing, entry)
+			})
+		}
+	}
+	for _, path := range value(filepath.Glob("testdata/open/*.json")) {
+		var s Setup
+		must(json.Unmarshal(value(os.ReadFile(path)), &s))
+		playTimings("304/"+filepath.Base(path), s, 40, bug304)
+	}
+	busy := BadDisks(19)
+	busy.DiskSpeed = [2]float64{2, 2}
+	playTimings("301/busy", busy, 20, bug301)
+	playTimings("301/slow", SlowDisks(12), 1, bug301)
+}
+
+// These machines carry usual running, which needs 1.63 times the data rate, but not a site that is alone.
+// Some results are expected to be late, which is bug 3061. Those schedules must pass with a longer deadline.
+func TestMachinesWithLittleToSpareKeepThePromises(t *testing.T) {
+	needs(t, full, takesAMinute)
+	t.Parallel()
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := Random(seed)
+			s.MachineSpeed = []float64{1.9, 2.1, 2.3}[seed%3]
+			switch v := value(simulator.Run(s)).Violation; {
+			case v == nil:
+			case v.Promise == 4 && strings.Contains(v.What, "after its close"):
+				s.Deadline *= 3
+				playOn(t, s, v, "bug-3061-late-results-on-slow-machines.md")
+			default:
+				t.Fatalf("%v\n%s", v, describe(s))
+			}
+		})
+	}
+}
