@@ -145,7 +145,15 @@ func TestSendRepeatsUntilAnswered(t *testing.T) {
 
 func TestSendDoesNotRepeatWhatIsRecordedAsLost(t *testing.T) {
 	for _, status := range []int{503, 410} {
-		c := twoSites(t, answer(status, ""), unasked(t))
+		var tries atomic.Int32
+		c := twoSites(t, func(w http.ResponseWriter, _ *http.Request) {
+			if try := tries.Add(1); try == 1 {
+				w.WriteHeader(status)
+			} else if try == 2 && status == 503 { // a buffer confirms its refusal so
+				w.WriteHeader(http.StatusGone)
+			}
+		}, unasked(t))
+		c.Patience = 0
 		if err := c.Send(t.Context(), name, []byte("x"), 0); !errors.Is(err, ErrRefused) || errors.Is(err, ErrUnreachable) {
 			t.Errorf("%d gave %v", status, err)
 		}

@@ -49,7 +49,7 @@ func (d *delivery) run(ctx context.Context) (receipt, error) {
 		return receipt{}, err
 	}
 	began, longest, ownIsFull := time.Now(), d.client.stall+d.wait, false
-	for b := new(backoff); ; {
+	for b, repeated := new(backoff), false; ; {
 		// The limit grows, so that buffers which are all slow still get the frame.
 		silence := min(max(time.Since(began), turnAfter), longest)
 		taken, hasty, err := d.round(ctx, silence, ownIsFull)
@@ -58,7 +58,10 @@ func (d *delivery) run(ctx context.Context) (receipt, error) {
 		case err == nil:
 			return taken, nil
 		case isRefusal(err):
-			return taken, fmt.Errorf("%w: %w", ErrRefused, err)
+			return taken, givenUp(err)
+		case StatusOf(err) == http.StatusServiceUnavailable && !repeated:
+			repeated = true
+			continue // to learn whether it was a refusal, however little patience there is
 		case isTransient(err) && !ownIsFull:
 			d.askTheWay(ctx)
 		}
@@ -113,7 +116,7 @@ func (d *delivery) plan(ctx context.Context, ownIsFull bool) plan {
 // askTheWay lets some other buffer say which ones take the stream now.
 func (d *delivery) askTheWay(ctx context.Context) {
 	if other, ok := d.route.anyOther(); ok {
-		_, _ = d.client.askCopies(ctx, other, d.name, []CopyQuestion{}, turnAfter) // its headers are all that is wanted
+		_, _, _ = d.client.askCopies(ctx, other, d.name, []CopyQuestion{}, turnAfter) // only its headers are wanted
 	}
 }
 
@@ -185,11 +188,9 @@ func isBusy(err error) bool {
 	return StatusOf(err) == http.StatusInsufficientStorage || StatusOf(err) == http.StatusTooManyRequests
 }
 
-// isRefusal reports whether a buffer has recorded a frame as lost. A 503 with Retry-After leaves no such record.
-func isRefusal(err error) bool {
-	e, ok := errors.AsType[*Error](err)
-	return ok && (e.Status == http.StatusGone || e.Status == http.StatusServiceUnavailable && e.RetryAfter == 0)
-}
+// isRefusal reports whether a buffer has recorded a frame as lost. A 503 may be anybody's, such as a proxy's,
+// so it is repeated. If it was the buffer's refusal, the next answer is 410.
+func isRefusal(err error) bool { return StatusOf(err) == http.StatusGone }
 
 // A CopyQuestion asks a buffer what has become of a frame that it has acknowledged.
 type CopyQuestion struct {
@@ -207,13 +208,13 @@ const (
 	Absent   CopyState = "absent" // this buffer does not have it
 )
 
-// askCopies asks a buffer about frames of one run and stream.
+// askCopies asks a buffer about frames of one run and stream, and whether the sites are taking any of its frames.
 func (c *Client) askCopies(
 	ctx context.Context, buffer string, of Name, frames []CopyQuestion, silence time.Duration,
-) (states []CopyState, _ error) {
+) (states []CopyState, taking bool, _ error) {
 	body, err := json.Marshal(frames)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	resp, err := c.doOnce(ctx, request{
 		method: http.MethodPost, url: fmt.Sprintf("%s/v1/%s/copies", buffer, of.key().Series()),
@@ -221,14 +222,17 @@ func (c *Client) askCopies(
 		heard: func(answer http.Header) { c.route(of.Stream).learn(buffer, answer) },
 	})
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	defer resp.Body.Close()
-	if body, err = io.ReadAll(resp.Body); err != nil {
-		return nil, err
+	body, err = io.ReadAll(resp.Body)
+	if resp.Body.Close(); err != nil {
+		return nil, false, err
 	}
 	if json.Unmarshal(body, &states) != nil || len(states) != len(frames) {
-		return nil, fmt.Errorf("%s did not say what has become of each frame", buffer)
+		return nil, false, fmt.Errorf("%s did not say what has become of each frame", buffer)
 	}
-	return states, c.checkSource(resp)
+	if err = c.checkSource(resp); errors.Is(err, ErrRevoked) {
+		c.http.CloseIdleConnections() // the connection may be older than the buffer's new certificate
+	}
+	return states, resp.Header.Get(SitesHeader) == SitesTaking, err
 }

@@ -16,6 +16,8 @@ const (
 	BuffersHeader = "Butterfly-Buffers"
 	// BufferHeader goes with it, and has the address of the buffer that answers.
 	BufferHeader = "Butterfly-Buffer"
+	// SitesHeader is SitesTaking in the answer to a CopyQuestion while any site is taking frames from that buffer.
+	SitesHeader, SitesTaking = "Butterfly-Sites", "taking"
 
 	// comeBackAfter is how long a buffer that has failed is tried last. Then one frame tries it in its turn.
 	comeBackAfter = 5 * time.Second

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,57 +15,79 @@ import (
 const (
 	// DefaultMemory is 14 s of a stream at 150 MB/s.
 	DefaultMemory = 2 << 30
-	// MaxKept is how many frames a Sender keeps at most, and so how many it asks a buffer about at once.
+	// MaxKept is how many frames a Sender asks a buffer about at once, and how many it keeps while no site takes any.
 	MaxKept = 4096
-
-	// copiedSoon is how long a second copy may take before it is overdue, and nobody waits for it.
-	// A buffer has as long to say what it has.
-	copiedSoon = 2 * time.Second
-	// A Sender asks its buffers after each pause: the long one while a copy is overdue.
-	shortPause, longPause = 25 * time.Millisecond, 500 * time.Millisecond
-	// framesPerPause is how many kept frames add a short pause, since a long question is costly.
-	framesPerPause = 16
 )
 
 // A Sender sends one stream's frames as Client.Send does, and keeps each until two machines have it. If a buffer
 // dies or is wiped before that, the Sender sends the frame again. It is safe for concurrent use.
+//
+// A frame leaves a Sender on a buffer's word that a second machine has it, or else in an UnsentError.
 // The Python and C++ senders have the same rules.
 type Sender struct {
 	client *Client
 	stream string
 	memory int64
-	alive  context.Context
-	stop   context.CancelCauseFunc
+	stop   context.CancelFunc
 	wake   chan struct{}
 
-	mu    sync.Mutex
-	kept  []*keptFrame // oldest first
-	bytes int64
-	swept chan struct{} // closed after the next sweep
-	lost  error
+	mu       sync.Mutex
+	kept     []*keptFrame // oldest first
+	bytes    int64
+	holders  map[string]*holder // by address
+	flushes  int                // that are waiting
+	rescued  time.Time          // when a frame was last sent again with success
+	swept    chan struct{}      // closed after the next sweep
+	lost     UnsentError        // for the next flush
+	isClosed bool
 }
 
-// A keptFrame is durable in one buffer alone. Only the watcher changes it, and under Sender.mu.
-type keptFrame struct {
-	*delivery
-	buffer         string
-	taken, checked time.Time
-	stranded       bool // its buffer is silent or has lost it
-	copied         bool
+// An Unsent is a frame that a Sender hands back. This may be its only copy.
+type Unsent struct {
+	Name Name
+	Data []byte
+	Err  error
 }
 
-func (k *keptFrame) overdue() bool { return !k.stranded && k.checked.Sub(k.taken) >= copiedSoon }
+// An UnsentError has the frames that were acknowledged, and for which no buffer vouches any longer.
+type UnsentError struct {
+	Frames []Unsent
+	// Forgotten names those whose bytes the Sender had let go in an outage of both sites.
+	Forgotten []Name
+}
 
-// NewSender makes a Sender that keeps at most `memory` bytes, or one frame. Beyond that it forgets
-// frames that are durable in one buffer, and so never holds its caller back. It must be closed.
+func (e *UnsentError) Error() string { return errors.Join(e.Unwrap()...).Error() }
+
+// Unwrap gives the cause for the first frame of each kind.
+func (e *UnsentError) Unwrap() (causes []error) {
+	if len(e.Frames) > 0 {
+		first := e.Frames[0]
+		causes = append(causes,
+			fmt.Errorf("%d frames may be lost. The first is %s: %w", len(e.Frames), first.Name, first.Err))
+	}
+	if len(e.Forgotten) > 0 {
+		causes = append(causes, fmt.Errorf(
+			"no buffer vouches for %d frames that were forgotten in an outage of both sites. The first is %s",
+			len(e.Forgotten), e.Forgotten[0]))
+	}
+	return causes
+}
+
+var errSenderClosed = errors.New("the sender is closed")
+
+// NewSender makes a Sender that keeps at most `memory` bytes, or one frame. Beyond that it holds its caller back,
+// except in an outage of both sites, when it forgets the oldest frames' bytes. It must be closed.
 func (c *Client) NewSender(stream string, memory int64) *Sender {
-	s := &Sender{client: c, stream: stream, memory: memory, wake: make(chan struct{}, 1), swept: make(chan struct{})}
-	s.alive, s.stop = context.WithCancelCause(context.Background())
-	go s.watch(s.alive)
+	alive, stop := context.WithCancel(context.Background())
+	s := &Sender{
+		client: c, stream: stream, memory: memory, stop: stop,
+		wake: make(chan struct{}, 1), swept: make(chan struct{}), holders: map[string]*holder{},
+	}
+	go s.watch(alive)
 	return s
 }
 
-// Send returns once the frame is durable in a buffer, with the errors of Client.Send.
+// Send returns once the frame is durable in a buffer and fits the Sender's memory, with the errors of Client.Send.
 // The Sender keeps data, so do not change it afterwards.
 func (s *Sender) Send(ctx context.Context, run uint64, frame uint32, data []byte, wait time.Duration) error {
 	name := Name{Run: run, Stream: s.stream, Frame: frame}
@@ -77,151 +98,67 @@ func (s *Sender) Send(ctx context.Context, run uint64, frame uint32, data []byte
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.bytes += int64(len(data))
-	for len(s.kept) >= MaxKept || len(s.kept) > 0 && s.bytes > s.memory {
-		i := max(slices.IndexFunc(s.kept, func(k *keptFrame) bool { return !k.stranded }), 0)
-		s.bytes -= int64(len(s.kept[i].data))
-		s.kept = slices.Delete(s.kept, i, i+1)
-	}
-	s.kept = append(s.kept, &keptFrame{delivery: d, buffer: taken.buffer, taken: time.Now(), checked: time.Now()})
+	k := &keptFrame{name: name, sum: d.sum, delivery: d}
+	s.entrust(k, taken.buffer)
+	s.kept, s.bytes = append(s.kept, k), s.bytes+int64(len(data))
 	clock.Wake(s.wake)
+	if err = s.await(ctx, func() bool { return k.done || s.makeRoom() }); err != nil {
+		s.release(k) // the caller has it
+	}
+	return err
+}
+
+// makeRoom forgets expendable frames as far as that is needed, and reports whether the rest fit.
+func (s *Sender) makeRoom() bool {
+	for len(s.kept) > MaxKept || len(s.kept) > 1 && s.bytes > s.memory {
+		i := slices.IndexFunc(s.kept, func(k *keptFrame) bool { return k.expendable && !k.done })
+		if i < 0 {
+			return s.bytes <= s.memory
+		}
+		k := s.kept[i]
+		s.dropBytes(k)
+		s.kept, k.holder.forgotten = slices.Delete(s.kept, i, i+1), append(k.holder.forgotten, k)
+	}
+	return true
+}
+
+// Flush returns once every frame that has been sent is on two machines, or its buffer says that it still has it
+// after two seconds in which no site has taken any. If a buffer has lost a frame or is silent, and none takes the
+// frame again within the client's Patience, the error is an *UnsentError. Each such frame is reported once.
+func (s *Sender) Flush(ctx context.Context) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	began, waiting := time.Now(), slices.Clone(s.kept)
+	for _, h := range s.holders {
+		waiting = append(waiting, h.forgotten...)
+	}
+	s.flushes++
+	err := s.await(ctx, func() bool {
+		return !slices.ContainsFunc(waiting, func(k *keptFrame) bool { return !k.done && k.vouched.Before(began) })
+	})
+	s.flushes--
+	if lost := s.lost; len(lost.Frames)+len(lost.Forgotten) > 0 {
+		s.lost, err = UnsentError{}, errors.Join(&lost, err)
+	}
+	return err
+}
+
+// await waits for as many sweeps as it takes. The caller holds mu.
+func (s *Sender) await(ctx context.Context, isOver func() bool) error {
+	for !isOver() {
+		if s.isClosed {
+			return errSenderClosed
+		} else if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		swept := s.swept
+		s.mu.Unlock()
+		clock.Wake(s.wake)
+		clock.Await(ctx, swept)
+		s.mu.Lock()
+	}
 	return nil
 }
 
-// Flush returns once every frame that has been sent is on two machines, or is still durable in its buffer after
-// two seconds in which no site has taken it. It fails if a buffer has lost a frame, and none would take it again.
-func (s *Sender) Flush(ctx context.Context) error {
-	began := time.Now()
-	unsettled := func(k *keptFrame) bool { return !k.overdue() || k.checked.Before(began) }
-	for {
-		s.mu.Lock()
-		waiting := slices.ContainsFunc(s.kept, unsettled)
-		swept, lost := s.swept, s.lost
-		s.mu.Unlock()
-		if !waiting {
-			return lost
-		}
-		select {
-		case <-swept:
-		case <-ctx.Done():
-			return errors.Join(lost, context.Cause(ctx))
-		case <-s.alive.Done():
-			return errors.Join(lost, context.Cause(s.alive))
-		}
-	}
-}
-
-// Close stops looking after the frames. Call Flush first.
-func (s *Sender) Close() { s.stop(errors.New("the sender is closed")) }
-
-func (s *Sender) watch(ctx context.Context) {
-	for pause := shortPause; clock.Await(ctx, s.wake) && clock.Sleep(ctx, pause); {
-		for _, frames := range s.batches() {
-			s.check(ctx, frames)
-		}
-		pause = s.endSweep()
-	}
-}
-
-type batchKey struct {
-	buffer string
-	run    uint64
-}
-
-func (s *Sender) batches() map[batchKey][]*keptFrame {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	batches := map[batchKey][]*keptFrame{}
-	for _, k := range s.kept {
-		key := batchKey{k.buffer, k.name.Run}
-		batches[key] = append(batches[key], k)
-	}
-	return batches
-}
-
-// endSweep forgets the frames that are copied, and gives the pause before the next sweep.
-func (s *Sender) endSweep() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.kept = slices.DeleteFunc(s.kept, func(k *keptFrame) bool { return k.copied })
-	pause := min(shortPause*time.Duration(1+len(s.kept)/framesPerPause), longPause)
-	s.bytes = 0
-	for _, k := range s.kept {
-		s.bytes += int64(len(k.data))
-		if k.overdue() || k.stranded {
-			pause = longPause
-		}
-	}
-	if len(s.kept) > 0 {
-		clock.Wake(s.wake)
-	}
-	close(s.swept)
-	s.swept = make(chan struct{})
-	return pause
-}
-
-// check asks one buffer about its frames, and sends those again for which it does not vouch.
-func (s *Sender) check(ctx context.Context, frames []*keptFrame) {
-	questions := make([]CopyQuestion, len(frames))
-	for i, k := range frames {
-		questions[i] = CopyQuestion{k.name.Frame, k.sum}
-	}
-	asked := time.Now()
-	states, err := s.client.askCopies(ctx, frames[0].buffer, frames[0].name, questions, copiedSoon)
-	silent := isTransient(err)
-	if err != nil {
-		states = slices.Repeat([]CopyState{OnlyHere}, len(frames))
-	}
-	var stranded []*keptFrame
-	s.mu.Lock()
-	for i, k := range frames {
-		k.copied, k.stranded = states[i] == Copied, silent || states[i] == Absent
-		if states[i] != Absent {
-			k.checked = asked
-		}
-		if k.stranded {
-			stranded = append(stranded, k)
-		}
-	}
-	s.mu.Unlock()
-	s.rescue(ctx, stranded, silent)
-}
-
-// rescue sends frames again, until one finds no taker. The rest then wait for the next sweep.
-func (s *Sender) rescue(ctx context.Context, frames []*keptFrame, silent bool) {
-	var taken receipt
-	var err error
-	for _, k := range frames {
-		if err == nil || isFinal(err) || isRefusal(err) { // those answers were about one frame
-			taken, err = k.sendAgain(ctx, silent)
-		}
-		s.mu.Lock()
-		switch {
-		case err == nil:
-			k.buffer, k.copied, k.stranded = taken.buffer, taken.copied, false
-			k.taken, k.checked = time.Now(), time.Now()
-		case silent:
-			k.stranded = false // for all that is known, it is still on that buffer's disk
-		case isFinal(err) || time.Since(k.checked) > s.client.Patience:
-			k.copied = true // so that it is forgotten
-			loss := fmt.Errorf("%s has lost %s, and no buffer took it again: %w", k.buffer, k.name, err)
-			s.lost = errors.Join(s.lost, loss)
-		}
-		s.mu.Unlock()
-	}
-}
-
-// sendAgain offers a frame to each buffer once. It never waits for room, and so never causes a loss record.
-func (k *keptFrame) sendAgain(ctx context.Context, silent bool) (taken receipt, err error) {
-	order := k.route.plan().order
-	if silent {
-		k.route.shun(k.buffer)
-		order = without(order, k.buffer)
-	}
-	for _, buffer := range order {
-		if taken, err = k.offer(ctx, buffer, connectTimeout); err == nil || isFinal(err) {
-			return taken, err
-		}
-	}
-	return taken, cmp.Or(err, ErrUnreachable)
-}
+// Close stops looking after the frames. Call Flush first. One that follows gives the frames that were being sent again.
+func (s *Sender) Close() { s.stop() }

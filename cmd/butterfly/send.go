@@ -48,8 +48,9 @@ a file under a name that begins with a dot or ends in .tmp or .part, and then re
 One that is written under its own name is not sent.
 
 If the stream's buffer is away, hung or full, frames go to a standby. The command ends
-once two machines have every frame, or one buffer alone if no site takes it within two
-seconds; "butterfly gaps" says when they are saved.
+once two machines have every frame, or one buffer alone if no site takes any for two
+seconds; "butterfly gaps" says when they are saved. It fails, and names the frames, if
+their buffer has lost them or is silent, and none takes them again within 30 seconds.
 Sending the same bytes again is harmless, so after an interruption run the same command again.`,
 		Args: cobra.MinimumNArgs(2),
 	}
@@ -158,6 +159,11 @@ func (s *session) send(ctx context.Context, to client.Name, total int64, wait ti
 	err := cmp.Or(group.Wait(), stopped)
 	err = errors.Join(err, sender.Flush(context.WithoutCancel(ctx))) // an interruption is how --follow ends
 	progress.Close()
+	unvouched := unvouchedIn(err)
+	if sent = sent.Minus(unvouched); !unvouched.Empty() {
+		err = errors.Join(err, fmt.Errorf("send frames %s again, unless `butterfly gaps %d` shows them saved",
+			unvouched, to.Run))
+	}
 	if !sent.Empty() {
 		s.adviseOnRun(ctx, to.Run, sent)
 	} else if err == nil && refused.Empty() && revoked.Empty() {
@@ -174,6 +180,19 @@ func (s *session) send(ctx context.Context, to client.Name, total int64, wait ti
 			fmt.Fprintf(w, "Frames %s of %s (%s) are durable in its buffer.\n", sent, to.Stream, cli.Size(bytes))
 		}
 	}))
+}
+
+// unvouchedIn gives the frames that a flush has reported.
+func unvouchedIn(err error) (frames frame.Set) {
+	if lost, ok := errors.AsType[*client.UnsentError](err); ok {
+		for _, name := range lost.Forgotten {
+			frames = frames.With(name.Frame)
+		}
+		for _, unsent := range lost.Frames {
+			frames = frames.With(unsent.Name.Frame)
+		}
+	}
+	return frames
 }
 
 // adviseOnRun says if frames went to a run that does not expect them, which is most often a mistyped number.

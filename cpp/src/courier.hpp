@@ -82,18 +82,17 @@ class Courier {
       if (verdict.is_final()) return verdict;
       if (buffer == plan.own) own = verdict;
     }
-    if (const auto other = cluster_.route.any_other(); other && !own.outcome && !own.is_busy()) {
-      ask_copies(*other, frame.run, "[]", turn_after);  // its answer says which buffers take the stream now
-    }
+    if (!own.outcome && !own.is_busy()) ask_the_way(frame.run);
     return own;
   }
 
   // Offers a frame to each buffer but one. It never waits for room, and so never causes a loss record.
-  Verdict send_again(const Frame& frame, const std::string& except) {
-    Verdict verdict;
+  Verdict send_again(const Frame& frame, const std::string& except, Clock::duration silence) {
+    Verdict verdict{"", 0, std::nullopt, "no other buffer takes the stream"};
     for (const std::string& buffer : cluster_.route.plan().order) {
-      if (buffer != except && !verdict.is_final()) verdict = offer(buffer, frame, true, connect_timeout);
+      if (buffer != except && !verdict.is_final()) verdict = offer(buffer, frame, true, silence);
     }
+    if (!verdict.outcome) ask_the_way(frame.run);
     return verdict;
   }
 
@@ -109,6 +108,11 @@ class Courier {
   }
 
  private:
+  // Lets some other buffer say which ones take the stream now.
+  void ask_the_way(std::uint64_t run) {
+    if (const auto other = cluster_.route.any_other()) ask_copies(*other, run, "[]", turn_after);
+  }
+
   // A full buffer neither waits nor records a loss for a hasty offer.
   Verdict offer(const std::string& buffer, const Frame& frame, bool hasty, Clock::duration silence) {
     const std::string address = url(buffer, frame.run) + "/frames/" + std::to_string(frame.number) +

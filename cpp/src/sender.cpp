@@ -29,6 +29,12 @@ Frame copy_of(Frame& frame, std::vector<std::uint8_t> memory) {
   return copy;
 }
 
+// libcurl reads the CA for each new connection, by when the readout may have changed its directory.
+Options with_absolute_ca(Options options) {
+  if (!options.ca_file.empty()) options.ca_file = std::filesystem::absolute(options.ca_file);
+  return options;
+}
+
 }  // namespace
 
 std::string checksum(const std::vector<std::uint8_t>& data) {
@@ -58,8 +64,8 @@ Options Options::load(const std::string& connection_file, const std::string& str
       for (const auto& keeper : site) options.keeper_urls.push_back(keeper.get<std::string>());
     }
     options.token = file.value("token", "");
-    options.connection_file = connection_file;
-    return options;
+    options.connection_file = std::filesystem::absolute(connection_file);
+    return with_absolute_ca(options);
   } catch (const nlohmann::json::exception& error) {
     throw std::runtime_error(connection_file + " is not a connection file with the stream " + stream + ": " + error.what());
   }
@@ -67,7 +73,7 @@ Options Options::load(const std::string& connection_file, const std::string& str
 
 class Sender::State {
  public:
-  explicit State(Options options) : cluster_(std::move(options)) {
+  explicit State(Options options) : cluster_(with_absolute_ca(std::move(options))) {
     if (!options_.on_outcome || options_.connections == 0 || options_.wait_for_room < 0s) {
       throw std::invalid_argument("a Sender needs on_outcome, at least one connection, and a wait that is not negative");
     }
@@ -105,16 +111,17 @@ class Sender::State {
   void flush() {
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [&] { return owed_frames_ == 0; });
-    changed_.wait(lock, [this, began = Clock::now()] { return kept_.is_settled(began); });
+    kept_.settle(lock);
+    if (lost_.empty() && forgotten_.empty()) return;
+    const std::string what = std::to_string(lost_.size() + forgotten_.size()) + " frames may be lost. The first is " + first_loss_;
+    throw UnsentError(what, std::exchange(lost_, {}), std::exchange(forgotten_, {}));
   }
 
  private:
-  // Kept frames give way to a new one. One whose copy is expected soon stays while the new one would only stand in a queue.
+  // A frame that is larger than all the memory fits once it is alone.
   bool make_room(std::size_t size) {
-    while (owed_bytes_ + kept_.bytes() + size > options_.memory) {
-      if (!kept_.forget_one(owed_frames_ < 2 * options_.connections)) return owed_frames_ == 0;
-    }
-    return true;
+    const std::size_t needed = owed_bytes_ + size;
+    return (needed <= options_.memory || owed_frames_ == 0) && kept_.shrink_to(options_.memory - std::min(needed, options_.memory));
   }
 
   // Gives the oldest frame that waits, or nothing once the Sender is stopping and none is left.
@@ -169,10 +176,18 @@ class Sender::State {
     return {"", 0, Outcome::abandoned, "the sender was destroyed before a buffer gave a final answer"};
   }
 
-  void report_loss(const Frame& frame, const std::string& why) {
-    const std::lock_guard lock(calling_);
-    if (options_.on_loss) return options_.on_loss(frame, why);
-    std::cerr << "butterfly: run " << frame.run << ", frame " << frame.number << " of " << options_.stream << ": " << why << '\n';
+  // What on_loss cannot be given waits for the next flush. It is printed too, in case there is none.
+  void report_loss(const KeptFrame& kept, const std::string& why) {
+    const Frame& frame = kept.frame;
+    if (options_.on_loss && !kept.forgotten) {
+      const std::lock_guard lock(calling_);
+      return options_.on_loss(frame, why);
+    }
+    const std::string loss = "run " + std::to_string(frame.run) + ", frame " + std::to_string(frame.number) + " of " + options_.stream + ": " + why;
+    std::cerr << "butterfly: " + loss + '\n';
+    const std::lock_guard lock(mutex_);
+    if (lost_.empty() && forgotten_.empty()) first_loss_ = loss;
+    kept.forgotten ? forgotten_.push_back({frame.run, frame.number}) : lost_.push_back(frame);
   }
 
   Cluster cluster_;
@@ -186,7 +201,10 @@ class Sender::State {
   std::deque<Frame> queue_;
   std::size_t owed_frames_ = 0, owed_bytes_ = 0;  // in the queue or on their way
   unsigned held_back_ = 0;                        // calls of send that wait for memory
-  Kept kept_{cluster_, mutex_, changed_, [this](const Frame& frame, const std::string& why) { report_loss(frame, why); }};
+  std::vector<Frame> lost_;                       // these three are for the next flush
+  std::vector<UnsentError::Name> forgotten_;
+  std::string first_loss_;
+  Kept kept_{cluster_, mutex_, changed_, [this](const KeptFrame& kept, const std::string& why) { report_loss(kept, why); }};
 };
 
 Sender::Sender(Options options) : state_(std::make_unique<State>(std::move(options))) { state_->start(); }

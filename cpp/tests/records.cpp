@@ -7,7 +7,7 @@
 #include <cstdio>
 #include <iostream>
 
-int main(int, char** argv) {
+int main(int, char** argv) try {
   std::signal(SIGPIPE, SIG_IGN);
   auto options = butterfly::Options::load(argv[1], "s000");
   options.memory = std::stoull(argv[2]);
@@ -28,4 +28,7 @@ int main(int, char** argv) {
   }
   sender.flush();
   return failed;
+} catch (const butterfly::UnsentError& error) {
+  std::cout << error.what() << std::endl;
+  return 1;
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -73,7 +74,17 @@ func (b *buffer) tellCopies(w http.ResponseWriter, r *http.Request) error {
 			states[i] = client.Absent
 		}
 	}
+	if b.sitesAreTaking() {
+		w.Header().Set(client.SitesHeader, client.SitesTaking)
+	}
 	return wire.WriteJSON(w, http.StatusOK, states)
+}
+
+// sitesAreTaking lets a sender tell copies that are slow, for which it waits, from an outage.
+func (b *buffer) sitesAreTaking() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.custody.HearsAStore() && b.custody.Patience(time.Now()) > 0
 }
 
 // noteIfDeleted reports whether a deletion removes a frame. If so, its sender will be told to forget it.

@@ -17,6 +17,9 @@ class Buffer(ThreadingTCPServer):
 
     well      it takes frames, and a site copies them at once
     alone     it takes frames, and no site copies them
+    busy      it takes frames, and the sites are still copying other streams'
+    trickling it is well, but reads 400 kB a second for three seconds
+    proxied   it is well, but a proxy answers the first offer of each frame with a bare 503
     slow      it is well, but reads 4 MB a second, and then shows progress for two seconds more
     sluggish  it is well, but silent for a second and a half before each answer
     dead      it hangs up
@@ -35,8 +38,8 @@ class Buffer(ThreadingTCPServer):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 18)
         self.tls, self.url = tls, f"https://127.0.0.1:{self.server_address[1]}"
-        self.mood, self.map = "well", []
-        self.frames, self.refused = {}, set()
+        self.mood, self.map, self.question_status = "well", [], 200
+        self.frames, self.refused, self.copied = {}, set(), set()
         self.offers, self.questions = [], []  # each PUT's frame and query; each question's frames
         threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
 
@@ -69,6 +72,8 @@ class _Handler(BaseHTTPRequestHandler):
             body += piece
             if self.server.mood == "slow":
                 self.show_progress(0.05)
+            for _ in range(5 * (self.server.mood == "trickling" and len(body) <= 1_200_000)):
+                self.show_progress(0.1)
         return bytes(body)
 
     def show_progress(self, after):
@@ -98,6 +103,8 @@ class _Handler(BaseHTTPRequestHandler):
         if mood == "full":
             buffer.refused.add(frame)
             return self.answer(503, {"detail": "it is refused, with a loss record"})
+        if mood == "proxied" and [offered for offered, _ in buffer.offers].count(frame) == 1:
+            return self.answer(503)
         if mood == "draining":
             return self.answer(503, {"detail": "not now"}, Retry_After=1)
         if mood == "moved" or isinstance(mood, int):
@@ -110,7 +117,14 @@ class _Handler(BaseHTTPRequestHandler):
 
     def do_POST(self):
         buffer, asked = self.server, json.loads(self.read())
-        has = {(frame, xxhash.xxh3_128_hexdigest(data)) for frame, data in buffer.frames.copy().items()}
-        state = "here" if buffer.mood == "alone" else "copied"
-        self.answer(200, [state if (each["frame"], each["checksum"]) in has else "absent" for each in asked])
+        if buffer.question_status != 200:
+            return self.answer(buffer.question_status, {"detail": "as scripted"})
+        mood, has = buffer.mood, {(frame, xxhash.xxh3_128_hexdigest(data)) for frame, data in buffer.frames.copy().items()}
+
+        def state(frame: int, checksum: str) -> str:
+            if (frame, checksum) not in has:
+                return "absent"
+            return "here" if mood in ("alone", "busy") and frame not in buffer.copied else "copied"
+
+        self.answer(200, [state(**each) for each in asked], **({"Butterfly_Sites": "taking"} if mood == "busy" else {}))
         buffer.questions.append({each["frame"] for each in asked})

@@ -94,8 +94,8 @@ class Readout:
         until(lambda: frames.items() <= buffer.frames.copy().items(), 30)
         return time.monotonic() - began
 
-    def ends(self, complaining=None):
-        output = self.process.communicate(timeout=25)[0].decode()
+    def ends(self, complaining=None, within=25):
+        output = self.process.communicate(timeout=within)[0].decode()
         assert (self.process.returncode != 0) == bool(complaining) and re.search(complaining or "", output), output
 
     def close(self):
@@ -225,6 +225,8 @@ def test_a_frame_that_cannot_be_sent_again_holds_up_no_other(buffers, readout):
         readout.send_to(buffers.own)
         until(lambda asked=asked: asked in buffers.own.questions, 30)
     buffers.own.mood = "dead"
+    until(lambda: buffers.standby.frames, 25)
+    buffers.own.mood = "alone"  # only it can vouch for frame 0
     readout.ends()
     assert buffers.standby.frames == {1: readout.sent[1]}
 

@@ -6,7 +6,9 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <stdexcept>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace butterfly {
@@ -36,6 +38,20 @@ enum class Outcome {
 
 const char* to_string(Outcome outcome);
 
+// Frames that were durable, and for which no buffer vouches any longer.
+struct UnsentError : std::runtime_error {
+  struct Name {
+    std::uint64_t run;
+    std::uint32_t number;
+  };
+
+  UnsentError(const std::string& what, std::vector<Frame> frames, std::vector<Name> forgotten)
+      : std::runtime_error(what), frames(std::move(frames)), forgotten(std::move(forgotten)) {}
+
+  std::vector<Frame> frames;    // These may be the only copies. There are none if Options::on_loss has had them.
+  std::vector<Name> forgotten;  // The Sender had let their bytes go in an outage of both sites.
+};
+
 struct Options {
   // Reads the addresses and the token from a connection file. Throws std::runtime_error if that fails.
   static Options load(const std::string& connection_file, const std::string& stream);
@@ -54,7 +70,8 @@ struct Options {
   // How long frames wait for that file to be renewed, once a token that has worked is denied.
   std::chrono::seconds wait_for_renewal{30};
 
-  // While the frames that have no outcome take this many bytes, Sender::send waits. Copies of durable frames have what is left.
+  // While the frames that are not yet on two machines take this many bytes, Sender::send waits.
+  // In an outage of both sites, the oldest durable frames are forgotten instead.
   std::size_t memory = std::size_t{2} << 30;
   // How many frames may be on their way at once.
   unsigned connections = 4;
@@ -66,7 +83,7 @@ struct Options {
   std::function<void(Frame, Outcome, const std::string& detail)> on_outcome;
   // on_retry is told why no buffer has taken a frame, which is about to be sent again.
   std::function<void(const Frame&, const std::string& why)> on_retry;
-  // on_loss gets a frame that was durable, if its buffer has since lost it and none takes it again. By default that goes to std::cerr.
+  // on_loss gets a frame that was durable, if its buffer no longer vouches for it and none takes it again. Without it, flush throws the frame.
   std::function<void(const Frame&, const std::string& why)> on_loss;
 };
 
@@ -80,7 +97,8 @@ class Sender {
 
   // Takes a frame, and returns at once unless Options::memory is used up.
   void send(Frame frame);
-  // Returns when every frame has had its outcome, and is on two machines unless no site has taken it within two seconds.
+  // Returns when every frame has had its outcome, and is on two machines, or its buffer still has it after two seconds
+  // in which no site has taken any. Throws UnsentError, once for each frame, for losses that on_loss has not had.
   void flush();
 
  private:

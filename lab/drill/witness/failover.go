@@ -2,6 +2,7 @@ package witness
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -38,6 +39,9 @@ func (d *detector) send(ctx context.Context, key history.Key, content []byte) hi
 	e := history.Exchange{Sent: history.Now(), Status: http.StatusCreated}
 	if err := d.senders[key.Stream].Send(ctx, key.Run, key.N, content, 0); err != nil {
 		e.Status, e.Error = client.StatusOf(err), fmt.Sprintf("%.200s", err)
+		if errors.Is(err, client.ErrRefused) { // the judge goes by the refusal, and not by the 410 that confirms it
+			e.Status = http.StatusServiceUnavailable
+		}
 	}
 	e.Took = history.Now() - e.Sent
 	return e

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import xxhash
 
-from .connection import CONNECT_TIMEOUT, STALL_TIMEOUT, Backoff, Connection, Denied, Stalled, Transient, chunks
+from .connection import STALL_TIMEOUT, Backoff, Connection, Denied, Stalled, Transient, chunks
 from .errors import Error, NotFoundError, RefusedError, RevokedError, StatusError, UnreachableError
 from .route import BUFFERS_HEADER
 from .sockets import certificate_of
@@ -35,8 +35,8 @@ def is_final(error: Error) -> bool:
 
 
 def is_refusal(error: Error) -> bool:
-    """Whether a buffer has recorded the frame as lost."""
-    return _answer_in(error).status in (410, 503)
+    """Whether a buffer has recorded the frame as lost. A 503 may be a proxy's, so it is repeated, and a refusal then gives 410."""
+    return _answer_in(error).status == 410
 
 
 class Delivery:
@@ -54,7 +54,7 @@ class Delivery:
         if not self._route.buffers:
             raise NotFoundError(404, f"the cluster has no stream {self._stream!r}")
         began, longest, own_is_full = time.monotonic(), STALL_TIMEOUT + self._wait, False
-        renewal = Backoff(self._connection.patience)
+        renewal, repeated = Backoff(self._connection.patience), False
         while True:
             # The limit grows, so that buffers which are all slow still get the frame.
             silence = min(max(time.monotonic() - began, TURN_AFTER), longest)
@@ -69,6 +69,9 @@ class Delivery:
                 own_is_full = answer.status in (429, 507)
                 if is_refusal(error):
                     raise RefusedError(answer.status, answer.detail) from None
+                if answer.status == 503 and not repeated:
+                    repeated = True
+                    continue  # to learn whether it was a refusal, however little patience there is
                 if isinstance(error, Transient) and not own_is_full:
                     self._ask_the_way()
                 if hasty and (own_is_full or (isinstance(error, Stalled) and silence < longest)):
@@ -95,12 +98,16 @@ class Delivery:
         finally:
             del verdict  # or its traceback would keep the frame's bytes until the next garbage collection
 
-    def send_again(self, silent: str | None) -> Receipt:
+    def send_again(self, silent: str | None, silence: float) -> Receipt:
         """Offers the frame to each buffer but a silent one. It never waits for room, and so never causes a loss record."""
         if silent:
             self._route.shun(silent)
         own, order, _ = self._route.plan()
-        return self._round(own, [buffer for buffer in order if buffer != silent], CONNECT_TIMEOUT, hasty=True)
+        try:
+            return self._round(own, [buffer for buffer in order if buffer != silent], silence, hasty=True)
+        except Transient:
+            self._ask_the_way()
+            raise
 
     def _offer(self, buffer: str, silence: float | None) -> Receipt:
         """Gives one buffer its chance. With a limit on silence, a full buffer neither waits nor records a loss."""
@@ -138,21 +145,29 @@ class Delivery:
         """Lets some other buffer say which ones take the stream now."""
         if other := self._route.any_other():
             with suppress(Error):
-                self.ask_copies(other, [], TURN_AFTER)
+                ask_copies(self._connection, other, self.run, self._stream, [], TURN_AFTER)
 
-    def ask_copies(self, buffer: str, frames: Sequence["Delivery"], silence: float) -> list[str]:
-        """Asks a buffer about frames of this run and stream. Each is `copied`, only `here`, or `absent`."""
-        answer = self._connection.request(
-            "POST",
-            f"{buffer}/{self._series}/copies",
-            json.dumps([{"frame": each.frame, "checksum": each.checksum} for each in frames]).encode(),
-            {"Content-Type": "application/json"},
-            silence=silence,
-            heard=lambda headers: self._route.learn(buffer, headers),
-        )
-        certificate = certificate_of(answer)
-        with suppress(ValueError):
-            states = json.loads(b"".join(chunks(answer)))
-            if isinstance(states, list) and len(states) == len(frames) and not self._connection.is_revoked(certificate):
-                return states
-        raise Error(f"{buffer} did not say what has become of each frame, or its key is revoked")
+
+def ask_copies(
+    connection: Connection, buffer: str, run: int, stream: str, frames: Sequence[tuple[int, str]], silence: float
+) -> tuple[list[str], bool]:
+    """Asks a buffer about frames, by number and checksum. Each is `copied`, only `here`, or `absent`.
+
+    It also says whether the sites are taking any of that buffer's frames.
+    """
+    answer = connection.request(
+        "POST",
+        f"{buffer}/v1/runs/{run:d}/streams/{stream}/copies",
+        json.dumps([{"frame": frame, "checksum": checksum} for frame, checksum in frames]).encode(),
+        {"Content-Type": "application/json"},
+        silence=silence,
+        heard=lambda headers: connection.route(stream).learn(buffer, headers),
+    )
+    certificate, body = certificate_of(answer), b"".join(chunks(answer))
+    if connection.is_revoked(certificate):
+        connection.close()  # the socket may be older than the buffer's new certificate
+        raise Error(f"the key of {buffer} is revoked")
+    with suppress(ValueError):
+        if isinstance(states := json.loads(body), list) and len(states) == len(frames):
+            return states, answer.headers.get("Butterfly-Sites") == "taking"
+    raise Error(f"{buffer} did not say what has become of each frame")

@@ -1,5 +1,6 @@
 """What can go wrong. Only NotFoundError is an OSError, because fsspec takes any OSError for an empty directory."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 
@@ -50,14 +51,19 @@ class Unsent:
 
 
 class UnsentError(Error):
-    """A Sender could not deliver some `frames`."""
+    """A Sender could not deliver some `frames`, or no buffer vouches for them any longer.
 
-    def __init__(self, frames: list[Unsent]) -> None:
-        super().__init__(frames)
-        self.frames = frames
+    `forgotten` has the run and the number of each such frame whose bytes it had let go in an outage of both sites.
+    """
+
+    def __init__(self, frames: list[Unsent], forgotten: Sequence[tuple[int, int]] = ()) -> None:
+        super().__init__(frames, forgotten)
+        self.frames, self.forgotten = frames, list(forgotten)
 
     def __str__(self) -> str:
-        return f"{len(self.frames)} frames were not sent. The first is frame {self.frames[0].frame}: {self.frames[0].error}"
+        parts = [f"{len(self.frames)} frames were not sent. The first is frame {first.frame}: {first.error}" for first in self.frames[:1]]
+        doubt = f"No buffer vouches for {len(self.forgotten)} frames that were forgotten in an outage of both sites"
+        return ". ".join(parts + [f"{doubt}. The first is frame {frame} of run {run}" for run, frame in self.forgotten[:1]])
 
 
 class IncompleteError(Error):

@@ -31,7 +31,7 @@ class Lookout:
 
     def __init__(self, keepers: list[str], bearer: Bearer, pool: Callable[[], urllib3.PoolManager]) -> None:
         self._keepers, self._bearer, self._pool = keepers, bearer, pool
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._rounds: dict[str, _Round] = {}
         self._revoked: set[str] = set()
 
@@ -43,7 +43,10 @@ class Lookout:
                 if last and all(answer is None for answer in last.answers):
                     current.known.set()  # keepers that were silent are not waited for
                 for keeper in self._keepers:
-                    threading.Thread(target=self._ask, args=(keeper, certificate, current), daemon=True).start()
+                    try:
+                        threading.Thread(target=self._ask, args=(keeper, certificate, current), daemon=True).start()
+                    except RuntimeError:  # Python 3.12 starts no thread while it exits, which is when a sender may flush
+                        self._ask(keeper, certificate, current)
         current.known.wait(max(0, current.asked + VERDICT_WAIT - time.monotonic()))
         return certificate in self._revoked
 

@@ -1,37 +1,34 @@
 """A sender with a queue, for a readout's loop."""
 
-import atexit
 import logging
-import multiprocessing.util
 import operator
 import os
 import queue
 import threading
 import time
 from collections.abc import Callable
-from functools import partial
 
 from .connection import Backoff, Connection
 from .delivery import Delivery
-from .errors import Error, QueueFullError, Unsent, UnsentError
+from .ending import Ending
+from .errors import Error, QueueFullError, UnreachableError, Unsent, UnsentError
 from .kept import SHORT_PAUSE, Kept
 
 _log = logging.getLogger("butterfly")
 _CLOSED = "the sender is closed"
 
 
-class _UntilClosed(Backoff):
-    """Paces the attempts at a frame, and gives up only when the sender is closed."""
+class _Persistence(Backoff):
+    """Paces the attempts at a frame, with whatever patience its sender has at the time."""
 
-    def __init__(self, closed: threading.Event, frame: int) -> None:
-        super().__init__(float("inf"))
-        self._closed, self._frame = closed, frame
+    def __init__(self, patience: Callable[[], float], frame: int) -> None:
+        super().__init__(patience())
+        self._patience_now, self._frame = patience, frame
 
     def wait(self, give_up: Exception) -> None:
-        if self._closed.is_set():
-            raise give_up
-        _log.warning("sending frame %d again: %s", self._frame, give_up)
+        self._patience = self._patience_now()
         super().wait(give_up)
+        _log.warning("sending frame %d again: %s", self._frame, give_up)
 
 
 class Sender:
@@ -53,20 +50,19 @@ class Sender:
         self._owed_frames = self._owed_bytes = 0  # in the queue or on their way
         self._unsent: list[Unsent] = []
         self._unsent_bytes = 0
-        self._kept = Kept(
-            self._changed, connection.patience, lambda lost, why: self._hand_back(Unsent(lost.run, lost.frame, lost.data, why))
-        )
+        self._patience = float("inf")  # until it is closed, or its process is terminated
+        self._kept = Kept(self._changed, connection, stream, self._hand_back, is_heard=on_unsent is not None)
         self._workers = [threading.Thread(target=self._work, daemon=True) for _ in range(connections)]
         for thread in (*self._workers, threading.Thread(target=self._watch, daemon=True)):
             thread.start()
         self._process = os.getpid()
-        atexit.register(self._at_exit)
-        self._at_childs_exit = multiprocessing.util.Finalize(None, self.flush, exitpriority=0)  # its children skip atexit
+        self._ending = Ending(self._finish)
 
-    def _at_exit(self) -> None:
-        """A script that just ends must not drop its queue."""
-        if os.getpid() == self._process:
-            self.__exit__()
+    def _finish(self, terminated: bool) -> None:
+        """A process that just ends must not drop its queue. One that is terminated must not wait for ever either."""
+        if terminated:
+            self._patience = min(self._patience, self._connection.patience)
+        self.__exit__()
 
     def __enter__(self) -> "Sender":
         return self
@@ -80,68 +76,94 @@ class Sender:
     def send(self, run: int, frame: int, data: bytes | bytearray | memoryview, *, block: bool = False) -> None:
         """Queues a frame, and returns at once. Anything but `bytes` is copied first, so its memory may be used again.
 
-        If the frames that no buffer has taken yet fill the sender's memory, it raises QueueFullError, or with `block` waits.
+        If the frames that are not yet on two machines fill the sender's memory, it raises QueueFullError, or with `block` waits.
         """
         if os.getpid() != self._process:
             raise Error("a forked process must make a sender of its own")
         run, frame = operator.index(run), operator.index(frame)
         data = data if isinstance(data, bytes) else memoryview(data).tobytes()
+        size = len(data)
         with self._changed:
-            while (used := self._owed_bytes + self._unsent_bytes) and used + len(data) > self._memory:
-                if not block or not self._owed_frames:
-                    waiting = f"{self._owed_frames} frames wait for a buffer, and {len(self._unsent)} that have failed wait for flush"
-                    raise QueueFullError(f"frame {frame} was not queued, so keep it: {waiting}")
+            while not self._closed.is_set() and not self._make_room(size, block):
+                if not block or not (self._owed_frames or self._kept.bytes):
+                    waiting = f"{self._owed_frames} frames wait for a buffer, {self._kept.bytes} bytes for a second machine"
+                    failed = f"{len(self._unsent)} frames that have failed wait for flush"
+                    raise QueueFullError(f"frame {frame} was not queued, so keep it: {waiting}, and {failed}")
                 self._changed.wait()
             if self._closed.is_set():
                 raise Error(_CLOSED)
             self._owed_frames += 1
-            self._owed_bytes += len(data)
-            self._kept.shrink_to(self._memory - used - len(data))
+            self._owed_bytes += size
             self._queue.put((run, frame, data))
 
-    def flush(self) -> None:
-        """Returns once every frame is on two machines, or still in its buffer after two seconds in which no site has taken it.
+    def _make_room(self, size: int, block: bool) -> bool:
+        """A frame that is larger than all the memory fits once it is alone."""
+        used = self._owed_bytes + self._unsent_bytes
+        left = self._memory - used - size
+        if used and left < 0:
+            return False
+        return self._kept.shrink_to(max(left, 0)) or (not block and self._kept.give_up_lost(max(left, 0)))
 
-        Raises UnsentError with the frames that failed, unless `on_unsent` has had them.
+    def flush(self) -> None:
+        """Returns once every frame is on two machines, or its buffer still has it after two seconds in which no site has taken any.
+
+        Raises UnsentError with the frames that failed, unless `on_unsent` has had them. Among them are those whose buffer
+        has lost them or is silent, and which none has taken again within the client's patience.
         """
         with self._changed:
             self._changed.wait_for(lambda: not self._owed_frames)
-            is_settled = partial(self._kept.is_settled, time.monotonic())
-            self._changed.wait_for(lambda: self._closed.is_set() or is_settled())
+            began, kept = time.monotonic(), self._kept
+            kept.flushes += 1
+            try:
+                self._changed.notify_all()
+                self._changed.wait_for(lambda: not kept.reporting and (self._closed.is_set() or kept.is_settled(began)))
+            finally:
+                kept.flushes -= 1
             unsent, self._unsent, self._unsent_bytes = self._unsent, [], 0
-        if unsent:
-            raise UnsentError(unsent)
+            forgotten, kept.lost_forgotten = kept.lost_forgotten, []
+        if unsent or forgotten:
+            raise UnsentError(unsent, forgotten)
 
     def close(self) -> None:
-        """Stops, and hands back the frames that no buffer has taken, as `flush` does. Call that first."""
-        atexit.unregister(self._at_exit)
-        self._at_childs_exit.cancel()
-        with self._changed:
-            self._closed.set()
-            self._changed.notify_all()
+        """Stops, and hands back the frames that no buffer has, as `flush` does. Call that first."""
+        self._stop()
         for _ in self._workers:
             self._queue.put(None)
-        self.flush()
+        try:
+            self.flush()
+        finally:
+            self._ending.cancel()
+
+    def _stop(self) -> None:
+        with self._changed:
+            self._patience = 0
+            self._closed.set()
+            self._changed.notify_all()
+        self._kept.abandon(Error(_CLOSED))
 
     def _work(self) -> None:
         while queued := self._queue.get():
+            only_copy = None
             try:
-                self._deliver(*queued)
+                only_copy = self._deliver(*queued)
             except Exception as error:
                 self._hand_back(Unsent(*queued, error))
+                if isinstance(error, UnreachableError):  # the patience is over, and so it is for the rest of the queue
+                    self._stop()
             with self._changed:
+                if only_copy:
+                    self._kept.add(*only_copy)
                 self._owed_frames -= 1
                 self._owed_bytes -= len(queued[2])
                 self._changed.notify_all()
 
-    def _deliver(self, run: int, frame: int, data: bytes) -> None:
+    def _deliver(self, run: int, frame: int, data: bytes) -> tuple[Delivery, str] | None:
+        """Gives the frame and its buffer, unless a second machine has it already."""
         if self._closed.is_set():
             raise Error(_CLOSED)
         delivery = Delivery(self._connection, run, self._stream, frame, data, self._wait, "&until=copied&async=true")
-        receipt = delivery.deliver(_UntilClosed(self._closed, frame))
-        if not receipt.copied:
-            with self._changed:
-                self._kept.add(delivery, receipt.buffer)
+        receipt = delivery.deliver(_Persistence(lambda: self._patience, frame))
+        return None if receipt.copied else (delivery, receipt.buffer)
 
     def _hand_back(self, unsent: Unsent) -> None:
         _log.error("run %d, frame %d of %s was not sent: %s", unsent.run, unsent.frame, self._stream, unsent.error)
@@ -159,7 +181,7 @@ class Sender:
         pause = SHORT_PAUSE
         while True:
             with self._changed:
-                self._changed.wait_for(lambda: self._closed.is_set() or len(self._kept))
+                self._changed.wait_for(lambda: self._closed.is_set() or self._kept.has_questions())
             if self._closed.wait(pause):
                 return
             pause = self._kept.sweep()

@@ -1,9 +1,13 @@
 """The open sockets to a cluster's nodes, which all the clients of a process share."""
 
+import fcntl
 import http.client
 import os
+import select
 import ssl
+import termios
 from functools import cache
+from typing import Any
 
 import urllib3
 from urllib3.connection import HTTPSConnection
@@ -29,6 +33,32 @@ class _Socket(HTTPSConnection):
         super().connect()
         if isinstance(self.sock, ssl.SSLSocket):
             self.certificate = ssl.DER_cert_to_PEM_cert(self.sock.getpeercert(binary_form=True) or b"")
+
+    def send(self, data: Any) -> None:
+        """The timeout bounds only a lack of progress here. In `sendall` it would bound the whole of a body."""
+        if not isinstance(sock := self.sock, ssl.SSLSocket):
+            return super().send(data)
+        rest, silence = memoryview(data).cast("B"), sock.gettimeout()
+        sock.setblocking(False)
+        try:
+            while rest:
+                try:
+                    rest = rest[sock.send(rest) :]
+                except ssl.SSLWantWriteError:
+                    _await_room(sock, silence)
+        finally:
+            sock.settimeout(silence)
+
+
+def _await_room(sock: ssl.SSLSocket, silence: float | None) -> None:
+    """The kernel makes room in lumps, which are rare on a slow link. Meanwhile a node's interim answers, unread, show its progress."""
+    room = select.poll()
+    room.register(sock, select.POLLOUT)
+    unread = None
+    while unread != (unread := fcntl.ioctl(sock, termios.FIONREAD, bytes(4))):
+        if room.poll(silence and silence * 1000):
+            return
+    raise TimeoutError("the node stopped taking the request")
 
 
 class _SocketsToNode(urllib3.HTTPSConnectionPool):
