@@ -158,7 +158,9 @@ func readOne(in io.Reader) (Frame, error) {
 	}
 	if path := os.Getenv("BUTTERFLY_INPUTS"); path != "" {
 		f.Inputs, err = readInputs(path)
-	} else {
+	}
+	// With inputs the worker leaves standard input empty, but a wrapper may have put one of them there.
+	if err == nil && (f.Inputs == nil || !isDevice(in)) {
 		f.Data, err = io.ReadAll(in)
 	}
 	if err != nil {
@@ -166,6 +168,16 @@ func readOne(in io.Reader) (Frame, error) {
 	}
 	f.Size = int64(len(f.Data))
 	return f, nil
+}
+
+// isDevice reports whether standard input is a terminal, or /dev/null.
+func isDevice(in io.Reader) bool {
+	file, ok := in.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
 
 // markUnfinished makes the file that UnfinishedVariable names, or takes over that of an earlier try which failed.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // keptSetups is for how many Settings a process keeps what it has loaded.
@@ -21,6 +22,7 @@ func (s Settings) File(name string) string { return Frame{Files: s.files}.File(n
 // ServeWith is Serve for a program that must load something for each pass, such as a calibration.
 // A process calls setup once for each of the Settings that it meets, and gives the outcome to all their tasks,
 // which must not change it. An error fails the tasks that waited for it, and the next tries again.
+// If one setup replaces scratch files that another has written, that one is called again before its next task.
 func ServeWith[T any](setup func(Settings) (T, error), process func(Frame, T) ([]byte, error)) {
 	Serve(withSetup(setup, process))
 }
@@ -30,13 +32,15 @@ func withSetup[T any](
 ) func(Frame) ([]byte, error) {
 	kept := &setups[T]{setup: setup}
 	return func(f Frame) ([]byte, error) {
-		l := kept.find(f)
-		loaded, err := l.outcome()
+		loaded, l, err := kept.get(f)
 		if err != nil {
-			kept.forget(l)
 			return nil, err
 		}
-		return process(f, loaded)
+		output, err := process(f, loaded)
+		if spoiled := kept.check(l); spoiled != nil {
+			return nil, spoiled
+		}
+		return output, err
 	}
 }
 
@@ -44,11 +48,62 @@ type setups[T any] struct {
 	setup func(Settings) (T, error)
 	mu    sync.Mutex
 	loads []*load[T] // the last used first
+
+	turn         sync.RWMutex // held during a setup: for writing, if that must be alone
+	begun, ended atomic.Int64 // calls of setup
 }
 
 type load[T any] struct {
 	Settings
 	outcome func() (T, error)
+	written footprint
+	checked atomic.Int64 // how many setups had ended when that was last found whole
+}
+
+func (s *setups[T]) get(f Frame) (loaded T, l *load[T], err error) {
+	for range 2 {
+		l = s.find(f)
+		if loaded, err = l.outcome(); err != nil {
+			s.forget(l)
+			break
+		}
+		if err = s.check(l); err == nil {
+			break
+		}
+	}
+	return loaded, l, err
+}
+
+// check forgets a load whose files another setup has replaced.
+func (s *setups[T]) check(l *load[T]) error {
+	ended := s.ended.Load()
+	if l.checked.Load() == s.begun.Load() {
+		return nil
+	}
+	if err := l.written.check(); err != nil {
+		s.forget(l)
+		return err
+	}
+	l.checked.Store(ended)
+	return nil
+}
+
+// run calls setup. Files that were written beside another setup may be either's, so it is then called again, alone.
+func (s *setups[T]) run(l *load[T], given Settings) (loaded T, err error) {
+	try := func(turn sync.Locker) (alone bool) {
+		turn.Lock()
+		defer turn.Unlock()
+		ended := s.ended.Load()
+		s.begun.Add(1)
+		defer s.ended.Add(1)
+		l.written = footprintOf(func() { loaded, err = s.setup(given) })
+		l.checked.Store(ended + 1)
+		return s.begun.Load() == ended+1
+	}
+	if alone := try(s.turn.RLocker()); !alone && err == nil && len(l.written) > 0 {
+		try(&s.turn)
+	}
+	return loaded, err
 }
 
 func (s *setups[T]) find(f Frame) *load[T] {
@@ -58,10 +113,10 @@ func (s *setups[T]) find(f Frame) *load[T] {
 		return maps.Equal(l.Parameters, f.Parameters) && maps.Equal(l.files, f.Files)
 	})
 	if i < 0 {
+		l := &load[T]{Settings: Settings{maps.Clone(f.Parameters), maps.Clone(f.Files)}}
 		given := Settings{f.Parameters, f.Files}
-		outcome := sync.OnceValues(func() (T, error) { return s.setup(given) })
-		key := Settings{maps.Clone(f.Parameters), maps.Clone(f.Files)}
-		i, s.loads = len(s.loads), append(s.loads, &load[T]{key, outcome})
+		l.outcome = sync.OnceValues(func() (T, error) { return s.run(l, given) })
+		i, s.loads = len(s.loads), append(s.loads, l)
 	}
 	s.loads = slices.Concat(s.loads[i:i+1], s.loads[:i], s.loads[i+1:])
 	s.loads = slices.Delete(s.loads, min(len(s.loads), keptSetups), len(s.loads))

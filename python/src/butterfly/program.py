@@ -4,14 +4,23 @@ This file imports only the standard library, and works outside its package.
 """
 
 import contextlib
+import ctypes
+import fcntl
 import functools
+import gc
 import json
 import os
+import random
 import select
+import shutil
 import signal
 import socket
+import stat
 import sys
+import tempfile
+import time
 import traceback
+import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -19,6 +28,13 @@ from typing import Any, BinaryIO
 
 KEPT = 8
 """For how many settings a process keeps what it has loaded."""
+
+# In seconds: how far the times of files may lag behind the clock.
+_TICK = 0.01
+_STARTED = time.time() - _TICK
+# The descriptors that a shared program's forks are meant to have in common, and the channels that its setups have in common.
+_common: set[int] = {0, 1, 2}
+_inherited: list[int] = []
 
 
 def _variable(name: str) -> str:
@@ -67,16 +83,19 @@ class Task:
     attempt: str = ""
     parameters: Mapping[str, str] = field(default_factory=dict)
     data: bytes = b""
-    """The frame. It is empty if the task has `inputs`."""
+    """The frame. It is empty if the task has `inputs`, unless a wrapper has put something on standard input."""
     inputs: list[Input] = field(default_factory=list)
     loaded: Any = field(default=None, kw_only=True)
     """What the `setup` that was given to `serve` has returned for the pass."""
     files: Mapping[str, Path] = field(default_factory=dict)
     """Where the pass's files are, by their names in capitals. `file` takes the name as the pass gave it."""
+    _output_dir: Path | None = field(default=None, kw_only=True, repr=False)
 
     @property
     def output_dir(self) -> Path:
         """Files that the task writes here are committed with its output. From a shell, it is the working directory."""
+        if self._output_dir:
+            return self._output_dir
         return Path(os.environ["BUTTERFLY_OUTPUT_DIR"] if self.attempt else os.environ.get("BUTTERFLY_OUTPUT_DIR", "."))
 
     def file(self, name: str) -> Path:
@@ -96,21 +115,138 @@ def serve(process: Process, *, setup: Setup | None = None) -> None:
 
     `setup` loads what all of a pass's tasks need. A process calls it once for each of the `Settings` that it meets, and their
     tasks find the outcome in `loaded`. They must not change it. If it raises, the task fails, and the next tries again.
+    If one setup replaces scratch files that another has written, that one is called again before its next task.
     """
     if setup:
-        setup = functools.lru_cache(KEPT)(setup)
-        process = functools.partial(_after_setup, setup, process)
+        setups = _Setups(setup)
+        setup, process = setups.get, functools.partial(setups.serve, process)
     with _take_standard_output() as outputs:
         if os.environ.get("BUTTERFLY_SHARED") == "1":
             _serve_shared(process, setup)
         elif os.environ.get("BUTTERFLY_RESIDENT") == "1":
+            _flush()
             _serve_resident(process, sys.stdin.buffer, outputs)
         else:
             _serve_one(process, outputs)
 
 
-def _after_setup(setup: Setup, process: Process, task: Task) -> bytes:
-    return process(replace(task, loaded=setup(Settings(dict(task.parameters), dict(task.files)))))
+@dataclass
+class _Load:
+    """What a setup has returned, and the content of each scratch file that it has written."""
+
+    value: object
+    written: dict[str, object]
+    checked: int  # after how many beginnings and ends of setups those were last found whole
+
+
+class _Setups:
+    """Keeps what `setup` has returned. The rules are those of program/setup.go.
+
+    All of a program's setups have one working directory and one $TMPDIR, so one may put its own bytes under another's names.
+    A shared program's are in different forks. So they lock a common file while they run, and add a byte to it as they begin and end.
+    """
+
+    def __init__(self, setup: Setup) -> None:
+        self._setup = setup
+        self._loads: dict[Settings, _Load] = {}  # the last used last
+        self._tally: int | None = None
+        lasts = "1" in (os.environ.get("BUTTERFLY_RESIDENT"), os.environ.get("BUTTERFLY_SHARED"))
+        if lasts and os.environ.get("BUTTERFLY_WORKER"):  # only a worker gives it directories of its own
+            with tempfile.NamedTemporaryFile() as file:
+                self._tally = os.open(file.name, os.O_RDWR | os.O_APPEND)
+            _common.add(self._tally)
+
+    def serve(self, process: Process, task: Task) -> bytes:
+        settings = Settings(dict(task.parameters), dict(task.files))
+        load = self.get(settings)
+        output = process(replace(task, loaded=load.value))
+        if path := self._replaced(load):
+            del self._loads[settings]
+            raise RuntimeError(f"let each setup write in a directory from tempfile.mkdtemp: another pass's has replaced {path}")
+        return output
+
+    def get(self, settings: Settings) -> _Load:
+        load = self._loads.pop(settings, None)
+        if load is None or self._replaced(load):
+            load = self._run(settings, fcntl.LOCK_SH)
+        self._loads[settings] = load
+        if len(self._loads) > KEPT:
+            del self._loads[next(iter(self._loads))]
+        return load
+
+    def _run(self, settings: Settings, turn: int) -> _Load:
+        """What was written or received beside another setup may be either's, so it is then called again, alone."""
+        if (tally := self._tally) is None:
+            return _Load(self._setup(settings), {}, 0)
+        fcntl.lockf(tally, turn)
+        try:
+            begun = os.fstat(tally).st_size + os.write(tally, b".")
+            time.sleep(2 * _TICK)
+            since, value, logs = time.time() - _TICK, self._setup(settings), _open_logs()
+            written = {path: _content(path) for top in (os.getcwd(), tempfile.gettempdir()) for path in _written_in(top, since, logs)}
+            is_alone = _try_lock(tally) and os.fstat(tally).st_size == begun
+        finally:
+            os.write(tally, b".")
+            fcntl.lockf(tally, fcntl.LOCK_UN)
+        return _Load(value, written, begun + 1) if is_alone or not (written or _inherited) else self._run(settings, fcntl.LOCK_EX)
+
+    def _replaced(self, load: _Load) -> str | None:
+        """A file that has other bytes now. In a shared program, one that is gone was some task's."""
+        if self._tally is None or not load.written or (count := os.fstat(self._tally).st_size) == load.checked:
+            return None
+        is_quiet = _try_lock(self._tally)
+        fcntl.lockf(self._tally, fcntl.LOCK_UN)
+        for path, content in load.written.items():
+            if (now := _content(path)) != content and (now or os.environ.get("BUTTERFLY_SHARED") != "1"):
+                return path
+        if is_quiet:
+            load.checked = count
+        return None
+
+
+def _try_lock(descriptor: int) -> bool:
+    try:
+        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except (BlockingIOError, PermissionError):
+        return False
+    return True
+
+
+def _written_in(directory: str, since: float, logs: set[int]) -> Iterator[str]:
+    """Looks only into directories that have changed since the program started, because the working directory may show a large tree."""
+    with contextlib.suppress(OSError), os.scandir(directory) as entries:
+        for entry in entries:
+            with contextlib.suppress(OSError):  # it has gone
+                status = entry.stat(follow_symlinks=False)
+                if stat.S_ISDIR(status.st_mode):
+                    yield from _written_in(entry.path, since, logs) if status.st_ctime >= _STARTED else ()
+                elif status.st_ctime >= since and status.st_ino not in logs:
+                    yield entry.path
+
+
+def _content(path: str) -> object:
+    """It is None for what is gone, or is neither a file nor a link."""
+    with contextlib.suppress(OSError):
+        if os.path.islink(path):
+            return os.readlink(path)
+        if os.path.isfile(path):
+            with open(path, "rb") as file:
+                checksum = 0
+                while piece := file.read(1 << 20):
+                    checksum = zlib.crc32(piece, checksum)
+                return file.tell(), checksum
+    return None
+
+
+def _descriptors() -> Iterator[tuple[int, int, os.stat_result]]:
+    """Yields each open descriptor, with its flags and its file's status."""
+    for descriptor in map(int, os.listdir("/dev/fd")):
+        with contextlib.suppress(OSError):  # it was the listing's own
+            yield descriptor, fcntl.fcntl(descriptor, fcntl.F_GETFL), os.fstat(descriptor)
+
+
+def _open_logs() -> set[int]:
+    return {status.st_ino for _, flags, status in _descriptors() if flags & os.O_ACCMODE == os.O_WRONLY}
 
 
 @contextlib.contextmanager
@@ -164,9 +300,14 @@ def _inputs(listed: Iterable[Mapping[str, Any]]) -> list[Input]:
     return [_input(line) for line in listed]
 
 
+def _path(text: str) -> Path:
+    """The worker writes UTF-8, whatever the locale is."""
+    return Path(os.fsdecode(text.encode()))
+
+
 def _input(line: Mapping[str, Any]) -> Input:
-    files = {name: Path(path) for name, path in line.get("files", {}).items()}
-    return Input(line["stream"], line["frame"], Path(line["path"]) if "path" in line else None, line.get("missing"), files)
+    files = {name: _path(path) for name, path in line.get("files", {}).items()}
+    return Input(line["stream"], line["frame"], _path(line["path"]) if "path" in line else None, line.get("missing"), files)
 
 
 def _summary(error: Exception) -> str:
@@ -189,14 +330,15 @@ def _flush() -> None:
     for stream in (sys.stdout, sys.stderr):
         with contextlib.suppress(AttributeError, OSError, ValueError):  # the program has closed or replaced it
             stream.flush()
+    ctypes.pythonapi.fflush(None)
 
 
 def _move_in(line: Mapping[str, Any]) -> None:
     """Gives a shared program's fork the directory and the log of its one task."""
-    os.environ["BUTTERFLY_OUTPUT_DIR"] = line["output_dir"]
+    os.environ["BUTTERFLY_OUTPUT_DIR"] = str(_path(line["output_dir"]))
     with contextlib.suppress(OSError):  # scratch is full, or a container hides it; only a task that writes a file then fails
-        os.mkdir(line["output_dir"])
-        with open(line["log"], "ab") as log:
+        os.mkdir(_path(line["output_dir"]))
+        with open(_path(line["log"]), "ab") as log:
             os.dup2(log.fileno(), 1)
             os.dup2(log.fileno(), 2)
 
@@ -204,15 +346,17 @@ def _move_in(line: Mapping[str, Any]) -> None:
 def _task_from_environment() -> Task:
     """Takes what is unset as zero, so that a program can be tried from a shell."""
     env = {name.removeprefix("BUTTERFLY_"): value for name, value in os.environ.items() if name.startswith("BUTTERFLY_")}
+    # With inputs the worker leaves standard input empty, but a wrapper may have put one of them there.
+    has_data = "INPUTS" not in env or (sys.stdin is not None and not sys.stdin.isatty())
     return Task(
         run=int(env.get("RUN", 0)),
         stream=env.get("STREAM", ""),
         frame=int(env.get("FRAME", 0)),
         pass_name=env.get("PASS", ""),
         attempt=env.get("ATTEMPT", ""),
-        parameters=json.loads(env.get("PARAMETERS", "{}")) or {},
-        data=b"" if "INPUTS" in env else sys.stdin.buffer.read(),
-        inputs=_inputs(map(json.loads, Path(env["INPUTS"]).read_text().splitlines())) if "INPUTS" in env else [],
+        parameters=json.loads(os.fsencode(env.get("PARAMETERS", "{}"))) or {},
+        data=sys.stdin.buffer.read() if has_data else b"",
+        inputs=_inputs(map(json.loads, Path(env["INPUTS"]).read_bytes().splitlines())) if "INPUTS" in env else [],
         files={name.removeprefix("FILE_"): Path(value) for name, value in env.items() if name.startswith("FILE_")},
     )
 
@@ -227,7 +371,8 @@ def _task_from_line(line: Mapping[str, Any], data: bytes) -> Task:
         parameters=line["parameters"] or {},
         data=data,
         inputs=_inputs(line.get("inputs", [])),
-        files={_variable(name): Path(path) for name, path in line.get("files", {}).items()},
+        files={_variable(name): _path(path) for name, path in line.get("files", {}).items()},
+        _output_dir=_path(line["output_dir"]) if "output_dir" in line else None,
     )
 
 
@@ -298,11 +443,19 @@ def _serve_resident(process: Process, tasks: BinaryIO, answers: BinaryIO) -> Non
 
 def _serve_shared(process: Process, setup: Setup | None) -> None:
     def load_and_serve(control: socket.socket, settings: Settings | None) -> None:
-        if setup and settings:
+        def load() -> object:
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # for the sake of its subprocesses
-            with contextlib.suppress(Exception, SystemExit):  # each task then tries for itself, and says why it fails
-                setup(settings)
-        _fork_for_each_task(process, control)
+            try:
+                return setup and settings and setup(settings)
+            except (Exception, SystemExit):  # each task then tries for itself, and says why it fails
+                return None
+            finally:
+                signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+
+        _reopen_files()
+        _common.add(control.fileno())
+        _inherited.extend(_channels())
+        _fork_for_each_task(process, control, load)
 
     if setup:
         signal.signal(signal.SIGCHLD, signal.SIG_IGN)
@@ -311,25 +464,104 @@ def _serve_shared(process: Process, setup: Setup | None) -> None:
         _fork_for_each_task(process, socket.socket(fileno=3))
 
 
-def _fork_for_each_task(process: Process, control: socket.socket) -> None:
+def _fork_for_each_task(process: Process, control: socket.socket, load: Callable[[], object] = lambda: None) -> None:
     """Tasks so run on separate cores, and share what was loaded before."""
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel then reaps the forks
+    loaded, reseedings = load(), _reseedings()
     while descriptors := socket.recv_fds(control, 1, 1)[1]:
         with socket.socket(fileno=descriptors[0]) as worker:
+            if loaded and loaded is not (loaded := load()):
+                reseedings = _reseedings()
             _flush()
             if os.fork() != 0:
                 continue
             status = 1  # it matters only to a fork of the function, which comes this way when it exits
             try:
+                _common.discard(control.fileno())
+                _common.add(worker.fileno())
                 control.close()
                 signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # or the task's own subprocesses would all seem to succeed
                 worker.setblocking(True)
-                _serve_guarded(process, worker)
+                _serve_guarded(functools.partial(_apart, process, reseedings), worker)
                 status = 0
             except SystemExit as leaving:
                 status = leaving.code % 256 if isinstance(leaving.code, int) else int(leaving.code is not None)
             finally:
                 os._exit(status)
+
+
+def _apart(process: Process, reseedings: list[Callable[[], object]], task: Task) -> bytes:
+    """Runs a task without what its fork would have in common with other tasks'."""
+    _reopen_files()
+    for descriptor in (channels := _channels()):
+        _put_at(descriptor, os.open("/", os.O_RDONLY))  # a directory can be neither read nor written
+    for reseed in reseedings:
+        reseed()
+    try:
+        return process(task)
+    except Exception as error:
+        if channels:
+            error.add_note(
+                "A shared program's task cannot use a pipe, a connection or a pool that was made before it: make it in the task."
+            )
+        raise
+
+
+def _channels() -> list[int]:
+    """The pipes and connections from which forks would take each other's bytes."""
+    readable = [(each, status.st_mode) for each, flags, status in _descriptors() if flags & os.O_ACCMODE != os.O_WRONLY]
+    return [
+        each for each, mode in readable if each not in _common and (stat.S_ISFIFO(mode) or (stat.S_ISSOCK(mode) and _is_connection(each)))
+    ]
+
+
+def _reopen_files() -> None:
+    """Forks have one position in each open file. So this one opens them anew, and copies a nameless one for scratch."""
+    for descriptor, flags, status in list(_descriptors()):
+        if descriptor not in _common and stat.S_ISREG(status.st_mode) and flags & os.O_ACCMODE != os.O_WRONLY:
+            _put_at(descriptor, _reopen(descriptor, flags, is_scratch=status.st_nlink == 0 and flags & os.O_ACCMODE == os.O_RDWR))
+
+
+def _put_at(descriptor: int, other: int) -> None:
+    os.dup2(other, descriptor, inheritable=os.get_inheritable(descriptor))
+    os.close(other)
+
+
+def _reopen(descriptor: int, flags: int, is_scratch: bool) -> int:
+    position, anew = os.lseek(descriptor, 0, os.SEEK_CUR), os.open(f"/dev/fd/{descriptor}", flags & os.O_ACCMODE)
+    if is_scratch:
+        with open(anew, "rb") as original, tempfile.TemporaryFile() as copy:
+            shutil.copyfileobj(original, copy)
+            anew = os.dup(copy.fileno())
+    fcntl.fcntl(anew, fcntl.F_SETFL, flags)
+    os.lseek(anew, position, os.SEEK_SET)
+    return anew
+
+
+def _is_connection(descriptor: int) -> bool:
+    with socket.socket(fileno=os.dup(descriptor)) as borrowed:
+        return borrowed.type != socket.SOCK_DGRAM
+
+
+def _reseedings() -> list[Callable[[], object]]:
+    """Finds the generators from which every fork would draw the same numbers. One of numpy's keeps a seed that the script chose."""
+    numpy_random = sys.modules.get("numpy.random")
+    kinds = (random.Random, numpy_random.BitGenerator) if numpy_random else random.Random
+    was_frozen = gc.get_freeze_count() > 0
+    gc.unfreeze()
+    generators = [each for each in gc.get_objects() if issubclass(type(each), kinds)]
+    if was_frozen:
+        gc.freeze()
+
+    def is_unseeded(generator: Any) -> bool:
+        entropy = getattr(generator._seed_seq, "entropy", None)
+        return isinstance(entropy, int) and entropy >= 1 << 64  # numpy takes 128 bits from the system
+
+    return [
+        each.seed if isinstance(each, random.Random) else each.__init__
+        for each in generators
+        if isinstance(each, random.Random) or is_unseeded(each)
+    ]
 
 
 def _serve_guarded(process: Process, worker: socket.socket) -> None:
@@ -341,6 +573,7 @@ def _serve_guarded(process: Process, worker: socket.socket) -> None:
     ended, running = os.pipe()
     if (task := os.fork()) == 0:
         os.setpgid(0, 0)
+        os.close(ended)
         _serve_resident(process, worker.makefile("rb"), worker.makefile("wb"))
         return
     os.close(running)
@@ -379,7 +612,7 @@ def _peek(worker: socket.socket) -> Settings | None:
         line: dict[str, Any] = json.loads(worker.recv(1 << 18, socket.MSG_PEEK).partition(b"\n")[0])
     except (OSError, ValueError):
         return None
-    return Settings(line["parameters"] or {}, {_variable(name): Path(path) for name, path in line.get("files", {}).items()})
+    return Settings(line["parameters"] or {}, {_variable(name): _path(path) for name, path in line.get("files", {}).items()})
 
 
 def _hand(fork: socket.socket, worker: socket.socket) -> bool:

@@ -1,0 +1,163 @@
+"""A script under `serve` gives what it gives by hand. The tests play the worker's part."""
+
+import json
+import os
+import re
+import socket
+import subprocess
+import sys
+import textwrap
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import IO
+
+import pytest
+from cluster import REPOSITORY, until
+
+Give = Callable[..., Callable[[], str]]
+
+
+def _answer(answers: IO[bytes]) -> str:
+    line = json.loads(answers.readline())
+    return line.get("error") or answers.read(line["size"]).decode()
+
+
+@contextmanager
+def started(kind: str, script: str, home: Path) -> Iterator[Give]:
+    """Yields a function that gives the program a task, and returns one that waits for its answer."""
+
+    def give(extra: dict[str, str] | None = None, **parameters: str) -> Callable[[], str]:
+        slot = control
+        if kind == "shared":
+            slot, its_slot = socket.socketpair()
+            with its_slot:
+                socket.send_fds(control, [b"."], [its_slot.fileno()])
+        task = {"run": 1, "stream": "s000", "frame": 0, "pass": "p", "attempt": "a", "parameters": parameters, "size": 0}
+        slot.sendall(json.dumps(task | (extra or {})).encode() + b"\n")
+        return lambda: _answer(slot.makefile("rb"))
+
+    (home / "tmp").mkdir()
+    env = os.environ | {f"BUTTERFLY_{kind.upper()}": "1", "BUTTERFLY_WORKER": "w", "TMPDIR": str(home / "tmp"), "PYTHONUNBUFFERED": ""}
+    control, theirs = socket.socketpair()
+    command = [sys.executable, "-c", "import os; os.dup2(0, 3)\nimport butterfly\n" + script]
+    with (home / "log").open("w") as log, subprocess.Popen(command, stdin=theirs, stdout=theirs, stderr=log, env=env, cwd=home), control:
+        theirs.close()
+        yield give
+
+
+def once(function: str, frame: bytes, **env: str) -> bytes:
+    return subprocess.check_output(
+        [sys.executable, "-c", f"import butterfly; butterfly.serve({function})"], input=frame, env=os.environ | env
+    )
+
+
+def test_a_wrapper_may_pipe_an_input(tmp_path: Path) -> None:
+    """Bug 2117."""
+    (tmp_path / "inputs").write_text('{"stream": "s000", "frame": 0, "path": "frame.gz"}\n')
+    assert once("lambda task: task.data", b"unpacked", BUTTERFLY_INPUTS=str(tmp_path / "inputs")) == b"unpacked"
+
+
+def test_the_locale_changes_no_parameter_or_path(tmp_path: Path) -> None:
+    """Bug 2107. ASCII is the one other encoding that every machine has."""
+    (tmp_path / "µ").write_bytes(b"!")
+    (tmp_path / "inputs").write_bytes(f'{{"stream": "s000", "frame": 0, "path": "{tmp_path}/µ"}}\n'.encode())
+    told = {"BUTTERFLY_PARAMETERS": '{"unit": "µs"}', "BUTTERFLY_INPUTS": str(tmp_path / "inputs")}
+    function = "lambda task: task.parameters['unit'].encode() + task.inputs[0].read()"
+    assert once(function, b"", LC_ALL="C", PYTHONUTF8="0", PYTHONCOERCECLOCALE="0", **told) == "µs!".encode()
+
+
+@pytest.mark.parametrize("kind", ["resident", "shared"])
+def test_what_c_prints_is_in_the_log_before_the_answer(kind: str, tmp_path: Path) -> None:
+    """Bug 2216."""
+    with started(kind, "import ctypes; butterfly.serve(lambda task: bytes(ctypes.CDLL(None).puts(b'no fit')))", tmp_path) as give:
+        give()()
+        assert (tmp_path / "log").read_text() == "no fit\n"
+
+
+def test_a_resident_task_has_the_directory_that_its_line_names(tmp_path: Path) -> None:
+    with started("resident", "butterfly.serve(lambda task: bytes(task.output_dir))", tmp_path) as give:
+        assert give({"output_dir": "/its/own"})() == "/its/own"
+
+
+def test_shared_tasks_have_their_own_place_in_a_file(tmp_path: Path) -> None:
+    """Bug 2120."""
+    (tmp_path / "table").write_text("0123456789")
+    script = """import tempfile
+table, scratch = open('table', 'rb', buffering=0), tempfile.TemporaryFile(buffering=0)
+table.seek(1), scratch.write(b'a')
+butterfly.serve(lambda task: scratch.write(b'b') and table.read(2) + os.pread(scratch.fileno(), 9, 0))"""
+    with started("shared", script, tmp_path) as give:
+        assert [give()(), give()()] == ["12ab", "12ab"]
+
+
+def test_shared_tasks_cannot_read_one_pipe(tmp_path: Path) -> None:
+    script = "out, into = os.pipe(); os.write(into, b'ab'); butterfly.serve(lambda task: os.read(out, 1) if task.parameters else b'unused')"
+    with started("shared", script, tmp_path) as give:
+        assert give()() == "unused"
+        assert "Error" in give(read="yes")() and "make it in the task" in (tmp_path / "log").read_text()
+
+
+def test_shared_tasks_draw_their_own_numbers(tmp_path: Path) -> None:
+    script = """import numpy, random
+made = [numpy.random.default_rng(7), numpy.random.default_rng(), numpy.random, random.Random()]
+butterfly.serve(lambda task: str([each.random() for each in [*made, task.loaded]]).encode(), setup=lambda _: numpy.random.default_rng())"""
+    with started("shared", script, tmp_path) as give:
+        first, second = (json.loads(give()()) for _ in range(2))
+    assert [a == b for a, b in zip(first, second, strict=True)] == [True, False, False, False, False]
+
+
+UNPACKING = """import pathlib, time
+notes = open('notes', 'w', buffering=1)
+def stop_at(gate):
+    print(gate, file=notes)
+    while gate and not os.path.exists(gate):
+        time.sleep(0.01)
+def load(settings):
+    path = pathlib.Path(settings.parameters.get('into', 'calib'), 'gains')
+    path.parent.mkdir(exist_ok=True)
+    path.write_text(settings.parameters['gains'])
+    stop_at(settings.parameters.get('loading'))
+    return path
+def process(task):
+    if 'working' in task.parameters:
+        stop_at(task.parameters['working'])
+    return task.loaded.read_bytes()
+butterfly.serve(process, setup=load)"""
+
+
+@pytest.mark.parametrize("kind", ["resident", "shared"])
+def test_a_task_has_the_files_of_its_own_setup(kind: str, tmp_path: Path) -> None:
+    """Bug 2124."""
+    with started(kind, UNPACKING, tmp_path) as give:
+        assert [give(gains=gains)() for gains in "ABAAB"] == list("ABAAB")
+
+
+def test_setups_that_replace_nothing_are_not_repeated(tmp_path: Path) -> None:
+    with started("resident", UNPACKING, tmp_path) as give:
+        assert [give(gains=gains, into=gains)() for gains in "ABAB"] == list("ABAB")
+        assert [give(gains="C", other=other)() for other in "1212"] == list("CCCC")
+    assert len((tmp_path / "notes").read_text().split()) == 4
+
+
+@pytest.mark.parametrize("stage", ["loading", "working"])
+def test_a_setup_beside_another_pass_spoils_no_output(stage: str, tmp_path: Path) -> None:
+    with started("shared", UNPACKING, tmp_path) as give:
+        try:
+            first = give(None, gains="A", **{stage: "gate"})
+            until(lambda: (tmp_path / "notes").exists() and "gate" in (tmp_path / "notes").read_text())
+            second = give(gains="B")
+            until(lambda: (tmp_path / "calib/gains").read_text() == "B")
+        finally:
+            (tmp_path / "gate").touch()
+        assert re.search("^A$|mkdtemp", first()) and re.search("^B$|mkdtemp", second())
+
+
+def test_the_guides_shared_program_sees_a_tool_fail(tmp_path: Path) -> None:
+    """Bug 2113."""
+    blocks = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/programs.md").read_text(), re.DOTALL)
+    loop, shared = (next(block for block in blocks if word in block) for word in ("for line in frames", "recv_fds"))
+    physics = "import json, subprocess\nload_geometry = dict\nreconstruct = lambda _, given: subprocess.check_output(given['tool'])\n"
+    script = physics + "def serve(frames, answers):\n" + textwrap.indent(loop[loop.index("for line in frames") :], "    ") + shared
+    with started("shared", script, tmp_path) as give:
+        assert give(tool="echo")() == "\n" and "CalledProcessError" in give(tool="false")()
