@@ -48,3 +48,22 @@ A store that hears nobody at all loses little by waiting, since one machine alon
 A store that stands far from both sites is let in, since its copies are not at the other site.
 
 **Bug 1585 came of this mend.** A refusal from another address of the same machine passed for a near machine's, so two new stores on one host waited for each other for good. The independent check's cluster did not start.
+
+## Near sites are no longer taken on trust
+
+A review of the defaults refused the limit above: two stores that cannot be shown to be apart must not make a frame `saved`.
+
+A store of the second site now needs one of four things: `site_networks`; a round trip of 2 ms to the first site; a subnet that it shares with a keeper of its own site and with none of the other's; or to be on one machine with all of its site, as in a rehearsal.
+Without any it stops, and names the cure. Sites on one flat network can list their stores' hosts in `site_networks`, and the testbed does.
+
+| Option | Why not |
+|---|---|
+| Demand `site_networks` of every file | Sites that are far apart need nothing, and their files would break |
+| Stop the stores of both sites | An upgrade without the new key would have the buffers fill, and refuse frames. With the first site running, frames are held, or saved by their pins, and `cluster apply` works |
+| Stop only new stores | A store that has run for a second beside a silent site is no longer new |
+| Let both run, and count no pair | Buffers, keepers, drops and eviction would each need a third kind of copy |
+
+`TestSitesThatNothingTellsApartDoNotBothTakeFrames` fails without the check. It costs a store of the second site one more sample at its start, which takes half a second while the first is dark.
+
+**Two things remain.** lab/known/frames/store_listed_at_the_wrong_site.py has every node on one machine, and differs from `butterfly up` in no file and no packet. It fails for as long as rehearsals work.
+And a store that cannot reach the first site runs, as it must beside a dark one. If near sites without `site_networks` are cut off from each other from that store's start on, and a buffer reaches both, its copies count until the cut ends.

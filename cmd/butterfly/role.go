@@ -45,7 +45,10 @@ func runBuffer(ctx context.Context, n *node.Node) error {
 func runStore(ctx context.Context, n *node.Node) error {
 	thrift.SetSlack()
 	run := func(ctx context.Context) error { return store.Run(ctx, n) }
-	locator := store.Locator{Config: n.Config.Now(), Self: n.Self, Measure: wire.RoundTrip, Used: n.Used, Log: n.Log}
+	locator := store.Locator{
+		Config: n.Config.Now(), Self: n.Self, Used: n.Used, Log: n.Log,
+		Measure: wire.RoundTrip, OnSubnet: wire.OnSubnet,
+	}
 	return locator.Run(ctx, run)
 }
 

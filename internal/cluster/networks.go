@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"maps"
+	"net"
 	"net/netip"
 	"slices"
 )
@@ -10,6 +11,9 @@ import (
 // InItsNetworks says whether one of a store's addresses is in the networks of its site, and fails if none is.
 // Loopback says nothing against it, since a machine often resolves its own name so.
 func (c *Config) InItsNetworks(store *Node, addresses []netip.Addr) (bool, error) {
+	if slices.Contains(c.SiteNetworks[store.Location], hostOf(store)) {
+		return true, nil
+	}
 	var outside error
 	for _, address := range addresses {
 		has := func(p netip.Prefix) bool { return p.Contains(address.Unmap()) }
@@ -23,6 +27,11 @@ func (c *Config) InItsNetworks(store *Node, addresses []netip.Addr) (bool, error
 		}
 	}
 	return false, outside
+}
+
+func hostOf(n *Node) string {
+	host, _, _ := net.SplitHostPort(n.Addr)
+	return host
 }
 
 // networksOf gives a prefix that is not valid for each entry that is not.
@@ -46,7 +55,11 @@ func (c checker) networks() {
 		c.must(len(config.SiteNetworks[site]) > 0, "site_networks", "has no network of %s", site)
 		for i, network := range config.networksOf(site) {
 			key, others := index("site_networks."+site, i), config.networksOf(config.OtherSite(site))
-			c.must(network.IsValid(), key, "must be a network, such as 192.0.2.0/24")
+			onHost := func(n *Node) bool { return hostOf(n) == config.SiteNetworks[site][i] }
+			c.must(!slices.ContainsFunc(config.Select(config.OtherSite(site), Store), onHost), key,
+				"is the host of a store that is listed at the other site")
+			c.must(network.IsValid() || slices.ContainsFunc(config.Select(site, Store), onHost), key,
+				"must be a network, such as 192.0.2.0/24, or the host of one of the site's stores")
 			c.must(!slices.ContainsFunc(others, network.Overlaps), key, "overlaps a network of the other site")
 		}
 	}

@@ -35,6 +35,7 @@ type snapshot struct {
 	Missing  []uint64          `cbor:"8,keyasint"`
 	Secret   secret            `cbor:"9,keyasint"`
 	Suspects []suspect         `cbor:"10,keyasint"`
+	Cluster  string            `cbor:"11,keyasint,omitempty"`
 }
 
 type seriesSnapshot struct {
@@ -124,7 +125,7 @@ func (d *Disk) checkpoint() error {
 	d.space.abandoned = false
 	d.mu.Unlock()
 	snapshot := d.index.snapshot(lastFile, open)
-	snapshot.Secret = d.secret
+	snapshot.Secret, snapshot.Cluster = d.secret, d.cluster
 	err = d.replaceLog(encode(snapshot))
 	d.mu.Lock()
 	defer d.mu.Unlock()

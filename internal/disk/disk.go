@@ -57,6 +57,8 @@ type Options struct {
 	ReadSoon bool
 	// Claim reserves the directory for this process, until its result is closed. Nothing is written before.
 	Claim func(*os.Root) (io.Closer, error)
+	// Cluster is kept with the disk's secret, for ClusterOf.
+	Cluster string
 
 	corrupt   *atomic.Int64 // counts the copies set aside, on all the disks of an Array
 	allowance *allowance    // likewise shared
@@ -82,6 +84,7 @@ type Disk struct {
 	opened   bool
 	unlogged bool // see ifRoom
 
+	cluster       string
 	secret        secret
 	secretKept    atomic.Bool
 	keepingSecret ioLock

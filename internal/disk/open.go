@@ -72,7 +72,7 @@ func open(fs filesystem, opt Options, limits limits) (*Disk, error) {
 		changed:   func(frame.Series, frame.Holding) {}, release: func() error { return nil },
 		index: newIndex(), space: newSpace(), cache: map[extent][]entry{}, recents: recents{}, trailers: map[extent]blockSums{},
 		blocks: map[blockID][]byte{}, lost: map[extent]pageID{}, largeNotes: map[string][]byte{},
-		stop: make(chan struct{}), stopped: make(chan struct{}),
+		stop: make(chan struct{}), stopped: make(chan struct{}), cluster: opt.Cluster,
 	}
 	d.packed.disk, d.aligned.disk, d.aligned.direct = d, d, true
 	if err := d.recover(); err != nil {

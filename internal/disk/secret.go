@@ -22,13 +22,13 @@ var errSecretLost = fmt.Errorf("%w: the log and both `secret` files are missing 
 func (d *Disk) findSecret(hasData bool) error {
 	var from string
 	for _, name := range append([]string{logName}, secretNames...) {
-		switch found, err := readSecret(d.fs, name); {
+		switch found, err := readLabel(d.fs, name); {
 		case err != nil:
 			return err
-		case found == secret{}:
+		case found.Secret == secret{}:
 		case from == "":
-			d.secret, from = found, name
-		case found != d.secret:
+			d.secret, from = found.Secret, name
+		case found.Secret != d.secret:
 			return fmt.Errorf("the files %s and %s are from two different disks; nothing was changed. Remove the one that does not belong with data/", from, name)
 		}
 	}
@@ -46,36 +46,55 @@ func (d *Disk) findSecret(hasData bool) error {
 	return nil
 }
 
-// readSecret gives the secret at the start of a file, or none if that is absent or damaged.
-func readSecret(fs filesystem, name string) (secret, error) {
+// A label is a secret, and the name of the cluster whose data it opens.
+type label struct {
+	Secret  secret `cbor:"9,keyasint"`
+	Cluster string `cbor:"11,keyasint"`
+}
+
+// ClusterOf says whether a directory has a Disk's data, and of which cluster. Earlier builds did not write the name.
+func ClusterOf(dir *os.Root) (cluster string, used bool, _ error) {
+	for _, name := range append([]string{logName}, secretNames...) {
+		found, err := readLabel(osFS{dir}, name)
+		if used = used || found != (label{}); err != nil || found.Cluster != "" {
+			return found.Cluster, used, err
+		}
+	}
+	files, err := listData(osFS{dir})
+	if errors.Is(err, os.ErrNotExist) {
+		err = nil
+	}
+	return "", used || len(files) > 0, err
+}
+
+// readLabel gives the label at the start of a file, or none if that is absent or damaged.
+func readLabel(fs filesystem, name string) (label, error) {
 	f, err := fs.Open(name, false)
 	if err != nil {
 		if errors.Is(unreadable(err), ErrCorrupt) {
 			err = nil
 		}
-		return secret{}, err
+		return label{}, err
 	}
 	defer f.Close()
 	size, err := f.Size()
 	if err != nil {
-		return secret{}, err
+		return label{}, err
 	}
 	data, _, err := readAround(f, 0, min(size, mirrored*headerSize))
 	if err != nil {
-		return secret{}, err
+		return label{}, err
 	}
 	var length uint32 // by either header
 	for ; len(data) >= headerSize; data = data[headerSize:] {
 		length = max(length, binary.LittleEndian.Uint32(data[len(magic):]))
 	}
 	data, _, err = readAround(f, 0, min(size, envelopeSize(int(length), mirrored)))
-	var first struct {
-		Secret secret `cbor:"9,keyasint"`
-	}
+	var first label
 	if payload, ok := (secret{}).openEnvelope(data, place{}, mirrored); !ok || decoder.Unmarshal(payload, &first) != nil {
-		return secret{}, err
+		return label{}, err
 	}
-	return first.Secret, nil
+	return first, nil
 }
 
 // keepSecret makes the secret durable, once. No data file may be begun before that has succeeded.
@@ -86,7 +105,8 @@ func (d *Disk) keepSecret() error {
 	d.keepingSecret.Lock()
 	defer d.keepingSecret.Unlock()
 	block := make([]byte, alignment) // a whole one, which a bad sector does not hinder
-	copy(block, d.secret.appendEnvelope(nil, encode(snapshot{Version: formatVersion, Secret: d.secret}), place{}, mirrored))
+	label := encode(snapshot{Version: formatVersion, Secret: d.secret, Cluster: d.cluster})
+	copy(block, d.secret.appendEnvelope(nil, label, place{}, mirrored))
 	var err error
 	for _, name := range secretNames {
 		err = errors.Join(err, overwrite(d.fs, name, block))

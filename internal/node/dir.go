@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/statefile"
 	"github.com/halcyon-daq/butterfly/internal/version"
@@ -19,6 +20,9 @@ import (
 
 // ownerFile says whose a data directory is, and in which format.
 const ownerFile = "owner"
+
+// nameFile has the cluster's name, for data that does not say it. It counts only if the owner file is lost.
+const nameFile = "cluster-name"
 
 // dirFormat is the version of a data directory's layout. The files in it have their own versions too.
 const dirFormat = 2
@@ -35,6 +39,9 @@ func (n *Node) claimDir(root *os.Root) (io.Closer, error) {
 	}
 	if err = lock(dir); err == nil {
 		err = n.checkOwner(root)
+	}
+	if err == nil && n.Self.Role == cluster.Ledger && nameIn(root) != n.Config.Name {
+		err = n.writeIfRoom(root, nameFile, n.Config.Name+"\n")
 	}
 	if err != nil {
 		dir.Close()
@@ -115,16 +122,53 @@ func (n *Node) checkOwner(dir *os.Root) error {
 			return fmt.Errorf("it was written at %s, and the cluster file puts %s at %s; if the machine really has moved, delete %s",
 				found.location, self.node, self.location, path)
 		}
-		return nil
+		return n.checkData(dir, true)
 	}
-	// The file guards against an operator's slip. Damage to it, or a disk too
-	// full to take it, is no reason to keep the frames beside it out of service.
+	// Damage to the file, or a disk too full to take it, is no reason to keep this cluster's frames out of service.
+	named := nameIn(dir) == self.cluster || strings.Contains(string(text), "\ncluster "+self.cluster+"\n")
+	if err := n.checkData(dir, named); err != nil {
+		return err
+	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		n.Log.Warn("the owner file is damaged; taking the directory as this node's", "path", path)
 	}
-	err = statefile.Write(dir, ownerFile, self.String())
+	return n.writeIfRoom(dir, ownerFile, self.String())
+}
+
+// checkData refuses data of another cluster. Data that names none needs a file beside it that has named this one.
+func (n *Node) checkData(dir *os.Root, named bool) (err error) {
+	var of string
+	var used bool
+	switch n.Self.Role {
+	case cluster.Buffer, cluster.Store:
+		of, used, err = disk.ClusterOf(dir)
+	case cluster.Ledger:
+		found, _ := fs.Glob(dir.FS(), "etcd*/member") // the pattern is well formed
+		used = len(found) > 0
+	default:
+	}
+	switch {
+	case err != nil:
+		return err
+	case of != "" && of != n.Config.Name:
+		return fmt.Errorf("its data belongs to cluster %s, not to %s; nothing in it was changed", of, n.Config.Name)
+	case of == "" && used && !named:
+		return fmt.Errorf("%w: it has data, but no `owner` file to say whose; nothing in it was changed. "+
+			"If it missed a wipe, empty it. If the data is this cluster's, write the line %q to %s",
+			disk.ErrOutOfService, n.Config.Name, filepath.Join(dir.Name(), nameFile))
+	}
+	return nil
+}
+
+func nameIn(dir *os.Root) string {
+	text, _ := dir.ReadFile(nameFile) // one that cannot be read names nobody
+	return strings.TrimSpace(string(text))
+}
+
+func (n *Node) writeIfRoom(dir *os.Root, name, text string) error {
+	err := statefile.Write(dir, name, text)
 	if errors.Is(err, syscall.ENOSPC) {
-		n.Log.Warn("no room for the owner file", "path", path)
+		n.Log.Warn("no room for the owner file", "path", filepath.Join(dir.Name(), name))
 		return nil
 	}
 	return err

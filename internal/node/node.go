@@ -45,6 +45,8 @@ type Node struct {
 	// ClaimDisk, if set, reserves one of a buffer's or a store's data directories until its result is closed.
 	// Those roles claim their disks one by one, so as to go on without the ones that fail.
 	ClaimDisk func(*os.Root) (io.Closer, error)
+	// DiskLabel is the cluster's name, which such a directory must keep with its data for ClaimDisk.
+	DiskLabel string
 
 	issuerKeys *auth.IssuerKeys // may be nil
 }
@@ -82,6 +84,7 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 	}
 	defer n.Client.Close()
 	if n.Self.Role == cluster.Buffer || n.Self.Role == cluster.Store {
+		n.DiskLabel = n.Config.Name
 		n.ClaimDisk = n.Gossip.OnDisk(n.issuerKeys.OnDisk(n.claimDisk, n.Log))
 	} else if n.Self.Dir != "" {
 		if n.Self.Role == cluster.Ledger && config.MountCheck {

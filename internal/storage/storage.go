@@ -83,9 +83,12 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 	h.parities.listed = map[frame.Series]map[frame.Sum]parity.Listing{}
 	var err error
 	h.Disk, err = disk.OpenArray(ctx, dirs, disk.ArrayOptions{
-		Options: disk.Options{Log: n.Log, Claim: n.ClaimDisk, ReadSoon: n.Self.Role == cluster.Buffer, Changed: func(s frame.Series, holding frame.Holding) {
-			h.change(func(inv *inventory.Inventory) { h.hold(inv, s, holding) })
-		}},
+		Options: disk.Options{
+			Log: n.Log, Claim: n.ClaimDisk, Cluster: n.DiskLabel, ReadSoon: n.Self.Role == cluster.Buffer,
+			Changed: func(s frame.Series, holding frame.Holding) {
+				h.change(func(inv *inventory.Inventory) { h.hold(inv, s, holding) })
+			},
+		},
 		Open: n.Env.OpenDisk, ServiceChanged: h.serviceChanged,
 		Optional: n.Self.Role == cluster.Buffer, // it can relay
 	})

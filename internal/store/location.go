@@ -41,6 +41,8 @@ type Locator struct {
 	// Used says whether the store has claimed a disk, and so has been found in its place before.
 	Used func() bool
 	Log  *slog.Logger
+	// OnSubnet says whether an address is on one of this machine's own subnets.
+	OnSubnet func(ctx context.Context, addr string) bool
 }
 
 // Run runs a store, unless it is misplaced. While that cannot be told, a new store waits. A used one runs, so that a
@@ -52,26 +54,61 @@ func (l Locator) Run(ctx context.Context, run func(context.Context) error) error
 	}
 	if !placed && !l.Used() {
 		l.Log.Warn("this new store waits for more machines of its site to answer, to make sure that it stands there")
-		if err := l.await(ctx, sampleWait); err != nil || ctx.Err() != nil {
+		if err := await(ctx, sampleWait, l.check); err != nil || ctx.Err() != nil {
 			return err
 		}
 		placed = true
+	}
+	apart, err := l.checkApart(ctx)
+	if err != nil {
+		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	ctx, stop := context.WithCancel(ctx)
 	group.Go(func() error { defer stop(); return run(ctx) })
 	if !placed {
-		group.Go(func() error { return l.await(ctx, recheckEvery) })
+		group.Go(func() error { return await(ctx, recheckEvery, l.check) })
+	}
+	if !apart {
+		group.Go(func() error { return await(ctx, sampleWait, l.checkApart) })
 	}
 	return group.Wait()
 }
 
-// await checks again and again, until the store is found in its place or out of it.
-func (l Locator) await(ctx context.Context, pause time.Duration) (err error) {
-	for placed := false; !placed && err == nil && clock.Sleep(ctx, pause); {
-		placed, err = l.check(ctx)
+// await checks again and again, until a check succeeds or fails.
+func await(ctx context.Context, pause time.Duration, check func(context.Context) (bool, error)) (err error) {
+	for shown := false; !shown && err == nil && clock.Sleep(ctx, pause); {
+		shown, err = check(ctx)
 	}
 	return err
+}
+
+// checkApart fails if the other site is so near that check cannot tell the two apart, and nothing else does.
+// One site's stores are enough to keep out: the first then goes on as beside a dark site, and no frame is refused.
+func (l Locator) checkApart(ctx context.Context) (apart bool, _ error) {
+	first := l.Config.Sites[0]
+	if l.Self.Location == first || l.Config.SiteNetworks != nil {
+		return true, nil
+	}
+	other, _ := l.distance(ctx, first)
+	if other == 0 || other == wire.Refused || other >= farAway {
+		return other >= farAway, nil
+	}
+	if own, _ := l.distance(ctx, l.Self.Location); own == wire.SameMachine {
+		return true, nil // this machine is all of its site, as in a rehearsal
+	}
+	if l.sharesSubnet(ctx, l.Self.Location) && !l.sharesSubnet(ctx, first) {
+		return true, nil
+	}
+	return false, fmt.Errorf("nothing shows that %s stands at %s: %s is under %v away, and subnets do not tell them "+
+		"apart. List each site's networks, or its stores' hosts, under site_networks in the cluster file",
+		l.Self.Name, l.Self.Location, first, farAway)
+}
+
+// sharesSubnet reports whether one of a site's keepers is on a subnet of this machine's.
+func (l Locator) sharesSubnet(ctx context.Context, site string) bool {
+	onSubnet := func(n *cluster.Node) bool { return l.OnSubnet(ctx, n.Addr) }
+	return slices.ContainsFunc(l.Config.Select(site, cluster.Keeper), onSubnet)
 }
 
 // check fails for a store that is misplaced. If it is not placed either, a later check may find out more.

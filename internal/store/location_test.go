@@ -83,7 +83,7 @@ func TestANewStoreTakesNothingUntilItsPlaceIsKnown(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
 			defer cancel()
 			ran := false
-			err := Locator{config, self, measure, func() bool { return c.used }, slog.New(slog.DiscardHandler)}.
+			err := Locator{config, self, measure, func() bool { return c.used }, slog.New(slog.DiscardHandler), nil}.
 				Run(ctx, func(ctx context.Context) error { ran = true; <-ctx.Done(); return nil })
 			if ran != c.runs || (err != nil) != (c.standsAt == "b") || time.Since(began) < time.Hour {
 				t.Errorf("%+v: it ran (%v), and ended after %v: %v", c, ran, time.Since(began), err)

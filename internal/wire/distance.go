@@ -44,6 +44,17 @@ func RoundTrip(ctx context.Context, addr string) time.Duration {
 	return 0
 }
 
+// OnSubnet reports whether an address is on the subnet of one of this machine's interfaces.
+func OnSubnet(ctx context.Context, addr string) bool {
+	host, _, _ := net.SplitHostPort(addr)
+	addresses, _ := net.DefaultResolver.LookupIP(ctx, "ip", host) // a name that is not known is on none
+	own, _ := net.InterfaceAddrs()
+	return slices.ContainsFunc(own, func(a net.Addr) bool {
+		network, ok := a.(*net.IPNet)
+		return ok && slices.ContainsFunc(addresses, network.Contains)
+	})
+}
+
 func isOwn(address netip.Addr) bool {
 	own, _ := net.InterfaceAddrs() // without them, this machine passes for a near one
 	return address.IsLoopback() || slices.ContainsFunc(own, func(a net.Addr) bool {

@@ -149,6 +149,7 @@ func (p *Plan) shape(newAddr func(host string) string) local.Shape {
 
 // place deals each location's nodes of a role out to the hosts that run it, and gives them addresses there.
 func (p *Plan) place(c *cluster.Config, newAddr func(host string) string) {
+	c.SiteNetworks = map[string][]string{} // the hosts may all be in one room
 	for _, n := range c.Nodes {
 		hosts := p.running(n.Location, n.Role)
 		h := hosts[slices.Index(c.Select(n.Location, n.Role), n)%len(hosts)]
@@ -157,6 +158,9 @@ func (p *Plan) place(c *cluster.Config, newAddr func(host string) string) {
 			if *addr != "" {
 				*addr = newAddr(h.Name)
 			}
+		}
+		if n.Role == cluster.Store {
+			c.SiteNetworks[n.Location] = append(c.SiteNetworks[n.Location], h.Name)
 		}
 	}
 }

@@ -1,0 +1,60 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// Bug 703. The store is listed at b, and each site's keeper has the site's name for its address.
+func TestSitesThatNothingTellsApartDoNotBothTakeFrames(t *testing.T) {
+	const near, far = 100 * time.Microsecond, 25 * time.Millisecond
+	for what, c := range map[string]struct {
+		own, other, darkFor time.Duration
+		subnet, hosts       string
+		runs, refused       bool
+	}{
+		"far apart":                {own: near, other: far, subnet: "ab", runs: true},
+		"near, on one subnet":      {own: near, other: near, subnet: "ab", refused: true},
+		"near, on a third subnet":  {own: near, other: near, refused: true},
+		"near, on the other's":     {own: near, other: near, subnet: "a", refused: true},
+		"on the other's machine":   {own: near, other: wire.SameMachine, subnet: "ab", refused: true},
+		"near, on its own subnet":  {own: near, other: near, subnet: "b", runs: true},
+		"near, and the file says":  {own: near, other: near, subnet: "ab", hosts: "127.0.0.1", runs: true},
+		"a rehearsal":              {own: wire.SameMachine, other: wire.SameMachine, subnet: "ab", runs: true},
+		"near, and at first dark":  {own: near, other: near, darkFor: time.Minute, runs: true, refused: true},
+		"apart, and at first dark": {own: near, other: far, darkFor: time.Minute, runs: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			self := &cluster.Node{Name: "new", Role: cluster.Store, Location: "b", Addr: "127.0.0.1:1"}
+			config := &cluster.Config{Sites: [2]string{"a", "b"}, Nodes: []*cluster.Node{self}}
+			for _, site := range config.Sites {
+				config.Nodes = append(config.Nodes, &cluster.Node{Role: cluster.Keeper, Location: site, Addr: site})
+			}
+			if c.hosts != "" {
+				config.SiteNetworks = map[string][]string{"b": {c.hosts}}
+			}
+			began, ran := time.Now(), false
+			l := Locator{Config: config, Self: self, Log: slog.New(slog.DiscardHandler)}
+			l.OnSubnet = func(_ context.Context, addr string) bool { return strings.Contains(c.subnet, addr) }
+			l.Measure = func(_ context.Context, addr string) time.Duration {
+				if addr == "a" && time.Since(began) < c.darkFor {
+					return 0
+				}
+				return map[string]time.Duration{"a": c.other, "b": c.own}[addr]
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			err := l.Run(ctx, func(ctx context.Context) error { ran = true; <-ctx.Done(); return nil })
+			if ran != c.runs || (err != nil) != c.refused {
+				t.Errorf("%s: it ran (%v), and ended with %v", what, ran, err)
+			}
+		})
+	}
+}
