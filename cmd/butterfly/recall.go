@@ -89,20 +89,35 @@ func (s *session) recallAtBothSites(ctx context.Context, run uint64, streams []s
 	return r
 }
 
-// archiveState is what `run list` adds to a run's state.
+// archiveState is what `run list` adds to a run's state. It says "archived" or "evicted" only of every saved frame.
 func archiveState(r client.Run) (text string) {
-	having := func(frames map[string]int) []string {
-		return slices.DeleteFunc(slices.Sorted(maps.Keys(frames)), func(site string) bool { return frames[site] == 0 })
+	if r.Purged { // nothing says any longer how many frames it had
+		return ""
 	}
-	state, sites := "evicted", having(r.Evicted)
+	all := r.Saved + r.BeyondEnd
+	whole := func(frames map[string]int) []string {
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(frames)), func(site string) bool {
+			return frames[site] == 0 || frames[site] < all || !r.Settled
+		})
+	}
+	state, sites := "evicted", whole(r.Evicted)
 	if len(sites) == 0 {
-		state, sites = "archived", having(r.Archived)
+		state, sites = "archived", whole(r.Archived)
 	}
 	if len(sites) > 0 {
 		text = ", " + state
 	}
 	if len(sites) == 1 {
 		text += " at " + sites[0]
+	}
+	for _, site := range slices.Sorted(maps.Keys(r.Archived)) {
+		of := max(all, r.Known-r.Lost+r.BeyondEnd)
+		if n := r.Archived[site]; n > 0 && !slices.Contains(whole(r.Archived), site) {
+			text += fmt.Sprintf(", %d of %d frames in %s's archive", n, of, site)
+		}
+		if n := r.Evicted[site]; n > 0 && !slices.Contains(whole(r.Evicted), site) {
+			text += fmt.Sprintf(", %d of %d frames evicted at %s", n, of, site)
+		}
 	}
 	if r.Pinned {
 		text += ", pinned"

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"time"
 
@@ -19,7 +18,6 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/cli"
-	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // restoreWait is how long a restored frame may wait for room that the detector can spare.
@@ -89,49 +87,27 @@ func withBundle(path string, use func(*bundle.Reader) error) error {
 	return nil
 }
 
-// checkBundles returns the run that all the bundles are of, with its newest end. Unless they may be a part,
-// those with that end must be all of it: an older one may list as lost a frame that has turned up since.
-func checkBundles(files []string, partial bool) (run bundle.Run, _ error) {
-	var covered map[string]frame.Set
-	for i, file := range files {
+// checkBundles returns the run that all the bundles are of, as the newest describe it. Unless they may be a part, they
+// must be all of it.
+func checkBundles(files []string, partial bool) (bundle.Run, error) {
+	var all bundle.Collection
+	for _, file := range files {
 		if err := withBundle(file, func(r *bundle.Reader) error {
-			other := r.Index.Run
-			if i > 0 && !describesPrompt(other) {
-				other.Program, other.Parameters, other.OtherKeys = run.Program, run.Parameters, run.OtherKeys
-			} else if !describesPrompt(run) {
-				run.Program, run.Parameters, run.OtherKeys = other.Program, other.Parameters, other.OtherKeys
-			}
-			if i > 0 && !reflect.DeepEqual(withoutEnd(other), withoutEnd(run)) {
+			if !all.Add(r.Index) {
 				return fmt.Errorf("it and %s are of different runs", files[0])
-			}
-			// Of two ends that were not corrections of each other, the longer stands, as in the cluster.
-			newer := cmp.Or(cmp.Compare(other.Corrections, run.Corrections), cmp.Compare(other.Frames, run.Frames), cmp.Compare(len(other.Streams), len(run.Streams)))
-			if i == 0 || newer > 0 {
-				run, covered = other, map[string]frame.Set{}
-			}
-			if i == 0 || newer >= 0 {
-				covered[r.Index.Stream] = covered[r.Index.Stream].Union(frame.Span(r.Index.From, r.Index.To))
 			}
 			return nil
 		}); err != nil {
-			return run, err
+			return all.Run, err
 		}
 	}
-	for _, stream := range run.Streams {
-		if absent := frame.Span(0, run.LengthOf(stream)).Minus(covered[stream]); !absent.Empty() && !partial {
-			return run, fmt.Errorf("the bundles with frames %s of %s are missing, of those in which the run has its last length of %d frames: give them too, or give --partial", absent, stream, run.Frames)
+	for _, stream := range all.Run.Streams {
+		if absent := all.Lacks(stream); !absent.Empty() && !partial {
+			return all.Run, fmt.Errorf("the bundles with frames %s of %s are missing, of those in which the run has its "+
+				"last length of %d frames: give them too, or give --partial", absent, stream, all.Run.Frames)
 		}
 	}
-	return run, nil
-}
-
-// describesPrompt is false for an earlier version's bundles of a run that nobody opened.
-func describesPrompt(run bundle.Run) bool { return run.Program != "" || !run.Opened.IsZero() }
-
-// withoutEnd is what stays the same of a run when its end is corrected.
-func withoutEnd(run bundle.Run) bundle.Run {
-	run.Frames, run.Corrections, run.Streams, run.Joined = 0, 0, nil, nil
-	return run
+	return all.Run, nil
 }
 
 // streamsToRestore lists the streams that the old run began with, and that the cluster still has.
@@ -157,7 +133,7 @@ func (s *session) openRestored(ctx context.Context, run uint64, old bundle.Run, 
 		return &client.Error{Status: http.StatusConflict, Detail: fmt.Sprintf("run %d is in use: choose a new number", run)}
 	}
 	spec := client.RunSpec{Period: cmp.Or(old.Period, "1s"), Program: cmp.Or(program, old.Program), Parameters: map[string]string{}}
-	if spec.Exact = program == "" && describesPrompt(old); spec.Exact && spec.Program == client.Prompt {
+	if spec.Exact = program == "" && old.DescribesPrompt(); spec.Exact && spec.Program == client.Prompt {
 		spec.Program = "" // which is the same, but that a cluster with no such program takes it
 	}
 	spec.Streams = streamsToRestore(old, s.client.Streams())

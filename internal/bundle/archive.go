@@ -1,6 +1,7 @@
 package bundle
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,12 +13,10 @@ import (
 	"path"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -36,16 +35,22 @@ type File struct {
 // An Archive is a site's storage for bundles. Only a positive answer about a file
 // counts: silence, an error, or an answer that leaves something out is a failure.
 type Archive struct {
-	config cluster.Archive
-	ca     []byte
-	http   *http.Client
-	// staging has the requests to the tape that are under way, by the first of their paths and their number.
-	staging sync.Map
+	config  cluster.Archive
+	base    string // its address
+	ca      []byte
+	http    *http.Client
+	staging *staging
 }
 
 // OpenArchive checks that the files which the settings name can be read.
 func OpenArchive(config cluster.Archive) (_ *Archive, err error) {
-	a := &Archive{config: config}
+	base, err := url.Parse(config.URL)
+	if err != nil {
+		return nil, err
+	}
+	base.Host = hostOf(base)
+	a := &Archive{config: config, base: strings.TrimSuffix(base.String(), "/")}
+	a.staging = &staging{files: map[string]staged{}}
 	if config.CA != "" {
 		if a.ca, err = os.ReadFile(config.CA); err != nil {
 			return nil, err
@@ -56,6 +61,28 @@ func OpenArchive(config cluster.Archive) (_ *Archive, err error) {
 	}
 	a.http = newClient(a.ca)
 	return a, nil
+}
+
+// hostOf leaves out the default port, as S3's signature does.
+func hostOf(u *url.URL) string { return strings.TrimSuffix(strings.ToLower(u.Host), ":443") }
+
+// Reopen is the archive under some settings, and with the authority that their file has now. That is a itself if
+// neither has changed. Otherwise a, which may be nil, is closed.
+func (a *Archive) Reopen(config cluster.Archive) (*Archive, error) {
+	if a == nil {
+		return OpenArchive(config)
+	}
+	if ca, _ := os.ReadFile(config.CA); config == a.config && bytes.Equal(ca, a.ca) {
+		return a, nil
+	}
+	next, err := OpenArchive(config)
+	if err != nil {
+		return nil, err
+	}
+	if a.Close(); next.Place() == a.Place() {
+		next.staging = a.staging
+	}
+	return next, nil
 }
 
 // credential is read for each request, since a check can outlast several tokens.
@@ -78,50 +105,7 @@ func (a *Archive) ask(ctx context.Context, method, address string, body []byte) 
 // Close ends the connections.
 func (a *Archive) Close() { a.http.CloseIdleConnections() }
 
-// Check returns nil if the archive has all the files, and otherwise the first thing that it finds wrong.
-// An archive may only remember a checksum, so every file that can be read without a recall from tape is given to readBack.
-func (a *Archive) Check(ctx context.Context, files []File, readBack func(context.Context, ReadBack) error) (err error) {
-	if a.config.S3Region == "" { // S3 knows no checksum that Butterfly does
-		if err := checkEach(ctx, files, a.checkDigest); err != nil {
-			return err
-		}
-	}
-	onDisk := files
-	if !a.config.DiskOnly {
-		if onDisk, err = a.checkTape(ctx, files); err != nil {
-			return err
-		}
-	}
-	err = checkEach(ctx, onDisk, func(ctx context.Context, f File) error {
-		access, err := a.access(ctx, http.MethodGet, f.Path, nil)
-		if err != nil {
-			return err
-		}
-		return readBack(ctx, ReadBack{f, access})
-	})
-	if err != nil || a.config.DiskOnly || len(onDisk) == 0 {
-		return err
-	}
-	// Tape comes last too. Otherwise a bad file on tape could be replaced by a good one on disk in between.
-	_, err = a.checkTape(ctx, onDisk)
-	return err
-}
-
-func checkEach(ctx context.Context, files []File, check func(context.Context, File) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(checksAtOnce)
-	for _, f := range files {
-		group.Go(func() error {
-			if err := check(ctx, f); err != nil {
-				return fmt.Errorf("%s: %w", f.Path, err)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
-}
-
-func (a *Archive) address(f File) string { return strings.TrimSuffix(a.config.URL, "/") + "/" + f.Path }
+func (a *Archive) address(f File) string { return a.base + "/" + f.Path }
 
 // checkDigest asks for a file's size and checksum (RFC 3230), which does not recall it from tape.
 func (a *Archive) checkDigest(ctx context.Context, f File) error {
@@ -139,20 +123,13 @@ func (a *Archive) checkDigest(ctx context.Context, f File) error {
 	return errors.New("the archive does not give its adler32")
 }
 
-var errDiffers = errors.New("it differs")
-
-// IsLost reports whether an archive has clearly shown that it lacks a file, or has it damaged.
-func IsLost(err error) bool {
-	return errors.Is(err, errAbsent) || errors.Is(err, errDiffers) || errors.Is(err, ErrNoManifest)
-}
-
 // Place is that of the archive's settings.
 func (a *Archive) Place() uint32 { return a.config.Place() }
 
 func (f File) compare(size int64, adler uint32) error {
 	if size != f.Size || frame.FormatAdler(adler) != f.Adler32 {
 		return fmt.Errorf("%w: the archive has %d bytes with adler32 %s, not %d with %s",
-			errDiffers, size, frame.FormatAdler(adler), f.Size, f.Adler32)
+			ErrDiffers, size, frame.FormatAdler(adler), f.Size, f.Adler32)
 	}
 	return nil
 }
@@ -207,7 +184,7 @@ func (r ReadBack) Do(ctx context.Context, pace func(io.Reader) io.Reader) error 
 	defer resp.Body.Close()
 	answer := &breakable{Reader: pace(resp.Body)}
 	if err = r.check(answer); err != nil && !answer.broke && !IsLost(err) {
-		return fmt.Errorf("%w: %w", errDiffers, err)
+		return fmt.Errorf("%w: %w", ErrDiffers, err)
 	}
 	return err
 }

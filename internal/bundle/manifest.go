@@ -1,8 +1,10 @@
 package bundle
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/adler32"
@@ -98,6 +100,44 @@ func (m Manifest) Files() (files []File) {
 	return files
 }
 
+// ReplacedBy is another manifest, with those of this one's bundles that have copies which it lacks.
+func (m Manifest) ReplacedBy(next Manifest) Manifest {
+	needless := func(c Contents) bool { return len(next.Lacking(c.Copies)) == 0 }
+	if len(next.Lacking(m.Copies())) == 0 {
+		return next
+	}
+	return Manifest{append(slices.DeleteFunc(slices.Clone(m.Bundles), needless), next.Bundles...)}
+}
+
+// ExtendedBy is the manifest with more bundles. One with no frames is added only if it describes the run or its losses
+// otherwise than they do.
+func (m Manifest) ExtendedBy(more Manifest) Manifest {
+	return Manifest{slices.Concat(m.Bundles, slices.DeleteFunc(slices.Clone(more.Bundles), m.tells))}
+}
+
+func (m Manifest) tells(news Contents) bool {
+	untold, lost := frame.Span(news.From, news.To), trueLosses(news.Lost)
+	for _, c := range m.Bundles {
+		if bytes.Equal(assert.Must(json.Marshal(c.Run)), assert.Must(json.Marshal(news.Run))) {
+			untold, lost = untold.Minus(frame.Span(c.From, c.To)), lost.Minus(trueLosses(c.Lost))
+		}
+	}
+	return len(news.Copies) == 0 && untold.Union(lost).Empty()
+}
+
+// trueLosses is the frames that are lost, and not merely LeftOut.
+func trueLosses(losses []Loss) (frames frame.Set) {
+	for _, l := range losses {
+		if l.Reason != LeftOut {
+			frames = frames.Union(frame.Span(l.From, l.To))
+		}
+	}
+	return frames
+}
+
+// IndexSender sends a bundle that has no frames, and so needs no store.
+func (c Contents) IndexSender() Sender { return senderOf(c.Lay().Parts[0].Text) }
+
 // Of is the contents with only some of their copies. Every other expected frame is listed as LeftOut, or as lost.
 func (c Contents) Of(copies []frame.Copy, expected frame.Set) Contents {
 	c.Copies, c.Lost = copies, slices.Clone(c.Lost)
@@ -126,41 +166,34 @@ func senderOf(data []byte) Sender {
 	}
 }
 
-// PutManifest makes sure that the archive has a manifest. With proof, that is as in Check.
-func (a *Archive) PutManifest(ctx context.Context, stream frame.Series, m Manifest, proof bool) error {
+// File says where a stream's manifest belongs in an archive, and how it is sent.
+func (m Manifest) File(stream frame.Series) (File, Sender) {
 	data := m.encode()
-	sum := frame.SumOf(data)
-	f := fileOf(manifestPath(stream, sum), data)
-	if err := a.Ensure(ctx, f, senderOf(data)); err != nil || !proof {
-		return err
-	}
-	return a.Check(ctx, []File{f}, func(ctx context.Context, r ReadBack) error {
-		_, err := a.readManifest(ctx, r.Access, sum)
-		if err != nil {
-			err = errors.Join(err, a.Put(ctx, f, senderOf(data)))
-		}
-		return err
-	})
+	return fileOf(manifestPath(stream, frame.SumOf(data)), data), senderOf(data)
 }
 
-// Manifest reads one. It may be ErrStaging.
-func (a *Archive) Manifest(ctx context.Context, stream frame.Series, sum frame.Sum) (Manifest, error) {
+// Manifest reads one. It may be ErrStaging. One that was staged stays pinned until its run is abandoned.
+func (a *Archive) Manifest(ctx context.Context, stream frame.Series, sum frame.Sum) (m Manifest, _ error) {
 	f := File{Path: manifestPath(stream, sum)}
-	if err := a.Stage(ctx, []File{f}); err != nil {
-		return Manifest{}, err
+	online, err := a.stage(ctx, []File{f})
+	if len(online) > 0 {
+		m, err = a.ReadManifest(ctx, stream, sum)
 	}
-	access, err := a.ReadAccess(ctx, f)
-	if err != nil {
-		return Manifest{}, err
+	if IsLost(err) {
+		err = ErrNoManifest
 	}
-	m, err := a.readManifest(ctx, access, sum)
 	if err != nil {
 		return m, fmt.Errorf("%s: %w", f.Path, err)
 	}
 	return m, nil
 }
 
-func (a *Archive) readManifest(ctx context.Context, access Access, sum frame.Sum) (m Manifest, _ error) {
+// ReadManifest reads one that is on disk.
+func (a *Archive) ReadManifest(ctx context.Context, stream frame.Series, sum frame.Sum) (m Manifest, _ error) {
+	access, err := a.ReadAccess(ctx, File{Path: manifestPath(stream, sum)})
+	if err != nil {
+		return m, err
+	}
 	resp, err := access.request(a.http, http.MethodGet).ask(ctx)
 	if errors.Is(err, errAbsent) {
 		return m, ErrNoManifest

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -121,6 +123,8 @@ func (r request) do(ctx context.Context) (http.Header, error) {
 
 // ask returns a successful answer, from something other than Butterfly. It asks again while the archive is busy.
 func (r request) ask(ctx context.Context) (*http.Response, error) {
+	unsigned, _, _ := strings.Cut(r.address, "?")
+	defer Await(ctx, r.method+" "+unsigned, r.body.Size)()
 	ctx, cancel := context.WithCancelCause(ctx)
 	resp, err := backoff.Retry(ctx, func() (*http.Response, error) {
 		resp, err := r.follow(ctx, cancel)
@@ -129,8 +133,10 @@ func (r request) ask(ctx context.Context) (*http.Response, error) {
 		} else if err != nil {
 			return nil, backoff.Permanent(err)
 		}
+		body := resp.Body
+		resp.Body = watchedBody{body, cancel}
 		if err = refusal(resp); err != nil {
-			resp.Body.Close()
+			body.Close()
 		}
 		return resp, err
 	}, backoff.WithMaxTries(maxTries), backoff.WithMaxElapsedTime(answerWait))
@@ -138,7 +144,6 @@ func (r request) ask(ctx context.Context) (*http.Response, error) {
 		cancel(nil)
 		return nil, err
 	}
-	resp.Body = watchedBody{resp.Body, cancel}
 	return resp, nil
 }
 
@@ -150,7 +155,7 @@ func refusal(resp *http.Response) error {
 		}
 		return nil
 	}
-	err := statusError(resp.StatusCode)
+	err := fmt.Errorf("%w to %s%s", statusError(resp.StatusCode), resp.Request.Method, codeIn(resp.Body))
 	switch resp.StatusCode {
 	case http.StatusTooManyRequests, http.StatusInternalServerError, http.StatusBadGateway,
 		http.StatusServiceUnavailable, http.StatusGatewayTimeout:
@@ -160,6 +165,15 @@ func refusal(resp *http.Response) error {
 		return err
 	}
 	return backoff.Permanent(err)
+}
+
+// codeIn is S3's own word for a refusal, in brackets, or is empty.
+func codeIn(body io.Reader) string {
+	var refusal struct{ Code string }
+	if xml.NewDecoder(io.LimitReader(body, 1<<16)).Decode(&refusal) != nil || refusal.Code == "" {
+		return ""
+	}
+	return fmt.Sprintf(" (%.60q)", refusal.Code)
 }
 
 func succeeded(resp *http.Response) bool {
@@ -172,12 +186,13 @@ func succeeded(resp *http.Response) bool {
 
 // follow goes where the archive's redirects lead. net/http would turn a POST into a GET, and never show the token to
 // another host. Some data servers need the token, and S3 refuses one beside a signed address, so another host is shown
-// the token once it has refused the request without it.
+// the token once it has answered 401 or 403 without it.
 func (r request) follow(ctx context.Context, cancel context.CancelCauseFunc) (*http.Response, error) {
 	token := r.token
 	for range maxRedirects {
 		resp, err := r.send(ctx, cancel)
-		if err == nil && resp.StatusCode/100 == 4 && r.token != token {
+		demanded := err == nil && (resp.StatusCode == http.StatusUnauthorized || resp.StatusCode == http.StatusForbidden)
+		if demanded && r.token != token {
 			resp.Body.Close()
 			r.token = token
 			resp, err = r.send(ctx, cancel)
@@ -197,7 +212,7 @@ func (r request) follow(ctx context.Context, cancel context.CancelCauseFunc) (*h
 
 func (r request) redirected(by *http.Response, to *url.URL) request {
 	r.address = to.String()
-	if to.Host != by.Request.URL.Host {
+	if hostOf(to) != hostOf(by.Request.URL) {
 		r.token = ""
 	}
 	if by.StatusCode == http.StatusSeeOther && r.method == http.MethodPost {

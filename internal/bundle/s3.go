@@ -18,7 +18,7 @@ var partSize int64 = 1 << 30
 func (a *Archive) checkSize(ctx context.Context, f File) error {
 	header, err := a.do(ctx, http.MethodHead, f.Path, nil)
 	if err == nil && header.Get("Content-Length") != strconv.FormatInt(f.Size, 10) {
-		return errDiffers
+		return ErrDiffers
 	}
 	return err
 }

@@ -11,6 +11,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
 )
 
 const (
@@ -20,50 +22,71 @@ const (
 	diskAndTape = "DISK_AND_TAPE"
 )
 
+// A tapeFile is what the Tape REST API is told of a file, or says of it.
+type tapeFile struct {
+	Path     string `json:"path"`
+	Locality string `json:"locality,omitempty"`
+	OnDisk   bool   `json:"onDisk,omitempty"`
+	State    string `json:"state,omitempty"`
+	Error    string `json:"error,omitempty"`
+}
+
+func (f tapeFile) online() bool {
+	return f.OnDisk || f.State == "COMPLETED" || f.Locality == "DISK" || f.Locality == diskAndTape
+}
+
+func (f tapeFile) standing() Standing {
+	s := Standing{OnDisk: f.online(), Troubled: f.Locality == "TAPE" && f.Error != ""}
+	if f.Error != "" || f.Locality != "TAPE" && f.Locality != diskAndTape {
+		s.Unsafe = fmt.Errorf("%s is not on tape: the archive says %q", f.Path,
+			strings.TrimSpace(f.Locality+" "+f.Error))
+	}
+	if f.Locality == "LOST" {
+		s.Lost = fmt.Errorf("%w: %w", s.Unsafe, ErrDiffers)
+	}
+	return s
+}
+
+// A tapeAPI is version 1 of WLCG's Tape REST API, at one archive.
+type tapeAPI struct {
+	*Archive
+	uri, root string
+}
+
+// pathOf is the path by which the API knows a file.
+func (t tapeAPI) pathOf(f File) string { return path.Join("/", t.root, f.Path) }
+
+func (t tapeAPI) post(ctx context.Context, verb string, question, answer any) error {
+	if err := t.askJSON(ctx, http.MethodPost, t.uri+verb, assert.Must(json.Marshal(question)), answer); err != nil {
+		return fmt.Errorf("its Tape REST API: %w", err)
+	}
+	return nil
+}
+
+// askJSON reads no answer if that is nil.
 func (a *Archive) askJSON(ctx context.Context, method, address string, body []byte, answer any) error {
 	resp, err := a.ask(ctx, method, address, body)
 	if err != nil {
 		return fmt.Errorf("%v", err) // not wrapped: the API's own 404 says nothing of a file
 	}
 	defer resp.Body.Close()
+	if answer == nil {
+		return nil
+	}
 	return json.NewDecoder(io.LimitReader(resp.Body, maxIndex)).Decode(answer)
 }
 
-// checkTape asks WLCG's Tape REST API, and returns the files that are on disk as well as on tape.
-func (a *Archive) checkTape(ctx context.Context, files []File) (onDisk []File, _ error) {
-	api, pathOf, err := a.tapeAPI(ctx)
+func (a *Archive) tapeAPI(ctx context.Context) (tapeAPI, error) {
+	base, err := url.Parse(a.base)
 	if err != nil {
-		return nil, err
-	}
-	for batch := range slices.Chunk(files, tapeBatch) {
-		var paths []string
-		for _, f := range batch {
-			paths = append(paths, pathOf(f))
-		}
-		locality, err := a.checkLocality(ctx, api, paths)
-		if err != nil {
-			return nil, err
-		}
-		for _, f := range batch {
-			if locality[pathOf(f)] == diskAndTape {
-				onDisk = append(onDisk, f)
-			}
-		}
-	}
-	return onDisk, nil
-}
-
-// tapeAPI gives the API's address, and the path by which it knows a file.
-func (a *Archive) tapeAPI(ctx context.Context) (api string, pathOf func(File) string, _ error) {
-	base, err := url.Parse(a.config.URL)
-	if err != nil {
-		return "", nil, err
+		return tapeAPI{}, err
 	}
 	// An API that is down looks like none, so only the cluster file can say that there is no tape.
-	if api, err = a.findTapeAPI(ctx, base.Host); err != nil {
+	uri, err := a.findTapeAPI(ctx, base.Host)
+	if err != nil {
 		err = fmt.Errorf("its Tape REST API cannot be found (if it has no tape, set archive.disk_only): %w", err)
 	}
-	return api, func(f File) string { return path.Join("/", base.Path, f.Path) }, err
+	return tapeAPI{a, uri, base.Path}, err
 }
 
 func (a *Archive) findTapeAPI(ctx context.Context, host string) (string, error) {
@@ -82,30 +105,30 @@ func (a *Archive) findTapeAPI(ctx context.Context, host string) (string, error) 
 	return "", errors.New("it lists no endpoint of version v1")
 }
 
-// checkLocality says where each path is, if all are on tape. The API may answer for only some of them, so it is asked
-// about the rest for as long as that brings news.
-func (a *Archive) checkLocality(ctx context.Context, api string, paths []string) (map[string]string, error) {
-	locality := map[string]string{}
-	for len(paths) > 0 {
-		question, _ := json.Marshal(map[string][]string{"paths": paths}) // it is only strings
-		var answers []struct{ Path, Locality, Error string }
-		if err := a.askJSON(ctx, http.MethodPost, api+"/archiveinfo", question, &answers); err != nil {
-			return nil, fmt.Errorf("its Tape REST API: %w", err)
+// locate says where each file is. The API may answer for only some of them, so it is asked about the rest for as long
+// as that brings news. Of two answers about one file, one that is unsafe stands.
+func (t tapeAPI) locate(ctx context.Context, files []File) (map[File]tapeFile, error) {
+	said := map[File]tapeFile{}
+	for files = slices.Clone(files); len(files) > 0; {
+		var paths []string
+		byPath := map[string]File{}
+		for _, f := range files[:min(len(files), tapeBatch)] {
+			paths, byPath[t.pathOf(f)] = append(paths, t.pathOf(f)), f
 		}
-		for _, f := range answers {
-			if f.Locality == "LOST" {
-				return nil, fmt.Errorf("%s is not on tape: the archive says \"LOST\": %w", f.Path, errDiffers)
-			}
-			if f.Error != "" || f.Locality != "TAPE" && f.Locality != diskAndTape {
-				says := strings.TrimSpace(f.Locality + " " + f.Error)
-				return nil, fmt.Errorf("%s is not on tape: the archive says %q", f.Path, says)
-			}
-			locality[path.Clean(f.Path)] = f.Locality
+		var answers []tapeFile
+		if err := t.post(ctx, "/archiveinfo", map[string][]string{"paths": paths}, &answers); err != nil {
+			return nil, err
 		}
-		asked := len(paths)
-		if paths = slices.DeleteFunc(paths, func(p string) bool { return locality[p] != "" }); len(paths) == asked {
+		for _, answer := range answers {
+			f, asked := byPath[path.Clean(answer.Path)]
+			if before, twice := said[f]; asked && (!twice || before.standing().Unsafe == nil) {
+				said[f] = answer
+			}
+		}
+		left := len(files)
+		if files = slices.DeleteFunc(files, func(f File) bool { return said[f].Path != "" }); len(files) == left {
 			return nil, fmt.Errorf("the archive does not say whether %s is on tape", paths[0])
 		}
 	}
-	return locality, nil
+	return said, nil
 }

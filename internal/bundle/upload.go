@@ -31,32 +31,21 @@ func (u Upload) Do(ctx context.Context, body Body) (etag string, _ error) {
 	return header.Get("ETag"), err
 }
 
-// Has returns nil if the archive says that it has a file.
-func (a *Archive) Has(ctx context.Context, f File) error {
+// Put writes a file whole, or not at all. Another keeper may just have evicted frames on the strength of the one that
+// is there, so a copy that breaks off must leave that alone.
+func (a *Archive) Put(ctx context.Context, f File, send Sender) error {
+	put := a.putFile
 	if a.config.S3Region != "" {
-		return a.checkSize(ctx, f)
+		put = a.putObject
 	}
-	return a.checkDigest(ctx, f)
-}
-
-// Ensure is Put, unless the archive Has the file.
-func (a *Archive) Ensure(ctx context.Context, f File, send Sender) error {
-	err := a.Has(ctx, f)
-	if IsLost(err) {
-		err = a.Put(ctx, f, send)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", f.Path, err)
+	if err := put(ctx, f, send); err != nil {
+		return fmt.Errorf("%s: %v", f.Path, err) // not wrapped: it says nothing of a file that was there before
 	}
 	return nil
 }
 
-// Put writes a file whole, or not at all. Another keeper may just have evicted frames on the strength of the one that
-// is there, so a copy that breaks off must leave that alone.
-func (a *Archive) Put(ctx context.Context, f File, send Sender) error {
-	if a.config.S3Region != "" {
-		return a.putObject(ctx, f, send)
-	}
+// putFile is Put for WebDAV.
+func (a *Archive) putFile(ctx context.Context, f File, send Sender) error {
 	if err := a.makeDirectory(ctx, path.Dir(f.Path)); err != nil {
 		return err
 	}
@@ -105,27 +94,4 @@ func (a *Archive) do(ctx context.Context, method, path string, header http.Heade
 	r := access.request(a.http, method)
 	r.header = header
 	return r.do(ctx)
-}
-
-// Claim marks the archive as a site's, and fails if it has the other's mark: two addresses can lead to one place.
-func (a *Archive) Claim(ctx context.Context, site, other string) error {
-	if err := a.checkUnclaimed(ctx, other); err != nil {
-		return err
-	}
-	mark := []byte("This is the archive of " + site + ".\n")
-	if err := a.Ensure(ctx, fileOf(manifests+"site-"+site, mark), senderOf(mark)); err != nil {
-		return err
-	}
-	return a.checkUnclaimed(ctx, other) // both may have begun at once
-}
-
-func (a *Archive) checkUnclaimed(ctx context.Context, other string) error {
-	switch _, err := a.do(ctx, http.MethodHead, manifests+"site-"+other, nil); {
-	case err == nil:
-		return fmt.Errorf("it has the file %ssite-%s, and so seems to be %[2]s's archive too", manifests, other)
-	case errors.Is(err, errAbsent):
-		return nil
-	default:
-		return err
-	}
 }

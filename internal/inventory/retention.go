@@ -15,8 +15,10 @@ type Retention struct {
 	Recalled map[string]int64 `cbor:"3,keyasint,omitempty"`
 	// Archived is by site, and then by stream.
 	Archived map[string]map[string]Archived `cbor:"4,keyasint,omitempty"`
-	// Outputs says, under SITE/PASS, how many of a pass's results that site has dealt with: not those out of reach.
+	// Outputs has, under SITE/PASS, a checksum of the state in which that site has copied all of a pass's outputs.
 	Outputs map[string]int `cbor:"5,keyasint,omitempty"`
+	// Scrubbed says when each site began its last whole check of the run in its archive, in Unix milliseconds.
+	Scrubbed map[string]int64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Archived is what one site has copied of one stream to its archive.
@@ -34,6 +36,25 @@ type Archived struct {
 	Lacks frame.Set `cbor:"6,keyasint,omitempty"`
 	// Place is a checksum of the address at which the archive was last looked at.
 	Place uint32 `cbor:"7,keyasint,omitempty"`
+	// Identity is that of the archive which was then found there.
+	Identity uint64 `cbor:"8,keyasint,omitempty"`
+	// Read says that every bundle which that archive Has was read back from it, and that none has been lost since.
+	Read bool `cbor:"9,keyasint,omitempty"`
+	// Extent names the very copies in the bundles. An earlier release's record lacks it until it is audited.
+	Extent *Extent `cbor:"10,keyasint,omitempty"`
+	// Returning is the frames whose eviction is withdrawn, and whose copies have yet to be compared with the manifest.
+	Returning frame.Set `cbor:"11,keyasint,omitempty"`
+	// Described is a checksum of what the bundles say besides their frames: the run's description, and the losses.
+	Described uint32 `cbor:"12,keyasint,omitempty"`
+}
+
+// Exists reports whether the stream was copied at all. One that lost every frame has a bundle too.
+func (a Archived) Exists() bool { return a.Manifest != frame.Sum{} }
+
+// Disowns reports whether a copy has turned up under an evicted name, and may have other bytes than the archive.
+func (a Archived) Disowns(c frame.Copy) bool {
+	return (a.Evicted || a.Returning.Has(c.Key.N)) && a.Has().Has(c.Key.N) &&
+		(a.Extent == nil || !named([]Extent{*a.Extent}, c))
 }
 
 // Has is the frames that the archive is taken to have.
@@ -55,6 +76,18 @@ func (r Retention) With(site string, changed map[string]Archived) Retention {
 	maps.Copy(streams, changed)
 	sites[site], r.Archived = streams, sites
 	return r
+}
+
+// Extents names all the copies that the archives were given.
+func (r Retention) Extents() (extents []Extent) {
+	for _, streams := range r.Archived {
+		for _, a := range streams {
+			if a.Extent != nil && !a.Frames.Empty() {
+				extents = append(extents, *a.Extent)
+			}
+		}
+	}
+	return extents
 }
 
 // Evicts reports whether any frame is evicted.
@@ -80,10 +113,14 @@ func (r Retention) size() (size int) {
 		size += 2*numberBytes + len(stream)
 	}
 	for site, streams := range r.Archived {
-		size += 2*numberBytes + len(site)
+		size += 4*numberBytes + 2*len(site)
 		for stream, a := range streams {
-			size += 7*numberBytes + len(stream) + len(a.Manifest) + rangeBytes*(len(a.Frames)+len(a.Lacks))
+			size += 12*numberBytes + len(stream) + len(a.Manifest)
+			size += rangeBytes * (len(a.Frames) + len(a.Lacks) + len(a.Returning))
 		}
+	}
+	for _, e := range r.Extents() {
+		size += e.size()
 	}
 	return size
 }

@@ -38,8 +38,7 @@ func (s *store) upload(ctx context.Context, _ wire.Peer, req protocol.UploadRequ
 func (s *store) evict(_ context.Context, _ wire.Peer, copies []frame.Copy) (protocol.Done, error) {
 	var own []frame.Copy
 	for _, c := range copies {
-		archived := s.storage.Run(c.Key.Run).Retention.Archived[s.Self.Location][c.Key.Stream]
-		if !c.Key.Series().Raw() || c.Sum == (frame.Sum{}) || !archived.Dropped().Has(c.Key.N) {
+		if c.Sum == (frame.Sum{}) || !s.evictedAt(s.Self.Location, c.Key) {
 			return protocol.Done{}, wire.Errorf(http.StatusConflict, "%s is not on record as evicted", c.Key)
 		}
 		if kept, err := s.storage.Find(c.Key, c.Sum); err == nil {
@@ -50,6 +49,13 @@ func (s *store) evict(_ context.Context, _ wire.Peer, copies []frame.Copy) (prot
 		return protocol.Done{}, err
 	}
 	return protocol.Done{}, s.storage.Disk.Delete(own...)
+}
+
+// evictedAt reports whether a site has evicted a frame to the archive that it has now.
+func (s *store) evictedAt(site string, key frame.Key) bool {
+	archived := s.storage.Run(key.Run).Retention.Archived[site][key.Stream]
+	return key.Series().Raw() && archived.Dropped().Has(key.N) &&
+		archived.Place == s.Config.Now().Retention.Archives[site].Place()
 }
 
 // retrieve takes frames back from the site's archive, with the times and origins that they had.
@@ -69,6 +75,9 @@ func (s *store) keepRetrieved(ctx context.Context, c frame.Copy, body io.Reader)
 		return err
 	}
 	defer s.endTurn(c.Key, t)
+	if s.storage.Run(c.Key.Run).Deleted() {
+		return wire.Errorf(http.StatusConflict, "run %d is deleted", c.Key.Run)
+	}
 	if _, err := s.storage.Find(c.Key, c.Sum); !errors.Is(err, disk.ErrNotFound) {
 		return err // repair may have brought it from the other site
 	}
@@ -91,10 +100,11 @@ func (s *store) keepRetrieved(ctx context.Context, c frame.Copy, body io.Reader)
 }
 
 // evictedThere stands in for the other site's witness to a drop. It is those of some copies that its archive has.
+// A copy that has turned up here under an evicted name, and is not yet compared, may have other bytes than that.
 func (s *store) evictedThere(copies []frame.Copy) (evicted []frame.Copy) {
 	for _, c := range copies {
-		archived := s.storage.Run(c.Key.Run).Retention.Archived[s.Config.OtherSite(s.Self.Location)][c.Key.Stream]
-		if c.Key.Series().Raw() && archived.Dropped().Has(c.Key.N) {
+		here := s.storage.Run(c.Key.Run).Retention.Archived[s.Self.Location][c.Key.Stream]
+		if s.evictedAt(s.Config.OtherSite(s.Self.Location), c.Key) && !here.Disowns(c) {
 			evicted = append(evicted, c)
 		}
 	}

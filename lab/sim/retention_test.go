@@ -25,7 +25,7 @@ func TestRetention(t *testing.T) {
 func TestAnEvictionWithoutProofIsCaught(t *testing.T) {
 	needs(t, full, "the bug needs a build of its own: use -full")
 	t.Parallel()
-	skipsProof := lockstep.Edit{File: "internal/keeper/archiving/copy.go", Old: "err == nil && prove", New: "false"}
+	skipsProof := lockstep.Edit{File: "internal/keeper/archiving/proof.go", Old: "!read && d.read(p, st)", New: "false"}
 	planted := New(t.TempDir(), skipsProof)
 	for seed := range uint64(30) {
 		outcome, err := planted.Run(Retained(seed))

@@ -5,103 +5,137 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
-	"net/http"
+	"reflect"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/timing"
-	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// place tells the site's archive from one at another address.
-func (s *Service) place() uint32 { return s.Config.Now().Retention.Archives[s.Self.Location].Place() }
+// A depth says which bundles an audit reads back. Each takes in those before it.
+type depth int
 
-// isLost tells an archive's clear answer that it lacks a file, or has it damaged, from a failure to ask.
-func isLost(err error) bool { return bundle.IsLost(err) || wire.Status(err) == http.StatusGone }
+const (
+	lacking  depth = iota // those that were found lost, and may have turned up
+	unproven              // those that are not known to have been read back, if need be from tape
+	thorough              // those that are on disk
+)
 
-func (s *Service) auditStreams(ctx context.Context, r run) error {
-	return inParallel(r.streams, func(st stream) error { return s.audit(ctx, st.name, false) })
+// noteIn adds a loss to a stream's record. An archive that has lost one of its files must show the others again, and
+// the stream is planned again, since the file may have had no frames.
+func (l loss) noteIn(a inventory.Archived) inventory.Archived {
+	if l.cause != nil && (l.frames.Empty() || !l.frames.Minus(a.Lacks).Empty()) {
+		a.Lacks, a.Read, a.Described = a.Lacks.Union(l.frames), false, 0
+	}
+	return a
 }
 
-// audit looks for a stream's bundles, and records which frames the archive lacks. Those no longer count as archived,
-// so they are repaired and copied like any others. Unless it is thorough, it reads back only what was lacking before.
-func (s *Service) audit(ctx context.Context, name frame.Series, thorough bool) error {
-	was := s.watch.RunRecord(name.Run).Retention.Archived[s.Self.Location][name.Stream]
-	archive, err := s.archive()
-	if err != nil {
-		return err
+// auditStreams goes on in an archive that takes no mark: what that lacks is lacking all the same.
+func (s *Service) auditStreams(ctx context.Context, j *job, r run) error {
+	v, unclaimed := s.claimedVisit(ctx, j)
+	if v == nil {
+		return unclaimed
 	}
-	manifest, cause := archive.Manifest(ctx, name, was.Manifest)
-	if cause != nil && !isLost(cause) {
-		return cause
-	}
-	next, mu := was, sync.Mutex{}
-	next.Lacks, next.Place = was.Frames.Minus(manifest.Frames()), archive.Place()
-	if err := s.newTransfers().each(ctx, manifest, func(ctx context.Context, c bundle.Contents) error {
-		err := s.checkBundle(ctx, archive, c, thorough || !c.Frames().Intersect(was.Lacks).Empty())
-		mu.Lock()
-		defer mu.Unlock()
-		if isLost(err) {
-			next.Lacks, cause, err = next.Lacks.Union(c.Frames()), err, nil
+	return gravest(inParallel(r.streams, func(st stream) error {
+		if !st.moved || !errors.Is(unclaimed, bundle.ErrOthers) {
+			return v.auditOrFail(ctx, st.name, lacking)
 		}
-		return err
-	}); err != nil {
-		return err
-	}
-	if !next.Lacks.Equal(was.Lacks) || next.Place != was.Place {
-		audited := run{id: name.Run, streams: []stream{{name: name, archived: was}}}
-		err = s.record(ctx, audited, map[string]inventory.Archived{name.Stream: next})
-	}
-	if cause != nil {
-		return errors.Join(fmt.Errorf("its archive lacks frames %.100s of %s: %w", next.Lacks, name, cause), err)
+		return s.record(ctx, j.place, r.id, finding{stream: st, next: loss{st.archived.Frames, unclaimed}.noteIn(st.archived)})
+	}), unclaimed)
+}
+
+func (v *visit) auditOrFail(ctx context.Context, name frame.Series, d depth) error {
+	lost, err := v.audit(ctx, name, d)
+	if lost.cause != nil {
+		return fmt.Errorf("its archive lacks frames %.100s of %s: %w", lost.frames, name, lost.cause)
 	}
 	return err
 }
 
-func (s *Service) checkBundle(ctx context.Context, archive *bundle.Archive, c bundle.Contents, read bool) error {
-	if !read {
-		return archive.Has(ctx, c.File())
-	}
-	return archive.Check(ctx, []bundle.File{c.File()}, s.runs.ReadBack)
-}
-
-// scrub audits each evicted run once in a scrub_period. Its moment follows from its number and the wall clock, so a
-// keeper that takes over needs to remember nothing. A run whose moment falls in an outage waits for its next.
-func (s *Service) scrub(ctx context.Context) {
-	for last := clock.Now(); s.awaitTurn(ctx, timing.Heartbeat); {
-		since, period := last, s.Config.Now().ScrubPeriod
-		if last = clock.Now(); !s.minds(ctx) || s.place() == 0 {
-			continue
-		}
-		s.watch.Lock()
-		ids := s.watch.View.Runs()
-		s.watch.Unlock()
-		for _, id := range ids {
-			offset := time.Duration(rand.NewPCG(id, 0).Uint64() % uint64(period))
-			if since.Add(offset).Truncate(period).Before(last.Add(offset).Truncate(period)) {
-				s.scrubRun(ctx, id)
-			}
+// audit looks for a stream's files, and records which frames the archive lacks. Those no longer count as archived, so
+// they are repaired and copied like any others. What it has counts only if the archive is known to be the site's own.
+func (v *visit) audit(ctx context.Context, name frame.Series, d depth) (loss, error) {
+	was := v.watch.RunRecord(name.Run).Retention.Archived[v.Self.Location][name.Stream]
+	next := was
+	next.Read = was.Read && !v.moved(was)
+	readsAll := d >= unproven && !next.Read
+	var lost loss
+	manifest, err := v.archive.Manifest(ctx, name, was.Manifest)
+	if bundle.IsLost(err) {
+		lost, err = loss{was.Frames, err}, nil
+	} else if err == nil {
+		parcels := v.parcels(name, manifest, nil)
+		lost, err = v.examine(ctx, parcels, demand{onTape: was.Evicted, read: func(p parcel, st bundle.Standing) bool {
+			return !p.frames.Intersect(was.Lacks).Empty() || readsAll || d >= thorough && st.OnDisk
+		}})
+		if next.Extent = describe(next, name, manifest).Extent; err == nil {
+			v.notes.forget(parcels)
 		}
 	}
+	if next = lost.noteIn(next); err == nil && v.identity != 0 {
+		next.Lacks, next.Place, next.Read = lost.frames, v.archive.Place(), next.Read || readsAll
+		next.Identity = v.identity
+	}
+	if reflect.DeepEqual(next, was) {
+		return lost, err
+	}
+	found := finding{stream: stream{name: name, archived: was}, next: next}
+	return lost, gravest(err, v.record(ctx, v.archive.Place(), name.Run, found))
 }
 
-func (s *Service) scrubRun(ctx context.Context, id uint64) {
-	record := s.watch.RunRecord(id)
-	streams := record.Retention.Archived[s.Self.Location]
-	// What this finds goes on record, and shows in the status.
-	_ = inParallel(slices.Sorted(maps.Keys(streams)), func(stream string) error {
-		audit := func() error { return s.audit(ctx, frame.Series{Run: id, Stream: stream}, false) }
-		for streams[stream].Evicted && !record.Deleted() {
-			if !errors.Is(s.checking.do(ctx, audit), bundle.ErrStaging) || !clock.Sleep(ctx, longestPause) {
-				break
-			}
-		}
+// toScrub lists the runs whose last whole check began a scrub_period ago, or by a clock that is as far ahead.
+func (s *Service) toScrub(now site) (due []run) {
+	if !now.hasArchive {
 		return nil
+	}
+	s.watch.Lock()
+	defer s.watch.Unlock()
+	for _, id := range s.watch.View.Runs() {
+		record, _ := s.watch.View.Run(id)
+		age := clock.Now().Sub(time.UnixMilli(record.Retention.Scrubbed[s.Self.Location])).Abs()
+		if record.Retention.Archived[s.Self.Location] != nil && !record.Deleted() && age >= s.Config.Now().ScrubPeriod {
+			due = append(due, run{id: id})
+		}
+	}
+	return due
+}
+
+// scrubRun checks all that the archive should have of a run. What it finds lost goes on record, for other chores.
+func (s *Service) scrubRun(ctx context.Context, j *job, r run) error {
+	began := clock.Now().UnixMilli()
+	v, err := s.claimedVisit(ctx, j)
+	if err != nil {
+		return err
+	}
+	streams := slices.Sorted(maps.Keys(s.watch.RunRecord(r.id).Retention.Archived[s.Self.Location]))
+	for part := range slices.Chunk(streams, streamsAtOnce) {
+		err = gravest(err, inParallel(part, func(stream string) error {
+			return v.scrubOnce(stream, func() error {
+				_, err := v.audit(ctx, frame.Series{Run: r.id, Stream: stream}, unproven)
+				return err
+			})
+		}))
+	}
+	if err := gravest(err, v.scrubOnce("", func() error { return v.checkOutputs(ctx, r.id) })); err != nil {
+		return err
+	}
+	return s.amend(ctx, j.place, r.id, func(record inventory.RunRecord) (inventory.Retention, error) {
+		record.Retention.Scrubbed = with(record.Retention.Scrubbed, s.Self.Location, began)
+		return record.Retention, nil
 	})
+}
+
+// scrubOnce checks a part of a run once in a scrub_period, however often the scrub is tried for another part's sake.
+func (v *visit) scrubOnce(part string, check func() error) error {
+	if at, ok := v.notes.finished.Load(part); ok && time.Since(at.(time.Time)) < v.Config.Now().ScrubPeriod {
+		return nil
+	}
+	err := check()
+	if err == nil {
+		v.notes.finished.Store(part, time.Now())
+	}
+	return err
 }

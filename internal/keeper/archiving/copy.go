@@ -1,7 +1,6 @@
 package archiving
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,224 +9,161 @@ import (
 	"sync"
 
 	"github.com/halcyon-daq/butterfly/internal/bundle"
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/runs"
-	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // A shipment is one stream on its way to the archive.
 type shipment struct {
-	stream
+	finding
 	runs.Gathered
-	archive   *bundle.Archive
-	transfers transfers
-	// next is what the run's record is to say of it, once it is there.
-	next inventory.Archived
+	// parcels is all that the archive is to have of it, but for lost bundles that the stores cannot make again.
+	parcels []parcel
+	failure error // of what was to follow its delivery
 }
 
-func (s *Service) copyStreams(ctx context.Context, r run) error {
-	_, err := s.ship(ctx, r, false)
+func (s *Service) copyStreams(ctx context.Context, j *job, r run) error {
+	_, err := s.ship(ctx, j, r, func(context.Context, *visit, *shipment) error { return nil })
 	return err
 }
 
-// evictStreams deletes the very copies that the archive has just been proven to have, and only once the ledger's
-// majority has recorded that. Being on record as copied proves nothing: the archive may have lost them since.
-func (s *Service) evictStreams(ctx context.Context, r run) error {
-	proven, failure := s.ship(ctx, r, true)
-	if len(proven) == 0 {
-		return failure
-	}
-	if err := s.secure(ctx, r.id); err != nil {
-		return err
-	}
-	err := inParallel(proven, func(sh *shipment) error { return s.deleteCopies(ctx, sh) })
-	s.Log.Info("evicted frames", "run", r.id, "streams", len(proven))
-	return cmp.Or(failure, err)
-}
-
-// secure has a run's record outlast the loss of the ledger. Full stores take no backup until frames are evicted.
-func (s *Service) secure(ctx context.Context, run uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, decideWithin)
-	defer cancel()
-	if err := s.db.AwaitBackup(ctx); err != nil && !errors.Is(err, resultdb.ErrBackupFailed) {
-		return err
-	}
-	_, _ = s.watch.SpreadRun(ctx, run) // a store that has not heard evicts nothing
-	return nil
-}
-
-// ship brings some streams into the archive, and returns those that are on record as having got there.
-func (s *Service) ship(ctx context.Context, r run, evict bool) (shipped []*shipment, _ error) {
-	archive, err := s.claimedArchive(ctx)
+// ship brings some streams into the archive, has each finished, and returns those whose findings are then on record.
+func (s *Service) ship(
+	ctx context.Context, j *job, r run, finish func(context.Context, *visit, *shipment) error,
+) (shipped []*shipment, _ error) {
+	v, err := s.claimedVisit(ctx, j)
 	if err != nil {
 		return nil, err
 	}
 	var mu sync.Mutex
-	transfers, next := s.newTransfers(), map[string]inventory.Archived{}
+	var findings []finding
 	failure := inParallel(r.streams, func(st stream) error {
-		sh := &shipment{stream: st, archive: archive, transfers: transfers}
-		if err := s.shipStream(ctx, sh, evict); err != nil {
+		sh := &shipment{finding: finding{stream: st}}
+		if err := v.shipStream(ctx, sh); err != nil {
 			return err
 		}
+		sh.failure = finish(ctx, v, sh)
 		mu.Lock()
 		defer mu.Unlock()
-		shipped, next[st.name.Stream] = append(shipped, sh), sh.next
-		return nil
+		shipped, findings = append(shipped, sh), append(findings, sh.finding)
+		return sh.failure
 	})
-	if err := s.record(ctx, r, next); err != nil {
-		return nil, err
+	if err := s.record(ctx, j.place, r.id, findings...); err != nil {
+		return nil, gravest(failure, err)
+	}
+	for _, sh := range shipped {
+		if sh.failure == nil {
+			v.notes.forget(sh.parcels)
+		}
 	}
 	return shipped, failure
 }
 
-func (s *Service) claimedArchive(ctx context.Context) (*bundle.Archive, error) {
-	archive, err := s.archive()
-	if err != nil {
-		return nil, err
+// shipStream delivers every file of a stream that its record does not vouch for.
+func (v *visit) shipStream(ctx context.Context, sh *shipment) (err error) {
+	was := sh.archived
+	if v.moved(was) { // an audit comes first
+		return errOvertaken
 	}
-	return archive, archive.Claim(ctx, s.Self.Location, s.Config.OtherSite(s.Self.Location))
-}
-
-// decideWithin bounds the wait for the ledger.
-const decideWithin = 2 * timing.LedgerSession
-
-var errOvertaken = errors.New("the run has changed meanwhile")
-
-// record has the ledger say what has become of some streams, unless what that rests on has changed since the survey.
-func (s *Service) record(ctx context.Context, r run, next map[string]inventory.Archived) error {
-	if len(next) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, decideWithin)
-	defer cancel()
-	return s.watch.DecideRun(ctx, r.id, func(record inventory.RunRecord) (inventory.RunRecord, error) {
-		kept := record.Retention
-		for _, st := range r.streams {
-			now := kept.Archived[s.Self.Location][st.name.Stream]
-			wanted := kept.Pinned || kept.Recalled[st.name.Stream] != st.recalled || !record.Ended
-			if record.Deleted() || now.Manifest != st.archived.Manifest || now.Evicted != st.archived.Evicted ||
-				wanted && !next[st.name.Stream].Dropped().Minus(now.Dropped()).Intersect(st.stored).Empty() {
-				return record, errOvertaken
-			}
-		}
-		record.Retention = kept.With(s.Self.Location, next)
-		return record, nil
-	})
-}
-
-func (s *Service) shipStream(ctx context.Context, sh *shipment, prove bool) (err error) {
-	if sh.Gathered, err = s.runs.GatherHere(ctx, sh.name, sh.stored); err != nil {
+	if sh.Gathered, err = v.runs.GatherHere(ctx, sh.name, sh.stored); err != nil {
 		return err
 	}
 	for i := range sh.Copies {
 		sh.Copies[i].Mark = frame.Primary
 	}
-	manifest, err := s.plan(ctx, sh)
+	last, manifest, err := v.plan(ctx, sh)
 	if err != nil {
+		return v.auditIfLost(ctx, sh.stream, err)
+	}
+	sh.next = describe(was, sh.name, manifest)
+	sh.next.Place, sh.next.Identity, sh.next.Described = v.archive.Place(), v.identity, sh.described
+	sh.next.Lacks, sh.next.Read = nil, true
+	fresh := sh.sort(v.parcels(sh.name, manifest, sh.Holders), v.parcels(sh.name, last, nil))
+	whole := demand{read: func(parcel, bundle.Standing) bool { return true }}
+	if err := v.deliver(ctx, fresh, was.Lacks.Intersect(sh.stored), whole); err != nil || !was.Evicted {
 		return err
 	}
-	needed := manifest.Having(sh.stored)
-	err = s.ensure(ctx, sh, needed)
-	if err == nil && prove {
-		err = s.prove(ctx, sh, needed)
-	}
-	if err != nil {
-		return err
-	}
-	sh.next = inventory.Archived{Frames: manifest.Frames(), Manifest: manifest.Sum(), Evicted: prove}
-	if sh.next.Spent = sh.archived.Spent; prove {
-		sh.next.Spent = sh.recalled
-	}
-	sh.next.Lacks, sh.next.Place = sh.archived.Lacks.Minus(sh.stored), sh.archived.Place
-	if sh.next.Frames.Equal(sh.stored) || sh.archived.Frames.Empty() {
-		sh.next.Place = sh.archive.Place()
-	}
-	copies := manifest.Copies()
-	for _, c := range copies {
-		sh.next.FrameSize += c.Size
-	}
-	sh.next.FrameSize /= int64(len(copies))
-	return sh.archive.PutManifest(ctx, sh.name, manifest, prove)
+	whole.onTape = true // evicted frames are about to rest on the new manifest
+	lost, err := v.examine(ctx, fresh, whole)
+	return gravest(lost.cause, err)
 }
 
-func (s *Service) ensure(ctx context.Context, sh *shipment, needed bundle.Manifest) error {
-	return sh.transfers.each(ctx, needed, func(ctx context.Context, c bundle.Contents) error {
-		if !c.Frames().Intersect(sh.archived.Lacks).Empty() { // a damaged file may still have the right adler32
-			return sh.archive.Put(ctx, c.File(), s.sender(sh, c))
+// sort picks the parcels that are to be delivered, and notes what follows from the others.
+func (sh *shipment) sort(parcels, before []parcel) (fresh []parcel) {
+	for i, p := range parcels {
+		known := sh.archived.Exists() && slices.ContainsFunc(before, func(old parcel) bool { return old.File == p.File })
+		switch lacking := !p.frames.Intersect(sh.archived.Lacks).Empty(); {
+		case lacking && i < len(parcels)-1 && !p.frames.Minus(sh.stored).Empty():
+			sh.next.Lacks = sh.next.Lacks.Union(p.frames)
+			continue
+		case lacking || !known || p.frames.Empty() && sh.archived.Described != sh.described:
+			fresh = append(fresh, p)
+		default:
+			sh.next.Read = sh.archived.Read
 		}
-		return sh.archive.Ensure(ctx, c.File(), s.sender(sh, c))
-	})
+		sh.parcels = append(sh.parcels, p)
+	}
+	return fresh
 }
 
-// plan is the stream's next manifest. It has every copy that was gathered, and every one that the last manifest had.
-// If the stores have the whole stream, its bundles are those that `butterfly bundles` lists.
-func (s *Service) plan(ctx context.Context, sh *shipment) (bundle.Manifest, error) {
-	s.watch.Lock()
-	expected := s.watch.View.Summary(sh.name).Expected()
-	s.watch.Unlock()
+// describe puts in a stream's record all that follows from its manifest.
+func describe(a inventory.Archived, name frame.Series, m bundle.Manifest) inventory.Archived {
+	copies := m.Copies()
+	slices.SortStableFunc(copies, func(a, b frame.Copy) int { return a.Key.Compare(b.Key) })
+	extent, size := inventory.ExtentOf(name.Stream, copies), int64(0)
+	for _, c := range copies {
+		size += c.Size
+	}
+	a.Frames, a.Manifest, a.Extent, a.FrameSize = m.Frames(), m.Sum(), &extent, size/int64(max(len(copies), 1))
+	return a
+}
+
+// plan is the stream's last manifest, and its next. That has every copy that was gathered, and every one that the last
+// had. If the stores have the whole stream, its bundles are those that `butterfly bundles` lists.
+func (v *visit) plan(ctx context.Context, sh *shipment) (last, next bundle.Manifest, err error) {
+	v.watch.Lock()
+	expected := v.watch.View.Summary(sh.name).Expected()
+	v.watch.Unlock()
 	cut := func(copies []frame.Copy) bundle.Manifest {
-		return bundle.Manifest{Bundles: sh.Of(copies, expected).Cut(int64(s.Config.Now().BundleSize))}.Having(sh.stored)
+		return bundle.Manifest{Bundles: sh.Of(copies, expected).Cut(int64(v.Config.Now().BundleSize))}
 	}
-	next, hasAll := cut(sh.Copies), !sh.archived.Evicted && sh.archived.Frames.Minus(sh.stored).Empty()
-	if sh.archived.Frames.Empty() || next.Sum() == sh.archived.Manifest {
-		return next, nil
+	next = cut(sh.Copies)
+	if !sh.archived.Exists() {
+		return last, next, nil
+	} else if next.Sum() == sh.archived.Manifest {
+		return next, next, nil
 	}
-	last, err := sh.archive.Manifest(ctx, sh.name, sh.archived.Manifest)
+	hasAll := !sh.archived.Evicted && sh.archived.Frames.Minus(sh.stored).Empty()
+	last, err = v.archive.Manifest(ctx, sh.name, sh.archived.Manifest)
 	if hasAll && errors.Is(err, bundle.ErrNoManifest) {
-		return next, nil
+		return last, next, nil
+	} else if err != nil {
+		return last, next, err
 	}
-	if err := cmp.Or(err, s.checkSameBytes(sh, last)); err != nil {
-		return next, err
+	if differ := otherBytes(last, sh.Copies).Minus(sh.conflicts); !differ.Empty() {
+		return last, next, gravest(v.keepBoth(ctx, sh.stream, last, differ), errOvertaken)
 	}
-	if !hasAll || !sh.saved.Equal(sh.stored) {
-		next = cut(last.Lacking(sh.Copies))
+	if hasAll && sh.saved.Equal(sh.stored) {
+		return last, last.ReplacedBy(next), nil
 	}
-	uncovered := bundle.Contents{Copies: next.Lacking(last.Copies())}
-	slices.SortFunc(uncovered.Copies, func(a, b frame.Copy) int { return a.Key.Compare(b.Key) })
-	next.Bundles = append(last.Having(uncovered.Frames()).Bundles, next.Bundles...)
-	return next, nil
-}
-
-// checkSameBytes records a conflict where the stores have other bytes under a name than the archive has.
-func (s *Service) checkSameBytes(sh *shipment, last bundle.Manifest) error {
-	differ := bundle.Contents{Copies: last.Lacking(sh.Copies)}.Frames().Intersect(last.Frames()).Minus(sh.conflicts)
-	if differ.Empty() {
-		return nil
-	}
-	s.watch.Change(func() { s.watch.View.RecordConflicts(sh.name, differ, clock.Now()) })
-	return fmt.Errorf("other bytes were sent as frames %.100s of %s, and are kept as conflicts", differ, sh.name)
-}
-
-// prove is bundle.Archive.Check. A bundle that does not read back is sent again, for the next try to judge.
-func (s *Service) prove(ctx context.Context, sh *shipment, needed bundle.Manifest) error {
-	files := needed.Files()
-	return sh.archive.Check(ctx, files, func(ctx context.Context, req bundle.ReadBack) error {
-		return sh.transfers.do(ctx, func() error {
-			err := s.runs.ReadBack(ctx, req)
-			if err != nil {
-				_ = sh.archive.Put(ctx, req.File, s.sender(sh, needed.Bundles[slices.Index(files, req.File)]))
-			}
-			return err
-		})
-	})
+	return last, last.ExtendedBy(cut(last.Lacking(sh.Copies))), nil
 }
 
 // sender has a bundle sent by the store that has most of its frames.
-func (s *Service) sender(sh *shipment, c bundle.Contents) bundle.Sender {
+func (s *Service) sender(c bundle.Contents, holders map[uint32][]string) bundle.Sender {
+	if len(c.Copies) == 0 {
+		return c.IndexSender()
+	}
 	return func(ctx context.Context, to bundle.Upload) (string, error) {
 		offer := protocol.BundleOffer{Name: c.Lay().Name, Contents: c, Holders: map[uint32][]string{}}
 		has := map[string]int{}
 		for _, f := range c.Copies {
-			if offer.Holders[f.Key.N] = sh.Holders[f.Key.N]; len(sh.Holders[f.Key.N]) == 0 {
+			if offer.Holders[f.Key.N] = holders[f.Key.N]; len(holders[f.Key.N]) == 0 {
 				return "", fmt.Errorf("the archive lacks it or has it damaged, and no store here has %s", f.Key)
 			}
-			has[sh.Holders[f.Key.N][0]]++
+			has[holders[f.Key.N][0]]++
 		}
 		most := slices.MaxFunc(slices.Sorted(maps.Keys(has)), func(a, b string) int { return has[a] - has[b] })
 		store := s.Config.Node(most)
@@ -236,28 +172,4 @@ func (s *Service) sender(sh *shipment, c bundle.Contents) bundle.Sender {
 		}
 		return protocol.Upload.Call(ctx, s.Client, store, protocol.UploadRequest{Bundle: offer, To: to})
 	}
-}
-
-// deleteCopies leaves conflicts alone, since only their copies show which content came first.
-func (s *Service) deleteCopies(ctx context.Context, sh *shipment) error {
-	byStore := map[string][]frame.Copy{}
-	for _, c := range sh.Copies {
-		for _, store := range sh.Holders[c.Key.N] {
-			if !sh.conflicts.Has(c.Key.N) {
-				byStore[store] = append(byStore[store], c)
-			}
-		}
-	}
-	return inParallel(s.Config.Select(s.Self.Location, cluster.Store), func(store *cluster.Node) error {
-		for copies := range slices.Chunk(byStore[store.Name], protocol.MaxSelection) {
-			// The store may hear of the record a moment after this.
-			if err := watch.Await(ctx, func() error {
-				_, err := protocol.Evict.Call(ctx, s.Client, store, copies)
-				return err
-			}); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }

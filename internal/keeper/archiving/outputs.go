@@ -3,7 +3,7 @@ package archiving
 import (
 	"cmp"
 	"context"
-	"maps"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/runs"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // A pass that was copied without some outputs, which may come back, is gone through again after ever longer pauses.
@@ -21,11 +22,23 @@ const (
 	longestRevisit = 24 * time.Hour
 )
 
-// A copiedPass is a pass as it was at some count of results.
+// A copiedPass is a pass in some state.
 type copiedPass struct {
-	run  uint64
-	name string
-	done int
+	run   uint64
+	name  string
+	state int
+}
+
+// stateOf is a checksum of the counts with which a pass's bundles change: a frame that comes late makes a result
+// incomplete, and a redo replaces one. The scrub finds any change that these do not show.
+func stateOf(r client.Run, p client.Pass, archives []uint64) copiedPass {
+	counts := []any{r.Frames, r.Known, r.Saved, r.Lost, p.Done, p.OutputsLost, p.Distrusted, archives}
+	for _, other := range r.Passes {
+		if other.Redoes != "" {
+			counts = append(counts, other.Name, other.Done)
+		}
+	}
+	return copiedPass{r.Run, p.Name, int(checksum(counts...))}
 }
 
 // outputsToCopy lists the runs that have passes to copy.
@@ -34,82 +47,107 @@ func (s *Service) outputsToCopy(now site) (due []run) {
 		return nil
 	}
 	for _, summary := range slices.Backward(s.progress.Summaries()) {
-		if passes := s.uncopiedPasses(summary); len(passes) > 0 {
+		copied := s.watch.RunRecord(summary.Run).Retention.Outputs
+		passes := slices.DeleteFunc(s.namedPasses(summary), func(p copiedPass) bool {
+			return copied[s.Self.Location+"/"+p.name] == p.state || s.awaitsRevisit(p)
+		})
+		if len(passes) > 0 {
 			due = append(due, run{id: summary.Run, passes: passes})
 		}
 	}
 	return due
 }
 
-// uncopiedPasses picks the complete passes that the cluster file names, and their redos.
-func (s *Service) uncopiedPasses(r client.Run) []client.Pass {
-	named, copied := s.Config.Now().Retention.Outputs, s.watch.RunRecord(r.Run).Retention.Outputs
-	return slices.DeleteFunc(r.Passes, func(p client.Pass) bool {
-		return !r.Settled || !p.Complete || p.Suspect > 0 || !slices.Contains(named, cmp.Or(p.Redoes, p.Name)) ||
-			copied[s.Self.Location+"/"+p.Name] == p.Done || s.awaitsRevisit(p)
-	})
-}
-
-func (s *Service) awaitsRevisit(p client.Pass) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return time.Now().Before(s.revisits[copiedPass{p.Run, p.Name, p.Done}].until)
-}
-
-func (s *Service) planRevisit(p client.Pass) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	key := copiedPass{p.Run, p.Name, p.Done}
-	pause := min(max(2*s.revisits[key].pause, firstRevisit), longestRevisit)
-	s.revisits[key] = setback{pause: pause, until: time.Now().Add(pause)}
-}
-
-func (s *Service) copyOutputs(ctx context.Context, r run) error {
-	archive, err := s.claimedArchive(ctx)
-	if err != nil {
-		return err
-	}
-	var errs []error
-	for _, pass := range r.passes {
-		errs = append(errs, s.copyPass(ctx, archive, pass))
-	}
-	return gravest(errs)
-}
-
-func (s *Service) copyPass(ctx context.Context, archive *bundle.Archive, pass client.Pass) error {
-	groups, err := s.runs.BundledStreams(ctx, pass.Run, pass.Name)
-	if err != nil {
-		return err
-	}
-	transfers := s.newTransfers()
-	var awaited atomic.Int64
-	for some := range slices.Chunk(groups, streamsAtOnce) {
-		if err := inParallel(some, func(group string) error {
-			sh := &shipment{archive: archive, transfers: transfers}
-			err := s.shipOutputs(ctx, sh, frame.Series{Run: pass.Run, Pass: pass.Name, Stream: group})
-			awaited.Add(int64(sh.Awaited))
-			return err
-		}); err != nil {
-			return err
+// namedPasses picks the complete passes that the cluster file names, and their redos.
+func (s *Service) namedPasses(r client.Run) (passes []copiedPass) {
+	archives := []uint64{uint64(s.place())} // outputs follow their run's frames to another archive
+	for _, a := range s.watch.RunRecord(r.Run).Retention.Archived[s.Self.Location] {
+		if !slices.Contains(archives, a.Identity) {
+			archives = append(archives, a.Identity)
 		}
 	}
-	if awaited.Load() > 0 {
-		s.planRevisit(pass)
+	slices.Sort(archives)
+	for _, p := range r.Passes {
+		named := slices.Contains(s.Config.Now().Retention.Outputs, cmp.Or(p.Redoes, p.Name))
+		if named && r.Settled && p.Complete && p.Suspect == 0 && !p.Discarded {
+			passes = append(passes, stateOf(r, p, archives))
+		}
 	}
-	return s.command(ctx, pass.Run, func(kept *inventory.Retention) error {
-		outputs := map[string]int{}
-		maps.Copy(outputs, kept.Outputs)
-		outputs[s.Self.Location+"/"+pass.Name], kept.Outputs = pass.Done-int(awaited.Load()), outputs
-		return nil
+	return passes
+}
+
+func (s *Service) awaitsRevisit(p copiedPass) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Now().Before(s.revisits[p].until)
+}
+
+func (s *Service) planRevisit(p copiedPass) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	pause := min(max(2*s.revisits[p].pause, firstRevisit), longestRevisit)
+	s.revisits[p] = setback{pause: pause, until: time.Now().Add(pause)}
+}
+
+func (s *Service) copyOutputs(ctx context.Context, j *job, r run) error {
+	v, err := s.claimedVisit(ctx, j)
+	if err != nil {
+		return err
+	}
+	for _, pass := range r.passes {
+		err = gravest(err, v.copyPass(ctx, pass))
+	}
+	return err
+}
+
+// checkOutputs copies again whatever the archive lacks of the outputs that it was given. A pass that has come into
+// doubt since has no bundles to look for.
+func (v *visit) checkOutputs(ctx context.Context, id uint64) error {
+	summary, failure := v.progress.Summary(id)
+	for _, pass := range v.namedPasses(summary) {
+		if _, copied := v.watch.RunRecord(id).Retention.Outputs[v.Self.Location+"/"+pass.name]; !copied {
+			continue
+		}
+		if err := v.copyPass(ctx, pass); wire.Status(err) != http.StatusConflict {
+			failure = gravest(failure, err)
+		}
+	}
+	return failure
+}
+
+func (v *visit) copyPass(ctx context.Context, pass copiedPass) error {
+	groups, err := v.runs.BundledStreams(ctx, pass.run, pass.name)
+	var awaited atomic.Int64
+	for some := range slices.Chunk(groups, streamsAtOnce) {
+		err = gravest(err, inParallel(some, func(group string) error {
+			var g runs.Gathered
+			name := frame.Series{Run: pass.run, Pass: pass.name, Stream: group}
+			if err := v.runs.Gather(ctx, name, runs.EveryFrame, func(all runs.Gathered) error { g = all; return nil }); err != nil {
+				return err
+			}
+			awaited.Add(int64(g.Awaited))
+			return v.shipOutputs(ctx, g)
+		}))
+	}
+	if err != nil {
+		return err
+	}
+	if awaited.Load() > 0 {
+		v.planRevisit(pass)
+		pass.state = 0
+	}
+	return v.amend(ctx, v.archive.Place(), pass.run, func(record inventory.RunRecord) (inventory.Retention, error) {
+		record.Retention.Outputs = with(record.Retention.Outputs, v.Self.Location+"/"+pass.name, pass.state)
+		return record.Retention, nil
 	})
 }
 
-// shipOutputs asks for no proof, since nothing is dropped on the strength of it.
-func (s *Service) shipOutputs(ctx context.Context, sh *shipment, name frame.Series) error {
-	keep := func(g runs.Gathered) error { sh.Gathered = g; return nil }
-	if err := s.runs.Gather(ctx, name, runs.EveryFrame, keep); err != nil {
-		return err
-	}
-	all := bundle.Manifest{Bundles: sh.Cut(int64(s.Config.Now().BundleSize))}
-	return s.ensure(ctx, sh, all.Having(sh.Frames()))
+// shipOutputs needs no manifest, since the ledger names every output. It reads back only what it sends, and what
+// `verify` finds on disk, since nothing is dropped on the strength of it.
+func (v *visit) shipOutputs(ctx context.Context, g runs.Gathered) error {
+	all := bundle.Manifest{Bundles: g.Cut(int64(v.Config.Now().BundleSize))}
+	return v.deliver(ctx, v.bundles(all, g.Holders), nil, demand{read: func(p parcel, st bundle.Standing) bool {
+		_, sent := v.notes.of(p)
+		return st.OnDisk && (sent || v.verifies)
+	}})
 }

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
@@ -14,11 +14,16 @@ import (
 // higher. Nothing is recalled beyond it. So no pass and no recall can make the detector lose a frame.
 const crowded = 0.8
 
+// brim is the share of the stores beyond which even frames that the other site lacks are evicted. It leaves as much
+// room for an eviction to finish in as the stores keep for frames alone.
+const brim = 1 - 2*cluster.FrameReserve
+
 // A site is all that the choice of work rests on.
 type site struct {
 	hasArchive     bool
 	evictAbove     float64
 	used, capacity int64
+	reserved       int64 // for backups, beyond the capacity
 	recalledAfter  int64 // an earlier recall has lapsed
 	// anySilent says that a buffer or a store is, and otherHeard that none of the other site's is expected back.
 	anySilent, otherHeard bool
@@ -30,9 +35,11 @@ type run struct {
 	ended, settled, receiving bool
 	begun                     bool // its prompt pass, which its bundles describe
 	streams                   []stream
-	passes                    []client.Pass // whose outputs are to be copied
+	passes                    []copiedPass // whose outputs are to be copied
 	// noRoom says that the evicted ones among the streams are wanted back, and do not fit.
 	noRoom bool
+	// urgent says that the stores are over the brim, so that an eviction cannot wait for a sample from tape.
+	urgent bool
 }
 
 type stream struct {
@@ -45,7 +52,9 @@ type stream struct {
 	absent, silent frame.Set
 	// doubts are names under which the archive may have other bytes than the stores.
 	doubts frame.Set
-	moved  bool // the archive has another address by now
+	moved  bool // the archive has another address or identity by now
+	// described is what the record's Described would be, if the stream were copied now.
+	described uint32
 
 	// These are the reasons to keep it in the stores.
 	pinned, buffered bool
@@ -60,16 +69,43 @@ type stream struct {
 func (st stream) bytes(frames frame.Set) int64 { return int64(frames.Len()) * st.frameSize }
 func (st stream) uncopied() frame.Set          { return st.stored.Minus(st.archived.Has()) }
 
-// atRest reports whether the stream is evicted, and nothing about it can become due until its run changes.
-func (st stream) atRest() bool {
-	return st.archived.Evicted && st.stored.Union(st.owed).Union(st.doubts).Union(st.archived.Lacks).Empty() &&
-		!st.moved && !st.pinned && !st.awaited && st.recalled == st.archived.Spent
+// alone reports whether evicting the stream would leave a frame with no copy but that in the site's archive.
+func (st stream) alone() bool {
+	return !st.owed.Intersect(st.stored).Minus(st.archived.Dropped()).Empty()
 }
 
-// evictable reports whether all that the stores have of a stream has been copied.
+// outdated reports whether the archive lacks a part of the run's description, or of its losses.
+func (st stream) outdated() bool { return st.described != st.archived.Described }
+
+// strays is the copies that have turned up in an evicted stream.
+func (st stream) strays() frame.Set {
+	if !st.archived.Evicted {
+		return nil
+	}
+	return st.stored.Minus(st.conflicts)
+}
+
+// unmatched is the stored frames that are to count as the archived ones again, once their bytes are known to be those.
+func (st stream) unmatched() frame.Set {
+	if st.returns {
+		return st.stored.Intersect(st.archived.Dropped())
+	}
+	return st.stored.Intersect(st.archived.Returning).Minus(st.archived.Lacks)
+}
+
+// atRest reports whether the stream is evicted or empty, and nothing about it can become due until its run changes.
+func (st stream) atRest() bool {
+	if st.moved || st.outdated() {
+		return false
+	}
+	return st.saved.Union(st.archived.Frames).Empty() ||
+		st.archived.Evicted && st.stored.Union(st.owed).Union(st.doubts).Union(st.archived.Lacks).Empty() &&
+			!st.pinned && !st.awaited && st.recalled == st.archived.Spent
+}
+
+// evictable reports whether all that the stores have of a stream has been copied, and nothing forbids its eviction.
 func (st stream) evictable() bool {
-	return !st.pinned && !st.archived.Evicted && !st.stored.Empty() &&
-		st.uncopied().Empty()
+	return !st.pinned && !st.grouped && !st.moved && !st.archived.Evicted && !st.stored.Empty() && st.uncopied().Empty()
 }
 
 // recalledAt is when a stream was recalled, or 0 if that no longer counts.
@@ -93,10 +129,15 @@ func (s site) claim(r run) (best int64) {
 func (s site) asked(st stream) bool { return st.pinned || s.recalledAt(st) > 0 }
 
 func (s site) inUse(st stream) bool {
-	return s.asked(st) || st.unread || st.buffered || st.grouped || !st.owed.Union(st.archived.Lacks).Empty()
+	return s.asked(st) || st.unread || st.buffered || !st.owed.Union(st.archived.Lacks).Empty()
 }
 
 func (s site) room() int64 { return int64(max(s.evictAbove, crowded)*float64(s.capacity)) - s.used }
+
+// excess is the bytes by which the stores are over the brim.
+func (s site) excess() int64 {
+	return s.used - min(int64(max(s.evictAbove, brim)*float64(s.capacity+s.reserved)), s.capacity)
+}
 
 // pick lists the runs that have such streams, each with only those.
 func (s site) pick(such func(run, stream) bool) (picked []run) {
@@ -138,7 +179,9 @@ func (s site) toCopy() []run {
 	return s.pick(func(r run, st stream) bool {
 		whole := r.settled && st.saved.Minus(st.archived.Has()).Minus(st.stored).Empty()
 		due := (whole || s.anySilent && !r.receiving) && (r.begun || s.used > s.capacity/2) || s.room() < 0
-		return s.hasArchive && r.ended && due && !st.archived.Evicted && !st.uncopied().Empty()
+		news := due && !st.archived.Evicted && !st.uncopied().Empty() ||
+			whole && r.begun && st.outdated() && st.strays().Union(st.archived.Lacks).Empty()
+		return s.hasArchive && r.ended && !st.moved && news
 	})
 }
 
@@ -148,15 +191,31 @@ func (s site) toEvict() []run {
 		return nil
 	}
 	due := s.pick(func(r run, st stream) bool {
-		strays := st.archived.Evicted && !st.stored.Minus(st.conflicts).Empty()
-		return r.ended && strays && st.archived.Lacks.Empty() && !st.pinned && (!s.inUse(st) || s.room() < 0)
+		mayGo := !st.pinned && !st.grouped && !st.moved && !st.alone() && (!s.inUse(st) || s.room() < 0)
+		return r.ended && !st.strays().Empty() && st.archived.Lacks.Empty() && mayGo
 	})
 	next := s.nextBack()
 	coming := total(s.runs, s.toRetrieve) + total([]run{next}, dropped)
 	if float64(s.used+coming) > s.evictAbove*float64(s.capacity) {
 		due = append(due, s.pick(func(r run, st stream) bool { return r.ended && st.evictable() && !s.inUse(st) })...)
 	}
-	return append(due, s.lastResort(next, coming)...)
+	due = slices.Concat(due, s.lastResort(next, coming), s.lastOfAll())
+	for i := range due {
+		due[i].urgent = s.excess() > 0
+	}
+	return due
+}
+
+// lastOfAll is the streams that are in one location: of each run, only as many as keep new frames from being refused.
+func (s site) lastOfAll() []run {
+	freed := map[uint64]int64{}
+	return s.pick(func(r run, st stream) bool {
+		if !r.ended || !st.evictable() || !st.alone() || freed[r.id] >= s.excess() {
+			return false
+		}
+		freed[r.id] += st.bytes(st.stored)
+		return true
+	})
 }
 
 // lastResort is the streams in use that must go: any for the detector's sake, and earlier recalls for a later one's.
@@ -164,7 +223,7 @@ func (s site) lastResort(next run, coming int64) []run {
 	if s.room() >= coming {
 		return nil
 	}
-	due := s.pick(func(r run, st stream) bool { return r.ended && st.evictable() && s.inUse(st) })
+	due := s.pick(func(r run, st stream) bool { return r.ended && st.evictable() && s.inUse(st) && !st.alone() })
 	slices.SortStableFunc(due, func(a, b run) int { return cmp.Compare(s.claim(a), s.claim(b)) })
 	return slices.DeleteFunc(due, func(r run) bool { return s.room() >= 0 && s.claim(r) >= s.claim(next) })
 }
@@ -190,7 +249,8 @@ func (s site) wantedBack(st stream) bool {
 // otherwise fill them, and new frames would evict what had only just been recalled.
 // Nor is room made for a run that cannot fit.
 func (s site) withinShare(r run) bool {
-	if total([]run{r}, dropped) > s.room()+s.evictable() {
+	spare := total(s.pick(func(_ run, st stream) bool { return st.evictable() && !st.alone() }), stored)
+	if total([]run{r}, dropped) > s.room()+spare {
 		return false
 	}
 	unread := total(s.pick(func(_ run, st stream) bool { return st.awaited }), func(st stream) frame.Set {
@@ -211,7 +271,7 @@ func (s site) toRetrieve(st stream) frame.Set {
 // toRecall leaves in each stream's absent only what is to be retrieved.
 func (s site) toRecall() []run {
 	due := s.pick(func(_ run, st stream) bool {
-		return st.archived.Evicted && s.wantedBack(st) || !s.toRetrieve(st).Union(st.doubts).Empty()
+		return st.archived.Evicted && s.wantedBack(st) || !s.toRetrieve(st).Union(st.doubts).Union(st.unmatched()).Empty()
 	})
 	slices.SortStableFunc(due, func(a, b run) int { return cmp.Compare(s.claim(b), s.claim(a)) })
 	room := s.room() - total(s.runs, s.toRetrieve)
@@ -229,9 +289,11 @@ func (s site) toRecall() []run {
 	return due
 }
 
-// toAudit picks what is to be looked for again in the archive.
+// toAudit picks what is to be looked for again in the archive. The newest runs come first: they wait to be evicted.
 func (s site) toAudit() []run {
-	return s.pick(func(_ run, st stream) bool {
+	due := s.pick(func(_ run, st stream) bool {
 		return s.hasArchive && (st.moved || !st.archived.Lacks.Minus(st.stored).Empty())
 	})
+	slices.Reverse(due)
+	return due
 }

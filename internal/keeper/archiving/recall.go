@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 
 	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -18,51 +19,98 @@ import (
 var errNoRoom = errors.New("the stores have no room for it, until other runs have been evicted or read")
 
 // recallStreams first has the ledger withdraw the streams' eviction. The next survey then finds their frames absent.
-func (s *Service) recallStreams(ctx context.Context, r run) error {
-	transfers := s.newTransfers()
+func (s *Service) recallStreams(ctx context.Context, j *job, r run) error {
+	v, unvisited := s.visit(j)
+	var mu sync.Mutex
+	var findings []finding
 	err := inParallel(r.streams, func(st stream) error {
-		err := s.retrieveStream(ctx, st, transfers)
-		if isLost(err) {
-			return gravest([]error{s.audit(ctx, st.name, true), err})
+		st.returns = st.returns && !r.noRoom
+		unmatched, next := st.unmatched(), st.archived
+		if !unmatched.Empty() {
+			if unvisited != nil {
+				return unvisited
+			} else if err := v.auditIfLost(ctx, st, v.match(ctx, st, unmatched)); err != nil {
+				return err
+			}
+		} else if !st.returns {
+			return nil
 		}
-		return err
+		if st.returns {
+			next.Evicted, next.Returning = false, next.Dropped()
+		}
+		next.Returning = next.Returning.Minus(unmatched)
+		mu.Lock()
+		defer mu.Unlock()
+		findings = append(findings, finding{stream: st, next: next})
+		return nil
 	})
-	if r.noRoom {
-		return gravest([]error{err, errNoRoom})
-	}
-	next := map[string]inventory.Archived{}
-	for _, st := range r.streams {
-		if st.archived.Evicted = false; st.returns {
-			next[st.name.Stream] = st.archived
+	err = gravest(err, s.record(ctx, j.place, r.id, findings...), inParallel(r.streams, func(st stream) error {
+		if st.absent.Union(st.doubts).Empty() {
+			return nil
+		} else if unvisited != nil {
+			return unvisited
 		}
+		return v.auditIfLost(ctx, st, v.retrieveStream(ctx, st))
+	}))
+	if r.noRoom {
+		return gravest(err, errNoRoom)
 	}
-	return gravest([]error{err, s.record(ctx, r, next)})
+	return err
 }
 
-func (s *Service) retrieveStream(ctx context.Context, st stream, transfers transfers) error {
-	frames := st.absent.Union(st.doubts)
-	if frames.Empty() {
-		return nil
+// auditIfLost passes an outcome on. If that shows a loss, it has it recorded.
+func (v *visit) auditIfLost(ctx context.Context, st stream, outcome error) error {
+	if bundle.IsLost(outcome) {
+		return gravest(v.auditOrFail(ctx, st.name, thorough), outcome)
 	}
-	archive, err := s.archive()
+	return outcome
+}
+
+// match compares the stores' copies of some frames with the manifest. Any bytes may have been sent under an evicted name.
+func (v *visit) match(ctx context.Context, st stream, frames frame.Set) error {
+	manifest, err := v.archive.Manifest(ctx, st.name, st.archived.Manifest)
 	if err != nil {
 		return err
 	}
-	manifest, err := archive.Manifest(ctx, st.name, st.archived.Manifest)
-	if err != nil {
-		return err
+	stored, err := v.runs.GatherHere(ctx, st.name, frames.Minus(st.conflicts))
+	if differ := otherBytes(manifest, stored.Copies); !differ.Empty() {
+		return v.keepBoth(ctx, st, manifest, differ)
 	}
-	needed := manifest.Having(frames)
-	if err := archive.Stage(ctx, needed.Files()); err != nil {
-		return err
+	return err
+}
+
+// otherBytes is the names under which a manifest has other bytes than some copies.
+func otherBytes(m bundle.Manifest, copies []frame.Copy) frame.Set {
+	return bundle.Contents{Copies: m.Lacking(copies)}.Frames().Intersect(m.Frames())
+}
+
+// keepBoth records a conflict, and has the archive's bytes meet the others on a store. That outlasts this keeper.
+func (v *visit) keepBoth(ctx context.Context, st stream, m bundle.Manifest, frames frame.Set) error {
+	v.Log.Warn("other bytes were sent under archived names, and are kept as conflicts", "stream", st.name,
+		"frames", fmt.Sprintf("%.100s", frames))
+	v.watch.Change(func() { v.watch.View.RecordConflicts(st.name, frames, clock.Now()) })
+	return v.retrieveFrames(ctx, m, frames.Minus(st.archived.Lacks))
+}
+
+func (v *visit) retrieveStream(ctx context.Context, st stream) error {
+	manifest, err := v.archive.Manifest(ctx, st.name, st.archived.Manifest)
+	if err == nil {
+		err = v.retrieveFrames(ctx, manifest, st.absent.Union(st.doubts))
 	}
-	if err := transfers.each(ctx, needed, func(ctx context.Context, c bundle.Contents) error {
-		return s.retrieve(ctx, archive, c, frames)
-	}); err != nil {
-		return err
+	if err == nil {
+		v.noteCompared(st)
 	}
-	s.noteCompared(st)
-	return nil
+	return err
+}
+
+func (v *visit) retrieveFrames(ctx context.Context, m bundle.Manifest, frames frame.Set) error {
+	needed := m.Having(frames)
+	files := needed.Files()
+	return v.archive.Fetch(ctx, files, func(ctx context.Context, f bundle.File) error {
+		return v.transfer(ctx, http.MethodGet, f, func() error {
+			return v.retrieve(ctx, needed.Bundles[slices.Index(files, f)], frames)
+		})
+	})
 }
 
 func (s *Service) noteCompared(st stream) {
@@ -78,22 +126,22 @@ func (s *Service) noteCompared(st stream) {
 }
 
 // retrieve has some of a bundle's frames taken by their homes, where repair would put them too.
-func (s *Service) retrieve(ctx context.Context, archive *bundle.Archive, c bundle.Contents, frames frame.Set) error {
+func (v *visit) retrieve(ctx context.Context, c bundle.Contents, frames frame.Set) error {
 	file := c.File()
 	parts := slices.DeleteFunc(c.Lay().Parts, func(p bundle.Part) bool {
 		return p.Copy == nil || !frames.Has(p.Copy.Key.N)
 	})
 	for len(parts) > 0 {
-		stores, alike := s.placesFor(parts[0].Copy.Key), 1
-		for alike < len(parts) && slices.Equal(stores, s.placesFor(parts[alike].Copy.Key)) {
+		stores, alike := v.placesFor(parts[0].Copy.Key), 1
+		for alike < len(parts) && slices.Equal(stores, v.placesFor(parts[alike].Copy.Key)) {
 			alike++
 		}
-		access, err := archive.ReadAccess(ctx, file)
+		access, err := v.archive.ReadAccess(ctx, file)
 		if err == nil {
-			err = s.retrieveAtOne(ctx, stores, bundle.Retrieval{Access: access, Parts: parts[:alike]})
+			err = v.retrieveAtOne(ctx, stores, bundle.Retrieval{Access: access, Parts: parts[:alike]})
 		}
 		if err != nil {
-			return fmt.Errorf("%s: %w", file.Path, err)
+			return fromStore(err)
 		}
 		parts = parts[alike:]
 	}
@@ -118,16 +166,11 @@ func (s *Service) retrieveAtOne(ctx context.Context, stores []*cluster.Node, req
 
 // Copies describes the frames of a stream that the site's archive has.
 func (s *Service) Copies(ctx context.Context, name frame.Series) ([]frame.Copy, error) {
-	_, manifest, err := s.manifest(ctx, name)
-	return manifest.Copies(), err
-}
-
-func (s *Service) manifest(ctx context.Context, name frame.Series) (*bundle.Archive, bundle.Manifest, error) {
 	archive, err := s.archive()
 	if err != nil {
-		return nil, bundle.Manifest{}, err
+		return nil, err
 	}
 	archived := s.watch.RunRecord(name.Run).Retention.Archived[s.Self.Location][name.Stream]
 	manifest, err := archive.Manifest(ctx, name, archived.Manifest)
-	return archive, manifest, err
+	return manifest.Copies(), err
 }

@@ -3,14 +3,12 @@ package archiving
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -40,14 +38,22 @@ func (s *Service) report(ctx context.Context, _ wire.Peer, _ protocol.Done) (rep
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	inOrder := func(a, b chore) int { return cmp.Or(cmp.Compare(a.run, b.run), cmp.Compare(a.verb, b.verb)) }
-	for _, c := range slices.SortedFunc(maps.Keys(s.setbacks), inOrder) {
-		switch err := s.setbacks[c].err; {
-		case errors.Is(err, bundle.ErrStaging), errors.Is(err, errOvertaken):
+	for _, c := range slices.SortedFunc(maps.Keys(s.jobs), inOrder) {
+		j := s.jobs[c]
+		err, stuck := j.err, j.pause > 2*time.Second // it has failed three times
+		if overdue := j.waits.Overdue(); overdue != nil {
+			err, stuck = c.explain(overdue), true
+		}
+		switch {
+		case err == nil || passing(err):
 		case c.verb == recalling:
 			r.Recalls[c.run] = err.Error()
-		case s.setbacks[c].pause > 2*time.Second: // it has failed three times
+		case stuck:
 			r.Problem = cmp.Or(r.Problem, err.Error())
 		}
+	}
+	if r.Problem != "" { // an eviction needs the archive's answer
+		r.EvictableBytes = 0
 	}
 	return r, nil
 }

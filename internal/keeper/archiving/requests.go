@@ -3,7 +3,6 @@ package archiving
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -11,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
@@ -136,37 +134,51 @@ func (s *Service) CheckArchive(w http.ResponseWriter, r *http.Request, t request
 		return err
 	}
 	found := client.ArchiveCheck{Site: s.Self.Location, Intact: map[string]frame.Set{}, Problems: map[string]string{}}
-	request.ShowingLife(w, func() {
-		for len(streams) > 0 {
-			streams = slices.DeleteFunc(streams, func(stream string) bool {
-				frames, err := s.check(r.Context(), frame.Series{Run: t.Run, Stream: stream})
-				switch {
-				case errors.Is(err, bundle.ErrStaging):
-					return false
-				case err != nil:
-					found.Problems[stream] = err.Error()
-				case !frames.Empty():
-					found.Intact[stream] = frames
-				}
-				return true
-			})
-			if len(streams) > 0 && !clock.Sleep(r.Context(), timing.Heartbeat) {
-				return
-			}
-		}
-	})
+	request.ShowingLife(w, func() { s.verify(r.Context(), t.Run, streams, found) })
 	if err := r.Context().Err(); err != nil {
 		return err
 	}
 	return wire.WriteJSON(w, http.StatusOK, found)
 }
 
-func (s *Service) check(ctx context.Context, name frame.Series) (frame.Set, error) {
-	s.watch.Lock()
-	frames := s.watch.View.Summary(name).ArchivedHere
-	s.watch.Unlock()
-	if frames.Empty() {
-		return nil, nil
+func (s *Service) verify(ctx context.Context, run uint64, streams []string, found client.ArchiveCheck) {
+	s.noteVerifying(run, 1)
+	defer s.noteVerifying(run, -1)
+	v, unclaimed := s.claimedVisit(ctx, &job{place: s.place()})
+	for len(streams) > 0 {
+		streams = slices.DeleteFunc(streams, func(stream string) bool {
+			name := frame.Series{Run: run, Stream: stream}
+			s.watch.Lock()
+			frames, err := s.watch.View.Summary(name).ArchivedHere, unclaimed
+			s.watch.Unlock()
+			if frames.Empty() {
+				return true
+			} else if v != nil {
+				err = gravest(s.checking.do(ctx, func() error { return v.auditOrFail(ctx, name, thorough) }), err)
+			}
+			if err == nil {
+				found.Intact[stream] = frames
+			} else if !passing(err) || s.watch.RunRecord(run).Deleted() || v == nil || v.archive.Place() != s.place() {
+				found.Problems[stream] = err.Error()
+			}
+			return err == nil || found.Problems[stream] != ""
+		})
+		if len(streams) > 0 && !clock.Sleep(ctx, timing.Heartbeat) {
+			return
+		}
 	}
-	return frames, s.checking.do(ctx, func() error { return s.audit(ctx, name, true) })
+	if unclaimed == nil {
+		v.verifies = true
+		if err := s.checking.do(ctx, func() error { return v.checkOutputs(ctx, run) }); err != nil {
+			s.Log.Warn("cannot check a run's archived outputs", "run", run, "error", err)
+		}
+	}
+}
+
+func (s *Service) noteVerifying(run uint64, more int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.verifying[run] += more; s.verifying[run] == 0 {
+		delete(s.verifying, run)
+	}
 }

@@ -2,6 +2,8 @@ package archiving
 
 import (
 	"cmp"
+	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -18,6 +20,7 @@ import (
 type surveyed struct {
 	version watch.RunVersion
 	place   uint32
+	gone    []uint64
 	streams []stream
 }
 
@@ -52,6 +55,7 @@ func (s *site) count(m *catalog.Source, here bool) {
 		s.used += m.Gauges.Used
 	case m.Up: // without room for backups no result is shown, and no pass lets go of its frames
 		s.used, s.capacity = s.used+m.Gauges.Used, s.capacity+max(m.Gauges.Capacity-protocol.BackupRoom, 0)
+		s.reserved += min(m.Gauges.Capacity, protocol.BackupRoom)
 	}
 }
 
@@ -63,21 +67,27 @@ func (s *Service) surveyRun(id uint64) run {
 		delete(s.surveyed, id)
 		return run{}
 	}
-	version, place := s.watch.VersionOf(id), s.place()
-	if s.surveyed[id].version != version || s.surveyed[id].place != place {
+	version, place, gone := s.watch.VersionOf(id), s.place(), s.lastFound().gone
+	_, begun := s.db.Pass(id, frame.Prompt)
+	if last := s.surveyed[id]; last.version != version || last.place != place || !slices.Equal(last.gone, gone) {
 		var streams []stream
-		for _, name := range s.watch.View.Series(id, "") {
-			streams = append(streams, s.surveyStream(name, record))
+		names := s.watch.View.Series(id, "")
+		for _, name := range names {
+			st, sum := s.surveyStream(name, record), s.watch.View.Summary(name)
+			st.described = checksum(record.Frames, record.Corrections, len(names), begun, sum.Known, sum.Lost)
+			streams = append(streams, st)
 		}
 		s.noteReaders(id, streams)
-		s.surveyed[id] = surveyed{version, place, slices.DeleteFunc(streams, stream.atRest)}
+		s.surveyed[id] = surveyed{version, place, gone, slices.DeleteFunc(streams, stream.atRest)}
 	}
-	_, begun := s.db.Pass(id, frame.Prompt)
 	return run{
 		id: id, begun: begun, sequence: record.Sequence, ended: record.Ended, settled: record.Settled,
 		receiving: s.watch.View.Receiving(id, time.Now()), streams: s.surveyed[id].streams,
 	}
 }
+
+// checksum is never 0.
+func checksum(values ...any) uint32 { return max(crc32.ChecksumIEEE(fmt.Appendln(nil, values...)), 1) }
 
 // surveyStream needs the view's lock.
 func (s *Service) surveyStream(name frame.Series, record inventory.RunRecord) stream {
@@ -101,7 +111,7 @@ func (s *Service) surveyStream(name frame.Series, record inventory.RunRecord) st
 		buffered: !buffered.Empty(), owed: sum.Saved.Minus(sum.There).Minus(there.Has()),
 		grouped: !view.Cover(name).InUse().Empty(),
 	}
-	st.moved = !here.Frames.Empty() && here.Place != s.place()
+	st.moved = s.moved(here)
 	// Repair brings what the other site has, and waits for a silent store. A person who has asked does not.
 	st.absent = here.Has().Minus(here.Dropped()).Minus(stored).Minus(sum.There.Minus(silent))
 	st.silent = st.absent.Intersect(silent)

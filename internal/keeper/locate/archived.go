@@ -53,3 +53,17 @@ func (l *Locator) evicted(key frame.Key) bool {
 	defer l.watch.Unlock()
 	return l.watch.View.Evicted(key.Series(), l.Self.Location).Has(key.N)
 }
+
+// unmatched reports whether all of a site's copies of a frame may have other bytes than it has evicted under that name.
+// Once that is known to be so, they are a conflict.
+func (l *Locator) unmatched(site string, copies []Copy) bool {
+	key := copies[0].Key
+	l.watch.Lock()
+	defer l.watch.Unlock()
+	archived, there := l.watch.View.Archived(key.Series())
+	if site != l.Self.Location {
+		archived = there
+	}
+	return !slices.ContainsFunc(copies, func(c Copy) bool { return !archived.Disowns(c.Copy) }) &&
+		!l.watch.View.Summary(key.Series()).Conflicts.Has(key.N)
+}

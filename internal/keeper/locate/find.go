@@ -223,7 +223,7 @@ func (l *Locator) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy
 			stores = l.watch.Homes(key, site)
 		}
 		copies, silent := l.Find(r.Context(), protocol.StatRequest{Key: key, Reader: wire.Bearer(r)}, stores)
-		if copies = only(copies, wanted); len(copies) > 0 {
+		if copies = only(copies, wanted); len(copies) > 0 && !l.unmatched(site, copies) {
 			return l.choose(r.Context(), copies, wanted)
 		}
 		if silent != nil && local {
@@ -238,7 +238,7 @@ func (l *Locator) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy
 func (l *Locator) explainAbsence(r *http.Request, key frame.Key) error {
 	local := r.URL.Query().Get("local") == "true"
 	if archived, _ := l.onlyArchived(key.Series()); archived.Has(key.N) && !local {
-		return errArchived(key)
+		return cmp.Or(l.watch.ConfirmArchived(r.Context(), key.Run), errArchived(key))
 	}
 	l.watch.Lock()
 	sum := l.watch.View.Summary(key.Series())

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 // checkArchives refuses to drop or move an archive that has evicted frames, unless it is given up.
@@ -21,16 +23,23 @@ func (m *Manager) checkArchives(next *cluster.Config, givenUp []string) error {
 	return errors.Join(problems...)
 }
 
+// hasEvicted goes by the ledger's mirror too, so that it can be the premise of a new map.
 func (m *Manager) hasEvicted(site string) bool {
-	m.watch.Lock()
-	defer m.watch.Unlock()
-	for _, id := range m.watch.View.Runs() {
-		record, _ := m.watch.View.Run(id)
+	evicts := func(record inventory.RunRecord) bool {
 		for _, archived := range record.Retention.Archived[site] {
-			if !archived.Dropped().Empty() && !record.Purged() {
+			if !archived.Dropped().Union(archived.Returning.Minus(archived.Lacks)).Empty() && !record.Purged() {
 				return true
 			}
 		}
+		return false
 	}
-	return false
+	if slices.ContainsFunc(m.db.StoredRuns(), func(r results.StoredRun) bool { return evicts(r.RunRecord) }) {
+		return true
+	}
+	m.watch.Lock()
+	defer m.watch.Unlock()
+	return slices.ContainsFunc(m.watch.View.Runs(), func(id uint64) bool {
+		record, _ := m.watch.View.Run(id)
+		return evicts(record)
+	})
 }

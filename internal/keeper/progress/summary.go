@@ -141,7 +141,7 @@ func (tr *Tracker) sumUp(id uint64) *client.Run {
 			run.Late, run.LateFrames[stream] = run.Late+frames.Len(), frames.String()
 		}
 	}
-	sumUpArchives(run, record)
+	tr.sumUpArchives(run, record)
 	run.Tags = slices.Sorted(maps.Keys(record.Tags.ByName))
 	if record.Period != 0 {
 		run.Period = record.Period.String()
@@ -184,13 +184,16 @@ func (tr *Tracker) DeletedRuns() []client.Run {
 	return tr.SummariesOf(deleted)
 }
 
-func sumUpArchives(run *client.Run, record inventory.RunRecord) {
+func (tr *Tracker) sumUpArchives(run *client.Run, record inventory.RunRecord) {
 	run.Pinned = record.Retention.Pinned
 	if record.Retention.Archived == nil {
 		return
 	}
 	run.Archived, run.Evicted = map[string]int{}, map[string]int{}
 	for site, streams := range record.Retention.Archived {
+		if tr.Config.Now().Retention.Archives[site] == nil { // it has been given up
+			continue
+		}
 		for _, a := range streams {
 			run.Archived[site] += a.Has().Len()
 			run.Evicted[site] += a.Dropped().Len()

@@ -26,7 +26,8 @@ func (db *DB) ClusterMap() []byte { return read(db, (*results.Core).ClusterMap).
 
 // SwapClusterMap replaces the cluster's map, if it is still the old one. It does not wait for a backup: every node is
 // about to keep the map, and the map may be all that can make room for a backup.
-func (db *DB) SwapClusterMap(ctx context.Context, old, next []byte) error {
+// A premise may refuse the map for what the runs' records say. The map is written only if none has changed since.
+func (db *DB) SwapClusterMap(ctx context.Context, old, next []byte, premises ...func() error) error {
 	for {
 		db.mu.Lock()
 		stored, t, problem := db.core.ClusterMap().Value, db.core.SetClusterMap(next), db.problem()
@@ -38,6 +39,12 @@ func (db *DB) SwapClusterMap(ctx context.Context, old, next []byte) error {
 			return ErrMapChanged
 		case problem != nil:
 			return problem
+		}
+		for _, premise := range premises {
+			t.If = append(t.If, read(db, (*results.Core).RunsAsMirrored))
+			if err := premise(); err != nil {
+				return err
+			}
 		}
 		if done, _, err := db.writeAndSee(ctx, *t, writeTimeout); done {
 			return nil

@@ -15,6 +15,9 @@ func (db *DB) StoredRun(run uint64) results.StoredRun {
 	return read(db, func(c *results.Core) results.StoredRun { return c.StoredRun(run) })
 }
 
+// StoredRuns is every run's record in the mirror.
+func (db *DB) StoredRuns() []results.StoredRun { return read(db, (*results.Core).StoredRuns) }
+
 // InGrace is the deletions that can still be undone, by run.
 func (db *DB) InGrace() map[uint64]inventory.Deletion { return read(db, (*results.Core).InGrace) }
 

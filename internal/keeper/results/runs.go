@@ -12,12 +12,18 @@ import (
 type StoredRun struct {
 	inventory.RunRecord
 	revision int64
+	// mapRevision is that of the cluster's map when the record was read.
+	mapRevision int64
 }
 
 func runKey(kind string, run uint64) string { return nodeKey(kind, strconv.FormatUint(run, 10)) }
 
 // StoredRun is a run's record.
-func (c *Core) StoredRun(run uint64) StoredRun { return c.runs[run] }
+func (c *Core) StoredRun(run uint64) StoredRun {
+	stored := c.runs[run]
+	stored.mapRevision = c.clusterMap.Revision
+	return stored
+}
 
 // InGrace is the deletions that can still be undone, by run.
 func (c *Core) InGrace() map[uint64]inventory.Deletion {
@@ -30,12 +36,13 @@ func (c *Core) InGrace() map[uint64]inventory.Deletion {
 	return deletions
 }
 
-// SwapRun returns the transaction that replaces a run's record, unless the ledger's is no longer the one given.
+// SwapRun returns the transaction that replaces a run's record, unless the ledger's is no longer the one given, or
+// the cluster's map has changed since that was read. So a step may rest on the map too.
 // A purge keeps the run's passes and results, since other runs' may rest on them. It writes the gone key, after which
 // no pass of the run begins, changes or gets a result.
 func (c *Core) SwapRun(run uint64, was StoredRun, next inventory.RunRecord) *Txn {
 	return c.guarded(Txn{
-		If:   []Condition{writtenAt(runKey(kindRecord, run), was.revision)},
+		If:   []Condition{writtenAt(runKey(kindRecord, run), was.revision), writtenAt(mapKey(), was.mapRevision)},
 		Then: replaceRun(run, was.RunRecord, next, c.origin, c.revision),
 	})
 }

@@ -100,8 +100,8 @@ func (m *Manager) Gather(ctx context.Context, name frame.Series, r frame.Range, 
 	s := m.watch.View.Summary(name)
 	m.watch.Unlock()
 	if !s.ArchivedHere.Union(s.ArchivedThere).Minus(s.Here).Minus(s.There).Empty() {
-		return wire.Errorf(http.StatusConflict,
-			"%s is archived, and in no store: `butterfly run recall %d` brings it back", name, name.Run)
+		return cmp.Or(m.watch.ConfirmArchived(ctx, name.Run), wire.Errorf(http.StatusConflict,
+			"%s is archived, and in no store: `butterfly run recall %d` brings it back", name, name.Run))
 	}
 	notLost := func(s *catalog.Summary) frame.Set { return s.Expected().Union(s.BeyondEnd).Minus(s.Lost) }
 	return m.gather(ctx, run, name, r, []string{m.Self.Location, m.Config.OtherSite(m.Self.Location)}, notLost, use)
@@ -119,6 +119,9 @@ func (m *Manager) GatherHere(ctx context.Context, name frame.Series, frames fram
 	}
 	these, keep := func(*catalog.Summary) frame.Set { return frames }, func(all Gathered) error { g = all; return nil }
 	err = m.gather(ctx, run, name, EveryFrame, []string{m.Self.Location}, these, keep)
+	if absent := frames.Minus(g.Frames()); err == nil && !absent.Empty() {
+		return Gathered{}, wire.Errorf(http.StatusConflict, "frames %.200s are no longer a part of %s", absent, name)
+	}
 	return g, err
 }
 

@@ -1,0 +1,70 @@
+package bundle
+
+import (
+	"cmp"
+	"encoding/json"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A Collection is some bundles of one run's frames, old and new, in any order.
+type Collection struct {
+	// Run has the newest end that any of them gives, and the most final prompt pass.
+	Run Run
+	// members is by stream. So are spanned and lost, which only bundles with the newest end count for: an older one may
+	// list as lost a frame that has turned up since.
+	members, spanned, lost map[string]frame.Set
+}
+
+// Add reports whether the bundle is of the same run as the others. A run is known by its cluster, number and opening.
+func (c *Collection) Add(x Index) bool {
+	other, first := x.Run, c.members == nil
+	if first {
+		c.Run, c.members = other, map[string]frame.Set{}
+	}
+	if other.Cluster != c.Run.Cluster || other.Number != c.Run.Number || !other.Opened.Equal(c.Run.Opened) {
+		return false
+	}
+	prompt := c.Run
+	if other.finality() > prompt.finality() {
+		prompt = other
+	}
+	// Of two ends that were not corrections of each other, the longer stands, as in the cluster.
+	newer := cmp.Or(cmp.Compare(other.Corrections, c.Run.Corrections), cmp.Compare(other.Frames, c.Run.Frames),
+		cmp.Compare(len(other.Streams), len(c.Run.Streams)))
+	if first || newer > 0 {
+		c.Run, c.spanned, c.lost = other, map[string]frame.Set{}, map[string]frame.Set{}
+	}
+	c.Run.Program, c.Run.Parameters, c.Run.OtherKeys = prompt.Program, prompt.Parameters, prompt.OtherKeys
+	if newer >= 0 {
+		c.spanned[x.Stream] = c.spanned[x.Stream].Union(frame.Span(x.From, x.To))
+		c.lost[x.Stream] = c.lost[x.Stream].Union(trueLosses(x.Lost))
+	}
+	var members []frame.Range
+	for _, m := range x.Members {
+		members = append(members, frame.Range{From: m.Frame, To: m.Frame + 1})
+	}
+	c.members[x.Stream] = c.members[x.Stream].Union(frame.Join(members))
+	return true
+}
+
+// Lacks is the frames of a stream that are in some other bundle, or of which the newest bundles say nothing.
+func (c *Collection) Lacks(stream string) frame.Set {
+	covered := c.spanned[stream].Intersect(c.members[stream].Union(c.lost[stream]))
+	return frame.Span(0, c.Run.LengthOf(stream)).Minus(covered)
+}
+
+// DescribesPrompt is false for an earlier version's bundles of a run that nobody opened.
+func (r Run) DescribesPrompt() bool { return r.Program != "" || !r.Opened.IsZero() }
+
+// finality grows as a run's prompt pass is described, and as its files are chosen.
+func (r Run) finality() int {
+	var keys struct {
+		Chosen map[string]string `json:"file_checksums"`
+	}
+	if !r.DescribesPrompt() {
+		return -1
+	}
+	_ = json.Unmarshal(r.OtherKeys, &keys) // there may be none
+	return len(keys.Chosen)
+}

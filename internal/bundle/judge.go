@@ -1,0 +1,134 @@
+package bundle
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// ErrDiffers says that an archive has a file damaged.
+var ErrDiffers = errors.New("it differs")
+
+// IsLost reports whether an archive has clearly shown that it lacks a file, or has it damaged.
+func IsLost(err error) bool {
+	return errors.Is(err, errAbsent) || errors.Is(err, ErrDiffers) || errors.Is(err, ErrNoManifest)
+}
+
+// A Standing is what an archive says of one file.
+type Standing struct {
+	// Lost says how the archive has shown that it lacks the file, or has it damaged.
+	Lost error
+	// Unsafe says why the file is not taken to be on tape, in an archive that has tape.
+	Unsafe error
+	// OnDisk says that it can be read at once.
+	OnDisk bool
+	// Troubled says that it is Unsafe only for an error that the archive remembers, and that staging it may clear.
+	Troubled bool
+}
+
+// Judge asks for the size, the checksum and the locality of each file. That recalls none from tape.
+// All that the archive's word counts for goes through here.
+func (a *Archive) Judge(ctx context.Context, files []File) (map[File]Standing, error) {
+	return a.judge(ctx, files, a.checkListed)
+}
+
+func (a *Archive) judge(
+	ctx context.Context, files []File, listed func(context.Context, File) error,
+) (map[File]Standing, error) {
+	var mu sync.Mutex
+	found := map[File]Standing{}
+	if err := checkEach(ctx, files, func(ctx context.Context, f File) error {
+		err := listed(ctx, f)
+		if !IsLost(err) {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		found[f] = Standing{Lost: fmt.Errorf("%s: %w", f.Path, err)}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	var kept []File
+	for _, f := range files {
+		if found[f].Lost == nil {
+			kept, found[f] = append(kept, f), Standing{OnDisk: true}
+		}
+	}
+	if a.config.DiskOnly || len(kept) == 0 {
+		return found, nil
+	}
+	api, err := a.tapeAPI(ctx)
+	if err != nil {
+		return nil, err
+	}
+	said, err := api.locate(ctx, kept)
+	for f, where := range said {
+		found[f] = where.standing()
+	}
+	return found, err
+}
+
+// checkListed returns nil if the archive's namespace has a file. That outlasts the loss of its tape.
+func (a *Archive) checkListed(ctx context.Context, f File) error {
+	if a.config.S3Region != "" {
+		return a.checkSize(ctx, f)
+	}
+	return a.checkDigest(ctx, f)
+}
+
+// Check returns nil if the archive has all the files, and otherwise the first thing that it finds wrong. An archive may
+// only remember a checksum, so every file that can be read without a recall from tape is given to readBack.
+func (a *Archive) Check(ctx context.Context, files []File, readBack func(context.Context, ReadBack) error) error {
+	unasked, listed := func(context.Context, File) error { return nil }, a.checkDigest
+	if a.config.S3Region != "" { // it knows no checksum that Butterfly does, and the reading shows the size
+		listed = unasked
+	}
+	onDisk, err := a.safeOnDisk(ctx, files, listed)
+	if err != nil {
+		return err
+	}
+	if err := checkEach(ctx, onDisk, func(ctx context.Context, f File) error {
+		access, err := a.ReadAccess(ctx, f)
+		if err != nil {
+			return err
+		}
+		return readBack(ctx, ReadBack{f, access})
+	}); err != nil {
+		return err
+	}
+	// Tape comes last too. Otherwise a bad file on tape could be replaced by a good one on disk in between.
+	_, err = a.safeOnDisk(ctx, onDisk, unasked)
+	return err
+}
+
+// safeOnDisk picks the files that are on disk, if none is lost or unsafe.
+func (a *Archive) safeOnDisk(
+	ctx context.Context, files []File, listed func(context.Context, File) error,
+) (onDisk []File, _ error) {
+	found, err := a.judge(ctx, files, listed)
+	for _, f := range files {
+		if err = cmp.Or(err, found[f].Lost, found[f].Unsafe); found[f].OnDisk {
+			onDisk = append(onDisk, f)
+		}
+	}
+	return onDisk, err
+}
+
+func checkEach(ctx context.Context, files []File, check func(context.Context, File) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(checksAtOnce)
+	for _, f := range files {
+		group.Go(func() error {
+			if err := check(ctx, f); err != nil {
+				return fmt.Errorf("%s: %w", f.Path, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,85 @@
+package archiving
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+// evictStreams deletes the very copies that the archive has just been proven to have, and only once the ledger's
+// majority has recorded that. Being on record as copied proves nothing: the archive may have lost them since.
+func (s *Service) evictStreams(ctx context.Context, j *job, r run) error {
+	shipped, failure := s.ship(ctx, j, r, func(ctx context.Context, v *visit, sh *shipment) error {
+		if err := v.prove(ctx, sh, !r.urgent); err != nil {
+			return err
+		}
+		sh.frees, sh.next.Evicted, sh.next.Spent, sh.next.Returning = true, true, sh.recalled, nil
+		return nil
+	})
+	proven := slices.DeleteFunc(shipped, func(sh *shipment) bool { return !sh.frees })
+	if len(proven) == 0 {
+		return failure
+	}
+	if err := s.secure(ctx, r.id); err != nil {
+		return err
+	}
+	err := inParallel(proven, func(sh *shipment) error { return s.deleteCopies(ctx, sh) })
+	s.Log.Info("evicted frames", "run", r.id, "streams", len(proven))
+	return cmp.Or(failure, err)
+}
+
+// prove needs every file of a stream to be on tape, and to have been read back: now if it is on disk, and in any case
+// once. A copy on disk says nothing of that on tape, so with `sample` one bundle is staged if it has left the disk.
+func (v *visit) prove(ctx context.Context, sh *shipment, sample bool) error {
+	sampled := sh.parcels[int(sh.next.Manifest[0])%max(len(sh.parcels)-1, 1)]
+	lost, err := v.examine(ctx, sh.parcels, demand{onTape: true, read: func(p parcel, st bundle.Standing) bool {
+		return st.OnDisk || !sh.next.Read || sample && p.File == sampled.File
+	}})
+	if sh.next = lost.noteIn(sh.next); err == nil || lost.cause != nil {
+		v.notes.forget(sh.parcels)
+	}
+	return gravest(lost.cause, err)
+}
+
+// secure has a run's record outlast the loss of the ledger. Full stores take no backup until frames are evicted.
+func (s *Service) secure(ctx context.Context, run uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, decideWithin)
+	defer cancel()
+	if err := s.db.AwaitBackup(ctx); err != nil && !errors.Is(err, resultdb.ErrBackupFailed) {
+		return err
+	}
+	_, _ = s.watch.SpreadRun(ctx, run) // a store that has not heard evicts nothing
+	return nil
+}
+
+// deleteCopies leaves conflicts alone, since only their copies show which content came first.
+func (s *Service) deleteCopies(ctx context.Context, sh *shipment) error {
+	byStore := map[string][]frame.Copy{}
+	for _, c := range sh.Copies {
+		for _, store := range sh.Holders[c.Key.N] {
+			if !sh.conflicts.Has(c.Key.N) && !sh.next.Lacks.Has(c.Key.N) {
+				byStore[store] = append(byStore[store], c)
+			}
+		}
+	}
+	return inParallel(s.Config.Select(s.Self.Location, cluster.Store), func(store *cluster.Node) error {
+		for copies := range slices.Chunk(byStore[store.Name], protocol.MaxSelection) {
+			// The store may hear of the record a moment after this.
+			if err := watch.Await(ctx, func() error {
+				_, err := protocol.Evict.Call(ctx, s.Client, store, copies)
+				return err
+			}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

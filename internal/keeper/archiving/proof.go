@@ -1,0 +1,189 @@
+package archiving
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// A parcel is a file that the archive should have: a bundle, or a manifest.
+type parcel struct {
+	bundle.File
+	// frames is those that cannot be recalled without it.
+	frames frame.Set
+	send   bundle.Sender
+	read   func(context.Context) error
+}
+
+// bundles makes a parcel of each. The holders are those of their frames, if they may have to be sent.
+func (v *visit) bundles(m bundle.Manifest, holders map[uint32][]string) (parcels []parcel) {
+	for _, c := range m.Bundles {
+		f := c.File()
+		parcels = append(parcels, parcel{f, c.Frames(), v.sender(c, holders), func(ctx context.Context) error {
+			access, err := v.archive.ReadAccess(ctx, f)
+			if err != nil {
+				return err
+			}
+			return fromStore(v.runs.ReadBack(ctx, bundle.ReadBack{File: f, Access: access}))
+		}})
+	}
+	return parcels
+}
+
+// parcels is all that the archive should have of a stream. The manifest is the last.
+func (v *visit) parcels(name frame.Series, m bundle.Manifest, holders map[uint32][]string) []parcel {
+	f, send := m.File(name)
+	return append(v.bundles(m, holders), parcel{f, m.Frames(), send, func(ctx context.Context) error {
+		_, err := v.archive.ReadManifest(ctx, name, m.Sum())
+		return err
+	}})
+}
+
+// fromStore keeps a store's word that the archive has lost a file.
+func fromStore(err error) error {
+	if wire.Status(err) == http.StatusGone {
+		return fmt.Errorf("%w: %v", bundle.ErrDiffers, err)
+	}
+	return err
+}
+
+// notes is what a job remembers between its tries.
+type notes struct {
+	files    sync.Map // true for one that has been read back, and false for one that was sent and has not
+	finished sync.Map // when a scrub has checked each part of its run
+}
+
+func (n *notes) of(p parcel) (read, known bool) {
+	note, known := n.files.Load(p.File)
+	return note == true, known
+}
+
+// forget has the next proof begin anew.
+func (n *notes) forget(parcels []parcel) {
+	for _, p := range parcels {
+		n.files.Delete(p.File)
+	}
+}
+
+// A demand is what is asked of files, beyond the archive's word that it has them.
+type demand struct {
+	onTape bool
+	// read picks those that must be read back, if need be from tape.
+	read func(parcel, bundle.Standing) bool
+}
+
+// A loss is what an archive has clearly shown that it lacks.
+type loss struct {
+	frames frame.Set
+	cause  error // nil if there is none
+}
+
+func (l *loss) add(p parcel, cause error) { l.frames, l.cause = l.frames.Union(p.frames), cause }
+
+// examine is the one judge of archived files: for a copy, an eviction, a scrub and a check. Unless it fails, every file
+// that is not among the lost has met the demand. A loss stands even if it fails.
+func (v *visit) examine(ctx context.Context, parcels []parcel, d demand) (lost loss, failure error) {
+	var files []bundle.File
+	for _, p := range parcels {
+		files = append(files, p.File)
+	}
+	standings, err := v.archive.Judge(ctx, files)
+	if err != nil {
+		return lost, err
+	}
+	var unread []parcel
+	for _, p := range parcels {
+		read, _ := v.notes.of(p)
+		switch st := standings[p.File]; {
+		case st.Lost != nil:
+			lost.add(p, st.Lost)
+		case d.onTape && st.Troubled && !read:
+			unread = append(unread, p)
+		case d.onTape && st.Unsafe != nil:
+			if failure = gravest(failure, st.Unsafe); st.Troubled {
+				v.notes.forget([]parcel{p})
+			}
+		case !read && d.read(p, st):
+			unread = append(unread, p)
+		}
+	}
+	if failure != nil || len(unread) == 0 {
+		return lost, failure
+	}
+	if err := v.readBack(ctx, unread, &lost); err != nil || lost.cause != nil || !d.onTape {
+		return lost, err
+	}
+	// The archive's word comes last too. A bad file on tape could have been replaced by a good one on disk in between.
+	return v.examine(ctx, parcels, d)
+}
+
+func (v *visit) readBack(ctx context.Context, parcels []parcel, lost *loss) error {
+	var files []bundle.File
+	byFile := map[bundle.File]parcel{}
+	for _, p := range parcels {
+		files, byFile[p.File] = append(files, p.File), p
+	}
+	var mu sync.Mutex
+	judged := 0
+	err := v.archive.Fetch(ctx, files, func(ctx context.Context, f bundle.File) error {
+		err := v.transfer(ctx, http.MethodGet, f, func() error { return byFile[f].read(ctx) })
+		mu.Lock()
+		defer mu.Unlock()
+		if bundle.IsLost(err) {
+			lost.add(byFile[f], fmt.Errorf("%s: %w", f.Path, err))
+		} else if err != nil {
+			return err
+		}
+		v.notes.files.Store(f, err == nil)
+		judged++
+		return err
+	})
+	if judged == len(files) {
+		return nil
+	}
+	return err
+}
+
+// deliver has the archive get the files that it lacks, and reads each back at once, while it is still on disk.
+// Those that have any of the damaged frames are sent in any case, since they may still have the right checksum.
+func (v *visit) deliver(ctx context.Context, parcels []parcel, damaged frame.Set, d demand) error {
+	errs := make([]error, len(parcels))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(cap(v.transfers))
+	for i, p := range parcels {
+		group.Go(func() error {
+			_, tried := v.notes.of(p)
+			errs[i] = v.deliverOne(ctx, p, !tried && !p.frames.Intersect(damaged).Empty(), d)
+			if passing(errs[i]) || bundle.IsLost(errs[i]) {
+				return nil
+			}
+			return errs[i]
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return gravest(errs...)
+}
+
+func (v *visit) deliverOne(ctx context.Context, p parcel, damaged bool, d demand) error {
+	if !damaged {
+		if lost, err := v.examine(ctx, []parcel{p}, d); lost.cause == nil {
+			return err
+		}
+	}
+	v.notes.files.Store(p.File, false)
+	put := func() error { return v.archive.Put(ctx, p.File, p.send) }
+	if err := v.transfer(ctx, http.MethodPut, p.File, put); err != nil {
+		return err
+	}
+	lost, err := v.examine(ctx, []parcel{p}, d)
+	return gravest(lost.cause, err)
+}
