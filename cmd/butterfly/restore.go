@@ -103,8 +103,8 @@ func checkBundles(files []string, partial bool) (bundle.Run, error) {
 	}
 	for _, stream := range all.Run.Streams {
 		if absent := all.Lacks(stream); !absent.Empty() && !partial {
-			return all.Run, fmt.Errorf("the bundles with frames %s of %s are missing, of those in which the run has its "+
-				"last length of %d frames: give them too, or give --partial", absent, stream, all.Run.Frames)
+			return all.Run, fmt.Errorf("the bundles with frames %s of %s are missing, of those in which the run "+
+				"has its last length of %d frames: give them too, or give --partial", absent, stream, all.Run.Frames)
 		}
 	}
 	return all.Run, nil

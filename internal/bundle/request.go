@@ -191,7 +191,8 @@ func (r request) follow(ctx context.Context, cancel context.CancelCauseFunc) (*h
 	token := r.token
 	for range maxRedirects {
 		resp, err := r.send(ctx, cancel)
-		demanded := err == nil && (resp.StatusCode == http.StatusUnauthorized || resp.StatusCode == http.StatusForbidden)
+		demanded := err == nil &&
+			(resp.StatusCode == http.StatusUnauthorized || resp.StatusCode == http.StatusForbidden)
 		if demanded && r.token != token {
 			resp.Body.Close()
 			r.token = token

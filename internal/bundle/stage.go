@@ -73,7 +73,8 @@ func (s *staging) waiting(f File) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if was, asked := s.files[f.Path]; asked && min(time.Since(was.since), time.Since(s.lastCame)) > tapePatience {
-		return fmt.Errorf("%s is asked for, and the archive's tape has brought nothing for over %v", f.Path, tapePatience)
+		return fmt.Errorf("%s is asked for, and the archive's tape has brought nothing for over %v", f.Path,
+			tapePatience)
 	}
 	return ErrStaging
 }
@@ -221,8 +222,8 @@ func (a *Archive) release(ctx context.Context, f File) {
 	}
 }
 
-// Abandon releases what was staged for runs that are no longer wanted. A manifest that has yet to come is left to, since
-// a reader who was told to ask again may want it.
+// Abandon releases what was staged for runs that are no longer wanted. A manifest that has yet to come is left to,
+// since a reader who was told to ask again may want it.
 func (a *Archive) Abandon(ctx context.Context, wanted func(run uint64) bool) {
 	a.staging.mu.Lock()
 	files := maps.Clone(a.staging.files)
@@ -230,7 +231,8 @@ func (a *Archive) Abandon(ctx context.Context, wanted func(run uint64) bool) {
 	for _, p := range slices.Sorted(maps.Keys(files)) {
 		below, manifest := strings.CutPrefix(p, manifests)
 		number, _, _ := strings.Cut(below, "/")
-		if run, _ := strconv.ParseUint(number, 10, 64); ctx.Err() == nil && !wanted(run) && (files[p].came || !manifest) {
+		run, _ := strconv.ParseUint(number, 10, 64)
+		if ctx.Err() == nil && !wanted(run) && (files[p].came || !manifest) {
 			a.release(ctx, File{Path: p})
 		}
 	}

@@ -43,7 +43,8 @@ func (s *Service) auditStreams(ctx context.Context, j *job, r run) error {
 		if !st.moved || !errors.Is(unclaimed, bundle.ErrOthers) {
 			return v.auditOrFail(ctx, st.name, lacking)
 		}
-		return s.record(ctx, j.place, r.id, finding{stream: st, next: loss{st.archived.Frames, unclaimed}.noteIn(st.archived)})
+		all := loss{st.archived.Frames, unclaimed}
+		return s.record(ctx, j.place, r.id, finding{stream: st, next: all.noteIn(st.archived)})
 	}), unclaimed)
 }
 

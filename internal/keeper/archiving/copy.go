@@ -93,7 +93,7 @@ func (v *visit) shipStream(ctx context.Context, sh *shipment) (err error) {
 // sort picks the parcels that are to be delivered, and notes what follows from the others.
 func (sh *shipment) sort(parcels, before []parcel) (fresh []parcel) {
 	for i, p := range parcels {
-		known := sh.archived.Exists() && slices.ContainsFunc(before, func(old parcel) bool { return old.File == p.File })
+		known := sh.archived.Exists() && slices.ContainsFunc(before, func(b parcel) bool { return b.File == p.File })
 		switch lacking := !p.frames.Intersect(sh.archived.Lacks).Empty(); {
 		case lacking && i < len(parcels)-1 && !p.frames.Minus(sh.stored).Empty():
 			sh.next.Lacks = sh.next.Lacks.Union(p.frames)

@@ -122,7 +122,8 @@ func (v *visit) copyPass(ctx context.Context, pass copiedPass) error {
 		err = gravest(err, inParallel(some, func(group string) error {
 			var g runs.Gathered
 			name := frame.Series{Run: pass.run, Pass: pass.name, Stream: group}
-			if err := v.runs.Gather(ctx, name, runs.EveryFrame, func(all runs.Gathered) error { g = all; return nil }); err != nil {
+			keep := func(all runs.Gathered) error { g = all; return nil }
+			if err := v.runs.Gather(ctx, name, runs.EveryFrame, keep); err != nil {
 				return err
 			}
 			awaited.Add(int64(g.Awaited))

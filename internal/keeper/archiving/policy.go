@@ -174,12 +174,16 @@ func (s site) evictable() int64 {
 	return total(s.pick(func(_ run, st stream) bool { return st.evictable() }), stored)
 }
 
-// toCopy waits for a stream to be whole, unless a silent machine or a lack of room may keep it from becoming so.
+// ripe waits for a stream to be whole, unless a silent machine or a lack of room may keep it from becoming so.
+func (s site) ripe(r run, whole bool) bool {
+	return (whole || s.anySilent && !r.receiving) && (r.begun || s.used > s.capacity/2) || s.room() < 0
+}
+
+// toCopy picks the streams of which the archive lacks frames, or what its bundles should say.
 func (s site) toCopy() []run {
 	return s.pick(func(r run, st stream) bool {
 		whole := r.settled && st.saved.Minus(st.archived.Has()).Minus(st.stored).Empty()
-		due := (whole || s.anySilent && !r.receiving) && (r.begun || s.used > s.capacity/2) || s.room() < 0
-		news := due && !st.archived.Evicted && !st.uncopied().Empty() ||
+		news := s.ripe(r, whole) && !st.archived.Evicted && !st.uncopied().Empty() ||
 			whole && r.begun && st.outdated() && st.strays().Union(st.archived.Lacks).Empty()
 		return s.hasArchive && r.ended && !st.moved && news
 	})
@@ -271,7 +275,8 @@ func (s site) toRetrieve(st stream) frame.Set {
 // toRecall leaves in each stream's absent only what is to be retrieved.
 func (s site) toRecall() []run {
 	due := s.pick(func(_ run, st stream) bool {
-		return st.archived.Evicted && s.wantedBack(st) || !s.toRetrieve(st).Union(st.doubts).Union(st.unmatched()).Empty()
+		return st.archived.Evicted && s.wantedBack(st) ||
+			!s.toRetrieve(st).Union(st.doubts).Union(st.unmatched()).Empty()
 	})
 	slices.SortStableFunc(due, func(a, b run) int { return cmp.Compare(s.claim(b), s.claim(a)) })
 	room := s.room() - total(s.runs, s.toRetrieve)

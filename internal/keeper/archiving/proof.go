@@ -89,7 +89,7 @@ func (l *loss) add(p parcel, cause error) { l.frames, l.cause = l.frames.Union(p
 
 // examine is the one judge of archived files: for a copy, an eviction, a scrub and a check. Unless it fails, every file
 // that is not among the lost has met the demand. A loss stands even if it fails.
-func (v *visit) examine(ctx context.Context, parcels []parcel, d demand) (lost loss, failure error) {
+func (v *visit) examine(ctx context.Context, parcels []parcel, d demand) (lost loss, _ error) {
 	var files []bundle.File
 	for _, p := range parcels {
 		files = append(files, p.File)
@@ -98,7 +98,21 @@ func (v *visit) examine(ctx context.Context, parcels []parcel, d demand) (lost l
 	if err != nil {
 		return lost, err
 	}
-	var unread []parcel
+	unread, failure := v.sift(parcels, standings, d, &lost)
+	if failure != nil || len(unread) == 0 {
+		return lost, failure
+	}
+	if err := v.readBack(ctx, unread, &lost); err != nil || lost.cause != nil || !d.onTape {
+		return lost, err
+	}
+	// The archive's word comes last too. A bad file on tape could have been replaced by a good one on disk in between.
+	return v.examine(ctx, parcels, d)
+}
+
+// sift goes by the archive's word, and picks the files that have yet to be read back.
+func (v *visit) sift(
+	parcels []parcel, standings map[bundle.File]bundle.Standing, d demand, lost *loss,
+) (unread []parcel, failure error) {
 	for _, p := range parcels {
 		read, _ := v.notes.of(p)
 		switch st := standings[p.File]; {
@@ -114,14 +128,7 @@ func (v *visit) examine(ctx context.Context, parcels []parcel, d demand) (lost l
 			unread = append(unread, p)
 		}
 	}
-	if failure != nil || len(unread) == 0 {
-		return lost, failure
-	}
-	if err := v.readBack(ctx, unread, &lost); err != nil || lost.cause != nil || !d.onTape {
-		return lost, err
-	}
-	// The archive's word comes last too. A bad file on tape could have been replaced by a good one on disk in between.
-	return v.examine(ctx, parcels, d)
+	return unread, failure
 }
 
 func (v *visit) readBack(ctx context.Context, parcels []parcel, lost *loss) error {

@@ -66,7 +66,7 @@ func (v *visit) auditIfLost(ctx context.Context, st stream, outcome error) error
 	return outcome
 }
 
-// match compares the stores' copies of some frames with the manifest. Any bytes may have been sent under an evicted name.
+// match compares some stored frames with the manifest. Any bytes may have been sent under an evicted name.
 func (v *visit) match(ctx context.Context, st stream, frames frame.Set) error {
 	manifest, err := v.archive.Manifest(ctx, st.name, st.archived.Manifest)
 	if err != nil {

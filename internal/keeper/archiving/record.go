@@ -83,7 +83,8 @@ func (s *Service) asSurveyed(record inventory.RunRecord, st stream) bool {
 func (s *Service) mustStay(record inventory.RunRecord, was stream) bool {
 	streams := s.surveyRun(was.name.Run).streams
 	i := slices.IndexFunc(streams, func(st stream) bool { return st.name == was.name })
-	if kept := record.Retention; i < 0 || !record.Ended || kept.Pinned || kept.Recalled[was.name.Stream] != was.recalled {
+	kept := record.Retention
+	if i < 0 || !record.Ended || kept.Pinned || kept.Recalled[was.name.Stream] != was.recalled {
 		return true
 	}
 	now := streams[i]

@@ -30,11 +30,20 @@ func (s *Service) report(ctx context.Context, _ wire.Peer, _ protocol.Done) (rep
 		return report{}, wire.Errorf(http.StatusConflict, "another keeper looks after the archive")
 	}
 	now := s.survey()
-	r := report{Recalls: map[uint64]string{}, ArchiveStatus: client.ArchiveStatus{
+	r := report{ArchiveStatus: client.ArchiveStatus{
 		Site:            s.Self.Location,
 		UnarchivedBytes: total(now.runs, stream.uncopied),
 		EvictableBytes:  now.evictable(),
 	}}
+	if r.Problem, r.Recalls = s.problems(); r.Problem != "" { // an eviction needs the archive's answer
+		r.EvictableBytes = 0
+	}
+	return r, nil
+}
+
+// problems is why the first chore that is stuck is so, and why each recall is.
+func (s *Service) problems() (first string, recalls map[uint64]string) {
+	recalls = map[uint64]string{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	inOrder := func(a, b chore) int { return cmp.Or(cmp.Compare(a.run, b.run), cmp.Compare(a.verb, b.verb)) }
@@ -47,15 +56,12 @@ func (s *Service) report(ctx context.Context, _ wire.Peer, _ protocol.Done) (rep
 		switch {
 		case err == nil || passing(err):
 		case c.verb == recalling:
-			r.Recalls[c.run] = err.Error()
+			recalls[c.run] = err.Error()
 		case stuck:
-			r.Problem = cmp.Or(r.Problem, err.Error())
+			first = cmp.Or(first, err.Error())
 		}
 	}
-	if r.Problem != "" { // an eviction needs the archive's answer
-		r.EvictableBytes = 0
-	}
-	return r, nil
+	return first, recalls
 }
 
 func (s *Service) gatherReports(ctx context.Context) {

@@ -34,8 +34,8 @@ func (s *Service) visit(j *job) (*visit, error) {
 	} else if archive.Place() != j.place {
 		return nil, errOvertaken
 	}
-	stores := max(len(s.Config.Select(s.Self.Location, cluster.Store)), 1)
-	return &visit{Service: s, archive: archive, notes: &j.notes, transfers: make(transfers, transfersForAStore*stores)}, nil
+	turns := transfersForAStore * max(len(s.Config.Select(s.Self.Location, cluster.Store)), 1)
+	return &visit{Service: s, archive: archive, notes: &j.notes, transfers: make(transfers, turns)}, nil
 }
 
 func (s *Service) claimedVisit(ctx context.Context, j *job) (*visit, error) {

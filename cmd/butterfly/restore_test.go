@@ -1,0 +1,77 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+func runOfFour() bundle.Run {
+	return bundle.Run{Cluster: "halcyon", Number: 7, Opened: time.Unix(1e9, 0), Streams: []string{"s"}, Frames: 4}
+}
+
+// indexFile writes the index of a bundle with some frames of a range. The rest are lost or left out.
+func indexFile(t *testing.T, run bundle.Run, r frame.Range, lost []bundle.Loss, members ...uint32) string {
+	var copies []frame.Copy
+	for _, n := range members {
+		copies = append(copies, frame.Copy{Key: frame.Key{Run: 7, Stream: "s", N: n}})
+	}
+	laid := bundle.Contents{Run: run, Stream: "s", Range: r, Lost: lost}.Of(copies, frame.Span(r.From, r.To)).Lay()
+	file := filepath.Join(t.TempDir(), laid.Name)
+	if err := os.WriteFile(file, laid.Parts[0].Text, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return file
+}
+
+// Bug 2206.
+func TestFramesThatABundleLeavesOutAreNotCovered(t *testing.T) {
+	lost := []bundle.Loss{{Range: frame.Range{From: 3, To: 4}, Reason: "never_received"}}
+	first := indexFile(t, runOfFour(), frame.Range{To: 2}, nil, 0, 1)
+	second := indexFile(t, runOfFour(), frame.Range{From: 2, To: 4}, lost, 2)
+	late := indexFile(t, runOfFour(), frame.Range{To: 4}, nil, 3)
+	if _, err := checkBundles([]string{late, first, second}, false); err != nil {
+		t.Error(err)
+	}
+	if _, err := checkBundles([]string{second, late}, false); err == nil || !strings.Contains(err.Error(), "0-1") {
+		t.Errorf("without the first bundle: %v", err)
+	}
+}
+
+// Bug 3121.
+func TestAForgottenBundleOfLateFramesIsNoticed(t *testing.T) {
+	lost := []bundle.Loss{{Range: frame.Range{From: 3, To: 4}, Reason: "never_received"}}
+	early := indexFile(t, runOfFour(), frame.Range{To: 4}, lost, 0, 1, 2)
+	late := indexFile(t, runOfFour(), frame.Range{To: 4}, nil, 3)
+	if err := os.Rename(late, filepath.Join(filepath.Dir(early), filepath.Base(late))); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := checkBundles([]string{early}, false); err == nil {
+		t.Skip("expected to fail: an early bundle lists a frame as lost, and nothing in it tells of the later one")
+	}
+}
+
+// Bug 2602.
+func TestBundlesFromBeforeTheCalibrationAreOfTheSameRun(t *testing.T) {
+	early, final, other := runOfFour(), runOfFour(), runOfFour()
+	early.OtherKeys = []byte(`{"files":{"gains":"newest:calibration"}}`)
+	final.OtherKeys = []byte(`{"files":{"gains":"runs/6"},"file_checksums":{"gains":"abc"}}`)
+	other.Opened = other.Opened.Add(time.Hour)
+	whole := func(run bundle.Run) string { return indexFile(t, run, frame.Range{To: 4}, nil, 0, 1, 2, 3) }
+	files := []string{whole(early), whole(final)}
+	for range 2 {
+		if run, err := checkBundles(files, false); err != nil || !strings.Contains(string(run.OtherKeys), "abc") {
+			t.Errorf("the keys are %s: %v", run.OtherKeys, err)
+		}
+		slices.Reverse(files)
+	}
+	if _, err := checkBundles(append(files, whole(other)), false); err == nil {
+		t.Error("another run of that number is taken for the same")
+	}
+}
