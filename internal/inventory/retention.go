@@ -120,7 +120,10 @@ func (r Retention) size() (size int) {
 		}
 	}
 	for _, e := range r.Extents() {
-		size += e.size()
+		size += 6*numberBytes + len(e.Stream) + rangeBytes*(len(e.Frames)+len(e.Doubled))
+		for _, in := range e.Intakes {
+			size += 3*numberBytes + rangeBytes*len(in.Frames)
+		}
 	}
 	return size
 }

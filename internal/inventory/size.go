@@ -23,15 +23,10 @@ func (r RunRecord) Size() int {
 		size += q.size()
 	}
 	for _, e := range slices.Concat(r.Deletion.Hidden, r.Deletion.Removed) {
-		size += e.size()
-	}
-	return size
-}
-
-func (e Extent) size() int {
-	size := 6*numberBytes + len(e.Stream) + rangeBytes*(len(e.Frames)+len(e.Doubled))
-	for _, in := range e.Intakes {
-		size += 3*numberBytes + rangeBytes*len(in.Frames)
+		size += 6*numberBytes + len(e.Stream) + rangeBytes*(len(e.Frames)+len(e.Doubled))
+		for _, in := range e.Intakes {
+			size += 3*numberBytes + rangeBytes*len(in.Frames)
+		}
 	}
 	return size
 }

@@ -12,8 +12,8 @@ func TestFramesInOneLocationAreEvictedLastOfAll(t *testing.T) {
 		site  site
 		evict string
 	}{
-		"crowded":           {siteOf(0.8, 65, owed, read), "2"},
-		"over the brim":     {siteOf(0.8, 75, owed, read), "21"},
+		"crowded":           {siteOf(0.8, 74, owed, read), "2"},
+		"over the brim":     {siteOf(0.8, 78, owed, read), "21"},
 		"for a recall":      {siteOf(0.8, 65, owed, evicted(recalled(6))), ""},
 		"a parity needs it": {siteOf(0.8, 89, grouped), ""},
 	} {
@@ -25,7 +25,7 @@ func TestFramesInOneLocationAreEvictedLastOfAll(t *testing.T) {
 			t.Errorf("%s: it evicts %q, not %q", name, evict, test.evict)
 		}
 	}
-	s := siteOf(0.8, 85, owed)
+	s := siteOf(0.8, 88, owed)
 	s.runs[0].streams = slices.Repeat(s.runs[0].streams, 3)
 	if streams := s.toEvict()[0].streams; len(streams) != 1 {
 		t.Errorf("%d streams are evicted, where one makes the room", len(streams))

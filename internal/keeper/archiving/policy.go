@@ -14,9 +14,12 @@ import (
 // higher. Nothing is recalled beyond it. So no pass and no recall can make the detector lose a frame.
 const crowded = 0.8
 
-// brim is the share of the stores beyond which even frames that the other site lacks are evicted. It leaves as much
-// room for an eviction to finish in as the stores keep for frames alone.
-const brim = 1 - 2*cluster.FrameReserve
+// pressed is the share beyond which an eviction does not wait for a sample from tape.
+const pressed = 0.9
+
+// brim is the share beyond which even frames that the other site lacks are evicted. The stores keep the rest for frames
+// alone, and the eviction must finish within that.
+const brim = 1 - cluster.FrameReserve
 
 // A site is all that the choice of work rests on.
 type site struct {
@@ -38,7 +41,7 @@ type run struct {
 	passes                    []copiedPass // whose outputs are to be copied
 	// noRoom says that the evicted ones among the streams are wanted back, and do not fit.
 	noRoom bool
-	// urgent says that the stores are over the brim, so that an eviction cannot wait for a sample from tape.
+	// urgent says that the stores are pressed.
 	urgent bool
 }
 
@@ -136,7 +139,7 @@ func (s site) room() int64 { return int64(max(s.evictAbove, crowded)*float64(s.c
 
 // excess is the bytes by which the stores are over the brim.
 func (s site) excess() int64 {
-	return s.used - min(int64(max(s.evictAbove, brim)*float64(s.capacity+s.reserved)), s.capacity)
+	return s.used - int64(max(s.evictAbove, brim)*float64(s.capacity+s.reserved))
 }
 
 // pick lists the runs that have such streams, each with only those.
@@ -205,7 +208,7 @@ func (s site) toEvict() []run {
 	}
 	due = slices.Concat(due, s.lastResort(next, coming), s.lastOfAll())
 	for i := range due {
-		due[i].urgent = s.excess() > 0
+		due[i].urgent = float64(s.used) > pressed*float64(s.capacity)
 	}
 	return due
 }
