@@ -341,3 +341,14 @@ func TestTheArchiveLearnsThatAnOutputIsIncomplete(t *testing.T) {
 	c.send(1, "s001", 1, 1)
 	c.awaitFiles(c.ridgeway, "1/passes/prompt/*/*.tar", 2)
 }
+
+// Bug 2329.
+func TestAnUnansweredHEADIsReportedAndHoldsUpNoOtherRun(t *testing.T) {
+	c := newCurator(t, leanShape(), false, 0.99)
+	c.hold(http.MethodHead, func() { c.takeWhole(1) }, func() {
+		c.takeWhole(2)
+		c.awaitArchived(2, 8)
+		c.eventually(0, "status", "archiving is stuck", "copying run 1: the archive has left HEAD")
+	})
+	c.awaitArchived(1, 8)
+}
