@@ -11,9 +11,9 @@ import (
 type Collection struct {
 	// Run has the newest end that any of them gives, and the most final prompt pass.
 	Run Run
-	// members is by stream. So are spanned and lost, which only bundles with the newest end count for: an older one may
-	// list as lost a frame that has turned up since.
-	members, spanned, lost map[string]frame.Set
+	// members is by stream. So are spanned, and told, which is that without what is LeftOut. Only bundles with the
+	// newest end count for those: an older one may list as lost a frame that has turned up since.
+	members, spanned, told map[string]frame.Set
 }
 
 // Add reports whether the bundle is of the same run as the others. A run is known by its cluster, number and opening.
@@ -33,12 +33,16 @@ func (c *Collection) Add(x Index) bool {
 	newer := cmp.Or(cmp.Compare(other.Corrections, c.Run.Corrections), cmp.Compare(other.Frames, c.Run.Frames),
 		cmp.Compare(len(other.Streams), len(c.Run.Streams)))
 	if first || newer > 0 {
-		c.Run, c.spanned, c.lost = other, map[string]frame.Set{}, map[string]frame.Set{}
+		c.Run, c.spanned, c.told = other, map[string]frame.Set{}, map[string]frame.Set{}
 	}
 	c.Run.Program, c.Run.Parameters, c.Run.OtherKeys = prompt.Program, prompt.Parameters, prompt.OtherKeys
 	if newer >= 0 {
 		c.spanned[x.Stream] = c.spanned[x.Stream].Union(frame.Span(x.From, x.To))
-		c.lost[x.Stream] = c.lost[x.Stream].Union(trueLosses(x.Lost))
+		told := frame.Span(x.From, x.To)
+		for _, l := range x.Lost {
+			told = told.Minus(frame.Span(l.From, l.To))
+		}
+		c.told[x.Stream] = c.told[x.Stream].Union(told).Union(trueLosses(x.Lost))
 	}
 	var members []frame.Range
 	for _, m := range x.Members {
@@ -50,7 +54,7 @@ func (c *Collection) Add(x Index) bool {
 
 // Lacks is the frames of a stream that are in some other bundle, or of which the newest bundles say nothing.
 func (c *Collection) Lacks(stream string) frame.Set {
-	covered := c.spanned[stream].Intersect(c.members[stream].Union(c.lost[stream]))
+	covered := c.spanned[stream].Intersect(c.members[stream].Union(c.told[stream]))
 	return frame.Span(0, c.Run.LengthOf(stream)).Minus(covered)
 }
 
