@@ -54,7 +54,7 @@ type programs struct {
 func newPrograms(n *node.Node) *programs {
 	p := &programs{
 		node:      n,
-		env:       append(sandbox.Environ(), "BUTTERFLY_SITE="+n.Self.Location, "BUTTERFLY_WORKER="+n.Self.Name),
+		env:       commonEnvironment(n.Self),
 		maxOutput: func(name string) int64 { return n.Config.Now().MaxOutput(name) },
 		deadline:  func() time.Duration { return n.Config.Now().Deadline },
 		log:       n.Log,

@@ -1,0 +1,19 @@
+package worker
+
+import (
+	"regexp"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
+)
+
+// taskVariable matches those that describe a task. To leave one unset says something too.
+var taskVariable = regexp.MustCompile(`^BUTTERFLY_(PARAM_|FILE_|(RUN|STREAM|FRAME|PASS|ATTEMPT|PARAMETERS|` +
+	`INPUT|INPUTS|INPUT_LIST|OUTPUT|OUTPUT_DIR|UNFINISHED|PIPES|RESIDENT|SHARED|SITE|WORKER)=)`)
+
+// commonEnvironment is what all of a worker's programs get.
+func commonEnvironment(self *cluster.Node) []string {
+	inherited := slices.DeleteFunc(sandbox.Environ(), taskVariable.MatchString)
+	return append(inherited, "BUTTERFLY_SITE="+self.Location, "BUTTERFLY_WORKER="+self.Name)
+}
