@@ -40,7 +40,7 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 	if len(t.Files) > 0 {
 		t.space.shown = []string{p.scratch.filesDir()}
 	}
-	proc, err := p.start(in, t.space, p.command(in, command, environment(t.Frame, paths)...), func(*process) {})
+	proc, err := p.start(in, t.space, p.command(command, environment(t.Frame, paths)...), func(*process) {})
 	if err != nil {
 		return nil, err
 	}

@@ -16,11 +16,11 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/preempt"
 	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/family"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
+	"github.com/halcyon-daq/butterfly/internal/worker/sandbox/launcher"
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 	"github.com/halcyon-daq/butterfly/program"
@@ -67,12 +67,7 @@ type process struct {
 }
 
 // command prepares a program's process, with some more variables in its environment.
-func (p *programs) command(in *installation, command []string, env ...string) *exec.Cmd {
-	if in.spec.Memory > 0 {
-		// Go cannot set a child's limits before it runs, and a shell can. Files that are mapped to be read do not count as data.
-		limit := fmt.Sprintf(`ulimit -d %d && exec "$@"`, in.spec.Memory/frame.KiB)
-		command = append([]string{"/bin/sh", "-c", limit, "sh"}, command...)
-	}
+func (p *programs) command(command []string, env ...string) *exec.Cmd {
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Env, cmd.SysProcAttr = slices.Concat(p.env, env), sandbox.OwnGroup()
 	return cmd
@@ -123,7 +118,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 func (p *programs) launch(in *installation, proc *process) (err error) {
 	cmd, space := proc.cmd, proc.space
 	view := sandbox.Task{Scratch: p.scratch.dir, Own: append([]string{space.dir}, space.shown...), Tag: proc.family.Tag}
-	view.Unconfined = proc.unconfined
+	view.Unconfined, view.Memory = proc.unconfined, int64(in.spec.Memory)
 	proc.extras.Lists = space.work.SetWatched(proc.watched)
 	cmd.Dir, err = space.work.Reset(space.workRoot())
 	proc.extras.Writes, proc.checkMentions = space.work.NeedsNoteWrite(), space.work.MentionCheck()
@@ -158,8 +153,7 @@ func (p *programs) launchInto(view sandbox.Task, proc *process) (err error) {
 		defer view.Watcher.Close()
 	}
 	defer p.sandbox.Confine(proc.cmd, view)()
-	hasLauncher := proc.watched || !proc.unconfined && p.sandbox.Kind != sandbox.None
-	err = proc.family.Start(proc.cmd, hasLauncher)
+	err = proc.family.Start(proc.cmd, proc.cmd.Args[0] == launcher.Name)
 	if isShortage(err) {
 		return fmt.Errorf("%w: %w", errEnvironment, err)
 	}

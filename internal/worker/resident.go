@@ -45,7 +45,7 @@ type refusal string
 func (r refusal) Error() string { return summarize(string(r)) }
 
 func (p *programs) startResident(in *installation) (*resident, error) {
-	proc, err := p.startServer(in, p.command(in, in.spec.Command, "BUTTERFLY_RESIDENT=1"), func() {})
+	proc, err := p.startServer(in, p.command(in.spec.Command, "BUTTERFLY_RESIDENT=1"), func() {})
 	if err != nil {
 		return nil, err
 	}

@@ -168,7 +168,7 @@ func (p *programs) startShared(in *installation) (*sharedProcess, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errEnvironment, err)
 	}
-	cmd := p.command(in, in.spec.Command, "BUTTERFLY_SHARED=1")
+	cmd := p.command(in.spec.Command, "BUTTERFLY_SHARED=1")
 	cmd.ExtraFiles = []*os.File{theirs}
 	proc, err := p.startServer(in, cmd, func() { control.Close() })
 	if err != nil {

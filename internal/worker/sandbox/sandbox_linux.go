@@ -101,7 +101,7 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) (admit func()) {
 	}
 	if t.Watcher != nil {
 		t.watcher, cmd.ExtraFiles = 3+len(cmd.ExtraFiles), append(cmd.ExtraFiles, t.Watcher)
-	} else if kind == None {
+	} else if kind == None && t.Memory == 0 {
 		return func() {}
 	}
 	if kind == Namespaces && t.Dir == "" && s.wouldPinData() { // with a Dir, CanOverlay has just asked
@@ -109,7 +109,7 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) (admit func()) {
 	}
 	plan := launcher.Plan{
 		Namespaces: kind == Namespaces, Landlock: kind == Landlock, Dir: t.Dir, Scratch: t.Scratch, Own: t.Own,
-		Tag: int(t.Tag), Holder: t.holder, Watcher: t.watcher, Seccomp: unix.SYS_SECCOMP,
+		Tag: int(t.Tag), Memory: int(t.Memory), Holder: t.holder, Watcher: t.watcher, Seccomp: unix.SYS_SECCOMP,
 		Hidden: existing(s.hidden), Command: append([]string{cmd.Path}, cmd.Args...),
 	}
 	if t.Dir != "" {

@@ -29,7 +29,7 @@ type Plan struct {
 	RealScratch          string // with no link in it
 	WorkIn               string // with Namespaces, its working directory, which root may reach only once it is mapped
 	Own, Hidden          []string
-	Tag                  int
+	Tag, Memory          int
 	Holder, Watcher      int // descriptors, or 0
 	Mapped               int // with Namespaces, the descriptor that gives a byte once its IDs are mapped
 	Seccomp              int // the number of that system call
@@ -39,7 +39,7 @@ type Plan struct {
 
 func (p *Plan) fields() ([]*bool, []*int, []*string, []*[]string) {
 	return []*bool{&p.Namespaces, &p.Landlock, &p.Thrifty},
-		[]*int{&p.Tag, &p.Holder, &p.Watcher, &p.Mapped, &p.Seccomp},
+		[]*int{&p.Tag, &p.Memory, &p.Holder, &p.Watcher, &p.Mapped, &p.Seccomp},
 		[]*string{&p.Dir, &p.Scratch, &p.RealScratch, &p.WorkIn}, []*[]string{&p.Own, &p.Hidden, &p.Command}
 }
 
