@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -40,21 +41,22 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 	if len(t.Files) > 0 {
 		t.space.shown = []string{p.scratch.filesDir()}
 	}
-	proc, err := p.start(in, t.space, p.command(command, environment(t.Frame, paths)...), func(*process) {})
+	proc, printed, err := p.startOnce(in, t, p.command(command, environment(t.Frame, paths)...))
 	if err != nil {
 		return nil, err
 	}
 	t.process = proc
-	delivery := handover.Send(proc.stdin, nil, t.Data, t.memory)
-	defer delivery.CloseAfter()()
+	defer closeAll(printed)
 	defer proc.stop()
-	defer proc.tookFrame(delivery)
 	defer context.AfterFunc(ctx, proc.stop)()
 	defer proc.keepFresh()()
 
-	if toFile {
+	switch {
+	case toFile:
 		output, err = proc.outputAt(ctx, dir, p.maxOutput(in.name))
-	} else {
+	case printed != nil:
+		output, err = proc.outputInFile(ctx, printed, p.maxOutput(in.name))
+	default:
 		output, err = proc.outputInPipes(t, p.maxOutput(in.name))
 	}
 	if err == nil {
@@ -66,6 +68,34 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 		return nil, err
 	}
 	return output, nil
+}
+
+// startOnce starts a process whose standard input is a file with its frame, as in a trial by hand.
+// If the program seeks in its standard output, that is a file too, and is returned.
+func (p *programs) startOnce(in *installation, t *task, cmd *exec.Cmd) (_ *process, printed *os.File, _ error) {
+	input, err := handover.File(t.Data)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: making its standard input: %w", errEnvironment, err)
+	}
+	defer input.Close()
+	cmd.Stdin = input
+	if in.last.Load().seeksOutput.Load() {
+		path := filepath.Join(t.dir, outputFile)
+		theirs, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err == nil {
+			defer theirs.Close()
+			printed, err = os.Open(path)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("%w: making its standard output: %w", errEnvironment, err)
+		}
+		cmd.Stdout = theirs
+	}
+	proc, err := p.start(in, t.space, cmd, func(*process) {})
+	if err != nil {
+		closeAll(printed)
+	}
+	return proc, printed, err
 }
 
 // finish gives a task its files, once its program's first process has exited with status 0.
@@ -160,6 +190,14 @@ func (p *process) outputAt(ctx context.Context, dir *os.File, maxOutput int64) (
 		return nil, p.explain(fmt.Errorf("the program left no file at $%s: %w", cluster.OutputVariable, err))
 	}
 	defer file.Close()
+	return p.outputInFile(ctx, file, maxOutput)
+}
+
+// outputInFile waits for a process to end, and for all to have closed the file.
+func (p *process) outputInFile(ctx context.Context, file *os.File, maxOutput int64) ([]byte, error) {
+	if err := p.wait(); err != nil {
+		return nil, err
+	}
 	await(ctx, func() bool { return !beingWritten(file) })
 	return readOutput(file, maxOutput)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"slices"
@@ -52,6 +53,7 @@ type process struct {
 
 	// How it was started, and whether that has turned out to be wrong. See watched.go.
 	watched, unconfined bool
+	printsOutput        bool // its standard output is that of one task
 	watcher             *os.File
 	extras              watch.Extras
 	checkMentions       workdir.MentionCheck
@@ -73,11 +75,17 @@ func (p *programs) command(command []string, env ...string) *exec.Cmd {
 	return cmd
 }
 
-// start starts a process, with pipes to its standard input, output and error. They stay open until stop, since
-// the first process may leave its work to others, which would take a closed pipe for the end of the frame or die of it.
+// start starts a process, with pipes from its standard output and error. They stay open until stop, since
+// the first process may leave its work to others, which would die of a closed pipe.
+// It gets a pipe to its standard input too, unless the command has a file there.
 func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stopped func(*process)) (*process, error) {
 	// Our own pipes, because Wait would close the package's.
-	theirStdin, stdin, errIn := os.Pipe()
+	var theirStdin, stdin *os.File
+	var errIn error
+	if cmd.Stdin == nil {
+		theirStdin, stdin, errIn = os.Pipe()
+		cmd.Stdin = theirStdin
+	}
 	stdout, theirStdout, errOut := os.Pipe()
 	stderr, theirStderr, errErr := os.Pipe()
 	defer closeAll(theirStdin, theirStdout, theirStderr)
@@ -88,7 +96,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 		hangUp()
 		return nil, fmt.Errorf("%w: %w", errEnvironment, err)
 	}
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = theirStdin, theirStdout, theirStderr
+	cmd.Stdout, cmd.Stderr = cmp.Or(cmd.Stdout, io.Writer(theirStdout)), theirStderr
 	proc := &process{
 		cmd: cmd, family: family.New(), space: space, stdin: stdin, stdout: stdout, outlet: outlet,
 		heard: make(chan struct{}), exited: make(chan struct{}), build: in.last.Load(), signalsBefore: p.signals.Load(),
@@ -96,6 +104,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 	proc.watched, proc.unconfined = p.sandbox.CanWatch && proc.build.watchable(), in.spec.Unconfined
 	proc.family.Watched = proc.watched
 	if !in.spec.Mentions(cluster.OutputVariable) { // with a path, any process may be writing the output
+		proc.printsOutput = stdin == nil
 		log, _ := stderr.Stat()
 		null, _ := os.Stat(os.DevNull) // nil is the same as no file
 		proc.family.Sinks = []os.FileInfo{log, null}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,7 +17,12 @@ import (
 const maxDisturbed = 3
 
 // habits are what a build's processes have shown of that.
-type habits struct{ disturbed atomic.Int32 }
+type habits struct {
+	disturbed atomic.Int32
+	// seeksOutput says that standard output must be a file. Otherwise it is a pipe, which bounds what a program
+	// can write, and loses nothing when that opens /dev/stdout anew.
+	seeksOutput atomic.Bool
+}
 
 func (h *habits) watchable() bool { return h.disturbed.Load() < maxDisturbed }
 
@@ -26,7 +32,7 @@ func (h *habits) noteUndisturbed() {
 	}
 }
 
-var errDisturbed = &handBack{text: "it may not have worked as it would have unwatched"}
+var errDisturbed = &handBack{text: "it may not have worked as it would have by hand"}
 
 // note takes in what one of a program's processes does.
 func (p *process) note(e watch.Event) {
@@ -39,6 +45,11 @@ func (p *process) note(e watch.Event) {
 		p.lookUp(e, func(path string) bool { p.space.work.NoteListing(path); return false })
 	case watch.Writes:
 		p.lookUp(e, func(path string) bool { p.space.work.NoteWrite(path); return false })
+	case watch.Seeks:
+		if p.isOutputPipe(e.Path) {
+			p.build.seeksOutput.Store(true)
+			p.abandon(e, 0)
+		}
 	case watch.Forwards:
 		p.forwards.Store(true)
 	case watch.Wakes:
@@ -52,6 +63,16 @@ func (p *process) note(e watch.Event) {
 	case watch.Unobservable:
 		p.abandon(e, maxDisturbed)
 	}
+}
+
+// isOutputPipe reports whether a path leads to a pipe that stands for the file to which a trial by hand would write.
+func (p *process) isOutputPipe(path string) bool {
+	if !p.printsOutput {
+		return false
+	}
+	ours, _ := p.stdout.Stat()
+	theirs, err := os.Stat(path)
+	return err == nil && os.SameFile(ours, theirs)
 }
 
 // tookFrame is told when a process has given its output for a frame.
@@ -94,6 +115,8 @@ func whyAbandoned(at watch.Event) string {
 	switch at.Kind {
 	case watch.Wakes:
 		return "an ignored signal cut a call short: " + at.Signal.String()
+	case watch.Seeks:
+		return "it seeks in its standard output, which is a file from now on"
 	case watch.Starts:
 		return "it needs a setuid helper"
 	case watch.Unobservable:

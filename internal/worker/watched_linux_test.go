@@ -61,12 +61,20 @@ func TestAProgramWorksAsIfItWereNotWatched(t *testing.T) {
 // Bug 1582.
 func TestPagesThatAProgramPassedOnKeepTheirFrame(t *testing.T) {
 	t.Parallel()
+	passOnPages(t, false, "os.splice(0, os.open(%q, 1), 1)\nwhile os.read(0, 1 << 20): pass")
+	passOnPages(t, true, `while open(0, "rb", 0, closefd=False).readline():
+    left = (1 << 20) - os.splice(0, os.open(%q, 1), 1)
+    while left: left -= len(os.read(0, left))
+    print('{"attempt": "a-1", "size": 0}', flush=True)`)
+}
+
+func passOnPages(t *testing.T, resident bool, text string) {
 	service := filepath.Join(t.TempDir(), "service")
 	assert.Must(0, syscall.Mkfifo(service, 0o600))
 	slow := assert.Must(os.OpenFile(service, os.O_RDWR, 0))
 	defer slow.Close()
-	spec := python(fmt.Sprintf("os.splice(0, os.open(%q, 1), 1)", service), "while os.read(0, 1 << 20): pass")
-	spec.Dir = t.TempDir()
+	spec := python(fmt.Sprintf(text, service))
+	spec.Dir, spec.Resident = t.TempDir(), resident
 	p := allowing(t, spec)
 	for _, first := range []byte("ab") {
 		task := frameOf("")

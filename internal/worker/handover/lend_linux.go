@@ -3,7 +3,6 @@ package handover
 import (
 	"errors"
 	"os"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -120,14 +119,4 @@ func drained(to *os.File) (empty bool) {
 		empty = err == nil && left == 0
 	})
 	return empty
-}
-
-// otherEnd opens a pipe for reading. It is nil if that fails, and so never seems drained.
-func otherEnd(pipe *os.File) (end *os.File) {
-	control(pipe, func(fd int) {
-		// Without O_NONBLOCK, Go's poller is not woken by it.
-		other, _ := unix.Open("/proc/self/fd/"+strconv.Itoa(fd), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-		end = os.NewFile(uintptr(other), "pipe")
-	})
-	return end
 }

@@ -10,5 +10,3 @@ func advise([]byte, int) {}
 func lend(_ *os.File, frame []byte) (rest []byte, _ error) { return frame, nil }
 
 func drained(*os.File) bool { return true }
-
-func otherEnd(*os.File) *os.File { return nil }

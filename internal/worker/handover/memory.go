@@ -2,6 +2,7 @@
 //
 // A large frame lies in memory that is used again, and so need not be faulted in or cleared. The program's pipe or
 // socket borrows those pages, and the program's own read makes the copy.
+// A process that is started for one frame may seek in it, and so gets a File, which costs a second copy.
 package handover
 
 import (

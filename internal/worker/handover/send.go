@@ -65,19 +65,6 @@ func (d *Delivery) Wait() error {
 	return d.err
 }
 
-// CloseAfter closes the pipe once all has been written, or cannot be. Copied works until end is called.
-func (d *Delivery) CloseAfter() (end func()) {
-	pipe := d.to
-	if d.lent != nil {
-		d.to = otherEnd(pipe)
-	}
-	go func() {
-		<-d.done
-		pipe.Close()
-	}()
-	return func() { d.to.Close() }
-}
-
 // Copied says that the reader has copied what it took, and has passed no page on.
 // If it has taken all, the frame's memory may then be used again.
 func (d *Delivery) Copied() {

@@ -66,15 +66,26 @@ func (n *call) explain(e Event) Event {
 	case unix.SYS_SIGNALFD4:
 		e.Kind, err = n.awaited(n.arguments[1])
 	case unix.SYS_GETDENTS64:
-		e.Kind, e.Path = Lists, "/proc/"+strconv.Itoa(e.Thread)+"/fd/"+strconv.Itoa(int(int32(n.arguments[0])))
+		e.Kind, e.Path = Lists, n.descriptor()
+	case unix.SYS_LSEEK, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE:
+		e.Kind, e.Path = Seeks, n.descriptor()
 	default:
 		e.Kind, e.Path, err = n.aboutPath()
 	}
-	// With either of these two, the call comes to nothing.
-	if err != nil && !errors.Is(err, unix.EFAULT) && !errors.Is(err, unix.ESRCH) {
+	if hidesACall(err) {
 		e.Kind = Unobservable
 	}
 	return e
+}
+
+// hidesACall passes over the two errors with which the call itself comes to nothing.
+func hidesACall(err error) bool {
+	return err != nil && !errors.Is(err, unix.EFAULT) && !errors.Is(err, unix.ESRCH)
+}
+
+// descriptor is the path of the first argument.
+func (n *call) descriptor() string {
+	return "/proc/" + strconv.Itoa(n.thread) + "/fd/" + strconv.Itoa(int(int32(n.arguments[0])))
 }
 
 // isForABacktrace recognises the gdb that ROOT attaches to itself when it has crashed. That is left to fail.

@@ -3,6 +3,7 @@
 package watch
 
 import (
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -43,6 +44,17 @@ func ifFlag(argument, flags uint32) check {
 	return append(c, allow)
 }
 
+// ifOutput is for a call whose first argument is a descriptor.
+func ifOutput(then check) check {
+	return slices.Concat(check{load(argumentsAt)}, when(unix.BPF_JEQ, 1, then...), check{allow})
+}
+
+// ifMoves passes over the lseek that only asks for the position, as many runtimes do when they start.
+func ifMoves() check {
+	asks := slices.Concat(check{load(argumentsAt + 8*2)}, when(unix.BPF_JEQ, unix.SEEK_CUR, allow))
+	return slices.Concat(check{load(argumentsAt + 8)}, when(unix.BPF_JEQ, 0, asks...), check{tell})
+}
+
 // filter names the calls that callOf knows.
 func filter(extras Extras) check {
 	var preemption []syscall.Signal
@@ -64,6 +76,8 @@ func filter(extras Extras) check {
 	add(ifFlag(3, unix.AT_SYMLINK_NOFOLLOW), unix.SYS_NEWFSTATAT)
 	add(ifFlag(0, unix.CLONE_UNTRACED), unix.SYS_CLONE)
 	add(check{tell}, unix.SYS_SPLICE, unix.SYS_TEE, unix.SYS_SENDFILE, unix.SYS_IO_URING_SETUP)
+	add(ifOutput(check{tell}), unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE)
+	add(ifOutput(ifMoves()), unix.SYS_LSEEK)
 	opening := uint32(unix.O_NOFOLLOW)
 	if extras.Writes {
 		opening |= writing

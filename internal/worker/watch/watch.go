@@ -23,6 +23,7 @@ const (
 	Inspects                     // it asks what is at Path, and will not follow a link there
 	Lists                        // it reads the directory at Path
 	Writes                       // it opens Path for writing
+	Seeks                        // it moves about in its standard output, which is at Path
 	Unobservable                 // it hides its memory, has 32-bit calls, or is a debugger itself
 )
 

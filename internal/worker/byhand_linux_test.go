@@ -1,0 +1,113 @@
+package worker
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// ordinaryPrograms are lines for a shell, which read a frame and the files of installOrdinary.
+var ordinaryPrograms = map[string]string{
+	"a checksum":               `sha256sum`,
+	"a pipeline":               `gzip -n | gzip -d | wc -c`,
+	"a reader that has enough": `yes | head -n 2; cat | head -c 5`,
+	"a scratch file":           `cat >>frame.raw; mkdir parts; split -b 70000 frame.raw parts/; wc -c parts/*`,
+	"a temporary file":         `f=$(mktemp); cat >"$f"; cksum <"$f"; rm "$f"`,
+	"its own tool":             `PATH=$PWD/bin:$PATH; factor; bin/factor`,
+	"a link":                   `cat current/gains; readlink current`,
+	"a search":                 `find calib -type f | sort`,
+	"a file above":             `cat ../common/geometry`,
+	"an edited setting":        `sed -i s/1/2/ calib/cuts; cat calib/cuts`,
+	"a helper that it kills":   `sleep 60 & kill $!; sleep 60 & kill -KILL $!; wait; echo done`,
+	"a fallback":               `false || echo plain`,
+	// Bug 2115.
+	"the frame's size":      `stat -L -c '%s %F' /dev/stdin`,
+	"the frame read twice":  `cksum /dev/stdin; cksum /dev/stdin`,
+	"a seek in the frame":   `perl -e 'seek STDIN, -3, 2; print tell STDIN, <STDIN>'`,
+	"a header written last": `perl -e 'print "????body"; seek STDOUT, 0, 0; print "head"'`,
+}
+
+// installOrdinary returns a program's dir.
+func installOrdinary(t *testing.T) string {
+	dir := filepath.Join(t.TempDir(), "release")
+	write(t, filepath.Join(dir, "bin/factor"), "#!/bin/sh\necho calibrated\n", 0o755)
+	write(t, filepath.Join(dir, "calib/v1/gains"), "gain 1 1 1\n", 0o644)
+	write(t, filepath.Join(dir, "calib/cuts"), "cut 1 1 1\n", 0o644)
+	write(t, filepath.Join(dir, "../common/geometry"), "barrel\n", 0o644)
+	assert.Must(0, os.Symlink("calib/v1", filepath.Join(dir, "current")))
+	return dir
+}
+
+// byHand is the manual's trial: program <frame >output
+func byHand(t *testing.T, line, frame string) []byte {
+	files := t.TempDir()
+	write(t, filepath.Join(files, "frame"), frame, 0o644)
+	trial := exec.Command("sh", "-c", `sh -c "$0" <"$1/frame" >"$1/output"`, line, files)
+	trial.Dir = installOrdinary(t)
+	if said, err := trial.CombinedOutput(); err != nil {
+		t.Fatalf("by hand: %v: %s", err, said)
+	}
+	return assert.Must(os.ReadFile(filepath.Join(files, "output")))
+}
+
+// wrapsLines is a resident or shared program that makes the same trial of the parameter "line".
+const wrapsLines = `import tempfile
+def trial(task):
+    with tempfile.TemporaryFile() as frame, tempfile.TemporaryFile() as output:
+        os.pwrite(frame.fileno(), task.data, 0)
+        subprocess.run(task.parameters["line"], shell=True, stdin=frame, stdout=output, check=True)
+        return os.pread(output.fileno(), 1 << 20, 0)`
+
+func TestAProgramGivesWhatItGivesByHand(t *testing.T) {
+	t.Parallel()
+	frame, wanted := strings.Repeat("0123456789", 30_000), map[string][]byte{}
+	for name, line := range ordinaryPrograms {
+		wanted[name] = byHand(t, line, frame)
+	}
+	inEachConvention(t, served(t, wrapsLines, "trial"), func(t *testing.T, spec cluster.Program) {
+		rounds := 1 // a process that lives on keeps its own files
+		if !spec.Resident && !spec.Shared {
+			rounds, spec.Command = 2, script(`eval "$BUTTERFLY_PARAM_LINE"`).Command
+		}
+		spec.Dir = installOrdinary(t)
+		p := allowing(t, spec)
+		for name, line := range ordinaryPrograms {
+			for range rounds {
+				task := frameOf(frame)
+				task.Parameters["line"] = line
+				if output, err := p.run(t.Context(), "p", task); err != nil || !bytes.Equal(output, wanted[name]) {
+					t.Errorf("%s gave %.200q, and by hand %.200q: %v", name, output, wanted[name], err)
+				}
+			}
+		}
+	})
+}
+
+// BenchmarkFrameOnStandardInput is what it costs to give a large frame to a process of its own.
+func BenchmarkFrameOnStandardInput(b *testing.B) {
+	p := allowing(b, cluster.Program{Command: []string{"dd", "of=/dev/null", "bs=1M"}, Dir: b.TempDir()})
+	for b.Loop() {
+		task := frameOf("")
+		task.memory = assert.Must(p.allowed()["p"].frames.Take(50_000_000))
+		task.Data = task.memory.Bytes
+		clear(task.Data)
+		assert.Must(p.run(b.Context(), "p", task))
+		task.memory.Release()
+	}
+}
+
+// TestEverySeekInTheOutputIsNoticed is expected to fail: bug 3181, in journal/bug-2115-a-frame-in-a-pipe.md.
+func TestEverySeekInTheOutputIsNoticed(t *testing.T) {
+	t.Parallel()
+	const line = `perl -e 'open COPY, ">&STDOUT"; print COPY "????body"; seek COPY, 0, 0; print COPY "head"'`
+	output, err := allowing(t, script(line)).run(t.Context(), "p", frameOf(""))
+	if err == nil && !bytes.Equal(output, byHand(t, line, "")) {
+		t.Skipf("expected to fail: the task is ok with %q", output)
+	}
+}
