@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -10,11 +11,26 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/preempt"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/worker/family"
 )
 
-// A program that gets SIGTERM may close its output early and exit with status 0. Its own wrapper may have sent that
-// signal, but a batch system sends it to the worker too, perhaps a little later. So the success of such a program is
-// held for timing.StopNotice, and counts only if the worker has had no signal from the program's start until then.
+// A program that gets SIGTERM may close its output early and exit with status 0. If the signal is seen to come from
+// outside, that is no success: see checkEnd. Where it may have come unseen, a batch system sends it to the worker too,
+// perhaps a little later. So the success of such a program is held for timing.StopNotice, and counts only if the
+// worker has had no signal from the program's start until then.
+
+// checkEnd takes what a task ended with, and the losses among its processes. It returns the task's error.
+func (p *process) checkEnd(t *task, losses family.Losses, err error) error {
+	if signal := p.family.StoppedBy(); signal != 0 {
+		return fmt.Errorf("%w: signal: %s", errSignalled, signal)
+	}
+	if loss := losses.Err(len(t.made) > 0); err == nil && loss != nil {
+		return p.explain(fmt.Errorf("%w: %w", errLostProcess, loss))
+	}
+	return err
+}
+
+var errLostProcess = errors.New("the program's output may not be whole")
 
 // hearSignals counts the signals of preemption that the worker gets, until stop is called.
 func (p *programs) hearSignals() (stop func()) {
@@ -41,7 +57,7 @@ func (p *process) mayHideAStop() bool { return !p.watched || p.family.MayHideASt
 
 // toldToStop reports whether none of a process's outputs can be trusted any more.
 func (p *programs) toldToStop(proc *process) bool {
-	return p.signals.Load() != proc.signalsBefore
+	return p.signals.Load() != proc.signalsBefore || proc.family.StoppedBy() != 0
 }
 
 // hold returns what to report of an attempt that has finished, once that is known. Its slots are free meanwhile.
@@ -54,7 +70,7 @@ func (w *worker) hold(ctx context.Context, l *lease, finished work.Report) work.
 		clock.Sleep(ctx, timing.StopNotice)
 	}
 	if w.programs.toldToStop(l.madeBy) {
-		return ended(finished.Lease, "", fmt.Errorf("%w: the worker got it too", errSignalled))
+		return ended(finished.Lease, "", fmt.Errorf("%w: it came as the task ended, or to the worker too", errSignalled))
 	}
 	return finished
 }

@@ -64,7 +64,7 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 	}
 	proc.stderr.catchUp()
 	t.log = proc.stderr.take()
-	if err = p.judge(proc, t, err); err != nil {
+	if err = p.judge(proc, t, proc.checkEnd(t, proc.family.Losses(), err)); err != nil {
 		return nil, err
 	}
 	return output, nil

@@ -177,7 +177,10 @@ func isShortage(err error) bool {
 // follow looks after a process that has started, and gives it its stop.
 func (p *process) follow(hangUp, stopped func()) {
 	// Once only: when the group is gone, its number may come to mean another.
-	p.kill = sync.OnceFunc(func() { _ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL) })
+	p.kill = sync.OnceFunc(func() {
+		p.family.Doom()
+		_ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL)
+	})
 	p.stop = sync.OnceFunc(func() {
 		p.kill()
 		_ = p.cmd.Process.Kill() // in case it left its group

@@ -265,7 +265,7 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 
 	// One that died or spoke while idle is passed over, so that this is not held against a frame.
 	r := p.takeIdle(name)
-	for ; r != nil && !(r.usable() && p.fit(in, r.process, t)); r = p.takeIdle(name) {
+	for ; r != nil && !(r.ready() && p.fit(in, r.process, t)); r = p.takeIdle(name) {
 		r.stop()
 	}
 	if r != nil {
@@ -283,6 +283,7 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 // feed gives a task to a resident process, which is idle afterwards if it is still alive.
 func (p *programs) feed(ctx context.Context, name string, r *resident, t *task) ([]byte, error) {
 	output, err := r.feed(ctx, t, p.maxOutput(name))
+	err = r.checkEnd(t, r.family.Losses(), err)
 	t.process, t.log, err = r.process, r.stderr.take(), p.judge(r.process, t, err)
 	if !r.alive() {
 		r.stop() // it may have left others behind

@@ -159,6 +159,9 @@ const (
 
 func (r *resident) usable() bool { return r.alive() && !hasSurplus(r.answers, r.pipe) }
 
+// ready reports whether an idle process has done nothing that could spoil another task.
+func (r *resident) ready() bool { return r.usable() && r.family.TakeLosses().Err(false) == nil }
+
 // hasSurplus reports whether a program has written more than has been asked of it and read.
 func hasSurplus(answers *bufio.Reader, from *os.File) bool {
 	return answers.Buffered() > 0 || unread(from) > 0

@@ -31,8 +31,8 @@ type sharedProcess struct {
 	loaded   bool      // it has answered
 }
 
-// runShared gives a frame to the program's shared process. If that dies, the frame is tried in a
-// process of its own, since a failure counts against a frame and must not be its neighbour's.
+// runShared gives a frame to the program's shared process. If that dies, or loses a process,
+// the frame is tried in a process of its own, since a failure counts against a frame and must not be its neighbour's.
 func (p *programs) runShared(ctx context.Context, in *installation, t *task) ([]byte, error) {
 	name := in.name
 	h, err := p.joinShared(in, t)
@@ -59,7 +59,7 @@ func (p *programs) runShared(ctx context.Context, in *installation, t *task) ([]
 	if last := p.leaveShared(name, h, began, ctx.Err() == nil); last {
 		h.stop() // outside the lock: a stuck process may be slow to die
 	}
-	if !errors.Is(err, errSharedDied) {
+	if !errors.Is(err, errSharedDied) && !errors.Is(err, errLostProcess) {
 		return output, err
 	}
 	if h, err = p.startShared(in); err != nil {
@@ -79,8 +79,13 @@ func (p *programs) feedShared(ctx context.Context, h *sharedProcess, t *task, se
 	dir, logFile := base+".out", base+".log"
 	t.OutputDir, t.LogFile = dir, logFile
 	remove := func() { _, _ = workdir.RemoveAll(dir), workdir.RemoveAll(logFile) } // or they go with scratch
-	printed := h.stderr.listen()
-	output, err := h.feed(ctx, t, p.maxOutput(name), func(line *os.File) {
+	line, theirs, err := socketPair()
+	if err != nil {
+		return nil, err
+	}
+	socket, _ := theirs.Stat() // it cannot fail on a new socket
+	printed, losses := h.stderr.listen(), h.family.LossesBehind(socket)
+	output, err := h.feed(ctx, t, line, theirs, p.maxOutput(name), func(line *os.File) {
 		seeOff(line)
 		remove()
 	})
@@ -88,7 +93,7 @@ func (p *programs) feedShared(ctx context.Context, h *sharedProcess, t *task, se
 	if err == nil {
 		t.made, hasDir, err = outputDir(dir).read(ctx, p.maxOutput(name)-int64(len(output)))
 	}
-	common := printed()
+	common, err := printed(), h.checkEnd(t, losses(), err)
 	if t.log, hasLog = readLog(logFile); !hasLog {
 		t.log = common
 	} else if _, refused := errors.AsType[refusal](err); err != nil && !refused && len(t.log) > 0 {
@@ -180,11 +185,9 @@ func (p *programs) startShared(in *installation) (*sharedProcess, error) {
 }
 
 // feed has the process work on one frame. If ctx ends first, seeOff is called in the background, before the frame's socket is closed.
-func (h *sharedProcess) feed(ctx context.Context, t *task, maxOutput int64, seeOff func(*os.File)) ([]byte, error) {
-	line, theirs, err := socketPair()
-	if err != nil {
-		return nil, err
-	}
+func (h *sharedProcess) feed(
+	ctx context.Context, t *task, line, theirs *os.File, maxOutput int64, seeOff func(*os.File),
+) ([]byte, error) {
 	defer context.AfterFunc(ctx, func() { _ = line.SetReadDeadline(time.Now()) })()
 	defer h.keepFresh()()
 	delivery := t.send(line)

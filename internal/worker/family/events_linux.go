@@ -27,8 +27,22 @@ func (f *Family) Note(e watch.Event) {
 	case watch.Ends:
 		f.reap()
 		delete(f.aside, e.Thread)
+	case watch.Dies:
+		f.noteDeath(e.Thread, e.Signal)
+	case watch.IsStopped:
+		if !f.Ignores(e.Thread, e.Signal) {
+			f.stoppedBy = e.Signal
+		}
 	case watch.Gets:
 		f.stopped = true
+	default:
+		f.noteHandling(e)
+	}
+}
+
+// noteHandling takes in what MayHideAStop goes by. The caller holds mu.
+func (f *Family) noteHandling(e watch.Event) {
+	switch e.Kind {
 	case watch.Connects:
 		f.connects = true
 	case watch.Catches:
@@ -64,7 +78,12 @@ func (f *Family) noteOutput(pid int) {
 	if pid == f.first {
 		return
 	}
-	if out, err := os.Stat(fmt.Sprintf("/proc/%d/fd/1", pid)); err == nil {
-		f.aside[pid] = slices.ContainsFunc(f.Sinks, func(s os.FileInfo) bool { return os.SameFile(s, out) })
+	if aside, known := f.leadsAside(pid); known {
+		f.aside[pid] = aside
 	}
+}
+
+func (f *Family) leadsAside(pid int) (aside, known bool) {
+	out, err := os.Stat(fmt.Sprintf("/proc/%d/fd/1", pid))
+	return slices.ContainsFunc(f.Sinks, func(s os.FileInfo) bool { return os.SameFile(s, out) }), err == nil
 }

@@ -1,5 +1,5 @@
 // Package family follows all the processes of a program: the first, and whatever that starts.
-// It finds out whether they catch the signals of preemption, and how those ended for which the program did not wait.
+// It finds out whether they catch the signals of preemption, and how they end.
 //
 // Only Linux shows either. Elsewhere a Family knows nothing.
 package family
@@ -33,6 +33,7 @@ type Family struct {
 	failure  error
 	stopped  bool // one has had a signal of preemption, or may have
 	connects bool // one has connected to another process
+	mishaps
 }
 
 type handler struct {

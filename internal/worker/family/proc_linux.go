@@ -27,7 +27,7 @@ func (m mask) has(signal syscall.Signal) bool { return m>>(signal-1)&1 == 1 }
 
 // A status is a part of /proc/PID/status.
 type status struct {
-	process                  int
+	process, parent          int
 	asleep, dead             bool
 	pending, caught, ignored mask
 }
@@ -45,7 +45,8 @@ func statusOf(pid int) status {
 	}
 	is := func(state string) bool { return strings.HasPrefix(field("State"), state) }
 	process, _ := strconv.Atoi(field("Tgid"))
-	return status{process, is("S"), is("Z"), signals("ShdPnd"), signals("SigCgt"), signals("SigIgn")}
+	parent, _ := strconv.Atoi(field("PPid"))
+	return status{process, parent, is("S"), is("Z"), signals("ShdPnd"), signals("SigCgt"), signals("SigIgn")}
 }
 
 func childrenOf(pid int) (children []int) {

@@ -30,17 +30,25 @@ type call struct {
 	thread int
 }
 
-// callOf reads the call at which the filter has stopped a thread. The event has no Kind if that is of no interest.
-func callOf(thread int) Event {
+// calls tells of the call at which the filter has stopped a thread, and returns how that is to go on.
+func (t *tracer) calls(thread int) (request int) {
 	n, e := call{thread: thread}, Event{Kind: Unobservable, Thread: thread}
 	_, _, failure := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_GET_SYSCALL_INFO,
 		uintptr(thread), unsafe.Offsetof(n.thread), uintptr(unsafe.Pointer(&n)), 0, 0)
-	if failure == unix.ESRCH {
-		return Event{}
-	} else if n.architecture != ownArchitecture {
-		return e
+	switch {
+	case failure == unix.ESRCH:
+	case n.architecture != ownArchitecture:
+		t.note(e)
+	case t.noteSending(&n):
+	default:
+		if e = n.explain(e); e.Kind != 0 {
+			t.note(e)
+		}
+		if e.Kind == Catches && n.number == unix.SYS_RT_SIGTIMEDWAIT {
+			return unix.PTRACE_SYSCALL // only its result shows which signal it takes
+		}
 	}
-	return n.explain(e)
+	return unix.PTRACE_CONT
 }
 
 // explain fills in an event that is Unobservable so far.

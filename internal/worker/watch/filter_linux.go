@@ -3,6 +3,7 @@
 package watch
 
 import (
+	"math"
 	"slices"
 	"syscall"
 
@@ -31,10 +32,10 @@ func when(comparison uint16, value uint32, then ...unix.SockFilter) check {
 	return append(check{{Code: unix.BPF_JMP | comparison, K: value, Jf: uint8(len(then))}}, then...)
 }
 
-func ifSignal(signals ...syscall.Signal) check {
-	c := check{load(argumentsAt)}
-	for _, s := range signals {
-		c = append(c, when(unix.BPF_JEQ, uint32(s), tell)...)
+func ifAmong[T ~int](argument uint32, values ...T) check {
+	c := check{load(argumentsAt + 8*argument)}
+	for _, value := range values {
+		c = append(c, when(unix.BPF_JEQ, uint32(value), tell)...)
 	}
 	return append(c, allow)
 }
@@ -55,7 +56,7 @@ func ifMoves() check {
 	return slices.Concat(check{load(argumentsAt + 8)}, when(unix.BPF_JEQ, 0, asks...), check{tell})
 }
 
-// filter names the calls that callOf knows.
+// filter names the calls that a tracer knows.
 func filter(extras Extras) check {
 	var preemption []syscall.Signal
 	for _, s := range preempt.Signals {
@@ -71,7 +72,10 @@ func filter(extras Extras) check {
 	}
 	add(check{tell}, sysLstat, sysReadlink, unix.SYS_READLINKAT, unix.SYS_PTRACE)
 	add(check{tell}, unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_SIGNALFD4, unix.SYS_RT_SIGPENDING, unix.SYS_CONNECT)
-	add(ifSignal(preemption...), unix.SYS_RT_SIGACTION)
+	add(ifAmong(0, preemption...), unix.SYS_RT_SIGACTION)
+	add(ifFlag(1, math.MaxUint32), unix.SYS_KILL, unix.SYS_PIDFD_SEND_SIGNAL, unix.SYS_RT_SIGQUEUEINFO, unix.SYS_TKILL)
+	add(ifAmong(2, append(preemption, unix.SIGINT)...), unix.SYS_TGKILL)
+	add(ifAmong(0, unix.PR_SET_PDEATHSIG), unix.SYS_PRCTL)
 	add(ifFlag(2, unix.AT_SYMLINK_NOFOLLOW), unix.SYS_STATX)
 	add(ifFlag(3, unix.AT_SYMLINK_NOFOLLOW), unix.SYS_NEWFSTATAT)
 	add(ifFlag(0, unix.CLONE_UNTRACED), unix.SYS_CLONE)

@@ -6,18 +6,15 @@ import (
 	"encoding/binary"
 	"os"
 	"runtime"
-	"slices"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/halcyon-daq/butterfly/internal/preempt"
 )
 
 const (
 	options = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE |
-		unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACESECCOMP | unix.PTRACE_O_EXITKILL
+		unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACESECCOMP | unix.PTRACE_O_EXITKILL | unix.PTRACE_O_TRACESYSGOOD
 	// ownTracees keeps a wait to the threads that this thread traces.
 	ownTracees = unix.WNOTHREAD | unix.WCLONE
 )
@@ -37,7 +34,24 @@ func Serve(child int, gate *os.File, extras Extras, note func(Event)) {
 		note(Event{Kind: Ends, Thread: child})
 		return
 	}
-	for next(note) {
+	t := &tracer{note: note, living: map[int]bool{child: true}}
+	for t.next() {
+	}
+}
+
+// A tracer follows one program.
+type tracer struct {
+	note   func(Event)
+	living map[int]bool // its threads
+	ended  recent[int]
+	sent   recent[sending]
+}
+
+// meet is told of a thread by its maker and by the thread itself, in either order.
+func (t *tracer) meet(thread int) {
+	if !t.living[thread] {
+		t.living[thread] = true
+		t.note(Event{Kind: Appears, Thread: thread})
 	}
 }
 
@@ -53,47 +67,52 @@ type change struct {
 }
 
 // next handles one stop or end. It reports whether any thread was left.
-func next(note func(Event)) bool {
-	const trapped = 4 // CLD_TRAPPED
+func (t *tracer) next() bool {
+	const exited, trapped = 1, 4 // CLD_EXITED and CLD_TRAPPED
 	var info unix.Siginfo
 	if err := unix.Waitid(unix.P_ALL, 0, &info, unix.WEXITED|unix.WNOWAIT|ownTracees, nil); err != nil {
 		return err == unix.EINTR
 	}
 	c := (*change)(unsafe.Pointer(&info))
 	if thread := int(c.thread); c.code == trapped {
-		request, signal := stopped(thread, int(c.status>>8), syscall.Signal(c.status&0xff), note)
+		t.meet(thread)
+		request, signal := t.stopped(thread, int(c.status>>8), syscall.Signal(c.status&0xff))
 		if c.status>>8 == unix.PTRACE_EVENT_EXEC { // if it has taken its leader's number, Linux insists on this
 			_ = unix.Waitid(unix.P_PID, thread, nil, unix.WSTOPPED|unix.WNOHANG|ownTracees, nil)
 		}
 		_ = ptrace(request, thread, 0, uintptr(signal)) // it may have been killed
 	} else {
-		note(Event{Kind: Ends, Thread: thread})
+		if c.code != exited {
+			t.died(thread, syscall.Signal(c.status))
+		}
+		delete(t.living, thread)
+		t.ended.add(thread)
+		t.note(Event{Kind: Ends, Thread: thread})
 		_, _ = unix.Wait4(thread, nil, unix.WNOHANG|ownTracees, nil) // its parent hears of it only now
 	}
 	return true
 }
 
 // stopped tells why a thread has stopped, and returns how it is to go on.
-func stopped(thread, event int, signal syscall.Signal, note func(Event)) (request int, deliver syscall.Signal) {
+func (t *tracer) stopped(thread, event int, signal syscall.Signal) (request int, deliver syscall.Signal) {
 	switch event {
 	case 0:
-		if slices.Contains(preempt.Signals, os.Signal(signal)) {
-			note(Event{Kind: Gets, Thread: thread, Signal: signal})
-		}
-		if signal != unix.SIGPIPE && endedEarly(thread) {
-			note(Event{Kind: Wakes, Thread: thread, Signal: signal})
-		}
-		return unix.PTRACE_CONT, signal
+		return unix.PTRACE_CONT, t.signalled(thread, signal)
 	case unix.PTRACE_EVENT_STOP:
 		if signal != unix.SIGTRAP { // it stays stopped, as it would have, until SIGCONT
 			return unix.PTRACE_LISTEN, 0
 		}
 	case unix.PTRACE_EVENT_SECCOMP:
-		if e := callOf(thread); e.Kind != 0 {
-			note(e)
+		return t.calls(thread), 0
+	case unix.PTRACE_EVENT_CLONE, unix.PTRACE_EVENT_FORK, unix.PTRACE_EVENT_VFORK:
+		if made, err := unix.PtraceGetEventMsg(thread); err == nil && !t.ended.has(int(made)) {
+			t.meet(int(made))
 		}
-	case unix.PTRACE_EVENT_EXEC, unix.PTRACE_EVENT_FORK, unix.PTRACE_EVENT_VFORK:
-		note(Event{Kind: Starts, Thread: thread})
+		if event != unix.PTRACE_EVENT_CLONE {
+			t.note(Event{Kind: Starts, Thread: thread})
+		}
+	case unix.PTRACE_EVENT_EXEC:
+		t.note(Event{Kind: Starts, Thread: thread})
 	}
 	return unix.PTRACE_CONT, 0
 }

@@ -1,0 +1,171 @@
+//go:build amd64 || arm64
+
+package watch
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/halcyon-daq/butterfly/internal/preempt"
+)
+
+// This file tells the signals that a program sends itself from those that come from outside.
+// Linux names the sender of a signal that it delivers, but not of SIGKILL. So the program's sendings are noted too.
+
+// A sending is a signal, and whom it was sent to, as kill(2) takes that.
+type sending struct {
+	to     int
+	signal syscall.Signal
+}
+
+// A recent is a set that forgets its oldest members, since a resident program may start processes without end.
+type recent[T comparable] struct{ young, old map[T]bool }
+
+func (r *recent[T]) add(member T) {
+	const kept = 4096
+	if r.young == nil || len(r.young) == kept {
+		r.young, r.old = map[T]bool{}, r.young
+	}
+	r.young[member] = true
+}
+
+func (r *recent[T]) has(member T) bool { return r.young[member] || r.old[member] }
+
+// A description is a file of /proc, with a name and some numbers on each line.
+type description string
+
+func describe(thread int, file string) description {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", thread, file)) // it may have gone
+	return description(text)
+}
+
+// numbers gives a single zero for a line that is missing. An ID has a number for each PID namespace, the innermost last.
+func (d description) numbers(name string) (all []int) {
+	_, rest, _ := strings.Cut(string(d), "\n"+name+":\t")
+	line, _, _ := strings.Cut(rest, "\n")
+	for word := range strings.SplitSeq(line, "\t") {
+		number, _ := strconv.Atoi(word)
+		all = append(all, number)
+	}
+	return all
+}
+
+func (d description) innermost(name string) int {
+	all := d.numbers(name)
+	return all[len(all)-1]
+}
+
+func isStop(signal syscall.Signal) bool { return slices.Contains(preempt.Signals, os.Signal(signal)) }
+
+// noteSending reports whether a call sends a signal, now or when the caller's parent dies.
+func (t *tracer) noteSending(n *call) bool {
+	s := sending{int(int32(n.arguments[0])), syscall.Signal(uint32(n.arguments[1]))}
+	switch n.number {
+	case unix.SYS_KILL, unix.SYS_TKILL, unix.SYS_RT_SIGQUEUEINFO:
+		if self := describe(n.thread, "status"); s.to == 0 {
+			s.to = -self.numbers("NSpgid")[0]
+		} else if s.to == self.innermost("NStgid") && !isStop(s.signal) {
+			return true // to kill oneself is to crash
+		}
+	case unix.SYS_TGKILL:
+		s.signal = syscall.Signal(uint32(n.arguments[2]))
+	case unix.SYS_PIDFD_SEND_SIGNAL:
+		s.to = describe(n.thread, "fdinfo/"+strconv.Itoa(s.to)).innermost("Pid")
+	case unix.SYS_PRCTL:
+		s.to = describe(n.thread, "status").innermost("Tgid")
+	default:
+		return false
+	}
+	t.sent.add(s)
+	return true
+}
+
+// hasSent reports whether the program has sent a signal to a process, or to its group.
+func (t *tracer) hasSent(to description, signal syscall.Signal) bool {
+	return slices.ContainsFunc(to.numbers("NStgid"), func(id int) bool { return t.sent.has(sending{id, signal}) }) ||
+		slices.ContainsFunc(to.numbers("NSpgid"), func(id int) bool { return t.sent.has(sending{-id, signal}) })
+}
+
+// signalled tells of a signal at which a thread has stopped, and returns the one to deliver.
+func (t *tracer) signalled(thread int, signal syscall.Signal) (deliver syscall.Signal) {
+	const afterCall = unix.SIGTRAP | 0x80
+	if signal == afterCall {
+		var registers unix.PtraceRegs
+		_ = unix.PtraceGetRegs(thread, &registers) // it may have been killed
+		if taken := syscall.Signal(lastCall(&registers).result); isStop(taken) {
+			t.gets(thread, taken, t.hasSent(describe(thread, "status"), taken))
+		}
+		return 0
+	}
+	if isStop(signal) {
+		t.gets(thread, signal, t.isOwn(thread, signal))
+	}
+	if signal != unix.SIGPIPE && endedEarly(thread) {
+		t.note(Event{Kind: Wakes, Thread: thread, Signal: signal})
+	}
+	return signal
+}
+
+func (t *tracer) gets(thread int, signal syscall.Signal, own bool) {
+	e := Event{Kind: IsStopped, Thread: thread, Signal: signal}
+	if own {
+		e.Kind = Gets
+	}
+	t.note(e)
+}
+
+// isOwn reports whether the signal that a thread is about to get is the program's own doing.
+func (t *tracer) isOwn(thread int, signal syscall.Signal) bool {
+	const byKill, byQueue, byThreadKill = 0, -1, -6 // SI_USER, SI_QUEUE and SI_TKILL
+	var info unix.Siginfo
+	_, _, failure := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_GETSIGINFO,
+		uintptr(thread), 0, uintptr(unsafe.Pointer(&info)), 0, 0)
+	switch sender := int((*change)(unsafe.Pointer(&info)).thread); {
+	case failure != 0: // it has been killed, which is judged by itself
+		return true
+	case info.Code != byKill && info.Code != byQueue && info.Code != byThreadKill:
+		return signal != unix.SIGXCPU // any other is from a timer or a terminal that the program has made
+	case sender == 0: // it is in an outer PID namespace
+		return t.hasSent(describe(thread, "status"), signal)
+	default:
+		return t.living[sender] || t.ended.has(sender) || isContained(describe(thread, "status"))
+	}
+}
+
+// isContained reports whether a process is in a PID namespace that the program has made.
+func isContained(status description) bool {
+	return len(status.numbers("NStgid")) > len(describe(os.Getpid(), "status").numbers("NStgid"))
+}
+
+// died tells of a thread that a signal has killed, unless that is one of the ways in which programs end their helpers.
+func (t *tracer) died(thread int, signal syscall.Signal) {
+	if signal == unix.SIGPIPE || isStop(signal) {
+		return
+	}
+	status := describe(thread, "status")
+	if status.innermost("Tgid") != thread || t.hasSent(status, signal) {
+		return
+	}
+	// Linux empties a PID namespace when its first process exits. A process that is exiting has no memory.
+	parent := status.innermost("PPid")
+	if signal == unix.SIGKILL && isContained(status) && !strings.Contains(string(firstOfNamespace(parent)), "\nVmSize:") {
+		return
+	}
+	t.note(Event{Kind: Dies, Thread: thread, Signal: signal})
+}
+
+// firstOfNamespace describes the first process of the PID namespace that a process is in, if the program has made that.
+func firstOfNamespace(process int) description {
+	status := describe(process, "status")
+	if status.innermost("NStgid") <= 1 || !isContained(status) {
+		return status
+	}
+	return firstOfNamespace(status.innermost("PPid"))
+}

@@ -1,0 +1,23 @@
+# Bug 2104: a program that was told to stop had half an output committed
+
+**How it showed.** An independent test of the limits that the journal admits found it. A program caught SIGTERM, and exited 0 with half its output. Its worker got the signal 2 s later, and 2 of 2 short outputs were `ok`.
+
+**Cause.** The tracer saw the signal, but not who sent it. So it only held the result for 1.1 s, to see whether the worker was signalled too.
+
+**Mend.** The tracer reads the sender. A signal of preemption from outside the program ends the attempt as preempted, whatever the exit status, and a resident or shared process gets no further task. One that the process ignores does not count.
+
+| Case | How the sender is known |
+|---|---|
+| A handler, or the default action | The signal names a process. It is the program's own if the tracer follows it, or lately did: `/bin/kill` is often gone by then |
+| `sigwait` | The tracer stops at the call's end, and reads the signal. It is the program's own if that was seen to send it to this process or its group |
+| The program has made a PID namespace | A sender within it is the program's. One outside it has no number, and is judged as for `sigwait` |
+| The kernel | SIGXCPU is a stop. The others come from a timer or a terminal of the program's own |
+
+A program's own signal still holds the result for 1.1 s, since a relay may be passing on one that came unseen.
+
+**Tests.** `TestAProgramThatWasToldToStopHasNotSucceeded` failed first, in each convention. `TestAProgramMayEndItsOwnHelpers` guards the other side.
+
+**Cost.** Each `kill` that a program calls now stops at the tracer. An operator's `kill -USR1`, as to `dd`, repeats the task.
+
+**Left: bug 3182.** The worker sees nothing of a program that it may not trace, of a signal that is read from a `signalfd` or only found pending, or of work that a relay such as `docker` has done elsewhere.
+Those still rest on the worker's own signal coming within 1.1 s, and a stage that they lose needs `pipefail`. `TestEveryStopAndLossIsNoticed` is expected to fail.
