@@ -61,9 +61,10 @@ type process struct {
 	forwards            atomic.Bool
 
 	signalsBefore    uint64     // programs.signals when it started
-	verdict          sync.Mutex // guards the next two, and keeps its workspace while that is judged
+	verdict          sync.Mutex // guards the next three, and keeps its workspace while that is judged
 	spaceClosed      bool
 	spaceErr         error
+	scratchErr       error
 	failedOnFullDisk atomic.Bool
 	blocksAtFailure  atomic.Int64 // what its workspace then took of the disk
 }

@@ -5,17 +5,21 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
 const (
 	scratchPrefix  = "butterfly-scratch-"
 	shortcutPrefix = "/tmp/butterfly-link-"
+	// makerLink says thisMachine, of the worker that made a scratch directory. A link needs no room on a full disk.
+	makerLink = "maker"
 )
 
 // A scratch is one worker process's directory, for its programs' workspaces and its passes' files.
@@ -32,6 +36,9 @@ type scratch struct {
 func openScratch(parent string) (*scratch, error) {
 	left, _ := filepath.Glob(filepath.Join(parent, scratchPrefix+"*"))
 	for _, dir := range left {
+		if !madeHere(dir) { // on a network filesystem, another machine's lock does not show
+			continue
+		}
 		if lock, err := lockDir(dir); err == nil {
 			(&scratch{dir: dir, lock: lock}).close()
 		}
@@ -49,7 +56,7 @@ func openScratch(parent string) (*scratch, error) {
 	if err == nil {
 		s.dir = filepath.Join(parent, scratchPrefix+filepath.Base(fresh))
 		s.lock, err = lockDir(fresh)
-		err = errors.Join(err, os.Rename(fresh, s.dir))
+		err = errors.Join(err, os.Symlink(thisMachine(), filepath.Join(fresh, makerLink)), os.Rename(fresh, s.dir))
 	}
 	if err == nil {
 		s.dir, err = filepath.Abs(s.dir) // programs run in other directories
@@ -58,6 +65,19 @@ func openScratch(parent string) (*scratch, error) {
 		return nil, fmt.Errorf("programs need a scratch directory, in the worker's dir or else in $TMPDIR: %w", err)
 	}
 	return s, nil
+}
+
+// thisMachine is the host's name, which outlasts a boot, and the boot's ID, which all its containers share.
+func thisMachine() string {
+	host, _ := os.Hostname()
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // either will do
+	return host + " " + strings.TrimSpace(string(boot))
+}
+
+func madeHere(dir string) bool {
+	maker, _ := os.Readlink(filepath.Join(dir, makerLink))
+	ours := strings.Fields(thisMachine())
+	return slices.ContainsFunc(strings.Fields(maker), func(name string) bool { return slices.Contains(ours, name) })
 }
 
 func lockDir(dir string) (*os.File, error) {
@@ -72,7 +92,14 @@ func lockDir(dir string) (*os.File, error) {
 }
 
 func (s *scratch) close() {
-	_ = workdir.RemoveAll(s.dir) // the next worker to start here tries again
+	// If it is in use after all, its tasks must miss all of it at once. What is left, the next worker here removes.
+	doomed := s.dir + ".old"
+	if os.Rename(s.dir, doomed) != nil {
+		doomed = s.dir
+	}
+	if emptyDir(doomed, filepath.Join(doomed, makerLink)) == nil {
+		_ = workdir.RemoveAll(doomed)
+	}
 	s.lock.Close()
 	if to, _ := os.Readlink(s.shortcut()); to == s.dir {
 		os.Remove(s.shortcut())
@@ -94,6 +121,14 @@ func (s *scratch) shorten(path string) string {
 		return path
 	}
 	return s.shortcut() + strings.TrimPrefix(path, s.dir)
+}
+
+// check fails if scratch has not served a process as an ordinary directory would have.
+func (s *scratch) check(space *workspace) error {
+	if _, err := os.Lstat(space.out()); err != nil {
+		return fmt.Errorf("$%s was removed while the program ran: %w", cluster.OutputDirVariable, err)
+	}
+	return nil
 }
 
 // newPath is one that has not been used before.

@@ -128,6 +128,9 @@ func (p *programs) judge(proc *process, t *task, err error) error {
 	if !proc.spaceClosed {
 		p.inspect(proc, err != nil)
 	}
+	if proc.scratchErr != nil {
+		return fmt.Errorf("%w: %w", errEnvironment, proc.scratchErr)
+	}
 	if proc.spaceErr = cmp.Or(proc.spaceErr, proc.checkMentions(maps.Values(t.Parameters))); proc.spaceErr != nil {
 		return fmt.Errorf("%w: %w", errSharedEntry, proc.spaceErr)
 	}
@@ -135,6 +138,7 @@ func (p *programs) judge(proc *process, t *task, err error) error {
 }
 
 func (p *programs) inspect(proc *process, failed bool) {
+	proc.scratchErr = cmp.Or(proc.scratchErr, p.scratch.check(proc.space))
 	proc.spaceErr = cmp.Or(proc.spaceErr, proc.space.work.Check())
 	if failed {
 		p.noteRoom(proc)
@@ -156,8 +160,8 @@ func (p *programs) closeWorkspace(in *installation, proc *process) {
 func (p *programs) fit(in *installation, proc *process, t *task) bool {
 	proc.verdict.Lock()
 	defer proc.verdict.Unlock()
-	sound := proc.abandoned.Load() == nil && !proc.spaceClosed && proc.spaceErr == nil && !proc.outdatedFor(t)
-	return sound && proc.alive() && proc.build == in.last.Load() && !p.toldToStop(proc)
+	sound := proc.abandoned.Load() == nil && !proc.spaceClosed && cmp.Or(proc.scratchErr, proc.spaceErr) == nil
+	return sound && !proc.outdatedFor(t) && proc.alive() && proc.build == in.last.Load() && !p.toldToStop(proc)
 }
 
 // blocksUsed counts the room that a workspace's files take.
