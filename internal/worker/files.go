@@ -85,7 +85,7 @@ func (w *worker) fetchFile(ctx context.Context, l *lease, in protocol.Input, f *
 	}
 	path := filepath.Join(dir, in.Sum.String())
 	if _, err = w.fetchToFile(ctx, l, in, path, ""); err == nil {
-		f.verified, err = sealOf(ctx, path)
+		f.verified, err = sealOf(ctx, path, w.programs.scratch.leases)
 	}
 	if err != nil {
 		return seal{}, errors.Join(err, os.RemoveAll(dir))
@@ -98,33 +98,35 @@ func (w *worker) fetchFile(ctx context.Context, l *lease, in protocol.Input, f *
 type seal struct {
 	stamp
 	writers *os.File // see watchWriters
+	leases  bool     // see abilities
 }
 
-func sealOf(ctx context.Context, path string) (s seal, err error) {
+func sealOf(ctx context.Context, path string, leases bool) (s seal, err error) {
+	s.leases = leases
 	if s.stamp, err = stampOf(path); err != nil {
 		return s, err
 	}
 	time.Sleep(stampTick)
 	if os.Geteuid() == 0 {
-		await(ctx, func() bool { return !hasWriter(path) }) // a program that is just being started has our descriptors
+		await(ctx, func() bool { return !s.hasWriter() }) // a program that is being started has our descriptors
 		s.writers = watchWriters(path)
 	}
 	return s, nil
 }
 
-func hasWriter(path string) bool {
-	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+func (s seal) hasWriter() bool {
+	file, err := os.OpenFile(s.path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	return beingWritten(file)
+	return s.leases && beingWritten(file)
 }
 
 // holds reports whether a file is still as it was. A program may have written to it, or a cleaner of old files removed it.
 func (s seal) holds() bool {
 	now, err := stampOf(s.path)
-	return err == nil && now == s.stamp && (s.writers == nil || !hasWriter(s.path) && unread(s.writers) == 0)
+	return err == nil && now == s.stamp && (s.writers == nil || !s.hasWriter() && unread(s.writers) == 0)
 }
 
 // remove frees a copy's room. The caller has its turn, or knows that nobody uses it.

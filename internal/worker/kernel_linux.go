@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -17,6 +18,15 @@ func beingWritten(file *os.File) bool {
 		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // closing the file ends it too
 	}
 	return errors.Is(err, unix.EAGAIN)
+}
+
+// givesLeases is given a file that nobody is writing. A network filesystem gives them only at its server's whim.
+func givesLeases(file *os.File) bool {
+	var on unix.Statfs_t
+	_ = unix.Fstatfs(int(file.Fd()), &on) // the trial remains
+	remote := []uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC}
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	return err == nil && !slices.Contains(remote, uint32(on.Type))
 }
 
 // watchWriters gives a queue that has something unread once a writer has closed the file. It is nil if the kernel has none to give.

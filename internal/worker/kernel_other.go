@@ -13,3 +13,5 @@ func stateOf(int, *os.File) processState { return opaque }
 func watchWriters(string) *os.File { return nil }
 
 func wasDeniedPrivileges(int) bool { return false }
+
+func givesLeases(*os.File) bool { return false }

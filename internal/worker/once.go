@@ -101,7 +101,7 @@ func (p *programs) startOnce(in *installation, t *task, cmd *exec.Cmd) (_ *proce
 // finish gives a task its files, once its program's first process has exited with status 0.
 func (p *process) finish(ctx context.Context, t *task, output []byte, maxOutput int64) (err error) {
 	dir := outputDir(t.OutputDir)
-	used := dir.awaitWriters(ctx)
+	used := dir.awaitWriters(ctx, p.isWritten)
 	if used {
 		p.family.HeedAll()
 	}
@@ -109,7 +109,7 @@ func (p *process) finish(ctx context.Context, t *task, output []byte, maxOutput 
 		return err
 	}
 	if err = p.checkAlone(ctx); err == nil {
-		t.made, _, err = dir.read(ctx, maxOutput-int64(len(output)))
+		t.made, _, err = dir.read(ctx, p.isWritten, maxOutput-int64(len(output)))
 	}
 	return err
 }
@@ -198,7 +198,7 @@ func (p *process) outputInFile(ctx context.Context, file *os.File, maxOutput int
 	if err := p.wait(); err != nil {
 		return nil, err
 	}
-	await(ctx, func() bool { return !beingWritten(file) })
+	await(ctx, func() bool { return !p.isWritten(file) })
 	return readOutput(file, maxOutput)
 }
 

@@ -20,6 +20,9 @@ import (
 // An outputDir is where a task leaves its files. No program can put a link in the place of its parent.
 type outputDir string
 
+// A writeTest reports whether a file of a task is still open for writing.
+type writeTest func(*os.File) bool
+
 // open lists the directory. One that is not there has no files.
 func (d outputDir) open() (dir *os.File, names []string, _ error) {
 	fd, err := unix.Open(string(d), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
@@ -39,7 +42,7 @@ func (d outputDir) open() (dir *os.File, names []string, _ error) {
 }
 
 // awaitWriters returns once no process is writing to any of its files, and reports whether there is anything to read.
-func (d outputDir) awaitWriters(ctx context.Context) (used bool) {
+func (d outputDir) awaitWriters(ctx context.Context, isWritten writeTest) (used bool) {
 	await(ctx, func() bool {
 		dir, names, err := d.open()
 		defer closeAll(dir)
@@ -47,19 +50,21 @@ func (d outputDir) awaitWriters(ctx context.Context) (used bool) {
 		return !slices.ContainsFunc(names, func(name string) bool {
 			file, _, err := openPlain(dir, name)
 			defer closeAll(file)
-			return err == nil && beingWritten(file)
+			return err == nil && isWritten(file)
 		})
 	})
 	return used
 }
 
 // read gives all its files, or fails. They may have so many bytes together.
-func (d outputDir) read(ctx context.Context, room int64) (files []annex.File, exists bool, _ error) {
+func (d outputDir) read(
+	ctx context.Context, isWritten writeTest, room int64,
+) (files []annex.File, exists bool, _ error) {
 	dir, names, err := d.open()
 	defer closeAll(dir)
 	for i := 0; i < len(names) && err == nil; i++ {
 		f := annex.File{Name: names[i]}
-		if f.Data, err = readFile(ctx, dir, f.Name, room); err != nil {
+		if f.Data, err = readFile(ctx, isWritten, dir, f.Name, room); err != nil {
 			err = fmt.Errorf("%.80q: %w", f.Name, err)
 		}
 		files, room = append(files, f), room-int64(len(f.Data))
@@ -75,7 +80,7 @@ func (d outputDir) read(ctx context.Context, room int64) (files []annex.File, ex
 	return files, dir != nil, nil
 }
 
-func readFile(ctx context.Context, dir *os.File, name string, room int64) ([]byte, error) {
+func readFile(ctx context.Context, isWritten writeTest, dir *os.File, name string, room int64) ([]byte, error) {
 	if err := annex.CheckName(name); err != nil {
 		return nil, err
 	}
@@ -86,7 +91,7 @@ func readFile(ctx context.Context, dir *os.File, name string, room int64) ([]byt
 	defer file.Close()
 	ctx, cancel := context.WithTimeout(ctx, exitWithin) // a fork may hold it for a moment
 	defer cancel()
-	if await(ctx, func() bool { return !beingWritten(file) }); beingWritten(file) {
+	if await(ctx, func() bool { return !isWritten(file) }); isWritten(file) {
 		return nil, errors.New("it is still open for writing, and may not be whole: close it before the task ends")
 	}
 	size, err := file.Seek(0, io.SeekEnd)

@@ -51,6 +51,8 @@ type process struct {
 	stop    func() // kills the group, waits and closes the pipes; safe to repeat
 	gone    bool   // after stop: none of its family is left
 
+	isWritten writeTest
+
 	// How it was started, and whether that has turned out to be wrong. See watched.go.
 	watched, unconfined bool
 	printsOutput        bool // its standard output is that of one task
@@ -103,7 +105,10 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 		heard: make(chan struct{}), exited: make(chan struct{}), build: in.last.Load(), signalsBefore: p.signals.Load(),
 	}
 	proc.watched, proc.unconfined = p.sandbox.CanWatch && proc.build.watchable(), in.spec.Unconfined
-	proc.family.Watched = proc.watched
+	proc.family.Watched, proc.isWritten = proc.watched, proc.family.Writes
+	if p.scratch.leases {
+		proc.isWritten = beingWritten
+	}
 	if !in.spec.Mentions(cluster.OutputVariable) { // with a path, any process may be writing the output
 		proc.printsOutput = stdin == nil
 		log, _ := stderr.Stat()

@@ -94,7 +94,7 @@ func (r *resident) takeFiles(ctx context.Context, t *task, room int64) (clean bo
 	if r.spaceClosed {
 		return false, errors.New("the program was stopped before its files were read")
 	}
-	if t.made, exists, err = dir.read(ctx, room); err == nil && exists && len(t.made) == 0 {
+	if t.made, exists, err = dir.read(ctx, r.isWritten, room); err == nil && exists && len(t.made) == 0 {
 		return true, nil
 	}
 	return dir.renew() == nil, err

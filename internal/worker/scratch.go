@@ -3,6 +3,7 @@ package worker
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,6 +30,7 @@ type scratch struct {
 	// lock is held for as long as the process lives, which tells its directory from a killed worker's.
 	lock *os.File
 	made atomic.Uint64 // see newPath
+	abilities
 }
 
 // openScratch makes one within a directory that other workers may share. It is called before any
@@ -64,7 +66,27 @@ func openScratch(parent string) (*scratch, error) {
 	if err != nil {
 		return nil, fmt.Errorf("programs need a scratch directory, in the worker's dir or else in $TMPDIR: %w", err)
 	}
+	s.abilities = abilitiesAt(s.newPath())
 	return s, nil
+}
+
+// abilities are those of a filesystem that not all have.
+type abilities struct {
+	noexec bool
+	// leases says that beingWritten works.
+	leases bool
+}
+
+// abilitiesAt tries them on a new file.
+func abilitiesAt(path string) abilities {
+	const mayRun = 1 // X_OK
+	defer os.Remove(path)
+	file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o700)
+	if err != nil {
+		return abilities{} // no task can start either
+	}
+	defer file.Close()
+	return abilities{noexec: syscall.Access(path, mayRun) != nil, leases: givesLeases(file)}
 }
 
 // thisMachine is the host's name, which outlasts a boot, and the boot's ID, which all its containers share.
@@ -128,7 +150,20 @@ func (s *scratch) check(space *workspace) error {
 	if _, err := os.Lstat(space.out()); err != nil {
 		return fmt.Errorf("$%s was removed while the program ran: %w", cluster.OutputDirVariable, err)
 	}
-	return nil
+	if !s.noexec {
+		return nil
+	}
+	// A search of PATH passes over such a file in silence, and runs another.
+	return filepath.WalkDir(space.dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return nil
+		}
+		if info, err := entry.Info(); err == nil && info.Mode()&0o100 != 0 {
+			return fmt.Errorf("the program could not run its file %s, since %s is mounted noexec: "+
+				"give the worker a `dir` on another filesystem", entry.Name(), filepath.Dir(s.dir))
+		}
+		return nil
+	})
 }
 
 // newPath is one that has not been used before.

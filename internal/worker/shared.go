@@ -91,7 +91,7 @@ func (p *programs) feedShared(ctx context.Context, h *sharedProcess, t *task, se
 	})
 	hasDir, hasLog := false, false
 	if err == nil {
-		t.made, hasDir, err = outputDir(dir).read(ctx, p.maxOutput(name)-int64(len(output)))
+		t.made, hasDir, err = outputDir(dir).read(ctx, h.isWritten, p.maxOutput(name)-int64(len(output)))
 	}
 	common, err := printed(), h.checkEnd(t, losses(), err)
 	if t.log, hasLog = readLog(logFile); !hasLog {

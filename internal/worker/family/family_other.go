@@ -3,6 +3,7 @@
 package family
 
 import (
+	"os"
 	"os/exec"
 	"syscall"
 
@@ -35,3 +36,6 @@ func (*Family) OpenFiles() []string { return nil }
 
 // Ignores cannot tell here.
 func (*Family) Ignores(int, syscall.Signal) bool { return false }
+
+// Writes cannot tell here.
+func (*Family) Writes(*os.File) bool { return false }

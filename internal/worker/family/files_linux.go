@@ -27,3 +27,22 @@ func (f *Family) OpenFiles() (paths []string) {
 	}
 	return paths
 }
+
+// Writes reports whether one of the processes has a file open for writing.
+func (f *Family) Writes(file *os.File) bool {
+	wanted, _ := file.Stat() // nil is the same as no file
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, pid := range f.members() {
+		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // it may have gone
+		for _, link := range links {
+			if how, err := os.Lstat(link); err != nil || how.Mode()&0o200 == 0 {
+				continue
+			}
+			if open, _ := os.Stat(link); os.SameFile(open, wanted) {
+				return true
+			}
+		}
+	}
+	return false
+}
