@@ -105,7 +105,7 @@ func readFile(ctx context.Context, isWritten writeTest, dir *os.File, name strin
 	return data, err
 }
 
-// renew leaves the directory empty, for the next task.
+// renew leaves the directory empty.
 func (d outputDir) renew() error {
 	return errors.Join(workdir.RemoveAll(string(d)), os.Mkdir(string(d), 0o700))
 }

@@ -31,13 +31,15 @@ type resident struct {
 	answers   *bufio.Reader
 	pipe      *os.File // the one that answers reads: standard output, or the outlet
 	idleSince time.Time
-	used      bool // it has had a frame
+	tasks     int // it has been given
+	// awaitedJobs says that those of its last task had ended, or had had their time, when its files were read.
+	awaitedJobs bool
 }
 
 var errSurplus = errors.New("the program wrote more than its answer to a frame")
 
-// errMayBeStale says that an answer may be a second one to an earlier frame. A fresh process never gives it.
-var errMayBeStale = errors.New("the answer names no attempt, and the program did not come back for its next frame")
+// errMayBeStale says that an answer or a file may be that of an earlier frame. A fresh process never gives it.
+var errMayBeStale = errors.New("the result may be an earlier frame's")
 
 // A refusal is a program's own answer that a frame failed. The process stays in step.
 type refusal string
@@ -54,11 +56,15 @@ func (p *programs) startResident(in *installation) (*resident, error) {
 
 // feed has the process work on one frame. After anything but exactly one answer, the process is dead.
 func (r *resident) feed(ctx context.Context, t *task, maxOutput int64) ([]byte, error) {
+	if err := r.lendDir(t); err != nil {
+		r.stop()
+		return nil, fmt.Errorf("%w: %w", errEnvironment, err)
+	}
 	spared := context.AfterFunc(ctx, r.stop)
 	defer r.keepFresh()()
 	delivery := t.send(r.stdin)
-	used := r.used
-	r.used = true
+	used := r.tasks > 0
+	r.tasks++
 
 	output, named, err := readAnswerTo(t.Attempt, r.answers, maxOutput)
 	if line, ok := errors.AsType[noAnswer](err); ok && !used && r.findOutlet(line, delivery.Ended) {
@@ -83,21 +89,6 @@ func (r *resident) feed(ctx context.Context, t *task, maxOutput int64) ([]byte, 
 		err = errors.New("the program closed its output without a whole answer")
 	}
 	return nil, r.explain(err)
-}
-
-// takeFiles moves the files of a task that has been answered out of the process's directory.
-// It also reports whether that is fit for the next task.
-func (r *resident) takeFiles(ctx context.Context, t *task, room int64) (clean bool, err error) {
-	dir, exists := outputDir(r.space.out()), false
-	r.verdict.Lock() // or the workspace could be removed meanwhile
-	defer r.verdict.Unlock()
-	if r.spaceClosed {
-		return false, errors.New("the program was stopped before its files were read")
-	}
-	if t.made, exists, err = dir.read(ctx, r.isWritten, room); err == nil && exists && len(t.made) == 0 {
-		return true, nil
-	}
-	return dir.renew() == nil, err
 }
 
 // checkTurn stops a process that has answered, unless it is ready for another frame. It returns the task's error.
@@ -160,7 +151,9 @@ const (
 func (r *resident) usable() bool { return r.alive() && !hasSurplus(r.answers, r.pipe) }
 
 // ready reports whether an idle process has done nothing that could spoil another task.
-func (r *resident) ready() bool { return r.usable() && r.family.TakeLosses().Err(false) == nil }
+func (r *resident) ready() bool {
+	return r.usable() && r.family.TakeLosses().Err(false) == nil && r.dirIsVacant()
+}
 
 // hasSurplus reports whether a program has written more than has been asked of it and read.
 func hasSurplus(answers *bufio.Reader, from *os.File) bool {

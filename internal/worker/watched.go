@@ -22,6 +22,8 @@ type habits struct {
 	// seeksOutput says that standard output must be a file. Otherwise it is a pipe, which bounds what a program
 	// can write, and loses nothing when that opens /dev/stdout anew.
 	seeksOutput atomic.Bool
+	// A resident program leavesFiles once it has left one. One that writesLate gets a new process for each task.
+	leavesFiles, writesLate atomic.Bool
 }
 
 func (h *habits) watchable() bool { return h.disturbed.Load() < maxDisturbed }

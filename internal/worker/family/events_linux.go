@@ -26,7 +26,12 @@ func (f *Family) Note(e watch.Event) {
 		f.noteOutput(e.Thread)
 	case watch.Ends:
 		f.reap()
+		f.earlierEnded = f.earlierEnded || f.earlier[e.Thread]
 		delete(f.aside, e.Thread)
+		delete(f.earlier, e.Thread)
+		delete(f.present, e.Thread)
+	case watch.Appears:
+		f.present[e.Thread] = true
 	case watch.Dies:
 		f.noteDeath(e.Thread, e.Signal)
 	case watch.IsStopped:

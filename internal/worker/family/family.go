@@ -34,6 +34,7 @@ type Family struct {
 	stopped  bool // one has had a signal of preemption, or may have
 	connects bool // one has connected to another process
 	mishaps
+	jobs
 }
 
 type handler struct {

@@ -38,7 +38,7 @@ var ownLimit = sync.OnceValue(func() (limit unix.Rlimit) {
 func New() *Family {
 	tag := min(ownLimit().Cur, 1<<62) - made.Add(1)
 	return &Family{
-		Tag: tag, handlers: map[handler]bool{},
+		Tag: tag, handlers: map[handler]bool{}, jobs: jobs{present: map[int]bool{}, earlier: map[int]bool{}},
 		outlived: map[int]bool{}, aside: map[int]bool{}, reaped: make(chan struct{}),
 	}
 }

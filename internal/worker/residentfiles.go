@@ -1,0 +1,73 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+)
+
+// A resident process has one $BUTTERFLY_OUTPUT_DIR, which it may keep open or work in. So that is emptied in place,
+// and this file keeps what a task writes there after its answer from passing for the next task's.
+
+// lendDir gives a task a path to the directory, which leads there only until the task has been answered.
+func (r *resident) lendDir(t *task) error {
+	r.family.NextTask()
+	t.OutputDir = r.linkOfTask()
+	if r.tasks > 0 { // takeFiles has passed it on
+		return nil
+	}
+	return os.Symlink(filepath.Base(r.space.out()), t.OutputDir)
+}
+
+func (r *resident) linkOfTask() string { return r.space.out() + "-" + strconv.Itoa(r.tasks) }
+
+// dirIsVacant reports whether an idle process's directory is empty, and can be expected to stay so.
+func (r *resident) dirIsVacant() bool {
+	dir, names, err := outputDir(r.space.out()).open()
+	closeAll(dir)
+	if len(names) > 0 {
+		// Once the worker waits for a task's jobs, a late file can only be from one that lasts.
+		r.build.writesLate.Store(r.awaitedJobs || r.build.writesLate.Load())
+		r.build.leavesFiles.Store(true)
+	}
+	return dir != nil && err == nil && len(names) == 0 && !r.build.writesLate.Load()
+}
+
+// takeFiles moves the files of a task that has been answered out of the process's directory.
+// It also reports whether that is fit for the next task.
+func (r *resident) takeFiles(ctx context.Context, t *task, room int64) (clean bool, err error) {
+	r.awaitJobs(ctx)
+	r.verdict.Lock() // or the workspace could be removed meanwhile
+	defer r.verdict.Unlock()
+	if r.spaceClosed {
+		return false, errors.New("the program was stopped before its files were read")
+	}
+	passedOn := os.Rename(t.OutputDir, r.linkOfTask()) == nil
+	if t.made, _, err = outputDir(r.space.out()).read(ctx, r.isWritten, room); err == nil && len(t.made) == 0 {
+		return passedOn, nil
+	}
+	r.build.leavesFiles.Store(true)
+	if _, earlierEnded := r.family.Jobs(); earlierEnded {
+		return false, fmt.Errorf("%w: a job of an earlier task may have written its files", errMayBeStale)
+	}
+	return emptyDir(r.space.out()) == nil && passedOn, err
+}
+
+// awaitJobs gives the threads and processes that a task has left running a moment to end, if they may be writing
+// its files. One that runs on is taken for a pool's.
+func (r *resident) awaitJobs(ctx context.Context) {
+	ended := func() bool { running, _ := r.family.Jobs(); return running == 0 }
+	if r.awaitedJobs = ended(); r.awaitedJobs {
+		return
+	}
+	dir, names, _ := outputDir(r.space.out()).open() // read says what is wrong
+	closeAll(dir)
+	if r.awaitedJobs = len(names) > 0 || r.build.leavesFiles.Load(); r.awaitedJobs {
+		ctx, cancel := context.WithTimeout(ctx, exitWithin)
+		defer cancel()
+		await(ctx, ended)
+	}
+}

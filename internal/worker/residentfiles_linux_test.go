@@ -1,0 +1,98 @@
+package worker
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
+)
+
+// residentWriter is a resident program in Python, whose function is called reconstruct.
+func residentWriter(t *testing.T, lines string) runner {
+	const common = `import concurrent.futures, pathlib, threading
+fixed = pathlib.Path(os.environ["BUTTERFLY_OUTPUT_DIR"])
+`
+	spec := served(t, common+lines, "lambda task: [reconstruct(task), str(os.getpid()).encode()][1]")
+	spec.Resident, spec.Dir = true, t.TempDir()
+	return allowing(t, spec)
+}
+
+// fileOf has a program work on a frame, and returns all that is in the task's files, and its output.
+func fileOf(t *testing.T, p runner, frame string) (files, output string) {
+	task := frameOf(frame)
+	output = string(assert.Must(p.run(t.Context(), "p", task)))
+	for _, file := range task.made {
+		files += string(file.Data)
+	}
+	return files, output
+}
+
+// Bug 2118.
+func TestAResidentProgramMayStayInItsOutputDirectory(t *testing.T) {
+	t.Parallel()
+	p := residentWriter(t, "os.chdir(fixed)\ndef reconstruct(task): pathlib.Path('hits').write_bytes(task.data)")
+	_, first := fileOf(t, p, "a")
+	for _, frame := range []string{"b", "c"} {
+		if file, process := fileOf(t, p, frame); file != frame || process != first {
+			t.Errorf("frame %s has the file %q, from process %s after %s", frame, file, process, first)
+		}
+	}
+}
+
+// writesDuringTheNext has each task's job write its file while the next task runs. It lacks the function start.
+const writesDuringTheNext = `waiting = []
+def write(task, turn, done):
+    turn.wait()
+    try: where(task).write_bytes(task.data)
+    finally: done.set()
+def reconstruct(task):
+    for turn, done, end in waiting: turn.set(); done.wait(); end()
+    events = threading.Event(), threading.Event()
+    waiting[:] = [(*events, start(write, task, *events))]
+`
+
+const (
+	inAThread = `def start(job, *arguments):
+    thread = threading.Thread(target=job, args=arguments, daemon=True); thread.start()
+    def end():
+        while os.path.exists(f"/proc/self/task/{thread.native_id}"): time.sleep(0.001)
+    return end
+`
+	inAPool     = "pool = concurrent.futures.ThreadPoolExecutor(1)\ndef start(*job): return pool.submit(*job).done\n"
+	toFixedPath = "def where(task): return fixed / 'hits'\n"
+	toOwnPath   = "def where(task): return task.output_dir / 'hits'\n"
+)
+
+// Bug 2121.
+func TestALateFileIsNotTheNextFrames(t *testing.T) {
+	t.Parallel()
+	for name, job := range map[string]string{"a thread": inAThread + toFixedPath, "a pool": inAPool + toOwnPath} {
+		p := residentWriter(t, job+writesDuringTheNext)
+		fileOf(t, p, "a")
+		if file, _ := fileOf(t, p, "b"); file == "a" {
+			t.Errorf("%s: frame b has the file of frame a", name)
+		}
+	}
+}
+
+// Bug 2121.
+func TestAFileThatComesBetweenTasksIsNotTheNextFrames(t *testing.T) {
+	t.Parallel()
+	p := residentWriter(t, "def reconstruct(task): pass")
+	fileOf(t, p, "a")
+	assert.Must(0, os.WriteFile(filepath.Join(p.idle["p"][0].space.out(), "hits"), []byte("a"), 0o600))
+	if file, _ := fileOf(t, p, "b"); file != "" {
+		t.Errorf("frame b has the file %q", file)
+	}
+}
+
+// TestNoLateFileIsTheNextFrames is expected to fail: bug 3183, in journal/bug-2121-a-late-file-was-the-next-frames.md.
+func TestNoLateFileIsTheNextFrames(t *testing.T) {
+	t.Parallel()
+	p := residentWriter(t, inAPool+toFixedPath+writesDuringTheNext)
+	fileOf(t, p, "a")
+	if file, _ := fileOf(t, p, "b"); file == "a" {
+		t.Skip("expected to fail: frame b has the file of frame a")
+	}
+}

@@ -1,0 +1,23 @@
+# Bug 2121: a resident program's late file was committed as the next frame's
+
+**How it showed.** An independent test of the limits that the journal admits found it. A thread wrote each frame's file 200 ms after the answer. Of 16 `ok` results, 15 had another frame's file.
+
+**Cause.** All of a process's tasks write to one directory, and whatever was there at an answer was that task's.
+
+**Mend.** The directory must stay the same, since programs are told of it once (bug 2118). So the ways into the next task are closed one by one.
+
+| The late file is written | What happens |
+|---|---|
+| By the task's own path, as `task.output_dir` and `Frame.OutputPath` give | That path is a link, which is renamed at the task's end. The write fails |
+| By a thread or process that the task started | Once a build is known to leave files, the worker waits up to a second for those, and the file is its own task's. If one ends during a later task that has files, that task is repeated by a fresh process |
+| Between tasks | The process is replaced. If the worker had waited already, each task of that build gets a process of its own from then on |
+
+**Rejected.** A real directory for each task would break a program that has a tool write to `$BUTTERFLY_OUTPUT_DIR`, and then reads the file from `task.output_dir`.
+To replace every process that has a second thread at its answer would end residence for numpy and for Go.
+
+**Tests.** `TestALateFileIsNotTheNextFrames` and `TestAFileThatComesBetweenTasksIsNotTheNextFrames`, which failed first.
+
+**Cost.** A rename and one more listing of an empty directory for each resident task. In a program that leaves files, a task during which a lasting thread starts takes a second longer. That is mostly a process's first.
+
+**Left: bug 3183.** A lasting thread, or any in a program that cannot be watched, may write by the fixed path while the next task runs. Nothing tells that from the next task's own work, until it once happens between tasks.
+`TestNoLateFileIsTheNextFrames` is expected to fail. A late file can also still be absent from its own task, which is bug 1755.
