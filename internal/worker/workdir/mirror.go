@@ -37,6 +37,22 @@ type entry struct {
 	below    *mirror
 	made     stamp // the link's or the copy's
 	copied   stamp // the source's, when it was copied
+	form     form  // the source's, when it was made
+	outdated bool  // the source has had another form since
+}
+
+// A form is what kind of entry a path is, and where it leads if it is a link. That of a missing one is zero.
+type form struct {
+	known bool
+	kind  fs.FileMode
+	text  string
+}
+
+func formOf(path string, kind fs.FileMode) form {
+	if kind == fs.ModeSymlink {
+		return form{true, kind, linkText(path)}
+	}
+	return form{known: true, kind: kind}
 }
 
 // A stamp changes when its file is written, renamed or replaced. That of a missing file is zero.
@@ -83,7 +99,7 @@ func linkText(path string) string {
 }
 
 func (d *Dir) needsRenewal(e *entry) bool {
-	if e.standIn && (!d.small.leaves(e.source) || d.followed(e)) || e.gap && d.followed(e) {
+	if e.outdated || e.standIn && (!d.small.leaves(e.source) || d.followed(e)) || e.gap && d.followed(e) {
 		return true
 	}
 	if e.likeness != d.source.likenessOf(e.source) || e.opening != nil && d.wanted(e, false) == filled {
@@ -227,22 +243,31 @@ func (d *Dir) list(m *mirror) error {
 		return err
 	}
 	for name, e := range m.entries {
-		if !names[name] && d.goesWithItsSource(e) {
+		now := names[name]
+		// A running process must not find the name missing for a moment, so it is replaced itself.
+		if e.outdated = e.outdated || now.known && now != e.form; e.outdated && d.began != 0 {
+			d.stale = true
+		} else if e.outdated || !now.known && d.goesWithItsSource(e) {
 			err = errors.Join(err, d.drop(m, name))
 		}
 	}
-	for name := range names {
+	return errors.Join(err, d.add(m, names))
+}
+
+// add gives a mirror those of some entries that it lacks.
+func (d *Dir) add(m *mirror, names map[string]form) error {
+	for name, form := range names {
 		if m.entries[name] != nil {
 			continue
 		}
-		e := &entry{source: filepath.Join(m.source, name)}
+		e := &entry{source: filepath.Join(m.source, name), form: form}
 		// The process may have a file of that name itself, or have removed the mirror.
 		if err := d.make(e); err != nil && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		m.entries[name] = e
 	}
-	return err
+	return nil
 }
 
 func (d *Dir) goesWithItsSource(e *entry) bool {
@@ -253,21 +278,23 @@ func (d *Dir) goesWithItsSource(e *entry) bool {
 }
 
 // namesIn lists a directory. Of one that may only be passed through, it gives the names that are known.
-func (d *Dir) namesIn(dir string) (map[string]bool, error) {
-	names := map[string]bool{}
+func (d *Dir) namesIn(dir string) (map[string]form, error) {
+	names := map[string]form{}
 	if d.overlaid && dir == d.home {
 		return names, nil
 	}
 	onTheWay := func(goal string) {
 		if goal != dir && within(dir, goal) && stampOf(unix.Lstat, goal) != (stamp{}) {
 			name, _, _ := strings.Cut(strings.TrimPrefix(goal[len(dir):], "/"), "/")
-			names[name] = true
+			if info, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+				names[name] = formOf(filepath.Join(dir, name), info.Mode().Type())
+			}
 		}
 	}
 	onTheWay(d.home)
 	found, err := os.ReadDir(dir)
 	for _, f := range found {
-		names[f.Name()] = true
+		names[f.Name()] = formOf(filepath.Join(dir, f.Name()), f.Type())
 	}
 	if !errors.Is(err, fs.ErrPermission) && !errors.Is(err, fs.ErrNotExist) {
 		return names, err

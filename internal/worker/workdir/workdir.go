@@ -238,7 +238,8 @@ func (d *Dir) Outdated(until time.Time) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	_, gone := os.Stat(d.place(d.home)) // a cleaner of old files may have taken it
-	return gone != nil || err != nil || d.stale
+	home, _ := d.source.resolve()
+	return gone != nil || err != nil || d.stale || home != d.home
 }
 
 // Check fails if the process has seen a stand-in for what it is, or has used an entry of dir that has changed since
