@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -70,7 +71,21 @@ func CheckParameters(parameters map[string]string) error {
 		}
 		names[variable] = name
 	}
+	const maxVariable = 128<<10 - 1 // Linux starts no program with a longer one
+	if size := len(ParametersVariable(parameters)); size > maxVariable {
+		return fmt.Errorf("parameters must be at most %d bytes as JSON, and with their escapes these are %d: "+
+			"put them in a file", maxVariable, size)
+	}
 	return nil
+}
+
+// ParametersVariable is the entry of a program's environment that has all its parameters.
+func ParametersVariable(parameters map[string]string) string {
+	var text strings.Builder
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(parameters) // strings always encode
+	return "BUTTERFLY_PARAMETERS=" + strings.TrimSuffix(text.String(), "\n")
 }
 
 // Chain is the passes that a run begins with: the given prompt pass, and the file's others. See task.Chain.

@@ -28,3 +28,20 @@ func TestOnlyTheTaskSetsTheVariablesThatDescribeIt(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2314.
+func TestAllParametersThatAreAcceptedReachTheProgram(t *testing.T) {
+	t.Parallel()
+	p := allowing(t, script(`printf %s "$BUTTERFLY_PARAM_G"`))
+	for character, mustFit := range map[string]bool{"<": true, "&": true, "\x01": false, `"`: false} {
+		task := frameOf("")
+		task.Parameters = map[string]string{"g": strings.Repeat(character, 64<<10-1)}
+		if err := cluster.CheckParameters(task.Parameters); err != nil {
+			if mustFit {
+				t.Errorf("%q: %v", character, err)
+			}
+		} else if output, err := p.run(t.Context(), "p", task); string(output) != task.Parameters["g"] {
+			t.Errorf("%q was accepted, and gave %d bytes: %v", character, len(output), err)
+		}
+	}
+}

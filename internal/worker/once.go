@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -252,14 +251,13 @@ func (t *task) paths() map[string][]string {
 }
 
 func environment(f program.Frame, paths map[string][]string) []string {
-	parameters, _ := json.Marshal(f.Parameters) // strings always encode
 	env := []string{
 		"BUTTERFLY_RUN=" + strconv.FormatUint(f.Run, 10),
 		"BUTTERFLY_STREAM=" + f.Stream,
 		"BUTTERFLY_FRAME=" + strconv.FormatUint(uint64(f.N), 10),
 		"BUTTERFLY_PASS=" + f.Pass,
 		"BUTTERFLY_ATTEMPT=" + f.Attempt,
-		"BUTTERFLY_PARAMETERS=" + string(parameters),
+		cluster.ParametersVariable(f.Parameters),
 	}
 	for _, name := range slices.Sorted(maps.Keys(f.Parameters)) {
 		env = append(env, program.Variable("PARAM", name)+"="+f.Parameters[name])
