@@ -52,6 +52,7 @@ type process struct {
 	gone    bool   // after stop: none of its family is left
 
 	isWritten writeTest
+	refusals  atomic.Int32 // in a row: see checkWear
 
 	// How it was started, and whether that has turned out to be wrong. See watched.go.
 	watched, unconfined bool

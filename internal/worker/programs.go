@@ -262,14 +262,21 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 	if !in.spec.Resident {
 		return p.runOnce(ctx, in, t)
 	}
+	return p.runResident(ctx, in, t)
+}
 
+// runResident gives a task to an idle process, or to a fresh one if there is none or its result is in doubt.
+func (p *programs) runResident(ctx context.Context, in *installation, t *task) ([]byte, error) {
+	name := in.name
 	// One that died or spoke while idle is passed over, so that this is not held against a frame.
 	r := p.takeIdle(name)
 	for ; r != nil && !(r.ready() && p.fit(in, r.process, t)); r = p.takeIdle(name) {
 		r.stop()
 	}
+	spent := false
 	if r != nil {
-		if output, err := p.feed(ctx, name, r, t); !errors.Is(err, errMayBeStale) {
+		output, err := p.feed(ctx, name, r, t)
+		if spent = errors.Is(err, errSpent); !spent && !errors.Is(err, errMayBeStale) {
 			return output, err
 		}
 	}
@@ -277,15 +284,19 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	return p.feed(ctx, name, r, t)
+	output, err := p.feed(ctx, name, r, t)
+	if spent {
+		r.noteSecondOpinion(err)
+	}
+	return output, err
 }
 
 // feed gives a task to a resident process, which is idle afterwards if it is still alive.
 func (p *programs) feed(ctx context.Context, name string, r *resident, t *task) ([]byte, error) {
 	output, err := r.feed(ctx, t, p.maxOutput(name))
-	err = r.checkEnd(t, r.family.Losses(), err)
+	err = r.checkWear(r.checkEnd(t, r.family.Losses(), err))
 	t.process, t.log, err = r.process, r.stderr.take(), p.judge(r.process, t, err)
-	if !r.alive() {
+	if !r.alive() || errors.Is(err, errSpent) {
 		r.stop() // it may have left others behind
 		return output, err
 	}

@@ -31,9 +31,21 @@ type sharedProcess struct {
 	loaded   bool      // it has answered
 }
 
-// runShared gives a frame to the program's shared process. If that dies, or loses a process,
-// the frame is tried in a process of its own, since a failure counts against a frame and must not be its neighbour's.
+// runShared gives a frame to the program's shared process, and to its successor if that one seems spent.
 func (p *programs) runShared(ctx context.Context, in *installation, t *task) ([]byte, error) {
+	output, err := p.tryShared(ctx, in, t, (*process).checkWear)
+	if errors.Is(err, errSpent) {
+		output, err = p.tryShared(ctx, in, t, func(_ *process, err error) error { return err })
+		t.process.noteSecondOpinion(err)
+	}
+	return output, err
+}
+
+// tryShared gives a frame to the program's shared process. If that dies, or loses a process,
+// the frame is tried in a process of its own, since a failure counts against a frame and must not be its neighbour's.
+func (p *programs) tryShared(
+	ctx context.Context, in *installation, t *task, checkWear func(*process, error) error,
+) ([]byte, error) {
 	name := in.name
 	h, err := p.joinShared(in, t)
 	if err != nil {
@@ -55,7 +67,10 @@ func (p *programs) runShared(ctx context.Context, in *installation, t *task) ([]
 			p.replaceShared(name, h)
 		}
 	})
-	t.process, err = h.process, p.judge(h.process, t, err)
+	t.process, err = h.process, p.judge(h.process, t, checkWear(h.process, err))
+	if errors.Is(err, errSpent) {
+		p.replaceShared(name, h)
+	}
 	if last := p.leaveShared(name, h, began, ctx.Err() == nil); last {
 		h.stop() // outside the lock: a stuck process may be slow to die
 	}

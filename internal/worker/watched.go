@@ -24,6 +24,7 @@ type habits struct {
 	seeksOutput atomic.Bool
 	// A resident program leavesFiles once it has left one. One that writesLate gets a new process for each task.
 	leavesFiles, writesLate atomic.Bool
+	patience                atomic.Int32 // see checkWear
 }
 
 func (h *habits) watchable() bool { return h.disturbed.Load() < maxDisturbed }
