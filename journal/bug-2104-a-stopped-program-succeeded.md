@@ -16,6 +16,7 @@
 A program's own signal still holds the result for 1.1 s, since a relay may be passing on one that came unseen.
 
 **Tests.** `TestAProgramThatWasToldToStopHasNotSucceeded` failed first, in each convention. `TestAProgramMayEndItsOwnHelpers` guards the other side.
+The test of a Python program that is interrupted from outside used to demand that its success be held. It now demands that there be none.
 
 **Cost.** Each `kill` that a program calls now stops at the tracer. An operator's `kill -USR1`, as to `dd`, repeats the task.
 

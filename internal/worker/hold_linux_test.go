@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -62,8 +63,8 @@ func TestAPythonProgramThatCatchesKeyboardInterruptIsHeld(t *testing.T) {
 	}
 }
 
-// Bug 1086.
-func TestAPythonProgramThatIsInterruptedFromOutsideIsHeld(t *testing.T) {
+// Bugs 1086 and 2104.
+func TestAPythonProgramThatIsInterruptedFromOutsideHasNotSucceeded(t *testing.T) {
 	t.Parallel()
 	meet := filepath.Join(t.TempDir(), "meet")
 	assert.Must(0, syscall.Mkfifo(meet, 0o600))
@@ -75,8 +76,9 @@ except KeyboardInterrupt: pass`
 	go func() {
 		syscall.Kill(assert.Must(strconv.Atoi(string(assert.Must(os.ReadFile(meet))))), syscall.SIGINT)
 	}()
-	if !isHeld(t, cluster.Program{Command: []string{"python3", "-c", text, meet}, Dir: t.TempDir()}) {
-		t.Error("its success is not held")
+	p := allowing(t, cluster.Program{Command: []string{"python3", "-c", text, meet}, Dir: t.TempDir()})
+	if _, err := p.run(t.Context(), "p", frameOf("")); !errors.Is(err, errSignalled) {
+		t.Errorf("it gave %v", err)
 	}
 }
 
