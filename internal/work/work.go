@@ -111,6 +111,8 @@ type Heartbeat struct {
 	Slots int
 	// Programs has the ID of each installed program's build, by the program's name.
 	Programs map[string]string
+	// Map is the serial of the newest cluster map whose programs it has read.
+	Map int64 `cbor:",omitempty"`
 	// Reports leaves out the leases that the worker hands back.
 	Reports []Report
 	// Moved says that another keeper now looks after the reported leases.

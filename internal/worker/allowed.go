@@ -12,7 +12,10 @@ func (p *programs) allowed() map[string]*installation { return *p.installations.
 
 // followMap allows the programs of each new map, until ctx ends.
 func (p *programs) followMap(ctx context.Context) {
-	p.node.Config.Follow(ctx, func(config *cluster.Config) { p.allow(config.Programs) })
+	p.node.Config.Follow(ctx, func(config *cluster.Config) {
+		p.allow(config.Programs)
+		p.mapRead.Store(config.Origin().Serial)
+	})
 }
 
 // allow replaces the programs that the worker may run. Tasks that are under way keep the ones that they began with.

@@ -44,6 +44,8 @@ type programs struct {
 	standIn       func(context.Context, string, program.Frame) ([]byte, error) // see node.Env
 	// installed is in every heartbeat, which must not wait under mu for a program to start.
 	installed atomic.Pointer[map[string]string]
+	mapRead   atomic.Int64 // the serial of a map, once installed is by that one or a later
+	looking   sync.Mutex   // so that no look at an earlier map's programs ends last
 
 	mu          sync.Mutex
 	everAllowed []*installation
@@ -149,6 +151,8 @@ func (p *programs) offered() map[string]string { return *p.installed.Load() }
 
 // look brings what is offered up to date with what is installed.
 func (p *programs) look() {
+	p.looking.Lock()
+	defer p.looking.Unlock()
 	before, installed := p.offered(), map[string]string{}
 	for name, in := range p.allowed() {
 		b, err := in.look()

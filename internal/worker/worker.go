@@ -115,8 +115,8 @@ func (w *worker) heartbeat() work.Heartbeat {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.seq++
-	beat := work.Heartbeat{Seq: w.seq, Slots: cap(w.slots), Programs: w.programs.offered()}
-	beat.Machine = w.node.Env.Machine
+	beat := work.Heartbeat{Seq: w.seq, Slots: cap(w.slots), Map: w.programs.mapRead.Load()}
+	beat.Programs, beat.Machine = w.programs.offered(), w.node.Env.Machine
 	for _, l := range w.leases {
 		beat.Reports = append(beat.Reports, l.report)
 	}

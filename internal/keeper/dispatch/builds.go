@@ -20,6 +20,8 @@ type Census struct {
 	Builds  map[string]map[string]frame.Set // by program and build
 	// Slots breaks ties, which one stale job in each batch pool is enough to make. Its keys are "program build".
 	Slots map[string]int
+	// Map is the serial of the oldest map by which a keeper has counted offers.
+	Map int64
 }
 
 // Add counts workers that have a build of a program, and their slots.
@@ -37,6 +39,9 @@ func (c *Census) Add(program, build string, workers frame.Set, slots int) {
 // Merge counts another keeper's workers too.
 func (c *Census) Merge(other Census) {
 	c.Present = c.Present.Union(other.Present)
+	if len(other.Builds) > 0 && (len(c.Builds) == 0 || other.Map < c.Map) {
+		c.Map = other.Map
+	}
 	for program, builds := range other.Builds {
 		for build, workers := range builds {
 			c.Add(program, build, workers, other.Slots[program+" "+build])
@@ -60,6 +65,7 @@ type Vote struct {
 	// Replaced says that most workers have moved on from it, and so no pass takes it unless it is named.
 	Replaced bool
 	since    time.Time
+	asOf     int64 // see Census.Map
 	History  BuildHistory
 }
 
@@ -114,7 +120,7 @@ func (c Census) Vote(now time.Time, program string, last Vote, workers []string)
 	if len(ranked) == 0 {
 		return Vote{History: last.History}
 	}
-	v := Vote{Build: ranked[0], since: last.since, History: last.History}
+	v := Vote{Build: ranked[0], since: last.since, asOf: c.Map, History: last.History}
 	if v.Build != last.Build {
 		v.since = now
 	}
@@ -143,8 +149,27 @@ func (c Census) Vote(now time.Time, program string, last Vote, workers []string)
 	return v
 }
 
+// dropOldOffers forgets those of programs that have been redefined since the worker read them.
+func (t *Table) dropOldOffers(w *worker) {
+	for program, serial := range t.config.Redefined {
+		if w.offersAsOf < serial {
+			w.programs = maps.Clone(w.programs) // they are its heartbeat's
+			delete(w.programs, program)
+		}
+	}
+}
+
+// voteOn is empty while the last count is of a program's earlier definition.
+func (t *Table) voteOn(program string) Vote {
+	if v := t.self.Votes[program]; v.asOf >= t.config.Redefined[program] {
+		return v
+	}
+	return Vote{}
+}
+
 // Census counts this keeper's workers.
 func (t *Table) Census() (c Census) {
+	c.Map = t.config.Map
 	for _, w := range t.roster {
 		if w.slots == 0 {
 			continue
@@ -175,7 +200,7 @@ func (t *Table) whyUndecided(p *pass, v Vote) string {
 // not firm counts in the end, because results are due even if only one worker is left. That wait is for
 // the other workers, so it runs only while the build leads: a pass may be older than all of them.
 func (t *Table) chooseBuild(p *pass) {
-	build, v := cmp.Or(p.fixedBuild, t.config.Builds[p.program]), t.self.Votes[p.program]
+	build, v := cmp.Or(p.fixedBuild, t.config.Builds[p.program]), t.voteOn(p.program)
 	waited := min(t.since(p.began), t.since(v.since)) >= timing.OpenWait(t.config.Deadline)
 	if build == "" && (v.Firm || waited && !v.Replaced) {
 		build = v.Build

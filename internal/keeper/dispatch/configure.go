@@ -12,4 +12,7 @@ func (t *Table) Configure(config Config) {
 	for i, node := range config.Workers {
 		t.places[node] = uint32(i)
 	}
+	for _, w := range t.roster {
+		t.dropOldOffers(w)
+	}
 }

@@ -76,6 +76,9 @@ type Config struct {
 	Timeouts map[string]time.Duration
 	// Builds has the ID of the build that a program's new passes take, if the cluster file names one.
 	Builds map[string]string
+	// Map is the serial of the cluster's map. Redefined has that of the last which gave a program other files.
+	Map       int64
+	Redefined map[string]int64
 	// Weight is an owner's part of the slots that prompt passes leave. It is at least 1.
 	Weight func(owner string) int
 	// Streams is every stream, in the same order at every keeper.

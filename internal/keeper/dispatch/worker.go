@@ -44,6 +44,8 @@ type worker struct {
 	succeededIn *pass
 	// uncopied says that its last output could not be copied, however often that was tried.
 	uncopied bool
+	// offersAsOf is the serial of the map by which it offers its programs.
+	offersAsOf int64
 }
 
 // maxForged bounds the made-up attempts that a keeper remembers of one process. A key can pose as any number of processes.
@@ -61,7 +63,8 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat work.Heartbeat) bool {
 	} else if beat.Seq <= w.seq {
 		return false
 	}
-	w.seq, w.heard, w.programs = beat.Seq, now, beat.Programs
+	w.seq, w.heard, w.programs, w.offersAsOf = beat.Seq, now, beat.Programs, beat.Map
+	t.dropOldOffers(w)
 	t.resize(w, min(beat.Slots, t.room(w)), w.busy)
 	w.refused = beat.Slots - w.slots
 

@@ -14,8 +14,10 @@ func (d *Dispatcher) configure() {
 	if config == d.configured {
 		return
 	}
+	d.redefined = d.redefinedBy(config)
 	d.configured = config
 	c := d.base
+	c.Map, c.Redefined = config.Origin().Serial, d.redefined
 	c.Workers, c.Programs = cluster.Names(config.Select("", cluster.Worker)), slices.Sorted(maps.Keys(config.Programs))
 	c.Streams, c.Deadline = config.Streams(), config.Deadline
 	c.Widths, c.Timeouts, c.Builds = map[string]int{}, map[string]time.Duration{}, map[string]string{}
@@ -30,4 +32,20 @@ func (d *Dispatcher) configure() {
 	c.JobSlots = func(node string) int { return ofJob[node] }
 	c.Weight = func(owner string) int { return config.Limit(owner).Weight }
 	d.table.Configure(c)
+}
+
+// redefinedBy adds the programs that a new map gives other files. Workers need a while to read those.
+func (d *Dispatcher) redefinedBy(config *cluster.Config) map[string]int64 {
+	serials := map[string]int64{}
+	if d.configured == nil {
+		return serials
+	}
+	for name, now := range config.Programs {
+		serials[name] = d.redefined[name]
+		was := d.configured.Programs[name]
+		if now.Dir != was.Dir || !slices.Equal(now.Command, was.Command) || !slices.Equal(now.Build, was.Build) {
+			serials[name] = config.Origin().Serial
+		}
+	}
+	return serials
 }

@@ -113,6 +113,7 @@ type Dispatcher struct {
 	mu         sync.Mutex
 	table      *dispatch.Table
 	configured *cluster.Config                     // what the table was last told
+	redefined  map[string]int64                    // see dispatch.Config
 	polls      map[dispatch.WorkerID]chan struct{} // closed to answer a waiting worker
 	stepped    chan struct{}                       // closed and replaced by each step
 	lacking    map[uint64]bool                     // runs with a pass that waits for a file to reach this site
