@@ -70,7 +70,7 @@ func (w *worker) hold(ctx context.Context, l *lease, finished work.Report) work.
 		clock.Sleep(ctx, timing.StopNotice)
 	}
 	if w.programs.toldToStop(l.madeBy) {
-		return ended(finished.Lease, "", fmt.Errorf("%w: it came as the task ended, or to the worker too", errSignalled))
+		return ended(finished.Lease, "", fmt.Errorf("%w: it came to the worker, or as the task ended", errSignalled))
 	}
 	return finished
 }

@@ -109,7 +109,8 @@ func TestAStageThatASharedProgramLosesCostsItsOtherTasksNothing(t *testing.T) {
 	spec.Shared = true
 	p, neighbour := allowing(t, spec), make(chan string)
 	go func() {
-		output, err := runLine(t, p, "cd "+meet+"; echo once >>began; until [ -e over ]; do sleep 0.01; done; cat began", 0)
+		const waits = "echo once >>began; until [ -e over ]; do sleep 0.01; done; cat began"
+		output, err := runLine(t, p, "cd "+meet+"; "+waits, 0)
 		neighbour <- fmt.Sprint(output, err)
 	}()
 	crashes := "cd " + meet + "; until [ -e began ]; do sleep 0.01; done; sh -c 'kill -SEGV $$' | cat; : >over"
@@ -129,7 +130,8 @@ func TestEveryStopAndLossIsNoticed(t *testing.T) {
 	p := allowing(t, spec)
 	p.sandbox.CanWatch = false
 	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
-		if output, err := runLine(t, p, `sh -c 'echo half; echo $$ >$outsider; exec sleep 999' | cat`, signal); err == nil {
+		const line = `sh -c 'echo half; echo $$ >$outsider; exec sleep 999' | cat`
+		if output, err := runLine(t, p, line, signal); err == nil {
 			t.Skipf("expected to fail: unwatched, the task is ok with %q", output)
 		}
 	}

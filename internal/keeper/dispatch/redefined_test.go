@@ -3,8 +3,6 @@ package dispatch
 import (
 	"testing"
 	"time"
-
-	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // Bug 2109. The votes that the keepers have are still those from before the map.
@@ -23,8 +21,9 @@ func TestNoPassTakesABuildThatANewMapHasReplaced(t *testing.T) {
 		t.Errorf("%d attempts began with the old build", len(w.starts))
 	}
 
-	k, beat := w.keepers[0], work.Heartbeat{Seq: 1, Slots: 1, Map: 7, Programs: map[string]string{"prompt": "v2"}}
-	k.Hear(w.now, WorkerID{Node: "up-to-date"}, beat)
+	k, beat := w.keepers[0], w.workers[0].heartbeat()
+	beat.Map, beat.Programs = 7, map[string]string{"prompt": "v2"}
+	k.Hear(w.now, w.workers[0].id, beat)
 	var all Census
 	all.Merge(k.Census())
 	if v := k.voteOn("prompt"); v.Build != "" {

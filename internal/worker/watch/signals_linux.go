@@ -46,7 +46,7 @@ func describe(thread int, file string) description {
 	return description(text)
 }
 
-// numbers gives a single zero for a line that is missing. An ID has a number for each PID namespace, the innermost last.
+// numbers gives one zero for a missing line. An ID has a number for each PID namespace, the innermost last.
 func (d description) numbers(name string) (all []int) {
 	_, rest, _ := strings.Cut(string(d), "\n"+name+":\t")
 	line, _, _ := strings.Cut(rest, "\n")
@@ -153,19 +153,16 @@ func (t *tracer) died(thread int, signal syscall.Signal) {
 	if status.innermost("Tgid") != thread || t.hasSent(status, signal) {
 		return
 	}
-	// Linux empties a PID namespace when its first process exits. A process that is exiting has no memory.
-	parent := status.innermost("PPid")
-	if signal == unix.SIGKILL && isContained(status) && !strings.Contains(string(firstOfNamespace(parent)), "\nVmSize:") {
-		return
+	if signal != unix.SIGKILL || !isContained(status) || !namespaceEnds(status) {
+		t.note(Event{Kind: Dies, Thread: thread, Signal: signal})
 	}
-	t.note(Event{Kind: Dies, Thread: thread, Signal: signal})
 }
 
-// firstOfNamespace describes the first process of the PID namespace that a process is in, if the program has made that.
-func firstOfNamespace(process int) description {
-	status := describe(process, "status")
-	if status.innermost("NStgid") <= 1 || !isContained(status) {
-		return status
+// namespaceEnds reports whether the first process of another's PID namespace is exiting. Linux then kills the rest.
+func namespaceEnds(of description) bool {
+	parent := describe(of.innermost("PPid"), "status")
+	if parent.innermost("NStgid") <= 1 || !isContained(parent) {
+		return !strings.Contains(string(parent), "\nVmSize:") // its memory goes first
 	}
-	return firstOfNamespace(status.innermost("PPid"))
+	return namespaceEnds(parent)
 }
