@@ -77,7 +77,7 @@ type Cause uint8
 const (
 	NoRoom    Cause = iota + 1 // other things fill the worker's scratch disk, or the stores
 	Signalled                  // the program got a signal that preemption sends
-	LargeDir                   // the program's dir is too large to copy, which only a person can mend
+	LargeDir                   // scratch cannot show the program's dir, which only a person can mend
 )
 
 // A Report is a worker's word on one of its leases.

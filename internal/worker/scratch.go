@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
@@ -159,8 +160,8 @@ func (s *scratch) check(space *workspace) error {
 			return nil
 		}
 		if info, err := entry.Info(); err == nil && info.Mode()&0o100 != 0 {
-			return fmt.Errorf("the program could not run its file %s, since %s is mounted noexec: "+
-				"give the worker a `dir` on another filesystem", entry.Name(), filepath.Dir(s.dir))
+			return &handBack{work.LargeDir, fmt.Sprintf("the program could not run its file %s, since %s is mounted "+
+				"noexec: give the worker a `dir` on another filesystem", entry.Name(), filepath.Dir(s.dir))}
 		}
 		return nil
 	})

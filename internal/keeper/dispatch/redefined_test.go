@@ -29,7 +29,7 @@ func TestNoPassTakesABuildThatANewMapHasReplaced(t *testing.T) {
 	if v := k.voteOn("prompt"); v.Build != "" {
 		t.Errorf("the old vote still counts: %+v", v)
 	}
-	k.self.Votes = map[string]Vote{"prompt": all.Vote(w.now, "prompt", Vote{}, listed(1))}
+	k.Table.self.Votes = map[string]Vote{"prompt": all.Vote(w.now, "prompt", Vote{}, listed(1))}
 	if v := k.voteOn("prompt"); v.Build != "v2" {
 		t.Errorf("the new vote is %+v", v)
 	}
