@@ -4,7 +4,7 @@
 
 **Causes.** A directory's `flock` is known to one machine only, so a free lock did not mean a dead owner. And an output directory that had gone was read as an empty one.
 
-**Mend.** A scratch directory names the host and the boot that made it, and a worker removes only those that match in either. The host alone would leave the scratch of containers, whose names change. The boot alone would leave all after a reboot.
+**Mend.** A scratch directory's name has marks of the host and the boot that made it, and a worker removes only those that match in either. The host alone would leave the scratch of containers, whose names change. The boot alone would leave all after a reboot.
 It is renamed before it is emptied, so that no task sees a part of it. A task whose output directory has gone is handed back, in every convention, and its process is replaced.
 
 **Tests.** `TestAWorkerLeavesAnotherMachinesScratchAlone` and `TestATaskWhoseScratchIsRemovedIsHandedBack`, which failed first.

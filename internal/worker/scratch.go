@@ -1,16 +1,18 @@
 package worker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/work"
@@ -20,8 +22,6 @@ import (
 const (
 	scratchPrefix  = "butterfly-scratch-"
 	shortcutPrefix = "/tmp/butterfly-link-"
-	// makerLink says thisMachine, of the worker that made a scratch directory. A link needs no room on a full disk.
-	makerLink = "maker"
 )
 
 // A scratch is one worker process's directory, for its programs' workspaces and its passes' files.
@@ -37,10 +37,11 @@ type scratch struct {
 // openScratch makes one within a directory that other workers may share. It is called before any
 // program starts, since under Landlock a program may be unable to read in a directory that is made later.
 func openScratch(parent string) (*scratch, error) {
+	host, boot := thisMachine()
 	left, _ := filepath.Glob(filepath.Join(parent, scratchPrefix+"*"))
 	for _, dir := range left {
-		if !madeHere(dir) { // on a network filesystem, another machine's lock does not show
-			continue
+		if name := filepath.Base(dir); !strings.Contains(name, host) && !strings.Contains(name, boot) {
+			continue // on a network filesystem, another machine's lock does not show
 		}
 		if lock, err := lockDir(dir); err == nil {
 			(&scratch{dir: dir, lock: lock}).close()
@@ -57,9 +58,9 @@ func openScratch(parent string) (*scratch, error) {
 	_ = os.MkdirAll(parent, 0o700) // MkdirTemp says what is wrong
 	fresh, err := os.MkdirTemp(parent, "")
 	if err == nil {
-		s.dir = filepath.Join(parent, scratchPrefix+filepath.Base(fresh))
+		s.dir = filepath.Join(parent, scratchPrefix+host+boot+filepath.Base(fresh))
 		s.lock, err = lockDir(fresh)
-		err = errors.Join(err, os.Symlink(thisMachine(), filepath.Join(fresh, makerLink)), os.Rename(fresh, s.dir))
+		err = errors.Join(err, os.Rename(fresh, s.dir))
 	}
 	if err == nil {
 		s.dir, err = filepath.Abs(s.dir) // programs run in other directories
@@ -90,17 +91,12 @@ func abilitiesAt(path string) abilities {
 	return abilities{noexec: syscall.Access(path, mayRun) != nil, leases: givesLeases(file)}
 }
 
-// thisMachine is the host's name, which outlasts a boot, and the boot's ID, which all its containers share.
-func thisMachine() string {
-	host, _ := os.Hostname()
-	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // either will do
-	return host + " " + strings.TrimSpace(string(boot))
-}
-
-func madeHere(dir string) bool {
-	maker, _ := os.Readlink(filepath.Join(dir, makerLink))
-	ours := strings.Fields(thisMachine())
-	return slices.ContainsFunc(strings.Fields(maker), func(name string) bool { return slices.Contains(ours, name) })
+// thisMachine gives a mark of the host's name, which outlasts a boot, and one of the boot, which its containers share.
+func thisMachine() (host, boot string) {
+	name, _ := os.Hostname()
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // either will do
+	mark := func(text string) string { return fmt.Sprintf("%06x-", xxh3.HashString(text)>>40) }
+	return mark(name), mark(cmp.Or(string(id), name))
 }
 
 func lockDir(dir string) (*os.File, error) {
@@ -120,9 +116,7 @@ func (s *scratch) close() {
 	if os.Rename(s.dir, doomed) != nil {
 		doomed = s.dir
 	}
-	if emptyDir(doomed, filepath.Join(doomed, makerLink)) == nil {
-		_ = workdir.RemoveAll(doomed)
-	}
+	_ = workdir.RemoveAll(doomed)
 	s.lock.Close()
 	if to, _ := os.Readlink(s.shortcut()); to == s.dir {
 		os.Remove(s.shortcut())

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -22,8 +21,8 @@ import (
 // Bug 2111.
 func TestAWorkerLeavesAnotherMachinesScratchAlone(t *testing.T) {
 	shared := t.TempDir()
-	theirs := filepath.Join(shared, scratchPrefix+"1")
-	assert.Must(0, errors.Join(os.Mkdir(theirs, 0o700), os.Symlink("far-away 1234", filepath.Join(theirs, "maker"))))
+	theirs := filepath.Join(shared, scratchPrefix+"far-away-1")
+	assert.Must(0, os.Mkdir(theirs, 0o700))
 	assert.Must(openScratch(shared)).close()
 	if _, err := os.Stat(theirs); err != nil {
 		t.Error(err)
