@@ -61,12 +61,13 @@ const (
 `
 	inAPool     = "pool = concurrent.futures.ThreadPoolExecutor(1)\ndef start(*job): return pool.submit(*job).done\n"
 	toFixedPath = "def where(task): return fixed / 'hits'\n"
+	toOwnPath   = "def where(task): return task.output_dir / 'hits'\n"
 )
 
 // Bug 2121.
 func TestALateFileIsNotTheNextFrames(t *testing.T) {
 	t.Parallel()
-	for name, job := range map[string]string{"a thread": inAThread + toFixedPath} {
+	for name, job := range map[string]string{"a thread": inAThread + toFixedPath, "a pool": inAPool + toOwnPath} {
 		p := residentWriter(t, job+writesDuringTheNext)
 		fileOf(t, p, "a")
 		if file, _ := fileOf(t, p, "b"); file == "a" {
