@@ -55,6 +55,20 @@ type Pass struct {
 	Retry bool `cbor:",omitempty"`
 }
 
+// Follows names the passes of its run whose outputs the pass reads as it goes on: its input, and its rolling files.
+// Its other files were copied as it began.
+func (p Pass) Follows() (names []string) {
+	if p.Input != "" {
+		names = append(names, p.Input)
+	}
+	for _, file := range p.Newest {
+		if file.Rolling {
+			names = append(names, file.Pass)
+		}
+	}
+	return names
+}
+
 // A Plan is a pass together with those that it reads from.
 type Plan struct {
 	Pass

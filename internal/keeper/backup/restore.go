@@ -44,7 +44,7 @@ func (rs *Restorer) RestoreLedger(w http.ResponseWriter, r *http.Request, _ requ
 	restored, err := rs.db.Restore(r.Context(), func() (results.Evidence, error) {
 		e := results.Evidence{
 			Enlisted: map[string]results.Marks{}, Stored: map[string]results.Marks{}, Quorum: quorum(rs.Config),
-			AcceptLoss: r.URL.Query().Get("accept_loss") == "true", Join: join,
+			AcceptLoss: r.URL.Query().Get("accept_loss") == "true", Join: join, Noted: map[string]results.Marks{},
 		}
 		if err := rs.chooseIncarnation(r.Context(), join); err != nil {
 			return e, err
@@ -86,6 +86,9 @@ func (rs *Restorer) askKeepers(ctx context.Context, e *results.Evidence) error {
 				peer.Name)
 		}
 		e.Seen, e.Stored[peer.Name] = append(e.Seen, standing.Seen), standing.Stored
+		if standing.Stored == nil {
+			e.Noted[peer.Name] = standing.Noted
+		}
 	}
 	return nil
 }

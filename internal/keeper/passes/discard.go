@@ -35,7 +35,7 @@ func (m *Manager) DiscardPass(w http.ResponseWriter, r *http.Request, t request.
 			"the outputs of the prompt pass and of its redos go only with their run")
 	}
 	for _, p := range passes {
-		if p.Input == "" || lineage.FirstOf(p.Input, passes) != first {
+		if !slices.ContainsFunc(p.Follows(), func(name string) bool { return lineage.FirstOf(name, passes) == first }) {
 			continue
 		}
 		if reader, err := m.progress.Pass(r.Context(), request.Target{Run: t.Run, Pass: p.Name}); err != nil {
@@ -93,12 +93,15 @@ func (m *Manager) othersUseOf(pass results.Pass) (user results.Pass, found bool)
 	return user, false
 }
 
-// sourcesOf lists a pass's files and, as a key with no stream, its input.
+// sourcesOf lists a pass's files and, as keys with no stream, the passes that it follows.
 func sourcesOf(p results.Pass) (sources []frame.Key) {
 	for _, path := range p.Files {
 		if key, err := frame.ParsePath(path); err == nil {
 			sources = append(sources, key)
 		}
 	}
-	return append(sources, frame.Key{Run: p.Run, Pass: p.Input})
+	for _, name := range p.Follows() {
+		sources = append(sources, frame.Key{Run: p.Run, Pass: name})
+	}
+	return sources
 }

@@ -94,3 +94,31 @@ func TestPlacesAndDistrustsKeepTheirOrderThroughPacksAndARestore(t *testing.T) {
 		t.Errorf("the distrust covers the frames %s", got)
 	}
 }
+
+// Bug 2229. The first ledger gets further than the second.
+func TestADistrustKeepsItsPlaceThroughASecondRestore(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	loseAndRestore := func(next string) {
+		retry(t, func() error { return k.AwaitBackup(t.Context()) })
+		k.stop()
+		b.lose()
+		k = b.open(next)
+		k.refuses(t)
+		_, err := b.restore(t, k, results.Evidence{})
+		check(t, err)
+	}
+	k.fill(t, frame.Span(0, 30))
+	b.drained()
+	k.commit(t, madeBy(30, "w", 6))
+	loseAndRestore("b")
+	k.commit(t, madeBy(31, "w", 6))
+	retry(t, func() error { return k.Distrust(t.Context(), results.Distrust{Worker: "w"}) })
+	k.commit(t, madeBy(32, "w", 6))
+	loseAndRestore("c")
+	k.commit(t, madeBy(33, "w", 6))
+	if got := k.covered(t).String(); got != "0-31" {
+		t.Errorf("the distrust covers the frames %s", got)
+	}
+}

@@ -28,6 +28,8 @@ type Evidence struct {
 	Seen []Marks
 	// Stored has, by keeper, the marks of the last backup that it has stored since it started, or nil.
 	Stored map[string]Marks
+	// Noted has, for those with nil, the marks of an earlier backup that their own disks know of.
+	Noted map[string]Marks
 	// LostPacks, if set, finds those of a pass's packs and indexes that the stores cannot give.
 	LostPacks func(PackSet) frame.Set
 	// Doubts are sentences. Each says why a result may have been shown that the restored ledger will not have.
@@ -62,7 +64,9 @@ func PlanRestore(e Evidence, incarnation uint64) (*RestorePlan, error) {
 	}
 	p.Doubts = slices.Concat(p.Doubts, e.beyondTheChain(backups, newest), e.untraceable())
 	records := sortedByKey(keys)
-	m, err := loadMirror(newest.To, records)
+	// Every Place rests on the old ledger's origin, which no lasting key has.
+	head := Record{Key: nodeKey(kindHead, identityMark), Value: encode(newest.Origin)}
+	m, err := loadMirror(newest.To, append([]Record{head}, records...))
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +111,7 @@ func (e Evidence) beyondTheChain(backups []*Backup, newest *Backup) (doubts []st
 		}
 	}
 	for keeper, stored := range e.Stored {
-		if beyond(stored) {
+		if beyond(stored) || beyond(e.Noted[keeper]) {
 			doubts = append(doubts, "no store has the last backup that "+keeper+" made")
 		}
 	}

@@ -115,17 +115,21 @@ func (w *Watcher) AnnounceCommand(ctx context.Context, subject Subject) {
 	AskAll(ctx, w.Client, commanded, others, commandNews{subject, latest.ledger, latest.version})
 }
 
-// AmendRun is DecideRun for a client's command that cannot be queued.
+// AmendRun is DecideRun for a client's command that cannot be queued. It succeeds only once buffers or stores have the
+// record too, from which a restored ledger takes it up. A backup would not do, since full stores take none.
 func (w *Watcher) AmendRun(ctx context.Context, run uint64, change func(*inventory.RunRecord) error) error {
-	ctx, cancel := context.WithTimeout(ctx, timing.OpenConfirm)
+	soon, cancel := context.WithTimeout(ctx, timing.OpenConfirm)
 	defer cancel()
-	err := w.DecideRun(ctx, run, func(record inventory.RunRecord) (inventory.RunRecord, error) {
+	err := w.DecideRun(soon, run, func(record inventory.RunRecord) (inventory.RunRecord, error) {
 		record = w.Begin(record)
 		err := change(&record)
 		return record, err
 	})
 	if errors.Is(err, ErrUndecided) {
 		return wire.Errorf(http.StatusServiceUnavailable, "%w", err)
+	}
+	if err == nil {
+		_, err = w.SpreadRun(ctx, run)
 	}
 	return err
 }
