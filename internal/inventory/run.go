@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // A RunRecord is all that has been decided about one run. Only the ledger changes it. Buffers, stores and keepers have
@@ -150,11 +151,18 @@ func (r RunRecord) TakeUp(known RunRecord) RunRecord {
 	return known
 }
 
+// LongestEnd is the greatest length with which the run was ever ended, or 0.
+func (r RunRecord) LongestEnd() (longest uint32) {
+	for frames := range r.Lengths {
+		longest = max(longest, frames)
+	}
+	return longest
+}
+
 // Names reports whether one of the run's Patterns matches a stream.
 func (r RunRecord) Names(stream string) bool {
 	return slices.ContainsFunc(r.Patterns, func(pattern string) bool {
-		matches, _ := path.Match(pattern, stream) // a malformed one matches nothing
-		return matches
+		return frame.Matches(pattern, stream)
 	})
 }
 

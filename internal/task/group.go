@@ -117,13 +117,14 @@ func (p Plan) FallsShort(task frame.Key, scope work.Scope, length Length) bool {
 }
 
 // Overruns reports whether a task's result was made with an input that lies beyond the run's end, which has been moved since.
-func (p Plan) Overruns(task frame.Key, scope work.Scope, length Length) bool {
+// A missing one counts only below the longest end that the run has had, since the program took it for lost.
+func (p Plan) Overruns(task frame.Key, scope work.Scope, length Length, longestEnd uint32) bool {
 	end := length(task.Stream)
 	if !p.Gathers() || task.N < end/p.span {
 		return false
 	}
 	for in := range p.Inputs(task, scope) {
-		if !in.Missing && in.Frame >= end {
+		if in.Frame >= end && (!in.Missing || in.Frame < longestEnd) {
 			return true
 		}
 	}

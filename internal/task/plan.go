@@ -15,7 +15,6 @@ import (
 	"iter"
 	"maps"
 	"math"
-	"path"
 	"slices"
 	"strings"
 
@@ -170,12 +169,6 @@ func (p Plan) WithStreams(streams []string) Plan {
 	return p
 }
 
-// matches reports whether a pattern matches a stream. A malformed one matches nothing.
-func matches(pattern, stream string) bool {
-	ok, _ := path.Match(pattern, stream)
-	return ok
-}
-
 // match picks the streams that some patterns match. A pattern that matches none is most likely mistyped.
 func match(patterns, streams []string, what string) (matched []string, err error) {
 	if len(patterns) == 0 {
@@ -185,7 +178,7 @@ func match(patterns, streams []string, what string) (matched []string, err error
 	for _, pattern := range patterns {
 		found, wild := false, IsWild(pattern)
 		for i, stream := range streams {
-			if pattern == stream || wild && matches(pattern, stream) {
+			if pattern == stream || wild && frame.Matches(pattern, stream) {
 				if found = true; !taken[i] {
 					taken[i], matched = true, append(matched, stream)
 				}
@@ -265,7 +258,7 @@ func (p Plan) joins(member string) string {
 		return ""
 	}
 	for _, group := range slices.Sorted(maps.Keys(p.Groups)) {
-		if slices.ContainsFunc(p.Groups[group], func(pattern string) bool { return matches(pattern, member) }) {
+		if slices.ContainsFunc(p.Groups[group], func(pattern string) bool { return frame.Matches(pattern, member) }) {
 			return group
 		}
 	}

@@ -4,9 +4,11 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
 func TestAPassReadsNoMoreThanWasChosen(t *testing.T) {
@@ -52,4 +54,17 @@ func TestOnlyAnAdminsRedoDistrustsAWorker(t *testing.T) {
 	o.put(o.Info().Token, "runs/1/passes/again", redo, http.StatusCreated)
 	redo.Redoes = client.Prompt
 	o.put(detector, "runs/1/passes/prompt-redo-1", redo, http.StatusForbidden)
+}
+
+// Bug 3021.
+func TestAResultThatCountedLossesBeyondACorrectedEndIsIncomplete(t *testing.T) {
+	s := newCalibrated(t, cluster.Pass{Input: client.Prompt, Span: new(uint32(0))}, time.Minute)
+	s.take(1, 2)
+	s.eventually(0, "run end 1 --frames 20 --force")
+	s.eventually(0, "wait 1 --pass cal")
+	s.eventually(0, "run end 1 --frames 2")
+	s.atBothSites(exitUnfinished, "wait 1 --pass cal", "--redoes cal")
+	s.expect(0, "reprocess 1 again --redoes cal")
+	s.atBothSites(0, "wait 1 --pass cal")
+	s.eventually(0, "results 1 --pass again --json", `"missing":0`)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"path"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -30,8 +29,7 @@ func (s *Service) streamsOf(r *http.Request, run uint64) (named []string, _ erro
 	}
 	for _, pattern := range patterns {
 		matching := slices.DeleteFunc(slices.Clone(all), func(stream string) bool {
-			matches, _ := path.Match(pattern, stream) // a malformed one matches nothing
-			return !matches
+			return !frame.Matches(pattern, stream)
 		})
 		if len(matching) == 0 {
 			return nil, wire.Errorf(http.StatusBadRequest, "run %d has no stream %.80q", run, pattern)

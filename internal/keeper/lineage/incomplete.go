@@ -186,7 +186,7 @@ func (q *Inquiry) soundnessOf(ctx context.Context, r results.Result) (s soundnes
 	}
 	record := q.record()
 	length := LengthOf(record)
-	if plan.Lacks(r.Key, r.Scope, length, q.existing) || plan.Overruns(r.Key, r.Scope, length) ||
+	if plan.Lacks(r.Key, r.Scope, length, q.existing) || plan.Overruns(r.Key, r.Scope, length, record.LongestEnd()) ||
 		record.Ended && plan.FallsShort(r.Key, r.Scope, length) {
 		s.Sound = false
 	}
