@@ -24,8 +24,9 @@ func init() {
 		Use:   "salvage DISK OUT",
 		Short: "Copy the frames out of a data directory that is not in use",
 		Long: `Copy the frames out of a stopped buffer's or store's data directory, or out of a set-aside-N in it.
-It needs no cluster, checks every frame, and removes none. It lists the files that it writes, as
+It needs no cluster, checks every frame, and writes nothing to DISK. It lists the files that it writes, as
 OUT/RUN/STREAM/FRAME. Other bytes under the same name go to OUT/RUN/STREAM.CHECKSUM/FRAME.
+It exits 1 if a frame may be left out, and names each copy or file that is damaged or missing.
 
 "butterfly send RUN STREAM --follow OUT/RUN/STREAM" sends them to a cluster.`,
 		Args: cobra.ExactArgs(2),
@@ -37,7 +38,7 @@ OUT/RUN/STREAM/FRAME. Other bytes under the same name go to OUT/RUN/STREAM.CHECK
 				return cli.UsageError(fmt.Errorf("%s is not empty: give each disk a directory of its own", args[1]))
 			}
 			log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-			from, err := disk.Open(args[0], disk.Options{Log: log, Claim: lockUnused})
+			from, err := disk.OpenToRead(args[0], disk.Options{Log: log, Claim: lockUnused})
 			if err != nil {
 				return err
 			}
@@ -61,6 +62,7 @@ func lockUnused(root *os.Root) (io.Closer, error) {
 
 // salvage goes on past frames that it cannot read, and names them at the end.
 func salvage(from *disk.Disk, out string, list io.Writer) (failures error) {
+	failures = from.Unaccounted()
 	holdings := from.Holdings()
 	for _, series := range slices.SortedFunc(maps.Keys(holdings), frame.Series.Compare) {
 		if !series.Raw() {

@@ -60,6 +60,7 @@ type Options struct {
 	// Cluster is kept with the disk's secret, for ClusterOf.
 	Cluster string
 
+	readOnly  bool          // see OpenToRead
 	corrupt   *atomic.Int64 // counts the copies set aside, on all the disks of an Array
 	allowance *allowance    // likewise shared
 	// FS, if set, stands in for the directory, as in a simulation.
@@ -82,6 +83,8 @@ type Disk struct {
 
 	// These do not change once Open has returned.
 	opened   bool
+	readOnly bool
+	rebuilt  bool // the index was made anew from the data files
 	unlogged bool // see ifRoom
 
 	cluster       string

@@ -47,15 +47,19 @@ func openDir(dir string, opt Options) (*Disk, error) {
 		return nil, err
 	}
 	var claim io.Closer = io.NopCloser(nil)
+	var fs filesystem = osFS{root}
+	if opt.readOnly {
+		fs = readOnlyFS{osFS{root}}
+	}
 	// The format comes first, since a claim writes to the directory.
-	if err = checkFormat(osFS{root}); err == nil && opt.Claim != nil {
+	if err = checkFormat(fs); err == nil && opt.Claim != nil {
 		claim, err = opt.Claim(root)
 	}
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
 	release := func() error { return errors.Join(claim.Close(), root.Close()) }
-	d, err := open(osFS{root}, opt, defaultLimits)
+	d, err := open(fs, opt, defaultLimits)
 	if err != nil {
 		return nil, errors.Join(err, release())
 	}
@@ -73,6 +77,7 @@ func open(fs filesystem, opt Options, limits limits) (*Disk, error) {
 		index: newIndex(), space: newSpace(), cache: map[extent][]entry{}, recents: recents{}, trailers: map[extent]blockSums{},
 		blocks: map[blockID][]byte{}, lost: map[extent]pageID{}, largeNotes: map[string][]byte{},
 		stop: make(chan struct{}), stopped: make(chan struct{}), cluster: opt.Cluster,
+		readOnly: opt.readOnly, unlogged: opt.readOnly,
 	}
 	d.packed.disk, d.aligned.disk, d.aligned.direct = d, d, true
 	if err := d.recover(); err != nil {
@@ -261,7 +266,7 @@ func (d *Disk) mend(files []uint64, past replayed) error {
 			x.missing = append(x.missing, id)
 		}
 	}
-	if len(x.missing) > known || x.damaged {
+	if len(x.missing) > known || x.damaged || d.readOnly { // a rescue has no later chance to find a lost page
 		if err := d.recount(files); err != nil {
 			return err
 		}
@@ -304,10 +309,12 @@ func (d *Disk) amend(changes []change) error {
 		if err := d.loadFor(some); err != nil {
 			return err
 		}
+		d.mu.Lock()
 		for _, c := range some {
 			d.apply(c)
 		}
 		d.index.settle()
+		d.mu.Unlock()
 	}
 	return nil
 }

@@ -74,7 +74,7 @@ func (d *Disk) failure() error {
 
 // explainReadError decides whose fault a read's error is. Stored bytes count as corrupt only on a disk that works.
 func (d *Disk) explainReadError(err error) error {
-	if !errors.Is(err, ErrCorrupt) {
+	if !errors.Is(err, ErrCorrupt) || d.readOnly {
 		return err
 	}
 	if failure := d.probe(); failure != nil {

@@ -379,7 +379,7 @@ func (r *Reader) load() error {
 func (r *Reader) fail(err error) error {
 	err = r.disk.explainReadError(err)
 	r.err = fmt.Errorf("reading %s: %w", r.copy.Key, err)
-	if errors.Is(err, ErrCorrupt) {
+	if errors.Is(err, ErrCorrupt) && !r.disk.readOnly {
 		r.disk.setAside(suspect{Series: r.copy.Key.Series(), Entry: r.entry}, err)
 	}
 	return r.err

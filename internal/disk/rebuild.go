@@ -93,12 +93,13 @@ func (d *Disk) rebuild(files []uint64) error {
 	if err != nil {
 		return err
 	}
-	for i, id := range files {
+	// A buffer never pins a record later. But a frame that was sent again has two, so the latest must come first.
+	for i, id := range slices.Backward(files) {
 		puts, err := d.scan(id)
 		if err != nil {
 			return err
 		}
-		for _, c := range puts {
+		for _, c := range slices.Backward(puts) {
 			// A scan does not verify a long copy, and must not bring back one that is known to be bad.
 			if s := (suspect{Series: c.Series, Entry: c.Entry}); slices.Contains(aside, path.Base(s.name())) && d.verify(s) != nil {
 				continue
@@ -106,13 +107,10 @@ func (d *Disk) rebuild(files []uint64) error {
 			if known, err := d.find(c.Series.At(c.Entry.N), c.Entry.Sum); err != nil {
 				return err
 			} else if known == (entry{}) {
-				if c.Entry.Mark == frame.Unpinned {
-					c.Entry.Mark = frame.Pinned // it may have been pinned since, and called saved
-				}
 				found = append(found, c)
 			}
 		}
-		if len(found) >= maxChanges || i == len(files)-1 {
+		if len(found) >= maxChanges || i == 0 {
 			if err := d.amend(found); err != nil {
 				return err
 			}
@@ -123,7 +121,7 @@ func (d *Disk) rebuild(files []uint64) error {
 		return err
 	}
 	clear(d.space.garbage)
-	d.index.damaged = false
+	d.index.damaged, d.rebuilt = false, true
 	d.index.missing = slices.DeleteFunc(d.index.missing, func(id uint64) bool { return listed(files, id) })
 	return d.ifRoom(d.checkpoint)
 }

@@ -106,6 +106,9 @@ func rewriteIfIntact(f file, key frame.Key, e entry) (bool, error) {
 
 // setAsideLog keeps a damaged log, which the next checkpoint replaces.
 func (d *Disk) setAsideLog() {
+	if d.readOnly {
+		return
+	}
 	name := fmt.Sprintf("%s/log.%d", damagedDir, d.space.lastFile)
 	err := errors.Join(d.fs.Link(logName, name), d.fs.SyncDir(damagedDir))
 	d.logger.Error("damaged log set aside", "in", name, "error", err)

@@ -159,11 +159,17 @@ func (c *Custody) ReserveSpare(size int64) bool {
 
 // Grant is Reserve for a guest, whose stream the buffer only stands by for. Its own streams get room up to Limit.
 func (c *Custody) Grant(size int64, guest bool) bool {
-	if guest || c.used+size > c.Limit() {
+	if (guest || c.used+size > c.Limit()) && !c.fitsBesidePins(size) {
 		return c.Reserve(size)
 	}
 	c.used += size
 	return true
+}
+
+// fitsBesidePins reports whether only saved pins stand in a frame's way. No wait would make room then, since they stay
+// for as long as a site is away. So one frame at a time may go beyond the capacity.
+func (c *Custody) fitsBesidePins(size int64) bool {
+	return c.used == c.pinned && max(size, c.pinned) <= c.capacity && c.bytesAt[noSite] == 0
 }
 
 // NoteRefusal is told of each frame for which no room was found.
