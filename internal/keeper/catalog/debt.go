@@ -21,6 +21,8 @@ type Debt struct {
 	Uncompared int
 	// Left counts the copies on each machine that is Leaving, by its name.
 	Left map[string]int
+
+	discarded []string // the passes that it leaves out
 }
 
 // A SiteDebt is what one site lacks.
@@ -59,17 +61,20 @@ func (s *Source) Leaving() bool {
 // Debtors lists every run that can have a Debt, in no order. That includes the deleted ones, and frame.FileRun.
 func (v *View) Debtors() []uint64 { return slices.Collect(maps.Keys(v.runs)) }
 
-// Debt is that of one run. The result is shared, and must not be changed.
-func (v *View) Debt(id uint64) Debt {
+// Debt is that of one run, given its discarded passes. The result is shared, and must not be changed.
+func (v *View) Debt(id uint64, discarded ...string) Debt {
 	r := v.run(id)
-	if version := r.version + v.epoch + v.upheavals; r.debtVersion != version {
-		r.debt, r.debtVersion = Debt{}, version
+	version, discarded := r.version+v.epoch+v.upheavals, slices.Sorted(slices.Values(discarded))
+	if r.debtVersion != version || !slices.Equal(r.debt.discarded, discarded) {
+		r.debt, r.debtVersion = Debt{discarded: discarded}, version
 		var late map[string]frame.Set
 		if r.record.Purged() {
 			late = v.Late(id)
 		}
 		for name, s := range r.series {
 			switch {
+			case name.Discardable() && slices.Contains(discarded, name.Pass):
+				v.addDebt(r, s, nil)
 			case !r.record.Purged():
 				v.addDebt(r, s, s.record.Seen)
 			case name.Raw():
@@ -95,7 +100,7 @@ func (v *View) addDebt(r *run, s *series, kept frame.Set) {
 	}
 	due = due.Intersect(kept).Minus(sum.Lost)
 	for i, site := range v.config.Sites {
-		has := sum.KeptThere()
+		has := v.NotOwedThere(s.name)
 		if site == v.site {
 			has = sum.KeptHere()
 		}
@@ -156,6 +161,7 @@ func (v *View) exposed(s *series, saved frame.Set) (alone, unreachable frame.Set
 			there = there.Union(good)
 		}
 	}
+	here, there = here.Union(v.Presumed(s.name, v.site)), there.Union(v.Presumed(s.name, v.OtherSite()))
 	inTwo := here.Intersect(there).Union(buffered.Intersect(here.Union(there)))
 	return saved.Minus(inTwo).Minus(unreachable), unreachable
 }

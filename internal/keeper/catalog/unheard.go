@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
@@ -38,11 +39,13 @@ func (v *View) Presumed(name frame.Series, site string) frame.Set {
 	}
 	record := v.Record(name)
 	frames := record.Paired().Minus(record.Lost(inventory.DestroyedSaved))
-	for _, h := range v.Holders(name) { // the site's copy of these is known to have been on another store
-		if h.Location == site && h.Gone {
-			frames = frames.Minus(h.Good())
-		}
-		if h.Location == site {
+	for _, h := range v.Holders(name) {
+		switch {
+		case h.Role == cluster.Buffer: // a pin lasts until both sites have the frame
+			frames = frames.Minus(h.Marked[frame.Pinned])
+		case h.Location == site && h.Gone: // the site's copy is known to have been on this store
+			frames = frames.Minus(h.Good()).Minus(h.Offline)
+		case h.Location == site:
 			frames = frames.Minus(h.Offline)
 		}
 	}
@@ -54,4 +57,9 @@ func (v *View) Presumed(name frame.Series, site string) frame.Set {
 		}
 	}
 	return frames
+}
+
+// NotOwedThere is what the other site had when it was last heard, by this keeper or by an earlier one.
+func (v *View) NotOwedThere(name frame.Series) frame.Set {
+	return v.Summary(name).KeptThere().Union(v.Presumed(name, v.OtherSite()))
 }

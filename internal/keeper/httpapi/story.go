@@ -93,10 +93,8 @@ func (a *API) state(key frame.Key) (state, why string) {
 			"different bytes were sent under this name: all are kept, and the earliest are served, if known"
 	case s.ArchivedHere.Union(s.ArchivedThere).Has(key.N):
 		return client.Saved, fmt.Sprintf("evicted to an archive; `butterfly run recall %d` brings it back", key.Run)
-	case s.Saved.Has(key.N) && owed == "":
-		return client.Saved, ""
 	case s.Saved.Has(key.N):
-		return client.Saved, "still to reach " + owed
+		return client.Saved, a.whySaved(owed, s.KeptThere().Has(key.N))
 	case s.Held.Has(key.N):
 		return client.Held, "safe from the loss of one machine, but would be lost with its site; " +
 			"saved once it reaches " + owed
@@ -108,12 +106,22 @@ func (a *API) state(key frame.Key) (state, why string) {
 	return gapState(s.Catalog(key.Stream), key.N)
 }
 
+func (a *API) whySaved(owed string, heardThere bool) string {
+	switch {
+	case owed != "":
+		return "still to reach " + owed
+	case !heardThere:
+		return "it has reached " + a.watch.View.OtherSite() + ", but this keeper has not heard its store there"
+	}
+	return ""
+}
+
 func (a *API) sitesLacking(s *catalog.Summary, key frame.Key) string {
 	var lacking []string
 	if !s.KeptHere().Has(key.N) {
 		lacking = append(lacking, a.Self.Location)
 	}
-	if !s.KeptThere().Has(key.N) {
+	if !a.watch.View.NotOwedThere(key.Series()).Has(key.N) {
 		lacking = append(lacking, a.Config.OtherSite(a.Self.Location))
 	}
 	return strings.Join(lacking, " and ")

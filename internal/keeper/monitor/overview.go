@@ -76,9 +76,9 @@ func (mo *Monitor) mapOf(run uint64, view frame.Range) *web.Map {
 	record, _ := mo.watch.View.Run(run)
 	for _, name := range mo.watch.RawSeries(run) {
 		s := web.Stream{Name: name.Stream, Summary: mo.watch.View.Summary(name)}
-		s.AtSite = [2]frame.Set{s.KeptHere(), s.KeptThere()}
+		s.AtSite = [2]frame.Set{s.KeptHere(), mo.watch.View.NotOwedThere(name)}
 		if mo.Self.Location != mo.Config.Sites[0] {
-			s.AtSite = [2]frame.Set{s.KeptThere(), s.KeptHere()}
+			s.AtSite = [2]frame.Set{mo.watch.View.NotOwedThere(name), s.KeptHere()}
 		}
 		s.Done, s.Failed = mo.tasks.PromptResults(name)
 		if !s.Lost.Empty() {

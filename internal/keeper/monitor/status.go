@@ -31,9 +31,10 @@ func (mo *Monitor) debt() (total catalog.Debt) {
 	ids := mo.watch.View.Debtors()
 	mo.watch.Unlock()
 	var conflicts, uncompared int
+	discarded := mo.db.Discarded()
 	for _, id := range ids {
 		mo.watch.Lock()
-		total.Add(mo.watch.View.Debt(id))
+		total.Add(mo.watch.View.Debt(id, discarded[id]...))
 		if total.Sites == [2]catalog.SiteDebt{} { // in the same hold of the lock, since a doubt can become a debt
 			c, u := mo.upkeep.Doubts(id)
 			conflicts, uncompared = conflicts+c, uncompared+u

@@ -159,7 +159,7 @@ func (tr *Tracker) sumUp(id uint64) *client.Run {
 		run.Vanished += s.Vanished.Len()
 		run.Rejected += s.Rejected.Len()
 		exists := tr.watch.View.Record(name).Seen.Minus(s.Lost)
-		for site, has := range map[string]frame.Set{here: s.KeptHere(), there: s.KeptThere()} {
+		for site, has := range map[string]frame.Set{here: s.KeptHere(), there: tr.watch.View.NotOwedThere(name)} {
 			owed := exists.Minus(has).Len()
 			run.Owed[site] += owed
 			run.OwedBytes[site] += int64(owed) * s.MeanSize
