@@ -68,3 +68,19 @@ func TestAResultThatCountedLossesBeyondACorrectedEndIsIncomplete(t *testing.T) {
 	s.atBothSites(0, "wait 1 --pass cal")
 	s.eventually(0, "results 1 --pass again --json", `"missing":0`)
 }
+
+// Bug 3034.
+func TestAPassCountsEveryTaskOfAStreamThatStoppedEarly(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.expect(0, "run start 1 --streams s000")
+	s.send(1, "s000", 0, 8)
+	s.send(1, "s001", 0, 4)
+	s.eventually(0, "run end 1 --frames 8")
+	s.eventually(0, "reprocess 1 laser --streams s001 --span 4")
+	counted := decode[client.Pass](t, s.eventually(0, "wait 1 --pass laser --json"))[0].Done
+	listed := s.expect(0, "results 1 --pass laser --follow --json")
+	if counted != 2 || strings.Count(listed, "\n") != 2 {
+		t.Errorf("%d results are counted, and these are listed:\n%s", counted, listed)
+	}
+	s.expect(exitRefused, "run start 2 --file gains=1:laser", "has 2 results, not one")
+}

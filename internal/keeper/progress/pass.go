@@ -91,6 +91,8 @@ func (tr *Tracker) countResults(pass *client.Pass, plan task.Plan, record invent
 	length := task.Length(known)
 	if !record.Ended {
 		length = plan.InWholeSpans(known)
+	} else if plan.Gathers() { // its tasks go on to the run's end, even for a stream that has stopped
+		length = lineage.LengthOf(record)
 	}
 	for _, group := range plan.GroupNames(tr.watch.Streams(p.Run)) {
 		outputs := frame.Series{Run: p.Run, Pass: p.Name, Stream: group}
