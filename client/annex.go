@@ -34,7 +34,7 @@ func (c *Client) Log(ctx context.Context, name Name) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	r, err := c.openPath(ctx, name, path)
+	r, err := c.openPath(ctx, name, path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -59,5 +59,5 @@ func (c *Client) OpenFile(ctx context.Context, name Name, file string) (*Reader,
 	if err = errors.Join(err, malformed(annex.CheckName(file))); err != nil {
 		return nil, err
 	}
-	return c.openPath(ctx, name, path+"/"+url.PathEscape(file))
+	return c.openPath(ctx, name, path+"/"+url.PathEscape(file), nil)
 }

@@ -107,7 +107,7 @@ func New(conn Connection, site string) (*Client, error) {
 	// With its own TLS configuration a Transport speaks HTTP/1.1, which moves
 	// large bodies for much less CPU than HTTP/2.
 	transport := &http.Transport{
-		DialContext:         batch.Dial(&net.Dialer{Timeout: connectTimeout}),
+		DialContext:         batch.Dial(dialer{net.DefaultResolver.LookupHost}),
 		TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true},
 		TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: 1024, // or Senders that share a Client would open connections for every frame

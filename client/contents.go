@@ -2,7 +2,8 @@ package client
 
 import (
 	"context"
-	"fmt"
+	"net/url"
+	"strconv"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -15,5 +16,5 @@ func (c *Client) OpenContent(ctx context.Context, name Name, checksum string) (*
 	if err != nil {
 		return nil, malformed(err)
 	}
-	return c.open(ctx, name, fmt.Sprintf("?checksum=%s&local=%t", sum, c.oneSite))
+	return c.open(ctx, name, url.Values{"checksum": {sum.String()}, "local": {strconv.FormatBool(c.oneSite)}})
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -80,24 +82,24 @@ func (c *Client) Get(ctx context.Context, name Name) ([]byte, error) {
 
 // Open begins to read a frame or an output, from whichever site has it.
 func (c *Client) Open(ctx context.Context, name Name) (*Reader, error) {
-	return c.open(ctx, name, "")
+	return c.open(ctx, name, nil)
 }
 
 // OpenAt begins to read one site's own copy. If the site has none the status is 404.
 func (c *Client) OpenAt(ctx context.Context, site string, name Name) (*Reader, error) {
-	return c.At(site).open(ctx, name, "?local=true")
+	return c.At(site).open(ctx, name, url.Values{"local": {"true"}})
 }
 
-func (c *Client) open(ctx context.Context, name Name, query string) (*Reader, error) {
+func (c *Client) open(ctx context.Context, name Name, query url.Values) (*Reader, error) {
 	path, err := name.path()
 	if err != nil {
 		return nil, err
 	}
-	return c.openPath(ctx, name, path+query)
+	return c.openPath(ctx, name, path, query)
 }
 
-func (c *Client) openPath(ctx context.Context, name Name, path string) (*Reader, error) {
-	r := &Reader{ctx: ctx, client: c, path: path, hasher: name.key().Hasher()}
+func (c *Client) openPath(ctx context.Context, name Name, path string, query url.Values) (*Reader, error) {
+	r := &Reader{ctx: ctx, client: c, path: path, query: query, hasher: name.key().Hasher()}
 	if err := r.connect(); err != nil {
 		return nil, err
 	}
@@ -116,6 +118,7 @@ type Reader struct {
 	ctx     context.Context
 	client  *Client
 	path    string
+	query   url.Values
 	body    io.ReadCloser
 	offset  int64
 	hasher  frame.Hasher
@@ -129,7 +132,9 @@ func (r *Reader) connect() error {
 		req.header = http.Header{"Range": {fmt.Sprintf("bytes=%d-", r.offset)}}
 	}
 	return r.client.ask(r.ctx, &r.backoff, func(k *keeper) error {
-		req.url = k.url + r.path + r.client.connectedUnlessAlone(k)
+		query := r.client.connectedUnlessAlone(k)
+		maps.Copy(query, r.query)
+		req.url = strings.TrimSuffix(k.url+r.path+"?"+query.Encode(), "?")
 		resp, err := r.client.do(r.ctx, req)
 		if status := StatusOf(err); r.ctx.Err() == nil {
 			k.apart.Store(err != nil && (status == 0 || status == http.StatusPreconditionFailed))
@@ -148,12 +153,12 @@ func (r *Reader) connect() error {
 
 // connectedUnlessAlone is the query by which a keeper that is cut off leaves a read to the other site, unless all the
 // keepers there are silent or cut off too. Such a keeper may have missed a wipe, and have an older run's frames.
-func (c *Client) connectedUnlessAlone(k *keeper) string {
+func (c *Client) connectedUnlessAlone(k *keeper) url.Values {
 	mayAnswer := func(other *keeper) bool { return other.site != k.site && !other.apart.Load() }
 	if c.anySite && slices.ContainsFunc(c.keepers, mayAnswer) {
-		return "?connected=true"
+		return url.Values{"connected": {"true"}}
 	}
-	return ""
+	return url.Values{}
 }
 
 func (r *Reader) Read(p []byte) (int, error) {

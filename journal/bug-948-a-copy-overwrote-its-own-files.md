@@ -8,7 +8,8 @@ if their names differ, and otherwise keep the directories below their common par
 **Relatives,** found by reading fsspec's `get`. Two lists of unequal length were cut to the shorter. Two sources could be given one target. A directory without `recursive=True` copied nothing. All three are errors now.
 A `pathlib.Path` or a tuple as the target raised `TypeError` or paired the wrong files, and now works.
 
-**Out of reach.** `simplecache` with `same_names=True` keeps one file for each last part, and does not ask the filesystem on a hit.
+**Caches by name.** With `same_names=True` a cache keeps one file for each last part, and does not ask the filesystem on a hit. We had called that out of reach.
+But every hit follows a miss, and there the filesystem finds the cache among its callers, and refuses it. `test_a_cache_that_goes_by_names_is_refused` shows it.
 
 The caches also have their own `get`, which never calls ours, and left 12 files of 48 (bug 1085).
 We had thought that out of reach, but it calls our `expand_path`, and hands those very strings to our `get_file`. So where names repeat, the strings carry the directories to keep. Patching fsspec's classes would have changed other filesystems too.

@@ -14,7 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
@@ -32,7 +31,8 @@ func init() {
 
 They go to standard output one after another, or with --dir each to its own file,
 which appears only once its checksum has been checked. A task's own files are then fetched
-too, into a directory that is named as its output is, with .files at the end.
+too, into a directory that is named as its output is, with .files at the end. They replace all
+that it has. With --file and --dir it goes on past tasks that lack the file, and counts them.
 
 Without FRAMES it fetches all that the run or the stream has, and needs --dir. It says how many
 frames are lost or have failed, and exits 3 if more are still to come.
@@ -64,7 +64,7 @@ With FRAMES, --local fetches no replacement, and exits 3 if the site knows its c
 			*pass = cmp.Or(*pass, client.Prompt)
 		}
 		if len(args) < 2 {
-			return g.getAll(ctx, run, *pass, strings.Join(args, ""))
+			return cmp.Or(g.getAll(ctx, run, *pass, strings.Join(args, "")), g.checkFile(false))
 		}
 		frames, err := frame.ParseSet(args[1])
 		if err != nil {
@@ -74,7 +74,7 @@ With FRAMES, --local fetches no replacement, and exits 3 if the site knows its c
 		if *local {
 			return g.getOwnCopies(ctx, name, frames)
 		}
-		return g.getSome(ctx, name, frames)
+		return cmp.Or(g.getSome(ctx, name, frames), g.checkFile(true))
 	}))
 }
 
@@ -86,6 +86,8 @@ type getter struct {
 	file      string
 	printing  sync.Mutex
 	undecided atomic.Pointer[error] // why a whole run lacks a frame that has two contents
+
+	withFile, withoutFile atomic.Int64 // tasks that have the file, and that lack it
 }
 
 type fetched struct {
@@ -190,8 +192,10 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 		}
 		if states[state]++; slices.Contains([]string{client.Saved, client.Held, client.OK}, state) {
 			group.Go(func() error { return g.getOneOfAll(getting, name, row.ReplacedIn) })
+		} else if state == client.Failed && row.ReplacedIn != "" { // an earlier get may have left what this replaces
+			err = errors.Join(os.RemoveAll(g.pathOf(name)), os.RemoveAll(g.pathOf(name)+filesSuffix))
 		}
-		return getting.Err()
+		return cmp.Or(err, getting.Err())
 	})
 	if err := cmp.Or(group.Wait(), err); err != nil {
 		return err
@@ -271,22 +275,29 @@ func (g *getter) getOneOfAll(ctx context.Context, name client.Name, redo string)
 func (g *getter) getFrom(ctx context.Context, name client.Name, redo string) (err error) {
 	source := name
 	source.Pass = cmp.Or(redo, name.Pass)
-	path := filepath.Join(g.dir, fmt.Sprintf("%d.%s.%06d", name.Run, name.Stream, name.Frame))
-	if name.Pass != "" {
-		path += "." + name.Pass
-	}
+	path := g.pathOf(name)
 	if g.file != "" {
-		return g.getFile(ctx, source, g.file, path)
+		return g.getFile(ctx, source, path)
 	}
 	r, err := g.open(ctx, source)
 	if err != nil {
 		return err
 	}
 	defer r.Close()
-	if err := g.save(r, path); err != nil || r.Files == 0 || g.dir == "" || g.local {
+	if err := g.save(r, path); err != nil || name.Pass == "" || g.dir == "" || g.local {
 		return err
+	} else if r.Files == 0 {
+		return os.RemoveAll(path + filesSuffix) // another attempt's
 	}
 	return g.getFiles(ctx, source, path)
+}
+
+func (g *getter) pathOf(name client.Name) string {
+	path := filepath.Join(g.dir, fmt.Sprintf("%d.%s.%06d", name.Run, name.Stream, name.Frame))
+	if name.Pass != "" {
+		path += "." + name.Pass
+	}
+	return path
 }
 
 // save writes to standard output, or with --dir to a path.
@@ -295,26 +306,14 @@ func (g *getter) save(r *client.Reader, path string) error {
 		_, err := io.Copy(g.out, r)
 		return err
 	}
-	if err := writeWhole(path, func(w io.Writer) error { _, err := io.Copy(w, r); return err }); err != nil {
+	if err := copyWhole(path, r); err != nil {
 		return err
 	}
-	g.printing.Lock()
-	defer g.printing.Unlock()
-	return g.print(fetched{path, r.Size, r.Checksum}, func(w io.Writer) { cli.Row(w, r.Checksum, path) })
+	return g.report(fetched{path, r.Size, r.Checksum})
 }
 
-// writeWhole makes a file that appears under its name only once `write` has succeeded and the bytes are synced.
-func writeWhole(path string, write func(io.Writer) error) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
-		return err
-	}
-	partial, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666))
-	if err != nil {
-		return err
-	}
-	defer partial.Cleanup() //nolint:errcheck // there is nothing left to remove after a success
-	if err := write(partial); err != nil {
-		return err
-	}
-	return partial.CloseAtomicallyReplace()
+func (g *getter) report(f fetched) error {
+	g.printing.Lock()
+	defer g.printing.Unlock()
+	return g.print(f, func(w io.Writer) { cli.Row(w, f.Checksum, f.File) })
 }

@@ -261,9 +261,33 @@ var (
 	mixedPart      = regexp.MustCompile(`(?i)[a-z]\d+\D*$|\d[a-z]\D*$`) // a letter touches the last number
 	likeExtension  = regexp.MustCompile(`(?i)^\.[a-z].*\d`)
 	longNumber     = regexp.MustCompile(`(?i)^\.(.{2,})?\d{4}$`)
-	dimensions     = regexp.MustCompile(`(?i)(\d+(?:x\d+)+)\D*$`) // the last number of 12.1024x1024.raw is a picture's height
 	lastNumber     = regexp.MustCompile(`(\d+)\D*$`)
+	// A plainNumber is the name's only one, or stands apart, or follows "frame", or is long. No letter follows it.
+	plainNumber = regexp.MustCompile(`(?i)(^\D*|[^a-z\d]|frame|\D[a-z]\d{3})\d+([^a-z\d]\D*)?$`)
 )
+
+// numberIn gives the frame's number in a file's name, if it has any.
+func numberIn(name string) (n uint32, found bool, _ error) {
+	stem := extensions.ReplaceAllString(name, "")
+	match := lastNumber.FindStringSubmatch(stem)
+	if match == nil || unfinishedName.MatchString(name) {
+		return 0, false, nil
+	}
+	if !plainNumber.MatchString(stem) || doubtfulEnd(name, stem) != "" {
+		const doubt = "cannot tell whether the %s of %s is its frame's number: name the files like run7-000012.raw"
+		return 0, false, fmt.Errorf(doubt, match[1], name)
+	}
+	number, err := strconv.ParseUint(match[1], 10, 32)
+	if err != nil || number > frame.MaxN {
+		return 0, false, fmt.Errorf("%s has a number that is too large for a frame", name)
+	}
+	return uint32(number), true, nil
+}
+
+// oddFiles say why some files cannot be sent. Others can.
+type oddFiles []error
+
+func (o oddFiles) Error() string { return errors.Join(o...).Error() }
 
 // doubtfulEnd is the last part of a name, if its digits may be an extension's: 12.f32 is frame 12, and so is run7.f12.
 // That is so if it mixes letters and digits, or follows a number and an extension, as in 12.raw.1, or
@@ -288,11 +312,15 @@ type follower struct {
 	inPlace map[string]bool
 	writes  *writeWatch
 	notes   io.Writer
+	odd     map[string]bool // what the user has been told of such files
 }
 
 func newFollower(dir string, notes io.Writer) (*follower, error) {
 	writes, err := watchWrites(dir)
-	return &follower{dir: dir, sent: map[uint32]fs.FileInfo{}, inPlace: map[string]bool{}, writes: writes, notes: notes}, err
+	return &follower{
+		dir: dir, writes: writes, notes: notes,
+		sent: map[uint32]fs.FileInfo{}, inPlace: map[string]bool{}, odd: map[string]bool{},
+	}, err
 }
 
 // read reads a file that is due, which may have waited long for its turn.
@@ -315,63 +343,74 @@ func followDirectory(ctx context.Context, dir string, notes io.Writer) iter.Seq2
 		}
 		defer f.writes.close()
 		for {
+			var removed frame.Set
 			due, err := f.look()
 			for _, n := range due {
 				data, err := f.read(ctx, n)
-				if !yield(numbered{n, data}, err) {
+				if errors.Is(err, fs.ErrNotExist) {
+					removed = removed.With(n)
+					delete(f.sent, n)
+				} else if !yield(numbered{n, data}, err) {
 					return
 				}
 			}
-			if err == nil && !clock.Sleep(ctx, followEvery) {
-				err = context.Cause(ctx)
+			if !removed.Empty() {
+				fmt.Fprintf(notes, "Note: the files of frames %s were removed before they were read.\n", removed)
 			}
-			if err != nil {
-				yield(numbered{}, err)
+			if err != nil && !f.passOver(err) || !clock.Sleep(ctx, followEvery) {
+				yield(numbered{}, errors.Join(err, context.Cause(ctx)))
 				return
 			}
 		}
 	}
 }
 
-// look lists the frames that are due. Their files were renamed into place, or were there from the start, and nobody is writing them.
+// passOver warns of odd files, so that they do not stop the stream. If there are no others, there is no stream.
+func (f *follower) passOver(err error) bool {
+	odd, ok := errors.AsType[oddFiles](err)
+	if !ok || len(f.sent)+len(f.seen) == 0 {
+		return false
+	}
+	for _, why := range odd {
+		if !f.odd[why.Error()] {
+			f.odd[why.Error()] = true
+			fmt.Fprintf(f.notes, "Warning: a file is not sent: %v.\n", why)
+		}
+	}
+	return true
+}
+
+// list gives the directory's files by number. If two have one number, it has neither.
+func (f *follower) list() (now map[uint32]fs.FileInfo, odd oddFiles, _ error) {
+	entries, err := os.ReadDir(f.dir)
+	now, names := map[uint32]fs.FileInfo{}, map[uint32]string{}
+	for _, entry := range slices.DeleteFunc(entries, fs.DirEntry.IsDir) {
+		n, found, err := numberIn(entry.Name())
+		if found && names[n] != "" {
+			err = fmt.Errorf("%s and %s would both be frame %d", names[n], entry.Name(), n)
+		} else if found {
+			names[n] = entry.Name()
+			now[n], err = os.Stat(filepath.Join(f.dir, entry.Name()))
+		}
+		if found && err != nil {
+			delete(now, n)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // old files may be removed
+			odd = append(odd, err)
+		}
+	}
+	return now, odd, err
+}
+
+// look lists the frames that are due. Their files were renamed into place, or were there from the start,
+// and nobody is writing them.
 // Writes from another machine show only as a change between two looks, so a file must also be as it was at the last.
 func (f *follower) look() (due []uint32, _ error) {
-	entries, err := os.ReadDir(f.dir)
+	now, odd, err := f.list()
 	if err != nil {
 		return nil, err
 	}
-	now := map[uint32]fs.FileInfo{}
-	for _, entry := range entries {
-		stem := extensions.ReplaceAllString(entry.Name(), "")
-		match := lastNumber.FindStringSubmatch(stem)
-		if match == nil || entry.IsDir() || unfinishedName.MatchString(entry.Name()) {
-			continue
-		}
-		if size := dimensions.FindStringSubmatch(stem); size != nil {
-			return nil, fmt.Errorf("cannot tell whether the %s of %s ends in its frame's number or is a size: name the files like run7-000012.raw", size[1], entry.Name())
-		}
-		if end := doubtfulEnd(entry.Name(), stem); end != "" {
-			return nil, fmt.Errorf("cannot tell whether the %s of %s is its frame's number or an extension: name the files like run7-000012.raw", end, entry.Name())
-		}
-		n, err := strconv.ParseUint(match[1], 10, 32)
-		if err != nil {
-			return nil, fmt.Errorf("%s has a number that is too large for a frame", entry.Name())
-		}
-		if other := now[uint32(n)]; other != nil {
-			return nil, fmt.Errorf("%s and %s would both be frame %d", other.Name(), entry.Name(), n)
-		}
-		if info, err := os.Stat(filepath.Join(f.dir, entry.Name())); err == nil {
-			now[uint32(n)] = info
-		} else if !errors.Is(err, fs.ErrNotExist) { // old files may be removed
-			return nil, err
-		}
-	}
-	for n, info := range now {
-		if seen := f.seen[n]; seen != nil && os.SameFile(seen, info) && seen.Size() != info.Size() {
-			f.written(info.Name())
-		}
-	}
-	if err := f.writes.since(f.written, func(name string) { delete(f.inPlace, name) }); err != nil {
+	if err := f.noteWrites(now); err != nil {
 		return nil, err
 	}
 	for _, n := range slices.Sorted(maps.Keys(now)) {
@@ -379,7 +418,10 @@ func (f *follower) look() (due []uint32, _ error) {
 		told, inPlace := f.inPlace[name]
 		switch sent := f.sent[n]; {
 		case sent != nil && !unchanged(sent, now[n]):
-			return nil, fmt.Errorf("%s has changed since it was sent as frame %d, which cannot be changed: write each file under another name, and rename it when it is whole", now[n].Name(), n)
+			const cure = "write each file under another name, and rename it when it is whole"
+			changed := fmt.Errorf("%s has changed since it was sent as frame %d, which cannot be changed: %s",
+				name, n, cure)
+			return nil, errors.Join(append(odd, changed)...)
 		case sent != nil || told:
 		case inPlace:
 			f.inPlace[name] = true
@@ -388,8 +430,19 @@ func (f *follower) look() (due []uint32, _ error) {
 			f.sent[n], due = now[n], append(due, n)
 		}
 	}
-	f.seen = now
+	if f.seen = now; len(odd) > 0 {
+		return due, odd
+	}
 	return due, nil
+}
+
+func (f *follower) noteWrites(now map[uint32]fs.FileInfo) error {
+	for n, info := range now {
+		if seen := f.seen[n]; seen != nil && os.SameFile(seen, info) && seen.Size() != info.Size() {
+			f.written(info.Name())
+		}
+	}
+	return f.writes.since(f.written, func(name string) { delete(f.inPlace, name) })
 }
 
 func (f *follower) written(name string) {

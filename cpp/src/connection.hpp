@@ -21,7 +21,7 @@ namespace butterfly::detail {
 using Clock = std::chrono::steady_clock;
 using namespace std::chrono_literals;
 
-constexpr std::chrono::seconds connect_timeout = 3s;
+constexpr std::chrono::seconds connect_timeout = 3s, lookup_timeout = 30s;
 
 struct Answer {
   long status = 0;  // 0 if there was no answer
@@ -53,7 +53,10 @@ class Connection {
     set(CURLOPT_PROXY, "");  // as every client, it ignores $https_proxy
     set(CURLOPT_NOSIGNAL, 1L);
     set(CURLOPT_UPLOAD_BUFFERSIZE, 1L << 20);
-    set(CURLOPT_CONNECTTIMEOUT, long{connect_timeout.count()});
+    set(CURLOPT_RESOLVER_START_FUNCTION, &note_lookup);
+    set(CURLOPT_RESOLVER_START_DATA, &looking_up_);
+    set(CURLOPT_SOCKOPTFUNCTION, &note_socket);
+    set(CURLOPT_SOCKOPTDATA, &looking_up_);
     // A machine that has lost power closes no socket. These find that out while we wait for its answer.
     set(CURLOPT_TCP_KEEPALIVE, 1L);
     set(CURLOPT_TCP_KEEPIDLE, 1L);
@@ -120,9 +123,16 @@ class Connection {
 
   // Runs the request, and says why it failed, if it did. There is no limit on its whole time:
   // a node is given up when no byte moves either way, never because it is slow.
+  // The lookup of its name does not count. While one name server is silent, that takes seconds.
   std::string transfer(const Answer& answer, Clock::duration silence) {
     constexpr int look_every_ms = 50;
     Clock::time_point last_moved = Clock::now();
+    const auto allow_connecting = [this, began = last_moved] {  // libcurl counts the lookup in that time
+      const auto lookup = std::min<Clock::duration>(Clock::now() - began, lookup_timeout);
+      set(CURLOPT_CONNECTTIMEOUT_MS, static_cast<long>((lookup + connect_timeout) / 1ms));
+    };
+    allow_connecting();
+    looking_up_ = false;
     for (curl_off_t before = 0; !stopping_; curl_multi_wait(multi_.get(), nullptr, 0, look_every_ms, nullptr)) {
       int count = 0;
       curl_multi_perform(multi_.get(), &count);
@@ -133,7 +143,8 @@ class Connection {
       curl_off_t moved = 0;
       curl_easy_getinfo(curl_.get(), CURLINFO_SIZE_UPLOAD_T, &moved);
       moved += answer.headers.size() + answer.body.size();
-      if (std::exchange(before, moved) != moved) last_moved = Clock::now();
+      if (std::exchange(before, moved) != moved || looking_up_) last_moved = Clock::now();
+      if (looking_up_) allow_connecting();
       if (Clock::now() - last_moved >= silence) return "the buffer stopped making progress";
     }
     return "the sender is stopping";
@@ -158,6 +169,17 @@ class Connection {
     return count;
   }
 
+  static int note_lookup(void*, void*, void* looking_up) {
+    *static_cast<bool*>(looking_up) = true;
+    return 0;
+  }
+
+  static int note_socket(void* looking_up, curl_socket_t, curlsocktype) {
+    *static_cast<bool*>(looking_up) = false;
+    return CURL_SOCKOPT_OK;
+  }
+
+  bool looking_up_ = false;
   Bearer& bearer_;
   const std::atomic<bool>& stopping_;
   std::string certificate_;

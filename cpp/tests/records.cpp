@@ -5,9 +5,10 @@
 #include <butterfly/sender.hpp>
 #include <csignal>
 #include <cstdio>
+#include <filesystem>
 #include <iostream>
 
-int main(int, char** argv) try {
+int main(int argc, char** argv) try {
   std::signal(SIGPIPE, SIG_IGN);
   auto options = butterfly::Options::load(argv[1], "s000");
   options.memory = std::stoull(argv[2]);
@@ -21,6 +22,7 @@ int main(int, char** argv) try {
     failed = true;
   };
   butterfly::Sender sender(options);
+  if (argc > 3) std::filesystem::current_path(argv[3]);
   for (std::uint32_t number = 0, length; std::fread(&length, sizeof length, 1, stdin) == 1; ++number) {
     std::vector<std::uint8_t> data(ntohl(length));
     if (std::fread(data.data(), 1, data.size(), stdin) != data.size()) return 2;

@@ -96,7 +96,7 @@ func allRows(ctx context.Context, c *client.Client, run client.Run, list func(st
 		if err != nil {
 			return err
 		}
-		if err := frameRows(run.Run, stream, frames, each); err != nil {
+		if err := frameRows(run.Run, abridged(stream, catalog.Ended), frames, each); err != nil {
 			return err
 		}
 	}
@@ -133,6 +133,24 @@ func newRow(name client.Name, state string) Row {
 		Name: name.String(), Run: int64(name.Run), Pass: name.Pass, Stream: name.Stream, Frame: int64(name.Frame), State: state,
 		Inputs: []string{}, MissingInputs: []string{}, PossibleInputs: []string{},
 	}
+}
+
+// longestGap is for how many absent frames in a row an open run has rows. A longer gap comes of a stray frame number.
+const longestGap = 1 << 20
+
+// abridged leaves of each longer gap only its first frame, until the run has ended.
+func abridged(stream client.StreamCatalog, ended bool) client.StreamCatalog {
+	var gaps []client.Gap
+	for _, gap := range stream.Unsaved {
+		if !ended && gap.To-gap.From > longestGap && (gap.State == client.Lost || gap.State == client.Unknown) {
+			first := gap
+			first.To, gap.From, gap.State = gap.From+1, gap.From+1, client.NotInRun
+			gaps = append(gaps, first)
+		}
+		gaps = append(gaps, gap)
+	}
+	stream.Unsaved = gaps
+	return stream
 }
 
 // frameRows merges two lists that are both in order of frame: the gaps, and the frames at the site.

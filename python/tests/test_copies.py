@@ -89,6 +89,14 @@ def test_a_copy_through_a_cache_goes_to_the_names_that_it_is_given(fs: Any, tmp_
     assert files_in(tmp_path / "out") == {f"{s}/0": data_of(RUN, s, 0) for s in STREAMS}
 
 
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_a_cache_that_goes_by_names_is_refused(fs: Any, tmp_path: Path, cache: str) -> None:
+    cached = fsspec.filesystem(cache, fs=fs, cache_storage=str(tmp_path), same_names=True)
+    for read in (cached.open, cached.cat):
+        with pytest.raises(ValueError, match="same_names"):
+            read(f"runs/{RUN}/streams/s000/frames/0")
+
+
 def test_closed_files_hold_no_sockets(client: butterfly.Client, tmp_path: Path) -> None:
     with uproot.recreate(tmp_path / "hits.root") as file:
         file.mktree("hits", {"energy": np.ones(10)})

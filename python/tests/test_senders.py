@@ -26,7 +26,8 @@ PLAIN = ["go-plain", "python-plain"]
 @pytest.fixture(scope="module")
 def certificate(tmp_path_factory):
     path = tmp_path_factory.mktemp("tls") / "ca.pem"
-    request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=buffer -addext subjectAltName=IP:127.0.0.1"
+    request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=buffer"
+    request += " -addext subjectAltName=IP:127.0.0.1,DNS:slow.invalid"
     subprocess.run([*request.split(), "-out", path, "-keyout", path.with_suffix(".key")], check=True)
     return path
 
@@ -274,6 +275,38 @@ def test_an_old_connection_file_does_so_though_its_buffer_never_answered(buffers
     buffers.own.mood, buffers.other.map = "hung", [buffers.own, buffers.standby]
     assert readout.send_to(buffers.standby) < 10
     readout.ends()
+
+
+def test_it_outwaits_a_slow_lookup(commands: dict, buffers: Buffers, tmp_path: Path) -> None:
+    """Bug 2311. Go looks names up by itself, and has a test in its package."""
+    shim = tmp_path / "slow_name_server.so"
+    subprocess.run(["c++", "-shared", "-fPIC", "-o", shim, REPOSITORY / "cpp/tests/slow_name_server.cpp", "-ldl"], check=True)
+    buffers.connection |= {"streams": {"s000": buffers.own.url.replace("127.0.0.1", "slow.invalid")}, "standbys": {}}
+    for kind in ("c++", "python"):
+        command, record = commands[kind](buffers.file(), "1000"), len(kind).to_bytes(4) + kind.encode()
+        subprocess.run(command, input=record, env=os.environ | {"LD_PRELOAD": str(shim)}, timeout=60, check=True)
+        assert buffers.own.frames == {0: kind.encode()}
+
+
+def test_cpp_keeps_its_ca_in_another_directory(commands: dict, buffers: Buffers, tmp_path: Path) -> None:
+    """Bug 2406."""
+    (tmp_path / "ca.pem").symlink_to(buffers.connection["ca"])
+    buffers.connection["ca"] = "ca.pem"
+    subprocess.run([*commands["c++"](buffers.file().name, "1000"), "/"], input=bytes(4), cwd=tmp_path, timeout=60, check=True)
+    assert buffers.own.frames == {0: b""}
+
+
+def test_a_new_client_waits_for_a_token_that_has_worked(buffers: Buffers) -> None:
+    """Bug 2612."""
+    del buffers.connection["standbys"]
+    butterfly.Client(file := buffers.file()).send(1, "s000", 0, b"first")
+    buffers.own.mood = 401
+    with ThreadPoolExecutor() as pool:
+        sent = pool.submit(butterfly.Client(file).send, 1, "s000", 1, b"second")
+        until(lambda: len(buffers.own.offers) > 2 or sent.done())
+        buffers.own.mood = "well"
+        sent.result()
+    assert buffers.own.frames == {0: b"first", 1: b"second"}
 
 
 def test_pythons_sender_never_blocks_and_drops_nothing(buffers):

@@ -5,6 +5,9 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+# The token files that have worked, each with its connection file. It is the process's, since fsspec makes a client for each address.
+_accepted: set[tuple[Path | None, Path]] = set()
+
 
 def _discover() -> tuple[str, Path | None] | None:
     """Finds the user's token, and its file, by WLCG bearer token discovery."""
@@ -32,7 +35,10 @@ class Bearer:
         self._token: str | None
         self._file: Path | None  # None if the token is fixed
         self._token, self._file = (given, None) if given else _discover() or (its_token, connection_file.absolute())
-        self.accepted = False
+        self._source = (self._file, connection_file.absolute())
+
+    def note_accepted(self) -> None:
+        _accepted.add(self._source)
 
     def header(self) -> dict[str, str]:
         """Has the last token while the file has none, as when it is being written."""
@@ -43,4 +49,4 @@ class Bearer:
 
     def may_be_renewed(self) -> bool:
         """Whether a 401 is worth waiting out: the token has worked, so its renewal may just be late."""
-        return self._file is not None and self.accepted
+        return self._file is not None and self._source in _accepted

@@ -28,6 +28,7 @@ from .errors import (
     Unsent,
 )
 from .sender import Sender
+from .spans import outside, some
 from .types import Bundle, Catalog, Frame, OutputFile, Owner, Pass, PassKeys, Recall, Result, Run, StreamCatalog
 
 if TYPE_CHECKING:
@@ -66,11 +67,6 @@ def _checked(name: str) -> str:
 def _checksum(path: str, data: bytes) -> str:
     is_frame = re.match(r"runs/\d+/streams/", path)
     return xxhash.xxh3_128_hexdigest(data) if is_frame else hashlib.sha256(data).hexdigest()[:32]
-
-
-def _some(frames: Iterable[int]) -> str:
-    ordered = sorted(frames)
-    return ", ".join(map(str, ordered[:10])) + (f" and {len(ordered) - 10} more" if len(ordered) > 10 else "")
 
 
 class _EndChangedError(IncompleteError):
@@ -263,11 +259,11 @@ class Client:
         if part is None:
             raise NotFoundError(404, f"run {run} has no stream {stream!r}")
         listed = self._describe_frames(run, part)
-        if absent := set(range(part.known)) - listed.keys():
-            message = f"stream {stream} of run {run} is listed without frames {_some(absent)}, which are lost or have not arrived"
+        if absent := outside(listed, part.known):
+            message = f"stream {stream} of run {run} is listed without frames {some(absent)}, which are lost or have not arrived"
             warnings.warn(message, GapWarning, stacklevel=2)
-        if beyond := [n for gap in part.beyond_end for n in gap.frames]:
-            message = f"stream {stream} of run {run} is listed without frames {_some(beyond)}, which were sent beyond the run's end"
+        if beyond := [gap.frames for gap in part.beyond_end]:
+            message = f"stream {stream} of run {run} is listed without frames {some(beyond)}, which were sent beyond the run's end"
             warnings.warn(message, GapWarning, stacklevel=2)
         if not catalog.ended:
             warnings.warn(_not_ended(catalog), GapWarning, stacklevel=2)
@@ -280,19 +276,21 @@ class Client:
             answer = self._connection.request("GET", f"{keeper}/v1/{_run_path(run)}/streams/{part.stream}/frames")
             return [msgspec.json.decode(line, type=Frame) for line in lines(answer)]
 
-        wanted = set(range(part.known)).difference(*(gap.frames for gap in part.unsaved if gap.state in ("lost", "not_in_run")))
-        existing = wanted.difference(*(gap.frames for gap in part.unsaved if gap.state == "unknown"))
+        def unlisted(*but: str) -> list[range]:
+            return outside([*listed, *(gap.frames for gap in part.unsaved if gap.state in ("lost", "not_in_run", *but))], part.known)
+
         listed = {frame.frame: frame for frame in self._connection.ask(list_at)}
         backoff = Backoff(self._connection.patience)
         while True:
             for site in self._connection.sites:
-                if not wanted <= listed.keys():
+                if unlisted():
                     with suppress(Transient, Denied):
                         listed |= {frame.frame: frame for frame in self._connection.ask_each_once(list_at, site)}
-            if existing <= listed.keys():
+            if not (existing := unlisted("unknown")):
                 return listed
-            unlisted = _some(existing - listed.keys())
-            backoff.wait(IncompleteError(f"frames {unlisted} of stream {part.stream} in run {run} exist, but no site can list them now"))
+            backoff.wait(
+                IncompleteError(f"frames {some(existing)} of stream {part.stream} in run {run} exist, but no site can list them now")
+            )
 
     def get(self, run: int, stream: str, frame: int, pass_name: str | None = None, *, file: str | None = None) -> bytes:
         """A frame or, with a pass's name, its output or else one `file` of that task, checked against its checksum.
@@ -429,7 +427,7 @@ class Client:
             if not catalog.ended:
                 gaps.append(_not_ended(catalog))
             for part in catalog.streams:
-                yield frame_rows(run, part, self._describe_frames(run, part))
+                yield frame_rows(run, part, catalog.ended, self._describe_frames(run, part))
             whole = self.run(run)
             if whole.beyond_end:
                 gaps.append(_left_out(whole))
@@ -552,6 +550,7 @@ class Client:
         return replaced
 
     def _follow(self, run: int, name: str, after: str | None) -> Iterator[Result]:
+        self._connection.ask(self._attempt("GET", f"{_run_path(run)}?passes=false", None), outwait=True)  # the run may not exist
         cursor, yielded = after, 0
         backoff = Backoff(self._connection.patience)
         while True:

@@ -274,7 +274,7 @@ class Connection:
                     answer.close()
                     raise (AbsentBehind if answer.status == 404 else Behind)(answer.headers[BEHIND_HEADER])
                 if answer.status < 300:
-                    self._bearer.accepted = True
+                    self._bearer.note_accepted()
                     return answer
                 text = answer.read()
             if answer.status == 307 and not redirected and method != "PUT":  # a frame must be acknowledged by its buffer

@@ -1,8 +1,10 @@
 """The read-only fsspec filesystem `butterfly://`, whose paths are those below /v1/."""
 
+import inspect
 import os
 import re
 import secrets
+import traceback
 import warnings
 from collections.abc import Iterator
 from contextlib import suppress
@@ -14,6 +16,7 @@ from typing import Any
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.implementations.cached import CachingFileSystem
 from fsspec.implementations.local import make_path_posix
 from fsspec.spec import AbstractBufferedFile
 from fsspec.utils import other_paths
@@ -64,6 +67,14 @@ def _names_differ(paths: list[str]) -> bool:
     return len({path.rpartition("/")[2] for path in paths}) == len(paths)
 
 
+def _refuse_a_cache_by_name(path: str) -> None:
+    """A cache does not tell its filesystem how it names its copies, nor ask it on a hit. So it is looked for among the callers."""
+    for caller, _ in traceback.walk_stack(inspect.currentframe()):
+        cache = caller.f_locals.get("self") if caller.f_globals.get("__name__") == CachingFileSystem.__module__ else None
+        if cache and issubclass(type(cache), CachingFileSystem) and cache._mapper(path) == cache._mapper(path.replace("/", "/0", 1)):
+            raise ValueError("names repeat in every stream and run, so a cache with same_names would give one file for another")
+
+
 class ButterflyFileSystem(AbstractFileSystem):
     """Takes the arguments of Client. Listings come from the catalog and the results, so that they can say what they lack."""
 
@@ -91,6 +102,8 @@ class ButterflyFileSystem(AbstractFileSystem):
     def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
         """Lists only the directories that can hold a match. fsspec's own lists all below the first `*`, which may be every run's frames."""
         pattern = self._strip_protocol(path)
+        if self._is_literal(pattern):
+            return {pattern: self.info(pattern)} if options.get("detail") else [pattern]
         if "**" in pattern or not has_magic(pattern):
             return super().glob(path, maxdepth, **options)
         *parents, last = pattern.split("/")
@@ -102,6 +115,10 @@ class ButterflyFileSystem(AbstractFileSystem):
                 directories = [f"{directory}/{part}".lstrip("/") for directory in directories]
         found = {entry["name"]: entry for entry in self._matches(directories, last)}
         return dict(sorted(found.items())) if options.get("detail") else sorted(found)
+
+    def _is_literal(self, path: str) -> bool:
+        """Whether what looks like a pattern is the name of a task's file, such as `adc[0].txt`."""
+        return has_magic(path) and FILE.fullmatch(path) is not None and self.isfile(path)
 
     def find(self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **options: Any) -> Any:
         """fsspec's own finds nothing in a directory that does not exist. Its `glob`, which asks `withdirs`, relies on that."""
@@ -251,6 +268,9 @@ class ButterflyFileSystem(AbstractFileSystem):
         """Copies every file that was asked for, or raises. fsspec's own lets files of one name overwrite each other."""
         if not isinstance(lpath, str | os.PathLike):
             sources, targets = self.expand_path(rpath) if isinstance(rpath, str) else list(rpath), list(lpath)
+        elif isinstance(rpath, str) and self._is_literal(source := self._strip_protocol(rpath)):
+            is_directory = os.fspath(lpath).endswith("/") or os.path.isdir(lpath)
+            sources, targets = [source], [os.path.join(lpath, os.path.basename(source)) if is_directory else lpath]
         elif isinstance(rpath, str):
             if not recursive:
                 self._files_in(rpath, recursive, maxdepth)
@@ -265,7 +285,11 @@ class ButterflyFileSystem(AbstractFileSystem):
 
     def expand_path(self, path: Any, *arguments: Any, **options: Any) -> list[str]:
         """The caches have their own `get`, which flattens a list. It calls only this and `get_file`, which undo that."""
-        found: list[str] = [str(each) for each in super().expand_path(path, *arguments, **options)]
+        expand = super().expand_path  # one at a time, since it raises only if none of a list's entries matches
+        entries = [path] if isinstance(path, str | os.PathLike) else list(path)
+        found: list[str] = sorted({str(each) for entry in entries for each in expand([entry], *arguments, **options)})
+        if not found:
+            raise NotFoundError(404, "no path was given, or none matches")
         files = [each for each in found if FILE.fullmatch(each)]
         if isinstance(path, str) or "maxdepth" not in options or _names_differ(files):  # `get` always names a depth
             return found
@@ -287,6 +311,7 @@ class ButterflyFileSystem(AbstractFileSystem):
 
     def get_file(self, rpath: str, lpath: Any, **options: Any) -> None:
         """Copies a file whole, so that it is checked against its checksum before any of it is written."""
+        _refuse_a_cache_by_name(self._strip_protocol(rpath))
         if isinstance(rpath, _Namesake) and "callback" in options:  # as `get` calls it
             lpath = Path(lpath).parent / rpath.kept
         if not isinstance(lpath, str | os.PathLike) or not FILE.fullmatch(self._strip_protocol(rpath)):
@@ -316,6 +341,7 @@ class ButterflyFileSystem(AbstractFileSystem):
             raise PermissionError("butterfly:// is read-only: frames enter through Client.send")
         if options.get("cache_type") == "mmap" or (options.get("cache_type") == "none" and not by_open):
             raise ValueError("fsspec's blockcache and mmap cache can give zeros for bytes that they never fetched: use simplecache")
+        _refuse_a_cache_by_name(path)
         self.client._warn_unless_it_stands(path)
         return ButterflyFile(self, self._file_info(path), **options)
 

@@ -2,12 +2,13 @@
 
 import json
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import islice
+from itertools import chain, islice
 
 import pyarrow as pa
 
 from .client import path_of
-from .types import Frame, Pass, Result, StreamCatalog
+from .spans import outside
+from .types import Frame, Gap, Pass, Result, StreamCatalog
 
 Row = Mapping[str, object]
 
@@ -42,6 +43,8 @@ SCHEMA = pa.schema(
 
 # A run has millions of rows, which are small in Arrow and large as Python objects.
 ROWS_PER_BATCH = 1 << 16
+# A longer gap in an open run comes of a stray frame number, and has a row only for its first frame.
+LONGEST_GAP = 1 << 20
 
 
 def table(parts: Iterable[Iterable[Row]]) -> pa.Table:
@@ -67,12 +70,16 @@ def _object(values: Mapping[str, object]) -> str | None:
     return json.dumps(values, separators=(",", ":"), ensure_ascii=False) if values else None
 
 
-def frame_rows(run: int, part: StreamCatalog, frames: Mapping[int, Frame]) -> Iterator[Row]:
-    unsaved = {n: (gap.state, gap.reason) for gap in part.unsaved for n in gap.frames}
-    for n in range(part.known):
+def _rows_of(gap: Gap, ended: bool) -> range:
+    if gap.state == "not_in_run":
+        return range(0)
+    return gap.frames[:1] if not ended and len(gap.frames) > LONGEST_GAP and gap.state in ("lost", "unknown") else gap.frames
+
+
+def frame_rows(run: int, part: StreamCatalog, ended: bool, frames: Mapping[int, Frame]) -> Iterator[Row]:
+    unsaved = {n: (gap.state, gap.reason) for gap in part.unsaved for n in _rows_of(gap, ended) if n < part.known}
+    for n in sorted([*unsaved, *chain(*outside((gap.frames for gap in part.unsaved), part.known))]):
         row = _row(run, None, part.stream, n, *unsaved.get(n, ("saved", None)))
-        if row["state"] == "not_in_run":
-            continue
         if frame := frames.get(n):
             row.update(size=frame.size, checksum=frame.checksum, adler32=frame.adler32, closed=frame.closed)
             _note_conflict(row, frame)
