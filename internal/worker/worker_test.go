@@ -115,13 +115,17 @@ func TestAWorkersWordCommitsNothingByItself(t *testing.T) {
 		})
 	}
 	var lease work.Lease
-	eventually(t, "a lease is granted", func() bool {
-		answer, _ := poll(worker0, 1)
-		for _, job := range answer.Start {
-			lease = job.Lease
-		}
-		return lease.Attempt != ""
-	})
+	takeLease := func() {
+		last := lease
+		eventually(t, "a lease is granted", func() bool {
+			answer, _ := poll(worker0, 1)
+			for _, job := range answer.Start {
+				lease = job.Lease
+			}
+			return lease.Attempt != last.Attempt
+		})
+	}
+	takeLease()
 	finished := func(output, store string) work.Report {
 		return work.Report{Lease: lease, State: work.Finished, ProgramID: "v1", Store: store, Sum: lease.Key.SumOf([]byte(output))}
 	}
@@ -133,9 +137,11 @@ func TestAWorkersWordCommitsNothingByItself(t *testing.T) {
 	if _, err := poll("corbel-worker-0", 1, finished("stored", "ridgeway-store-2")); wire.Status(err) != http.StatusForbidden {
 		t.Errorf("a worker of the other site got %v", err)
 	}
-	if _, err := poll(worker0, 1, finished("stored", keeper0)); wire.Status(err) != http.StatusBadRequest {
-		t.Errorf("an output at a keeper got %v", err)
+	answer, err := poll(worker0, 1, finished("stored", keeper0))
+	if err != nil || fmt.Sprint(answer.Drop) != "["+lease.Attempt+"]" {
+		t.Errorf("an output at a keeper got %+v, %v", answer, err)
 	}
+	takeLease()
 	if _, err := poll(worker0, 1, finished("never stored", "ridgeway-store-2")); err != nil {
 		t.Fatal(err)
 	}
