@@ -73,28 +73,30 @@ func (c *Config) Settings() Settings {
 }
 
 func (s Settings) add(node string, value any, except ...string) {
-	var keys map[string]any
-	assert.Must(0, yaml.Unmarshal(assert.Must(strictyaml.Marshal(value)), &keys))
-	for key, value := range keys {
-		if !slices.Contains(except, key) {
-			s.flatten(setting{node: node, key: key}, value)
+	for pair := range slices.Chunk(strictyaml.Encode(value).Content, 2) {
+		if key := pair[0].Value; !slices.Contains(except, key) {
+			s.flatten(setting{node: node, key: key}, pair[1])
 		}
 	}
 }
 
-func (s Settings) flatten(at setting, value any) {
-	switch value := value.(type) {
-	case map[string]any:
-		if len(value) == 0 {
+func (s Settings) flatten(at setting, value *yaml.Node) {
+	switch value.Kind {
+	case yaml.MappingNode:
+		if len(value.Content) == 0 {
 			s[at] = "{}"
 		}
-		for key, inner := range value {
-			s.flatten(setting{node: at.node, key: at.key + "." + key}, inner)
+		for pair := range slices.Chunk(value.Content, 2) {
+			s.flatten(setting{node: at.node, key: at.key + "." + pair[0].Value}, pair[1])
 		}
-	case []any:
-		s[at] = fmt.Sprintf("%q", value)
+	case yaml.SequenceNode:
+		var items []string
+		for _, item := range value.Content {
+			items = append(items, item.Value)
+		}
+		s[at] = fmt.Sprintf("%q", items)
 	default:
-		s[at] = cmp.Or(fmt.Sprint(value), `""`)
+		s[at] = cmp.Or(value.Value, `""`)
 	}
 }
 

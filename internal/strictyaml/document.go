@@ -95,22 +95,3 @@ func slipIn(n *yaml.Node) string {
 	}
 	return ""
 }
-
-// Marshal writes a value so that Decode reads it back, with quotes around any text that would look like a slip.
-func Marshal(value any) ([]byte, error) {
-	var top yaml.Node
-	if err := top.Encode(value); err != nil {
-		return nil, err
-	}
-	quoteSlips(&top)
-	return yaml.Marshal(&top)
-}
-
-func quoteSlips(n *yaml.Node) {
-	if slipIn(n) != "" {
-		n.Style = yaml.DoubleQuotedStyle
-	}
-	for _, child := range n.Content {
-		quoteSlips(child)
-	}
-}
