@@ -105,7 +105,7 @@ func runDeleteCommand() *cobra.Command {
 for the cluster's delete_grace. Then its frames, outputs and results are removed for good.
 Its number cannot be opened again.
 
-If the cluster file names an archive, a keeper first checks that every bundle of the run is safe there.
+Keepers first check that the run is safe in every archive that the cluster file names, also under retention.
 
 This needs the ledger's majority. Frames that the deletion did not see are kept, and raise an alarm.
 To delete those too, delete the run again with --force.`,

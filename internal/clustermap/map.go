@@ -5,6 +5,7 @@
 package clustermap
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +35,9 @@ type Map struct {
 	Digests []string `json:"digests"`
 	// EverTook lists, for each stream, those of today's buffers that any epoch has let take it.
 	EverTook map[string][]string `json:"ever_took"`
+	// FirstGrace is the earliest delete_grace that is known. It stands in for that of a deletion which records none.
+	// It is 0 in a map of an earlier release, whose own File then has it.
+	FirstGrace time.Duration `json:"first_grace,omitempty"`
 }
 
 // Next is the map that follows m, which may be the zero Map. The signature is the file's, if it has one.
@@ -42,6 +46,10 @@ func (m *Map) Next(file *cluster.Config, signature []byte, now time.Time) *Map {
 		Epoch: m.Epoch + 1, Serial: max(m.Serial+1, now.UnixMicro()), Applied: m.Applied,
 		File: file.Text(), Written: file.Written().UnixMicro(), Signature: signature,
 		Digests: append(slices.Clip(m.Digests), file.Settings().Digest()), EverTook: map[string][]string{},
+	}
+	next.FirstGrace = file.DeleteGrace
+	if before, err := file.ParseBeside(m.File); err == nil {
+		next.FirstGrace = cmp.Or(m.FirstGrace, before.DeleteGrace)
 	}
 	if signature == nil && m.Signature != nil {
 		next.Signature, next.SignedFile = m.Signature, m.Signed()

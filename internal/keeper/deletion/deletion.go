@@ -42,17 +42,20 @@ func (p *Purger) Version(run uint64) uint64 {
 	return uint64(max(p.db.StoredRun(run).Deletion.Step, p.watch.RunRecord(run).Deletion.Step))
 }
 
+// A Step changes the Deletion in the ledger's record of a run, or refuses to.
+type Step func(*inventory.RunRecord, results.Guardians) error
+
 // Change has the ledger's majority take one step in a run's deletion, and then tells buffers and stores.
 //
 // Only a step that undeletes must be backed up too, since full stores take no backup until a run is purged.
 // A restore that lacks any other step keeps the run for longer, or takes the purge up from a copy.
-func (p *Purger) Change(
-	ctx context.Context, run uint64, by string, undeletes bool, step func(*inventory.Deletion, results.Guardians),
-) error {
+func (p *Purger) Change(ctx context.Context, run uint64, by string, undeletes bool, step Step) error {
 	ctx, cancel := context.WithTimeout(ctx, Wait)
 	defer cancel()
 	err := p.watch.DecideRun(ctx, run, func(record inventory.RunRecord) (inventory.RunRecord, error) {
-		step(&record.Deletion, p.db.Guardians())
+		if err := step(&record, p.db.Guardians()); err != nil {
+			return record, err
+		}
 		record.Deletion.Step++
 		p.watch.Lock()
 		record.Deletion.Conflicts = p.watch.View.Conflicts(run)
@@ -61,6 +64,8 @@ func (p *Purger) Change(
 	})
 	if err == nil {
 		err = p.db.AwaitBackup(ctx)
+	} else if !errors.Is(err, watch.ErrUndecided) {
+		return err
 	}
 	if err != nil && (undeletes || !errors.Is(err, resultdb.ErrBackupFailed)) {
 		return wire.Errorf(http.StatusServiceUnavailable,
@@ -85,7 +90,6 @@ type grace struct {
 func (p *Purger) Follow(ctx context.Context) {
 	for clock.Sleep(ctx, watch.ChoreEvery) {
 		deletions, guardians, reachable := p.db.InGrace(), p.db.Guardians(), p.db.Problem() == nil
-		longest := p.LongestGrace(guardians)
 		var due []uint64
 		p.watch.Change(func() {
 			p.mu.Lock()
@@ -103,16 +107,17 @@ func (p *Purger) Follow(ctx context.Context) {
 				}
 				p.graces[run] = g
 				// Late frames suggest that the deletion was a mistake, so they keep it open to undoing.
-				if reachable && g.waited >= max(record.Deletion.Grace, longest) && len(p.watch.View.Late(run)) == 0 {
+				if reachable && g.waited >= p.Grace(record.Deletion, guardians) && len(p.watch.View.Late(run)) == 0 {
 					due = append(due, run)
 				}
 			}
 		})
 		for _, run := range due {
-			purge := func(d *inventory.Deletion, guardians results.Guardians) {
-				if d.Step == deletions[run].Step {
-					p.Purge(d, guardians)
+			purge := func(record *inventory.RunRecord, guardians results.Guardians) error {
+				if record.Deletion.Step == deletions[run].Step {
+					p.Purge(&record.Deletion, guardians)
 				}
+				return nil
 			}
 			_ = p.Change(ctx, run, "the end of its grace", false, purge) // a failure is tried again
 		}

@@ -1,11 +1,13 @@
 package deletion
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -48,8 +50,11 @@ func (p *Purger) Demands(guardians results.Guardians) map[string]string {
 	return demands
 }
 
-// LongestGrace is the longest delete_grace that binds.
-func (p *Purger) LongestGrace(guardians results.Guardians) (longest time.Duration) {
+// Grace is the longest delete_grace that binds, or that was promised to a deletion which is in its grace.
+func (p *Purger) Grace(d inventory.Deletion, guardians results.Guardians) (longest time.Duration) {
+	if current, _ := p.Maps.Current(); d.InGrace {
+		longest = cmp.Or(d.Grace, current.FirstGrace)
+	}
 	for _, g := range p.binding(guardians) {
 		longest = max(longest, g.Grace)
 	}
@@ -57,4 +62,4 @@ func (p *Purger) LongestGrace(guardians results.Guardians) (longest time.Duratio
 }
 
 // OwnArchive is what the cluster's map demands of a run before it is deleted, or is empty.
-func (p *Purger) OwnArchive() string { return p.Config.Now().Archive.Demand() }
+func (p *Purger) OwnArchive() string { return p.Config.Now().Demand() }

@@ -31,7 +31,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB) *Purger {
 
 // GraceLeft is how much longer this keeper will wait before it purges a run that is in its grace.
 func (p *Purger) GraceLeft(run uint64, d inventory.Deletion) time.Duration {
-	whole := max(d.Grace, p.LongestGrace(p.db.Guardians()))
+	whole := p.Grace(d, p.db.Guardians())
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return max(whole-p.graces[run].waited, watch.ChoreEvery)

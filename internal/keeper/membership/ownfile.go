@@ -59,7 +59,7 @@ func (m *Manager) declare(ctx context.Context, current stored) error {
 	g := results.Guardian{File: m.digest}
 	// After an apply, a file of an earlier epoch has only been slow to reach this machine.
 	if !current.Has(m.digest) && (current.Applied == 0 || m.Maps.Edited()) {
-		g.Epoch, g.Archive, g.Grace = max(current.Epoch, 1), m.Maps.Own.Archive.Demand(), m.Maps.Own.DeleteGrace
+		g.Epoch, g.Archive, g.Grace = max(current.Epoch, 1), m.Maps.Own.Demand(), m.Maps.Own.DeleteGrace
 	}
 	return m.db.SetGuardian(ctx, g)
 }

@@ -273,6 +273,15 @@ func (c *Core) Begin(p Pass, followers ...Pass) (*Txn, Pass, error) {
 		If:   []Condition{absent(id.key(kindBegun)), absent(goneKey(p.Run))},
 		Then: []Op{{Key: id.key(kindBegun), Value: deflater.EncodeAll(value, nil)}},
 	}
+	if run := c.runs[p.Run]; run.FromLedger() && p.Name != frame.Prompt {
+		if run.Deleted() {
+			return nil, Pass{}, ErrForgotten
+		}
+		// The record is written as it is, so that of a new pass and a deletion, the later has seen the other.
+		key := runKey(kindRecord, p.Run)
+		t.If = append(t.If, writtenAt(key, run.revision))
+		t.Then = append(t.Then, Op{Key: key, Value: deflate(run.RunRecord)})
+	}
 	taken := map[string]bool{}
 	for _, f := range followers {
 		// A follower was checked against the input that comes before it here, and not against another pass of that name.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -23,6 +24,7 @@ import (
 
 // DeleteRun hides a run and begins its grace. Nothing is removed until that is over.
 func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Target) error {
+	before := m.lifeOf(t.Run, m.watch.RunRecord(t.Run)) // first, so that the summary is no older
 	run, err := m.progress.Summary(t.Run)
 	if err != nil {
 		return err
@@ -33,27 +35,25 @@ func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Ta
 	}
 	force := r.URL.Query().Get("force") == "true"
 	// A repeat changes nothing, but is answered by the ledger all the same.
-	step := func(*inventory.Deletion, results.Guardians) {}
+	step := func(*inventory.RunRecord, results.Guardians) error { return nil }
 	inLedger, guardians := m.db.StoredRun(t.Run).Deletion, m.db.Guardians()
 	switch deleted := run.Purged && !inLedger.InGrace ||
 		!run.Deleted.IsZero() && m.purger.MayPurge(inLedger, guardians); {
 	case r.URL.Query().Get("now") == "true":
 		// It takes two requests, so that no single mistyped number destroys a run.
-		if inLedger.InGrace && !m.purger.MayPurge(inLedger, guardians) {
-			return wire.Errorf(http.StatusConflict,
-				"run %d was deleted without a look at the archive that the keepers' files now name: "+
-					"delete it again first", t.Run)
+		step = func(record *inventory.RunRecord, guardians results.Guardians) error {
+			if m.purger.Purge(&record.Deletion, guardians); record.Deletion.InGrace {
+				return wire.Errorf(http.StatusConflict, "run %d was deleted without a look at the archive that the "+
+					"keepers' files now name: delete it again first", t.Run)
+			}
+			return nil
 		}
-		step = m.purger.Purge
 	case !deleted || force && run.Late > 0:
 		checked, err := m.prepareDeletion(w, r, run, force)
 		if err != nil {
 			return err
 		}
-		step = func(d *inventory.Deletion, guardians results.Guardians) {
-			d.Delete(clock.Now().UnixMilli(), checked.Hidden)
-			d.Archive, d.Met, d.Grace = checked.Archive, checked.Met, m.purger.LongestGrace(guardians)
-		}
+		step = m.beginGrace(t.Run, before, checked)
 	}
 	if err := m.commandDeletion(w, r, t.Run, p, step); err != nil {
 		return err
@@ -63,6 +63,31 @@ func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Ta
 			t.Run)
 	}
 	return m.GetRun(w, r, t)
+}
+
+// A life is what the ledger says of a run that a deletion's checks rest on.
+type life struct {
+	opened, ended       bool
+	frames, corrections uint32
+	passes              int
+}
+
+func (m *Manager) lifeOf(run uint64, r inventory.RunRecord) life {
+	return life{r.Opened != 0, r.Ended, r.Frames, r.Corrections, len(m.db.Passes(run))}
+}
+
+// beginGrace is the step that deletes a run, unless that has changed since its checks began.
+func (m *Manager) beginGrace(run uint64, before life, checked inventory.Deletion) deletion.Step {
+	return func(record *inventory.RunRecord, guardians results.Guardians) error {
+		if m.lifeOf(run, record.Expected()) != before {
+			return wire.Errorf(http.StatusServiceUnavailable,
+				"run %d is not deleted, since it was opened, ended or given a pass while it was checked", run)
+		}
+		d, grace := &record.Deletion, m.purger.Grace(record.Deletion, guardians)
+		d.Delete(clock.Now().UnixMilli(), checked.Hidden)
+		d.Archive, d.Met, d.Grace = checked.Archive, checked.Met, grace
+		return nil
+	}
 }
 
 // prepareDeletion makes every check of a new deletion, and returns what the ledger is to record.
@@ -104,11 +129,16 @@ func (m *Manager) deletable(
 		return d, wire.Errorf(http.StatusConflict,
 			"the late frames of run %d are in no bundle: to delete them, skip the archive's check", run.Run)
 	}
-	request.ShowingLife(w, func() { d.Hidden, err = m.archivedFrames(r.Context(), run.Run) })
+	config := m.Config.Now()
+	request.ShowingLife(w, func() { d.Hidden, err = m.checkArchives(r.Context(), config, run.Run) })
 	if err != nil {
 		return d, err
 	}
-	d.Archive, d.Met = fmt.Sprintf("checked at %s by %s", m.Config.Now().Archive.URL, by), m.purger.OwnArchive()
+	var places []string
+	for _, archive := range config.Archives() {
+		places = append(places, archive.URL)
+	}
+	d.Archive, d.Met = fmt.Sprintf("checked at %s by %s", strings.Join(places, " and "), by), config.Demand()
 	// That may have taken hours, in which a pass may have begun, or a keeper have started with another file.
 	if run, err = m.progress.Summary(run.Run); err != nil {
 		return d, err
@@ -206,9 +236,10 @@ func (m *Manager) UndeleteRun(w http.ResponseWriter, r *http.Request, t request.
 		return err
 	}
 	wasInGrace := false
-	if err := m.commandDeletion(w, r, t.Run, p, func(d *inventory.Deletion, _ results.Guardians) {
-		wasInGrace = d.InGrace
-		d.Undelete()
+	if err := m.commandDeletion(w, r, t.Run, p, func(record *inventory.RunRecord, _ results.Guardians) error {
+		wasInGrace = record.Deletion.InGrace
+		record.Deletion.Undelete()
+		return nil
 	}); err != nil {
 		return err
 	}
@@ -223,21 +254,21 @@ func (m *Manager) deletionPremise(w http.ResponseWriter, r *http.Request, run ui
 	return request.LedgerPremise(w, r, m.watch, watch.DeletionOf(run), m.db, version)
 }
 
-// commandDeletion is changeDeletion for a client's request. One that is out of date takes an empty step, as a repeat
-// does.
+// commandDeletion takes a step for a client's request. One that is out of date takes an empty step, as a repeat does.
 func (m *Manager) commandDeletion(
-	w http.ResponseWriter, r *http.Request, run uint64, p request.Premise,
-	step func(*inventory.Deletion, results.Guardians),
+	w http.ResponseWriter, r *http.Request, run uint64, p request.Premise, step deletion.Step,
 ) error {
 	var overtaken, twin bool
-	checked := func(d *inventory.Deletion, guardians results.Guardians) {
+	checked := func(record *inventory.RunRecord, guardians results.Guardians) error {
 		// Without a version, this may be the late twin of the very request that was undone.
-		twin = p.Implied && d.UndoneWithinGrace(clock.Now())
-		next, holds := *d, p.HoldsAt(uint64(d.Step)) && !twin
-		step(&next, guardians)
-		if overtaken = !holds && (next.InGrace != d.InGrace || next.Met != d.Met); holds {
-			*d = next
+		was := record.Deletion
+		twin = p.Implied && was.UndoneWithinGrace(clock.Now())
+		err := step(record, guardians)
+		if overtaken = false; !p.HoldsAt(uint64(was.Step)) || twin {
+			overtaken = record.Deletion.InGrace != was.InGrace || record.Deletion.Met != was.Met
+			record.Deletion = was
 		}
+		return err
 	}
 	err := m.purger.Change(r.Context(), run, sender(r), r.Method != http.MethodDelete, checked)
 	switch {

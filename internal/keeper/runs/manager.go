@@ -33,9 +33,11 @@ func New(
 	watcher *watch.Watcher, db *resultdb.DB, judge *lineage.Judge, board *tasks.Board,
 	purger *deletion.Purger, tracker *progress.Tracker, passManager *passes.Manager,
 ) *Manager {
-	return &Manager{
+	m := &Manager{
 		Node: watcher.Node, watch: watcher, db: db,
 		lineage: judge, tasks: board, purger: purger, progress: tracker, passes: passManager,
 		gathering: semaphore.NewWeighted(maxGathered),
 	}
+	proveArchived.Serve(m.Server, m.prove)
+	return m
 }

@@ -1,0 +1,149 @@
+package runs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// A proofRequest asks a keeper to check a stream in its site's archive, whose credential only that site may have.
+type proofRequest struct {
+	// Demand is that of the archive, as the asker's map has it.
+	Demand   string
+	Series   frame.Series
+	Manifest frame.Sum
+	// The archive must have all the Frames, and the very bytes of the Copies, which are those in the stores.
+	Frames frame.Set
+	Copies []frame.Copy
+}
+
+// proveArchived answers with all that the archive was found to have.
+var proveArchived = wire.Method[proofRequest, inventory.Extent]{
+	Name: "prove-archived", Callers: []cluster.Role{cluster.Keeper},
+}
+
+// checkArchives checks that every archive of a map has a run, and returns the frames that they were found to have.
+func (m *Manager) checkArchives(ctx context.Context, config *cluster.Config, run uint64) ([]inventory.Extent, error) {
+	if config.Archive == nil {
+		return m.checkSiteArchives(ctx, config, run)
+	}
+	frames, err := m.archivedFrames(ctx, run)
+	if err == nil && len(config.Retention.Archives) > 0 {
+		_, err = m.checkSiteArchives(ctx, config, run)
+	}
+	return frames, err
+}
+
+// checkSiteArchives is checkArchives for those under `retention`.
+func (m *Manager) checkSiteArchives(
+	ctx context.Context, config *cluster.Config, id uint64,
+) (frames []inventory.Extent, staging error) {
+	run, err := m.BundledRun(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	for _, stream := range run.Streams {
+		req, extent, err := m.toProve(ctx, run, stream)
+		if err != nil {
+			return nil, err
+		}
+		if req.Frames.Empty() {
+			continue
+		}
+		for _, site := range slices.Sorted(maps.Keys(config.Retention.Archives)) {
+			req.Demand = config.Retention.Archives[site].Demand()
+			proven, err := m.askForProof(ctx, site, req)
+			switch {
+			case err == nil:
+				extent = extent.Join(proven)
+			case wire.Status(err) == http.StatusLocked: // all streams' manifests are to be staged together
+				staging = wire.Errorf(http.StatusConflict, "the list of run %d's bundles is on its way from tape at "+
+					"%s: delete the run again later", id, site)
+			default:
+				return nil, wire.Errorf(http.StatusConflict, "run %d is not safe in %s's archive: %v. To delete it "+
+					"all the same, add --skip-archive-check", id, site, err)
+			}
+		}
+		frames = append(frames, extent)
+	}
+	return frames, staging
+}
+
+// toProve lists what a deletion would take of a stream, and names the copies that are in the stores.
+func (m *Manager) toProve(
+	ctx context.Context, run bundle.Run, stream string,
+) (req proofRequest, stored inventory.Extent, _ error) {
+	req.Series = frame.Series{Run: run.Number, Stream: stream}
+	m.watch.Lock()
+	s := m.watch.View.Summary(req.Series)
+	evicted := s.ArchivedHere.Union(s.ArchivedThere)
+	for _, h := range m.watch.View.Holders(req.Series) {
+		if h.Up && h.Role == cluster.Store {
+			evicted = evicted.Minus(h.Good())
+		}
+	}
+	m.watch.Unlock()
+	req.Frames = s.Expected().Union(s.BeyondEnd).Minus(s.Lost)
+	inStores := func(*catalog.Summary) frame.Set { return req.Frames.Minus(evicted) }
+	err := m.gather(ctx, run, req.Series, EveryFrame, m.Config.Sites[:], inStores, func(g Gathered) error {
+		req.Copies, stored = g.Copies, g.extent
+		return nil
+	})
+	return req, stored, err
+}
+
+// askForProof goes by the first of a site's keepers that answers.
+func (m *Manager) askForProof(ctx context.Context, site string, req proofRequest) (e inventory.Extent, err error) {
+	archived := m.watch.RunRecord(req.Series.Run).Retention.Archived[site][req.Series.Stream]
+	if absent := req.Frames.Minus(archived.Has()); !absent.Empty() {
+		return e, fmt.Errorf("it lacks frames %.200s of %s", absent, req.Series)
+	}
+	req.Manifest = archived.Manifest
+	if site == m.Self.Location {
+		return m.prove(ctx, wire.Peer{}, req)
+	}
+	for _, keeper := range m.Config.Select(site, cluster.Keeper) {
+		if e, err = proveArchived.Call(ctx, m.Client, keeper, req); err == nil || wire.Status(err) != 0 {
+			return e, err
+		}
+	}
+	return e, fmt.Errorf("no keeper there answers, to check it: %w", err)
+}
+
+// prove checks every bundle of a manifest in this site's archive, as an eviction does.
+func (m *Manager) prove(ctx context.Context, _ wire.Peer, req proofRequest) (none inventory.Extent, _ error) {
+	settings := m.Config.Now().Retention.Archives[m.Self.Location]
+	if settings == nil || settings.Demand() != req.Demand {
+		return none, wire.Errorf(http.StatusConflict, "the cluster's map has just changed that archive")
+	}
+	archive, err := bundle.OpenArchive(*settings)
+	if err != nil {
+		return none, wire.Errorf(http.StatusConflict, "%v", err)
+	}
+	defer archive.Close()
+	manifest, err := archive.Manifest(ctx, req.Series, req.Manifest)
+	if errors.Is(err, bundle.ErrStaging) {
+		return none, wire.Errorf(http.StatusLocked, "%v", err)
+	} else if err != nil {
+		return none, wire.Errorf(http.StatusConflict, "%v", err)
+	}
+	absent := req.Frames.Minus(manifest.Frames()).Union(bundle.Contents{Copies: manifest.Lacking(req.Copies)}.Frames())
+	if !absent.Empty() {
+		return none, wire.Errorf(http.StatusConflict, "it lacks the bytes of frames %.200s of %s", absent, req.Series)
+	}
+	if err := archive.Check(ctx, manifest.Files(), m.ReadBack); err != nil {
+		return none, wire.Errorf(http.StatusConflict, "%v", err)
+	}
+	_, proven := distinct(req.Series.Stream, manifest.Copies())
+	return proven, nil
+}
