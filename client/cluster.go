@@ -13,6 +13,11 @@ type ClusterMap struct {
 	// Signature, if set, is the authority's, of SignedFile. That is the last file that it signed.
 	Signature  []byte `json:"signature,omitempty"`
 	SignedFile []byte `json:"signed_file,omitempty"`
+	// SignatureNumber is signed with the file. NewestNumber is the highest that the keeper has found genuine.
+	SignatureNumber int64 `json:"signature_number,omitempty"`
+	NewestNumber    int64 `json:"newest_number,omitempty"`
+	// Unwarranted is as in MapStatus. If it is set, File is the last that the keeper trusted, if it has trusted any.
+	Unwarranted string `json:"unwarranted,omitempty"`
 }
 
 // A MapStatus says which map a keeper goes by.
@@ -23,13 +28,17 @@ type MapStatus struct {
 	Behind string `json:"behind,omitempty"`
 	// Refusal says why the changes in the keeper's own file are not made.
 	Refusal string `json:"refusal,omitempty"`
+	// Unwarranted says how the map could destroy data, if no admin has vouched for that. The keeper does not follow it.
+	Unwarranted string `json:"unwarranted,omitempty"`
 }
 
 // An ApplyRequest makes a cluster file the cluster's own.
 type ApplyRequest struct {
 	File []byte `json:"file"`
-	// Signature is the authority's, of File. A change to programs needs it.
-	Signature []byte `json:"signature,omitempty"`
+	// Signature is the authority's, of File and SignatureNumber, which must be above the map's NewestNumber.
+	// A change to programs or archives needs it, and so does one that evicts or purges sooner.
+	Signature       []byte `json:"signature,omitempty"`
+	SignatureNumber int64  `json:"signature_number,omitempty"`
 	// GiveUp names what File removes although it is in use: silent machines, and open runs' streams and programs.
 	GiveUp []string `json:"give_up,omitempty"`
 	// DryRun changes nothing.

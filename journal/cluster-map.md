@@ -47,8 +47,7 @@ A store whose own file gave other addresses for its peers kept the status from e
 ## Limits
 
 - A keeper learns that it is behind from the machines that it asks, and does not ask the ledger before a denial. It would be wrong if the newest map had reached only machines which that map added.
-- A drained buffer may still be a standby. A frame that turns to it in the moment of its removal stays on its disk, and with its sender, which was never told of a second copy.
-- A stolen keeper's key can change all of the map but its programs. It could already revoke every node.
+- A stolen keeper's key can change all of the map but its programs and [safeguards](safeguards.md). It could already revoke every node.
 - `division` stays, since two keepers can have different maps for a moment.
 
 ## When an edited file becomes the map
@@ -61,13 +60,13 @@ A keeper that restarts with an edited file proposes it as the next map:
 
 | The file | Becomes the map |
 |---|---|
-| is older than the map's; removes a node, a stream or a program; changes an address, a pass or the archive; or lowers `delete_grace` or `max_frame` | once every keeper has started with it. Until then a deletion must meet both files |
-| removes a store or a buffer that is not drained | only if it is newer than the map's, and that machine has not answered since a keeper started. The machine is then given up |
-| comes after `cluster apply` has been used | once every keeper has started with it, if it was written since, and takes none of those things away |
-| only adds an archive, or raises `delete_grace` | at once |
+| was an earlier map's; removes a node, a stream or a program; changes an address, a pass or an archive; evicts sooner; or lowers `delete_grace` or `max_frame` | once every keeper has started with it. Until then a deletion must meet both files |
+| removes a store or a buffer that is not drained | only if no map has had it, and that machine has not answered since a keeper started. The machine is then given up |
+| comes after `cluster apply` has been used | once every keeper has started with it, if no map has had it, and it takes nothing away |
+| only adds an `archive` with no credential, or raises `delete_grace` | at once |
 | is any other | once a keeper, a buffer or a store in another location has started with it too |
 
 Otherwise `butterfly status` says that `The cluster files differ`, and why. So it does for a buffer or a store with an edited file.
-Until the next `apply`, a node with such a file uses its own `max_frame` if that is larger, and its own `pin_share`, `file_share`, `scrub_period`, `limits`, addresses and, if it is a worker, programs. It refuses workers that its file lacks.
+Until the next `apply`, a node with such a file uses its own `max_frame` if that is larger, and its own `pin_share`, `file_share`, `scrub_period`, `limits`, and addresses. A worker uses its own programs while none have been signed. It refuses workers that its file lacks.
 
 A buffer with an empty disk that reaches nobody takes only the streams in `secrets/nodes/NAME/streams`, which the first `init` and each `cluster apply` write. For any other it answers 503 with `Retry-After`.

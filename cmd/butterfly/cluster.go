@@ -13,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
@@ -57,6 +58,10 @@ func showClusterCommand() *cobra.Command {
 			return s.print(current, nil)
 		}
 		fmt.Fprintf(s.notes, "The cluster's map is at epoch %d.\n", current.Epoch)
+		if current.Unwarranted != "" {
+			fmt.Fprintf(s.notes, "It %s, and is not signed, so it may be forged. This is the last file that the "+
+				"keeper trusted, or the map's if its disk is new. Check it before you apply it.\n", current.Unwarranted)
+		}
 		_, err = s.out.Write(current.File)
 		return err
 	})
@@ -73,8 +78,9 @@ admin token and the ledger's majority. On a terminal it asks first.
 To add a node, run "butterfly init" and this command, and start the node.
 A store or buffer is removed only once it is drained.
 
-Workers take programs only with the authority's signature. So to change those,
-run it where the file's secrets directory has authority.pem.`,
+Programs, archives, sooner eviction and a shorter delete_grace need the
+authority's signature. So to change those, run it where the file's secrets
+directory has authority.pem.`,
 		Args: cobra.ExactArgs(1),
 	}
 	// These three have no gain to measure. --give-up is off because frames that only that machine had are then recorded
@@ -125,25 +131,27 @@ func enact(
 
 // signedRequest signs a cluster file, if its secrets directory has the authority's key.
 func signedRequest(ctx context.Context, s *session, config *cluster.Config) (client.ApplyRequest, error) {
-	signature, err := auth.SignFile(config.Secrets, config.Text())
+	current, err := s.client.ClusterMap(ctx)
+	if err != nil {
+		return client.ApplyRequest{}, err
+	}
+	// With the time, numbers go on rising although a keeper has missed the last signature.
+	number := max(current.NewestNumber+1, clock.Now().UnixMicro())
+	signature, err := auth.SignFile(config.Secrets, config.Text(), number)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return client.ApplyRequest{File: config.Text()}, nil
 	}
 	if err == nil {
-		err = sayWhatIsSigned(ctx, s, config)
+		err = sayWhatIsSigned(s, config, current)
 	}
-	return client.ApplyRequest{File: config.Text(), Signature: signature}, err
+	return client.ApplyRequest{File: config.Text(), Signature: signature, SignatureNumber: number}, err
 }
 
 // sayWhatIsSigned lists what a file says of programs and the authority has not signed before. A keeper's own file can
 // put a program in the map, so the keeper's list of changes would not show it.
-func sayWhatIsSigned(ctx context.Context, s *session, config *cluster.Config) error {
-	current, err := s.client.ClusterMap(ctx)
-	if err != nil {
-		return err
-	}
+func sayWhatIsSigned(s *session, config *cluster.Config, current client.ClusterMap) error {
 	before := cluster.Settings{}
-	if auth.CheckFileIn(config.Secrets, current.SignedFile, current.Signature) == nil {
+	if auth.CheckFileIn(config.Secrets, current.SignedFile, current.SignatureNumber, current.Signature) == nil {
 		signed, err := config.ParseBeside(current.SignedFile)
 		if err != nil {
 			return err

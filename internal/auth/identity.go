@@ -10,6 +10,7 @@
 package auth
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -164,6 +165,11 @@ func (id *Identity) Self() Peer {
 		return Peer{}
 	}
 	return peerFor(id.self)
+}
+
+// Authority is the fingerprint of the cluster's authority.
+func (id *Identity) Authority() string {
+	return fmt.Sprintf("%x", sha256.Sum256(id.authority.RawSubjectPublicKeyInfo))
 }
 
 // Leaf is the node's current certificate.

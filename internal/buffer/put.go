@@ -74,11 +74,8 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	if u.body, err = digest.Check(r, body, frame.NewHasher); err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
-	if !slices.Contains(*b.streams.Load(), u.key.Stream) {
-		return wire.Errorf(http.StatusNotFound, "%s does not take stream %s", b.Self.Name, u.key.Stream)
-	}
-	if err := b.Maps.Doubt(u.key.Stream); err != nil {
-		return wire.Errorf(http.StatusServiceUnavailable, "%w", err)
+	if err := b.checkStream(u.key.Stream); err != nil {
+		return err
 	}
 	var status int
 	var sum frame.Sum
@@ -102,6 +99,22 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// checkStream says why the buffer's map does not let it take a stream.
+func (b *buffer) checkStream(stream string) error {
+	doubt := b.Maps.Doubt(stream) // first, since the map that removes a buffer ends its doubt
+	origin := b.Config.Now().Origin()
+	if origin.Serial == 0 {
+		origin.Takes = *b.streams.Load()
+	}
+	if !slices.Contains(origin.Takes, stream) {
+		return wire.Errorf(http.StatusNotFound, "%s does not take stream %s", b.Self.Name, stream)
+	}
+	if doubt != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "%w", doubt)
+	}
+	return nil
+}
+
 // take receives a frame once no other request has its name, and words the answer if it cannot.
 func (b *buffer) take(ctx context.Context, u *upload) (status int, sum frame.Sum, err error) {
 	if err := b.storage.Foreign(); err != nil {
@@ -119,7 +132,7 @@ func (b *buffer) take(ctx context.Context, u *upload) (status int, sum frame.Sum
 	}
 	defer leave()
 
-	status, sum, err = b.receive(ctx, u)
+	status, sum, err = b.receiveIfOpen(ctx, u)
 	switch run := b.storage.Run(u.key.Run); {
 	case errors.Is(err, disk.ErrOutOfService):
 		// A refusal would be for good. This frame may be on the disk after all, and a repeat will be relayed.
@@ -156,6 +169,18 @@ func (b *buffer) turnAway(r *http.Request, cause error) {
 		b.storage.Remember(loss)
 		b.keepLater(loss.Series)
 	}
+}
+
+// receiveIfOpen is receive, for a request that keepers now hear of as arriving. A buffer that is closed and has told
+// them of nothing must take nothing more, and one that was given up during an upload must not acknowledge it.
+func (b *buffer) receiveIfOpen(ctx context.Context, u *upload) (status int, sum frame.Sum, err error) {
+	if err = b.checkStream(u.key.Stream); err == nil {
+		status, sum, err = b.receive(ctx, u)
+	}
+	if err == nil {
+		err = b.checkStream(u.key.Stream)
+	}
+	return status, sum, err
 }
 
 // receive makes a new frame durable, or compares a repeat with what came before.

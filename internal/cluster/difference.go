@@ -48,10 +48,8 @@ type Settings map[setting]string
 func (c *Config) Settings() Settings {
 	written, all := Defaults(), Settings{}
 	assert.Must(0, strictyaml.Decode("", c.Text(), written).Err())
-	var members []string
 	for _, n := range written.Nodes {
 		if n.Role == Ledger {
-			members = append(members, strings.Join([]string{n.Name, n.Location, n.Addr, n.EtcdPeer, n.EtcdClient}, " "))
 			continue
 		}
 		all[setting{node: n.Name}] = fmt.Sprintf("a %s at %s", n.Role, n.Location)
@@ -66,8 +64,7 @@ func (c *Config) Settings() Settings {
 		}
 		all.add(n.Name, n, "name", "role", "location", "streams")
 	}
-	slices.Sort(members)
-	all[setting{key: ledgerMembers}], written.Nodes = strings.Join(members, ", "), nil
+	all[setting{key: ledgerMembers}], written.Nodes = c.members(), nil
 	all.add("", written, "nodes")
 	return all
 }
@@ -130,8 +127,15 @@ func (s Settings) SamePrograms(other Settings) bool {
 }
 
 // SameMembers reports whether two files have the same ledger members, at the same addresses.
-func (s Settings) SameMembers(other Settings) bool {
-	return s[setting{key: ledgerMembers}] == other[setting{key: ledgerMembers}]
+func (c *Config) SameMembers(other *Config) bool { return c.members() == other.members() }
+
+func (c *Config) members() string {
+	var members []string
+	for _, n := range c.Select("", Ledger) {
+		members = append(members, strings.Join([]string{n.Name, n.Location, n.Addr, n.EtcdPeer, n.EtcdClient}, " "))
+	}
+	slices.Sort(members)
+	return strings.Join(members, ", ")
 }
 
 // SameButForDeletion reports whether two files differ at most in what a deletion must meet: the archive and the grace.

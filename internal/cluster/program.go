@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -43,4 +45,55 @@ func (p Program) Expand(paths map[string][]string) (command []string) {
 		}))
 	}
 	return command
+}
+
+var (
+	// pathVariable matches those that Expand can be given.
+	pathVariable = regexp.MustCompile(`^BUTTERFLY_(INPUT|INPUTS|INPUT_LIST|OUTPUT|OUTPUT_DIR|UNFINISHED|FILE_\w+)$`)
+	shell        = regexp.MustCompile(`(^|/)[a-z]*sh[-.0-9]*$`)
+	// shellOptions matches a shell's options with their values, each followed by a space.
+	shellOptions = regexp.MustCompile(`^(([-+][a-zA-Z]*[oO]|--rcfile|--init-file) \S+ |[-+]\S* )+$`)
+	// scriptOption makes a shell's first other argument its script.
+	scriptOption = regexp.MustCompile(`^-[a-zA-Z]*c`)
+)
+
+// CheckExpansion refuses a command whose program would get a variable's name in place of its value.
+func (p Program) CheckExpansion(paths map[string][]string) error {
+	if name := p.unread(func(name string) bool { _, known := paths[name]; return known }); name != "" {
+		return fmt.Errorf("the program's command has $%s, which is no path of this task, and no shell reads it", name)
+	}
+	return nil
+}
+
+// unread names a variable in the command that is neither replaced nor in a shell's script, or is empty.
+func (p Program) unread(replaced func(name string) bool) string {
+	for i, argument := range p.Command {
+		for _, mention := range variable.FindAllString(argument, -1) {
+			if !replaced(variableName(mention)) && !p.isScript(i) {
+				return variableName(mention)
+			}
+		}
+	}
+	return ""
+}
+
+func (p Program) isScript(argument int) bool {
+	for i, word := range p.Command[:argument] {
+		options := p.Command[i+1 : argument]
+		if shell.MatchString(word) && shellOptions.MatchString(strings.Join(options, " ")+" ") &&
+			slices.ContainsFunc(options, scriptOption.MatchString) {
+			return true
+		}
+	}
+	return false
+}
+
+// variables checks that every variable in a command will get its value. Putting a pass's text into an argument is no
+// cure: the argument may be code, and a pass must not give a worker any.
+func (c checker) variables() {
+	for _, name := range slices.Sorted(maps.Keys(c.config.Programs)) {
+		unread := c.config.Programs[name].unread(pathVariable.MatchString)
+		c.must(unread == "", "programs."+name+".command", "the program would get the text $%s, since workers replace "+
+			`only paths; let a shell read it, as in [sh, -c, 'exec PROGRAM "$%[1]s"']`, unread)
+	}
 }

@@ -1,9 +1,6 @@
 package cluster
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
 // An Origin says which map a Config comes from.
 type Origin struct {
@@ -26,11 +23,8 @@ func (c *Config) TakenBy(self *Node) []string {
 	return c.origin.Takes
 }
 
-// Written is when the file was last changed, if it was loaded from disk.
-func (c *Config) Written() time.Time { return c.written }
-
-// ParseBeside is Parse for another file's text, whose relative paths start where this file's do.
-func (c *Config) ParseBeside(text []byte) (*Config, error) { return Parse(c.path, text) }
+// ParseBeside is Parse for the text of a map, whose relative paths start where this file's do.
+func (c *Config) ParseBeside(text []byte) (*Config, error) { return parse(c.path, text) }
 
 // Lists reports whether the Config has a node with the same name, role and location.
 func (c *Config) Lists(n *Node) bool {

@@ -15,7 +15,11 @@ func (h *Holder) HearKeeperWithoutMap() { h.clusterHasNone.Store(true) }
 
 // Doubt says why a buffer cannot tell whether one of the streams in its cluster.Live is really its own, or is nil.
 func (h *Holder) Doubt(stream string) error {
-	if h.state.Load().Serial > 0 || h.clusterHasNone.Load() || slices.Contains(h.takesAlone, stream) {
+	s := h.state.Load()
+	if slices.Contains(s.Closed, h.self.Name) {
+		return fmt.Errorf("%w whether it is removed", auth.ErrUnheard)
+	}
+	if s.Serial > 0 || h.clusterHasNone.Load() || slices.Contains(h.takesAlone, stream) {
 		return nil
 	}
 	return fmt.Errorf("%w whether the file that gives it stream %s was applied", auth.ErrUnheard, stream)

@@ -48,3 +48,15 @@ func TestABufferSaysThatItsSecretsAreOfAFileThatWasNeverTheMap(t *testing.T) {
 		assert.Must(auth.Init(moved, false))
 	}
 }
+
+// Bug 2010.
+func TestAClosedBufferTakesNothingUntilItIsOpenedAgain(t *testing.T) {
+	h, first := atFirstEpoch(t, "old")
+	closed := first.Closing([]string{"old"}, time.Now())
+	if assert.Must(0, h.Take(closed)); h.Doubt("s") == nil || h.restartedWith(h.Own).Doubt("s") == nil {
+		t.Error("it takes frames")
+	}
+	if assert.Must(0, h.Take(closed.Closing(nil, time.Now()))); h.Doubt("s") != nil {
+		t.Error(h.Doubt("s"))
+	}
+}

@@ -27,6 +27,7 @@ type Holder struct {
 
 	takesAlone     []string // see alone.go
 	clusterHasNone atomic.Bool
+	started        atomic.Bool
 
 	taking sync.Mutex
 	state  atomic.Pointer[state]
@@ -34,8 +35,11 @@ type Holder struct {
 
 type state struct {
 	*Map
-	edited   bool
-	replaced chan struct{}
+	Memory
+	shared      *cluster.Config // the map's file
+	unwarranted string
+	edited      bool
+	replaced    chan struct{}
 }
 
 // NewHolder makes the Holder of the node self.
@@ -54,6 +58,15 @@ func (h *Holder) Current() (*Map, <-chan struct{}) {
 	s := h.state.Load()
 	return s.Map, s.replaced
 }
+
+// Memory returns the map, and what the node must save with it.
+func (h *Holder) Memory() (*Map, Memory) {
+	s := h.state.Load()
+	return s.Map, s.Memory
+}
+
+// Started notes that the node has asked for the maps that it had missed. Any further `apply` is later than its file.
+func (h *Holder) Started() { h.started.Store(true) }
 
 // Edited reports whether the node's own file has changes that no map has had, and no later `apply` has overruled.
 func (h *Holder) Edited() bool { return h.state.Load().edited }
@@ -80,41 +93,62 @@ func (h *Holder) Take(m *Map) error {
 	if m == nil || m.Serial <= old.Serial {
 		return nil
 	}
+	memory := old.Memory
+	if h.started.Load() && old.Serial > 0 && m.Epoch > old.Epoch && m.Applied > old.Applied {
+		memory.Spent = h.OwnDigest()
+	}
+	return h.goBy(m, memory)
+}
+
+// Restore is Take for what the node has saved. An earlier release saved no Memory, and trusted its map.
+func (h *Holder) Restore(m *Map, memory *Memory) error {
+	h.taking.Lock()
+	defer h.taking.Unlock()
+	if memory == nil {
+		memory = &Memory{Trusted: m.File}
+	}
+	switch old := h.state.Load(); {
+	case m.Serial > old.Serial:
+		return h.goBy(m, *memory)
+	case old.edited && memory.Spent == h.OwnDigest(): // a store or a buffer asks others before it opens its disks
+		return h.goBy(old.Map, *memory)
+	}
+	return nil
+}
+
+func (h *Holder) goBy(m *Map, memory Memory) error {
 	shared, err := h.Own.ParseBeside(m.File)
 	if err != nil {
 		return fmt.Errorf("the map of epoch %d cannot be read: %w", m.Epoch, err)
 	}
-	next := &state{Map: m, edited: h.isEdited(m), replaced: make(chan struct{})}
+	next := &state{Map: m, Memory: memory, shared: shared, replaced: make(chan struct{})}
 	origin := cluster.Origin{Serial: m.Serial, EverTook: m.EverTook, Takes: h.streams(m, shared)}
 	config := h.Own.Under(shared, origin, h.self)
-	if next.edited {
+	if h.self.Role == cluster.Keeper {
+		config.TakeSafeguards(h.judge(next))
+	}
+	if slices.Contains(m.Digests, h.OwnDigest()) {
+		next.Spent = h.OwnDigest()
+	}
+	if next.edited = next.Spent != h.OwnDigest(); next.edited {
 		config.TakeEdits(h.Own)
 	}
 	if h.self.Role == cluster.Worker {
-		config.Programs = h.programs(next, shared)
+		config.Programs = h.programs(next)
 	}
 	h.identity.Cluster.Set(config)
-	h.state.Store(next)
-	close(old.replaced)
+	close(h.state.Swap(next).replaced)
 	h.announce(next, shared)
 	return nil
 }
 
-func (h *Holder) isEdited(m *Map) bool {
-	overruled := m.Applied > 0 && h.Own.Written().UnixMicro() <= m.Applied
-	return !overruled && !slices.Contains(m.Digests, h.OwnDigest())
-}
-
-// programs are those that a worker runs: the last that the authority signed, unless its own file's are newer.
-func (h *Holder) programs(s *state, shared *cluster.Config) map[string]cluster.Program {
-	if s.Signature == nil || s.edited || h.OwnSettings().SamePrograms(shared.Settings()) {
+// programs are those that a worker runs: the last that the authority signed, unless the map has those of its own file.
+func (h *Holder) programs(s *state) map[string]cluster.Program {
+	if s.Signature == nil || h.OwnSettings().SamePrograms(s.shared.Settings()) {
 		return h.Own.Programs
 	}
-	signed, err := h.Own.ParseBeside(s.Signed())
-	if err == nil {
-		err = h.identity.CheckFile(s.Signed(), s.Signature)
-	}
-	if err != nil || signed.Name != h.Own.Name {
+	signed, err := h.signedFile(s.Map)
+	if err != nil {
 		h.log.Error("the map's programs are not signed for this cluster; running those of this worker's own file",
 			"error", err)
 		return h.Own.Programs
@@ -125,6 +159,9 @@ func (h *Holder) programs(s *state, shared *cluster.Config) map[string]cluster.P
 func (h *Holder) announce(s *state, shared *cluster.Config) {
 	const cure = "run `butterfly cluster apply` with its file"
 	switch {
+	case s.unwarranted != "":
+		h.log.Error("the cluster's map could destroy data, and no admin has vouched for it; keeping the safeguards",
+			"epoch", s.Epoch, "it", s.unwarranted)
 	case h.self.Role != cluster.Ledger && !shared.Lists(h.self):
 		h.log.Warn("the cluster's map does not list this node, so it is given nothing; to add it, "+cure,
 			"epoch", s.Epoch)

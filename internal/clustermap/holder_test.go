@@ -48,7 +48,7 @@ func (h *Holder) fileWith(replacements ...string) *cluster.Config {
 func TestAWorkerRunsOnlyWhatTheAuthorityHasSigned(t *testing.T) {
 	h, m := atFirstEpoch(t, "worker")
 	signed, forged := h.fileWith("first", "signed"), h.fileWith("first", "forged")
-	signature := assert.Must(auth.SignFile(h.Own.Secrets, signed.Text()))
+	signature := assert.Must(auth.SignFile(h.Own.Secrets, signed.Text(), 0))
 	for i, step := range []struct {
 		file      *cluster.Config
 		signature []byte

@@ -23,13 +23,15 @@ type Map struct {
 	Applied int64 `json:"applied,omitempty"`
 	// File is the text of the cluster file.
 	File []byte `json:"file"`
-	// Written is when that file was last changed, in microseconds.
-	Written int64 `json:"written"`
+	// Closed names the buffers that take no frame, since they are about to be removed.
+	Closed []string `json:"closed,omitempty"`
 
 	// Signature, if set, is the authority's, of the last file that it signed. That is SignedFile, or else File.
 	// Workers take programs from no other, so whoever has a keeper's key cannot have them run a command.
 	Signature  []byte `json:"signature,omitempty"`
 	SignedFile []byte `json:"signed_file,omitempty"`
+	// SignatureNumber is signed with the file, and puts signatures in order.
+	SignatureNumber int64 `json:"signature_number,omitempty"`
 
 	// Digests are those of all epochs' files, in order. They tell a file that is out of date from one that is new.
 	Digests []string `json:"digests"`
@@ -44,7 +46,7 @@ type Map struct {
 func (m *Map) Next(file *cluster.Config, signature []byte, now time.Time) *Map {
 	next := &Map{
 		Epoch: m.Epoch + 1, Serial: max(m.Serial+1, now.UnixMicro()), Applied: m.Applied,
-		File: file.Text(), Written: file.Written().UnixMicro(), Signature: signature,
+		File: file.Text(), Signature: signature,
 		Digests: append(slices.Clip(m.Digests), file.Settings().Digest()), EverTook: map[string][]string{},
 	}
 	next.FirstGrace = file.DeleteGrace
@@ -52,7 +54,7 @@ func (m *Map) Next(file *cluster.Config, signature []byte, now time.Time) *Map {
 		next.FirstGrace = cmp.Or(m.FirstGrace, before.DeleteGrace)
 	}
 	if signature == nil && m.Signature != nil {
-		next.Signature, next.SignedFile = m.Signature, m.Signed()
+		next.Signature, next.SignedFile, next.SignatureNumber = m.Signature, m.Signed(), m.SignatureNumber
 	}
 	for stream, takers := range file.Takers() {
 		next.EverTook[stream] = cluster.Names(takers)
@@ -65,6 +67,16 @@ func (m *Map) Next(file *cluster.Config, signature []byte, now time.Time) *Map {
 		}
 	}
 	return next
+}
+
+// Closing is a later map of the same epoch, in which just these buffers are closed.
+func (m *Map) Closing(buffers []string, now time.Time) *Map {
+	next := *m
+	next.Serial, next.Closed = max(m.Serial+1, now.UnixMicro()), buffers
+	if m.Applied == m.Serial {
+		next.Applied = next.Serial
+	}
+	return &next
 }
 
 // Signed is the file that Signature is of.

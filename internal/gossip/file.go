@@ -36,14 +36,14 @@ func (s *Service) OnDisk(claim func(*os.Root) (io.Closer, error)) func(*os.Root)
 		if err != nil {
 			return nil, err
 		}
-		f := &file{dir: dir}
+		f := &file{dir: dir, authority: s.identity.Authority()}
 		saved, err := f.load(s.log)
 		if err != nil {
 			lock.Close()
 			return nil, err
 		}
 		s.identity.Revocations.Add(saved)
-		s.takeMap(f.loadMap(s.log))
+		s.restoreMap(f)
 		ctx, stop := context.WithCancel(context.Background())
 		go s.keepSaved(ctx, f) // never waited for, since its disk may hang
 		s.mu.Lock()
@@ -66,8 +66,8 @@ func (f closerFunc) Close() error { return f() }
 func (s *Service) keepSaved(ctx context.Context, f *file) {
 	for ctx.Err() == nil {
 		known, changed := s.identity.Revocations.List()
-		held, replaced := s.maps.Current()
-		if err := f.save(known, held); err != nil {
+		_, replaced := s.maps.Current()
+		if err := f.save(known, s.maps); err != nil {
 			s.log.Warn("cannot save the revocations or the map; after a restart this node must learn them from others",
 				"error", err)
 		}
@@ -78,13 +78,12 @@ func (s *Service) keepSaved(ctx context.Context, f *file) {
 // save returns once one of the node's disks has the node's map, and all the revocations that it knows.
 func (s *Service) save(ctx context.Context) error {
 	known, _ := s.identity.Revocations.List()
-	held, _ := s.maps.Current()
 	s.mu.Lock()
 	files := s.files
 	s.mu.Unlock()
 	outcomes := make(chan error, len(files))
 	for _, f := range files {
-		go func() { outcomes <- f.save(known, held) }()
+		go func() { outcomes <- f.save(known, s.maps) }()
 	}
 	err := errors.New("this node has no disk on which to save revocations")
 	for range files {
@@ -104,6 +103,8 @@ func (s *Service) save(ctx context.Context) error {
 // its CRC-32. One flipped digit could otherwise shut a name out for good, at every node.
 type file struct {
 	dir *os.Root
+	// authority is saved with all else. What was saved under another is from a cluster that only had the same names.
+	authority string
 
 	mu       sync.Mutex
 	saved    auth.Serials
@@ -113,6 +114,22 @@ type file struct {
 type content struct {
 	Version int          `json:"version"`
 	Revoked auth.Serials `json:"revoked"`
+	// Authority is empty in the files of an earlier release.
+	Authority string `json:"authority,omitempty"`
+}
+
+type savedMap struct {
+	clustermap.Map
+	Memory    *clustermap.Memory `json:"memory"`
+	Authority string             `json:"authority"`
+}
+
+func (f *file) isForeign(name, authority string, log *slog.Logger) bool {
+	if authority == "" || authority == f.authority {
+		return false
+	}
+	log.Warn("passing over a file that was saved under another authority", "path", filepath.Join(f.dir.Name(), name))
+	return true
 }
 
 func withChecksum(line string) string { return statefile.WithChecksum(line + "\n") }
@@ -133,39 +150,50 @@ func (f *file) load(log *slog.Logger) (auth.Serials, error) {
 	if json.Unmarshal([]byte(line), &c) != nil || c.Version != fileVersion {
 		return nil, fmt.Errorf("%s has version %d, and this build reads version %d", path, c.Version, fileVersion)
 	}
-	f.saved = c.Revoked
+	if f.isForeign(fileName, c.Authority, log) {
+		return nil, nil
+	}
+	if c.Authority != "" { // or else it is to be saved again
+		f.saved = c.Revoked
+	}
 	return c.Revoked, nil
 }
 
-// loadMap gives nil for a file that is missing or damaged, since other nodes have the same map.
-func (f *file) loadMap(log *slog.Logger) *clustermap.Map {
+// restoreMap passes over a file that is missing or damaged, since other nodes have the same map.
+func (s *Service) restoreMap(f *file) {
 	text, err := f.dir.ReadFile(mapName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return
 	}
-	var m clustermap.Map
+	var saved savedMap
 	line, _, _ := strings.Cut(string(text), "\n")
-	if withChecksum(line) != string(text) || json.Unmarshal([]byte(line), &m) != nil {
-		log.Warn("the file of the cluster's map is damaged; learning the map from other nodes",
+	if withChecksum(line) != string(text) || json.Unmarshal([]byte(line), &saved) != nil {
+		s.log.Warn("the file of the cluster's map is damaged; learning the map from other nodes",
 			"path", filepath.Join(f.dir.Name(), mapName), "error", err)
-		return nil
+		return
 	}
-	f.savedMap = m.Serial
-	return &m
+	if f.isForeign(mapName, saved.Authority, s.log) {
+		return
+	}
+	if err := s.maps.Restore(&saved.Map, saved.Memory); err != nil {
+		s.log.Error("learning the map from other nodes", "error", err)
+	} else if saved.Authority != "" { // or else it is to be saved again
+		f.savedMap = saved.Serial
+	}
 }
 
 // save makes a list and a map durable, unless they or newer ones already are.
-func (f *file) save(revoked auth.Serials, m *clustermap.Map) error {
+func (f *file) save(revoked auth.Serials, maps *clustermap.Holder) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !f.saved.Covers(revoked) {
-		if err := f.write(fileName, content{fileVersion, revoked}); err != nil {
+		if err := f.write(fileName, content{fileVersion, revoked, f.authority}); err != nil {
 			return err
 		}
 		f.saved = revoked
 	}
-	if m.Serial > f.savedMap {
-		if err := f.write(mapName, m); err != nil {
+	if m, memory := maps.Memory(); m.Serial > f.savedMap {
+		if err := f.write(mapName, savedMap{*m, &memory, f.authority}); err != nil {
 			return err
 		}
 		f.savedMap = m.Serial

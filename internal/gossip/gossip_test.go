@@ -122,7 +122,7 @@ func TestTheFileIsCheckedBeforeItIsBelieved(t *testing.T) {
 	dir, saved := t.TempDir(), auth.Serials{"store": 1234}
 	path := filepath.Join(dir, fileName)
 	load := func() (auth.Serials, error) { return (&file{dir: must(os.OpenRoot(dir))}).load(quiet) }
-	must(0, (&file{dir: must(os.OpenRoot(dir))}).save(saved, &clustermap.Map{}))
+	must(0, (&file{dir: must(os.OpenRoot(dir))}).save(saved, newServices(t)["keeper"].maps))
 	if got := must(load()); !maps.Equal(got, saved) {
 		t.Errorf("read back %v", got)
 	}

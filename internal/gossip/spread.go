@@ -115,6 +115,7 @@ func (s *Service) CatchUp(ctx context.Context, network wire.Network) {
 	// A client of its own, because most of these connections are not needed again.
 	client := wire.NewClient(s.identity, network)
 	defer client.Close()
+	defer s.maps.Started()
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
 	var reports []report

@@ -74,7 +74,8 @@ func (w *world) change(k *process, c Change) {
 	removes := c.Edit == RemoveStore && file.Node(store.Name) != nil
 	w.edit(file, c.Edit, store)
 	req := client.ApplyRequest{File: value(yaml.Marshal(file)), Replaces: &current.Epoch}
-	req.Signature = value(auth.SignFile(w.config.Secrets, req.File))
+	req.SignatureNumber = current.NewestNumber + 1
+	req.Signature = value(auth.SignFile(w.config.Secrets, req.File, req.SignatureNumber))
 	var outcome client.Applied
 	status, err := k.ask(http.MethodPost, "cluster", value(json.Marshal(req)), func(d *json.Decoder) error {
 		return d.Decode(&outcome)

@@ -9,8 +9,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
-// quietBeforeDrained is how long a buffer that is leaving must have been sent no frame. Between two frames from a
-// sender that has not heard of the move, the buffer looks empty.
+// quietBeforeDrained is how long a buffer that is leaving must have been sent no frame. A sender may go to and fro
+// between two buffers, or send frames of a run that has ended.
 const quietBeforeDrained = 10 * time.Second
 
 // SetMap has the view go by another map. A machine that is added has yet to be heard, and one that is removed is
@@ -61,8 +61,32 @@ func (s *Source) hearMap(asked time.Time, u inventory.Update) {
 func (v *View) Drained(s *Source) bool {
 	knows := s.Leaving() && !s.Asked.IsZero() && s.Map.Serial >= cmp.Or(s.leavingFrom, v.config.Origin().Serial+1)
 	if !knows || s.Gauges.Used > 0 || len(s.Gauges.Arriving)+s.Gauges.Taking > 0 ||
-		s.Asked.Sub(s.lastFrame) < quietBeforeDrained {
+		s.Asked.Sub(s.lastFrame) < quietBeforeDrained || s.Role == cluster.Buffer && v.tookLastFrame(s) {
 		return false
 	}
 	return !slices.ContainsFunc(v.Debtors(), func(run uint64) bool { return v.Debt(run).Left[s.Name] > 0 })
+}
+
+// tookLastFrame reports whether a buffer has the newest frame of a stream in an open run. However long ago that came,
+// the sender may not have heard of a move, and will then send the next one there too.
+func (v *View) tookLastFrame(buffer *Source) bool {
+	for id := range v.runs {
+		if run, _ := v.Run(id); run.Ended || run.Deleted() {
+			continue
+		}
+		for _, name := range v.Series(id, "") {
+			var own, others uint32
+			for _, h := range v.Holders(name) {
+				if h.Source == buffer {
+					own = h.All().End()
+				} else if h.Role == cluster.Buffer {
+					others = max(others, h.All().End())
+				}
+			}
+			if own > others && len(v.Takers(name.Stream)) > 0 {
+				return true
+			}
+		}
+	}
+	return false
 }

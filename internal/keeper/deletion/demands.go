@@ -31,6 +31,9 @@ func (p *Purger) CheckFilesAgree(guardians results.Guardians) error {
 func (p *Purger) binding(guardians results.Guardians) results.Guardians {
 	current, _ := p.Maps.Current()
 	binding := results.Guardians{theMap: {Archive: p.OwnArchive(), Grace: p.Config.Now().DeleteGrace}}
+	if loosened, file := p.Maps.Unwarranted(); loosened != "" { // it may be the stricter in other things
+		binding["the ledger"] = results.Guardian{Archive: file.Demand(), Grace: file.DeleteGrace}
+	}
 	for name, g := range guardians {
 		if g.Epoch >= current.Epoch && p.Config.Node(name) != nil {
 			binding[name] = g

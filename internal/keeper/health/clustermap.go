@@ -35,6 +35,10 @@ func (m *Monitor) alignReadings(nodes []client.NodeStatus) {
 // checkClusterFiles warns of a cluster file that was edited and not applied, and of a keeper that lacks the newest map.
 func (f *facts) checkClusterFiles(d *draft) {
 	const headline = "The cluster files differ"
+	if how := f.status.Map.Unwarranted; how != "" {
+		d.raise(client.Warning, headline, filesDiffer, "The map %s, and is not signed. Until the right file is "+
+			"applied, %s keeps its earlier settings, and leaves the archive alone.", how, f.status.Keeper)
+	}
 	if m := f.status.Map; m.Refusal != "" {
 		d.raise(client.Warning, headline, filesDiffer, "The changes in that of %s are not made: %s.",
 			f.status.Keeper, m.Refusal)

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +11,9 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/clustermap"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/timing"
@@ -21,13 +22,17 @@ import (
 
 // show answers GET /v1/cluster. It needs no majority.
 func (m *Manager) show(w http.ResponseWriter, _ *http.Request) error {
-	held, _ := m.Maps.Current()
-	shown := client.ClusterMap{Epoch: held.Epoch, File: held.File}
+	held, memory := m.Maps.Memory()
+	shown := client.ClusterMap{Epoch: held.Epoch, File: held.File, NewestNumber: memory.Number}
+	// An admin would edit a forged file, and sign it.
+	if shown.Unwarranted, _ = m.Maps.Unwarranted(); memory.Trusted != nil {
+		shown.File = memory.Trusted
+	}
 	if held.Epoch == 0 {
 		shown.File = m.Maps.Own.Text()
 	}
 	if held.Signature != nil {
-		shown.Signature, shown.SignedFile = held.Signature, held.Signed()
+		shown.Signature, shown.SignedFile, shown.SignatureNumber = held.Signature, held.Signed(), held.SignatureNumber
 	}
 	return wire.WriteJSON(w, http.StatusOK, shown)
 }
@@ -42,25 +47,37 @@ func (m *Manager) apply(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
+	var outcome client.Applied
+	request.ShowingLife(w, func() { outcome, err = m.carryOut(r, next, req) })
+	if err != nil {
+		return err
+	}
+	return wire.WriteJSON(w, http.StatusOK, outcome)
+}
+
+func (m *Manager) carryOut(r *http.Request, next *cluster.Config, req client.ApplyRequest) (client.Applied, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), ledgerWait)
 	defer cancel()
 	current, err := m.newest(ctx)
 	if err != nil {
-		return wire.Errorf(http.StatusServiceUnavailable, "a change needs the ledger's majority: %w", err)
+		return client.Applied{}, wire.Errorf(http.StatusServiceUnavailable,
+			"a change needs the ledger's majority: %w", err)
 	}
 	outcome, err := m.plan(ctx, current, next, req)
 	if err != nil {
-		return wire.Errorf(http.StatusConflict, "%w", err)
+		return outcome, wire.Errorf(http.StatusConflict, "%w", err)
 	}
-	if !req.DryRun {
-		if outcome.Epoch, err = m.enact(ctx, current, next, req); err != nil {
-			return err
-		}
-		m.Log.Warn("a cluster file was applied", "epoch", outcome.Epoch, "changes", outcome.Changes,
-			"given_up", req.GiveUp, "by", wire.Bearer(r), "client", r.RemoteAddr)
-		outcome.Unreached = m.Gossip.HandOutMap(r.Context())
+	if err := r.Context().Err(); err != nil || req.DryRun {
+		return outcome, err
 	}
-	return wire.WriteJSON(w, http.StatusOK, outcome)
+	// A client that hangs up does not leave it half done.
+	if outcome.Epoch, err = m.enact(m.watch.Life, current, next, req); err != nil {
+		return outcome, err
+	}
+	m.Log.Warn("a cluster file was applied", "epoch", outcome.Epoch, "changes", outcome.Changes,
+		"given_up", req.GiveUp, "by", wire.Bearer(r), "client", r.RemoteAddr)
+	outcome.Unreached = m.Gossip.HandOutMap(r.Context())
+	return outcome, nil
 }
 
 func (m *Manager) parse(req client.ApplyRequest) (*cluster.Config, error) {
@@ -68,7 +85,7 @@ func (m *Manager) parse(req client.ApplyRequest) (*cluster.Config, error) {
 		return nil, errors.New("replaces is missing: give the epoch that a dry run has answered with")
 	}
 	if req.Signature != nil {
-		if err := m.Identity.CheckFile(req.File, req.Signature); err != nil {
+		if err := m.Identity.CheckFile(req.File, req.SignatureNumber, req.Signature); err != nil {
 			return nil, err
 		}
 	}
@@ -107,16 +124,22 @@ func (m *Manager) plan(
 			return outcome, errors.New(name + " cannot be given up, since the file still lists it")
 		}
 	}
-	givenUp := func(s *catalog.Source) bool { return slices.Contains(req.GiveUp, s.Name) }
-	if err := cmp.Or(m.check(ctx, next, givenUp), m.checkOpenRuns(next, req.GiveUp),
-		m.checkArchives(next, req.GiveUp)); err != nil {
+	if err := m.check(ctx, requested(next, req)); err != nil || req.Signature != nil {
 		return outcome, err
 	}
-	if req.Signature == nil && !before.SamePrograms(after) {
-		return outcome, errors.New("the file changes programs, which workers take only if they are signed: " +
-			"run the command where the file's secrets directory has authority.pem")
+	const cure = "run the command where the file's secrets directory has authority.pem"
+	if !before.SamePrograms(after) {
+		return outcome, errors.New("the file changes programs, which workers take only if they are signed: " + cure)
 	}
-	return outcome, nil
+	beside, err := now.ParseBeside(req.File) // so that the two files' paths compare
+	if err == nil && now.LoosenedBy(beside) != "" {
+		err = fmt.Errorf("the file %s, which keepers take only if it is signed: %s", now.LoosenedBy(beside), cure)
+	}
+	return outcome, err
+}
+
+func requested(file *cluster.Config, req client.ApplyRequest) change {
+	return change{file, req.GiveUp, func(s *catalog.Source) bool { return slices.Contains(req.GiveUp, s.Name) }}
 }
 
 // enact commits a request's file, and returns its epoch.
@@ -130,11 +153,14 @@ func (m *Manager) enact(
 		return 0, wire.Errorf(http.StatusConflict, "%w, and is at epoch %d: `butterfly cluster show` prints it",
 			resultdb.ErrMapChanged, current.Epoch)
 	}
-	next := current.Next(file, req.Signature, clock.Now())
-	next.Applied = next.Serial
-	if _, err := m.commit(ctx, current, next); err != nil {
-		return 0, wire.Errorf(http.StatusServiceUnavailable,
-			"the change is not confirmed, and may be made all the same; it is safe to repeat: %w", err)
+	if _, memory := m.Maps.Memory(); req.Signature != nil && req.SignatureNumber <= memory.Number {
+		return 0, wire.Errorf(http.StatusConflict, "the file's signature is not the newest: run the command again")
 	}
-	return next.Epoch, nil
+	return current.Epoch + 1, m.replace(ctx, current, requested(file, req), func(last *clustermap.Map) *clustermap.Map {
+		next := last.Next(file, req.Signature, clock.Now())
+		if next.Applied = next.Serial; req.Signature != nil {
+			next.SignatureNumber = req.SignatureNumber
+		}
+		return next
+	})
 }

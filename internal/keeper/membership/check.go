@@ -14,15 +14,25 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 )
 
-// check says why the cluster cannot change to a file. givenUp picks the silent machines that are gone for good.
-func (m *Manager) check(ctx context.Context, next *cluster.Config, givenUp func(*catalog.Source) bool) error {
+// A change is a file that is to become the map, by `cluster apply` or by a restart.
+type change struct {
+	file *cluster.Config
+	// givenUp names the streams, programs and archives that may go although they are in use.
+	givenUp []string
+	// gone picks the silent machines that are gone for good.
+	gone func(*catalog.Source) bool
+}
+
+// check says why the cluster cannot make a change.
+func (m *Manager) check(ctx context.Context, c change) error {
 	now := m.Config.Now()
-	if err := m.checkFixed(now, next); err != nil {
+	if err := m.checkFixed(now, c.file); err != nil {
 		return err
 	}
 	began := time.Now()
 	// A refusal may only mean that a buffer has yet to answer again.
-	return watch.Await(ctx, func() error { return m.checkRemovals(removed(now, next), began, givenUp) })
+	err := watch.Await(ctx, func() error { return m.checkRemovals(removed(now, c.file), began, c.gone) })
+	return errors.Join(err, m.checkOpenRuns(c.file, c.givenUp), m.checkArchives(c.file, c.givenUp))
 }
 
 func (m *Manager) checkRemovals(nodes []*cluster.Node, began time.Time, givenUp func(*catalog.Source) bool) error {
@@ -32,8 +42,9 @@ func (m *Manager) checkRemovals(nodes []*cluster.Node, began time.Time, givenUp 
 	for _, n := range nodes {
 		if n.Role == cluster.Store || n.Role == cluster.Buffer {
 			source := m.watch.View.Source(n)
-			// A draining store refuses new copies. A buffer goes on taking frames, so its earlier word does not hold.
-			drained := m.watch.View.Drained(source) && (n.Role == cluster.Store || source.Asked.After(began))
+			// A draining store refuses new copies. A buffer takes frames until it has heard that it is closed.
+			fresh := source.Asked.After(began) && source.Map.Serial >= m.Config.Now().Origin().Serial
+			drained := m.watch.View.Drained(source) && (n.Role == cluster.Store || fresh)
 			problems = append(problems, checkRemoval(source, drained, givenUp(source)))
 		}
 	}
@@ -49,7 +60,7 @@ func (m *Manager) checkFixed(now, next *cluster.Config) error {
 	case next.Sites != now.Sites && next.Sites != [2]string{now.Sites[1], now.Sites[0]}:
 		return fmt.Errorf("the sites are %s and %s, and cannot change: certificates and disks bear their names",
 			now.Sites[0], now.Sites[1])
-	case !m.Maps.OwnSettings().SameMembers(next.Settings()):
+	case !m.Maps.Own.SameMembers(next):
 		return errors.New("the file's ledger members are not those that this keeper started with, and they cannot " +
 			"change while it runs: see \"Change the ledger's members\" in docs/operations.md")
 	case !slices.ContainsFunc(now.Select("", cluster.Keeper), next.Lists):
@@ -77,6 +88,9 @@ func checkRemoval(s *catalog.Source, drained, givenUp bool) error {
 	case !s.Up:
 		return fmt.Errorf("%s cannot be removed: it does not answer, and may have data. Bring it back and drain it. "+
 			"If it is gone for good, run `butterfly cluster apply FILE --give-up %[1]s`", s.Name)
+	case s.Leaving() && s.Role == cluster.Buffer:
+		return fmt.Errorf("%s cannot be removed: it may still have data, or be sent an open run's frames, so %s",
+			s.Name, wait)
 	case s.Leaving():
 		return fmt.Errorf("%s cannot be removed: it may still have data, so %s", s.Name, wait)
 	case s.Role == cluster.Buffer:

@@ -24,8 +24,7 @@ func (m *Manager) checkOpenRuns(next *cluster.Config, givenUp []string) error {
 	for _, run := range m.openRuns() {
 		for _, buffer := range now.Select("", cluster.Buffer) {
 			for _, stream := range now.Entry(buffer).Streams {
-				if !slices.Contains(kept, stream) && !slices.Contains(givenUp, buffer.Name) &&
-					m.hasFrames(run, stream) {
+				if !slices.Contains(kept, stream) && m.uses(run, stream, !next.Lists(buffer)) {
 					refuse("stream", stream, run)
 				}
 			}
@@ -48,8 +47,11 @@ func (m *Manager) openRuns() []uint64 {
 	})
 }
 
-func (m *Manager) hasFrames(run uint64, stream string) bool {
+// uses reports whether a stream has sent a run frames. One that goes with its buffer may not have been able to yet.
+func (m *Manager) uses(run uint64, stream string, withItsBuffer bool) bool {
 	m.watch.Lock()
 	defer m.watch.Unlock()
-	return !m.watch.View.Record(frame.Series{Run: run, Stream: stream}).Seen.Empty()
+	record, _ := m.watch.View.Run(run)
+	return withItsBuffer && !record.Joins(stream) ||
+		!m.watch.View.Record(frame.Series{Run: run, Stream: stream}).Seen.Empty()
 }

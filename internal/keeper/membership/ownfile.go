@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/clustermap"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
@@ -16,7 +18,7 @@ import (
 // file than it last did proposes that file, so that a cluster can also be changed by editing its file and restarting.
 // Nothing in a file tells an edit from an old copy, which a mistake may have left on one machine, or at one site. So a
 // node in another location must have started with it too, unless all that it does is to guard runs against deletion.
-// A file that takes something away, or that is older than the map's, must be that of every keeper.
+// A file that takes something away, loosens a safeguard, or was that of an earlier map, must be that of every keeper.
 
 // Compared reports whether the keeper's own file has been compared with the map, and has become the map if it may.
 func (m *Manager) Compared() bool { return m.refusal.Load() != nil }
@@ -38,7 +40,7 @@ func (m *Manager) offerOwnFile(ctx context.Context, current stored) error {
 	if current.Epoch == 0 || m.proposes(current) {
 		if err := m.checkOwnFile(ctx, current); err != nil {
 			refusal = err.Error()
-		} else if _, err := m.commit(ctx, current, current.Next(m.Maps.Own, nil, clock.Now())); err != nil {
+		} else if err := m.replace(m.watch.Life, current, m.ownChange(current), m.withOwnFile); err != nil {
 			return err
 		} else {
 			m.Log.Info("this keeper's file has become the cluster's map", "epoch", current.Epoch+1)
@@ -58,7 +60,7 @@ func (m *Manager) declare(ctx context.Context, current stored) error {
 	}
 	g := results.Guardian{File: m.digest}
 	// After an apply, a file of an earlier epoch has only been slow to reach this machine.
-	if !current.Has(m.digest) && (current.Applied == 0 || m.Maps.Edited()) {
+	if !current.Has(m.digest) && (current.Applied == 0 || !slices.Contains(current.Digests, m.digest)) {
 		g.Epoch, g.Archive, g.Grace = max(current.Epoch, 1), m.Maps.Own.Demand(), m.Maps.Own.DeleteGrace
 	}
 	return m.db.SetGuardian(ctx, g)
@@ -80,12 +82,20 @@ func (m *Manager) checkOwnFile(ctx context.Context, current stored) error {
 		}
 		return nil
 	}
-	earlier := slices.Contains(current.Digests, m.digest) || m.Maps.Own.Written().UnixMicro() < current.Written
-	if err := m.checkConsent(current, earlier); err != nil {
+	if err := m.checkConsent(current, slices.Contains(current.Digests, m.digest)); err != nil {
 		return err
 	}
+	return m.check(ctx, m.ownChange(current))
+}
+
+func (m *Manager) ownChange(current stored) change {
+	earlier := slices.Contains(current.Digests, m.digest)
 	// A machine that has answered since the keeper started is not gone for good.
-	return m.check(ctx, m.Maps.Own, func(s *catalog.Source) bool { return !earlier && s.Asked.IsZero() })
+	return change{file: m.Maps.Own, gone: func(s *catalog.Source) bool { return !earlier && s.Asked.IsZero() }}
+}
+
+func (m *Manager) withOwnFile(last *clustermap.Map) *clustermap.Map {
+	return last.Next(m.Maps.Own, nil, clock.Now())
 }
 
 // checkConsent says why the keepers that have started with this keeper's file are not enough to make it the map.
@@ -95,11 +105,12 @@ func (m *Manager) checkConsent(current stored, earlier bool) error {
 		return err
 	}
 	loss := takesAway(shared, m.Maps.Own)
+	risk := cmp.Or(loss, shared.LoosenedBy(m.Maps.Own))
 	switch other := m.dissenter(); {
 	case loss != "" && current.Applied > 0:
 		return fmt.Errorf("the file %s, and may be older than the one that was last applied", loss)
-	case other != "" && loss != "":
-		return fmt.Errorf("the file %s, and %s has not started with it", loss, other)
+	case other != "" && risk != "":
+		return fmt.Errorf("the file %s, and %s has not started with it", risk, other)
 	case other != "" && (earlier || current.Applied > 0):
 		return fmt.Errorf("the file may be out of date, and %s has not started with it", other)
 	}

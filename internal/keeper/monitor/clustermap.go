@@ -1,6 +1,9 @@
 package monitor
 
-import "github.com/halcyon-daq/butterfly/client"
+import (
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
 
 // mapStatus says which map the keeper goes by. The caller holds the view's lock.
 func (mo *Monitor) mapStatus() client.MapStatus {
@@ -8,6 +11,11 @@ func (mo *Monitor) mapStatus() client.MapStatus {
 	status := client.MapStatus{Epoch: current.Epoch, Refusal: mo.FileRefusal()}
 	if status.Refusal == "" && current.Epoch > 0 && mo.Maps.Edited() {
 		status.Refusal = "another file has become the map"
+	}
+	var file *cluster.Config
+	status.Unwarranted, file = mo.Maps.Unwarranted()
+	if status.Refusal == "" && file != nil && !file.SameMembers(mo.Maps.Own) {
+		status.Refusal = "the map lists other ledger members, until the file is applied"
 	}
 	if s := mo.watch.View.Outdated(); s != nil {
 		status.Behind = s.Name

@@ -528,6 +528,9 @@ components:
         file: {type: string, format: byte, description: The cluster file that all nodes go by}
         signed_file: {type: string, format: byte, description: The last file that the authority signed}
         signature: {type: string, format: byte}
+        signature_number: {type: integer, description: It is signed with signed_file}
+        newest_number: {type: integer, description: The highest such number that the keeper has found genuine}
+        unwarranted: {type: string, description: "How the map could destroy data, if no admin has vouched for that. file is then the last that the keeper trusted, if it has trusted any"}
 
     ApplyRequest:
       type: object
@@ -535,7 +538,8 @@ components:
       required: [file]
       properties:
         file: {type: string, format: byte, description: A cluster file}
-        signature: {type: string, format: byte, description: "The authority's, as `butterfly cluster apply` makes it. A change to programs needs it"}
+        signature: {type: string, format: byte, description: "The authority's, as `butterfly cluster apply` makes it. A change to programs or archives needs it, and so does one that evicts or purges sooner"}
+        signature_number: {type: integer, description: "It is signed with the file, and must be above the map's newest_number"}
         give_up: {type: array, items: {type: string}, description: "What the file removes although it is in use: silent machines, and open runs' streams and programs"}
         dry_run: {type: boolean}
         replaces: {type: integer, minimum: 0, description: The epoch with which a dry run has answered. Only a dry run may leave it out}

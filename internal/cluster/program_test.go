@@ -1,0 +1,42 @@
+package cluster
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/strictyaml"
+)
+
+// Bug 2123.
+func TestNoProgramGetsAVariablesNameForItsValue(t *testing.T) {
+	for line, taken := range map[string]bool{
+		"awk|-v|gain=$BUTTERFLY_PARAM_GAIN|$BUTTERFLY_INPUT":   false,
+		"reco|-c|${BUTTERFLY_RUN}":                             false,
+		"python3|-c|print('$BUTTERFLY_STREAM')":                false,
+		"bash|reco.sh|$BUTTERFLY_PARAM_GAIN":                   false,
+		"bash|reco.sh|-c|$BUTTERFLY_PARAM_GAIN":                false,
+		`sh|-c|reco "$1"|reco|$BUTTERFLY_PARAM_GAIN`:           false,
+		"reco|$BUTTERFLY_INPT":                                 false,
+		"reco|$BUTTERFLY_INPUT|--gains=$BUTTERFLY_FILE_GAINS":  true,
+		"sh|-c|reco $BUTTERFLY_PARAM_GAIN":                     true,
+		"/bin/bash|-o|pipefail|-ec|reco $BUTTERFLY_PARAM_GAIN": true,
+		"bash|-ceo|pipefail|--|reco $BUTTERFLY_PARAM_GAIN":     true,
+		"bash|--rcfile|env|-ic|reco $BUTTERFLY_PARAM_GAIN":     true,
+		"apptainer|exec|a.sif|bash|-lc|reco $BUTTERFLY_RUN":    true,
+	} {
+		config := assert.Must(Parse("/f.yaml", []byte(valid)))
+		config.Programs["scale"] = Program{Command: strings.Split(line, "|")}
+		text := assert.Must(strictyaml.Marshal(config))
+		if _, err := Parse("/f.yaml", text); (err == nil) != taken {
+			t.Errorf("%s gets %v", line, err)
+		}
+		if _, err := config.ParseBeside(text); err != nil {
+			t.Errorf("a saved map with %s cannot be read: %v", line, err)
+		}
+	}
+	p := Program{Command: []string{"reco", "--gains=$BUTTERFLY_FILE_GAINS"}}
+	if p.CheckExpansion(nil) == nil || p.CheckExpansion(map[string][]string{"BUTTERFLY_FILE_GAINS": {"/g"}}) != nil {
+		t.Error("a task must be refused just if its pass lacks the file")
+	}
+}

@@ -1,0 +1,65 @@
+package membership
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/clustermap"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// replace makes a change that has passed its check. follow gives the map that is to follow another.
+//
+// A buffer may take a frame just after it has said that it has none. So those that the change removes are first closed,
+// by a map of the same epoch, and are then asked again. They are opened again if the change is not made.
+func (m *Manager) replace(
+	ctx context.Context, current stored, c change, follow func(*clustermap.Map) *clustermap.Map,
+) (err error) {
+	if buffers := m.toClose(c.file); len(buffers) > 0 {
+		if current, err = m.confirm(ctx, current, current.Closing(cluster.Names(buffers), clock.Now())); err != nil {
+			return err
+		}
+		m.Gossip.HandOutMap(ctx)
+		closed := time.Now()
+		if err = watch.Await(ctx, func() error { return m.checkRemovals(buffers, closed, c.gone) }); err != nil {
+			err = wire.Errorf(http.StatusConflict, "%w", err)
+		}
+	}
+	if err == nil {
+		_, err = m.confirm(ctx, current, follow(current.Map))
+	}
+	if err != nil && len(current.Closed) > 0 {
+		if _, failure := m.confirm(ctx, current, current.Closing(nil, clock.Now())); failure != nil {
+			return failure
+		}
+	}
+	return err
+}
+
+// toClose lists the buffers that a file removes, unless they are silent, and so have been given up.
+func (m *Manager) toClose(next *cluster.Config) (buffers []*cluster.Node) {
+	m.watch.Lock()
+	defer m.watch.Unlock()
+	for _, s := range m.watch.View.Sources() {
+		if s.Role == cluster.Buffer && s.Up && !next.Lists(s.Node) {
+			buffers = append(buffers, s.Node)
+		}
+	}
+	return buffers
+}
+
+// confirm is commit, with an error for a client.
+func (m *Manager) confirm(ctx context.Context, old stored, next *clustermap.Map) (stored, error) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerWait)
+	defer cancel()
+	made, err := m.commit(ctx, old, next)
+	if err != nil && wire.Status(err) != http.StatusConflict {
+		err = wire.Errorf(http.StatusServiceUnavailable,
+			"the change is not confirmed, and may be made all the same; it is safe to repeat: %w", err)
+	}
+	return made, err
+}
