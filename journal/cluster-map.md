@@ -46,7 +46,6 @@ A store whose own file gave other addresses for its peers kept the status from e
 
 ## Limits
 
-- A keeper learns that it is behind from the machines that it asks, and does not ask the ledger before a denial. It would be wrong if the newest map had reached only machines which that map added.
 - A stolen keeper's key can change all of the map but its programs and [safeguards](safeguards.md). It could already revoke every node.
 - `division` stays, since two keepers can have different maps for a moment.
 

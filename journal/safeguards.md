@@ -36,3 +36,5 @@ Stores and buffers believe a keeper about a run's record.
 | Have outputs discarded | They can be made again |
 | Order a copy dropped | Nothing, since the store asks a store at each site itself |
 | Take machines out of the map, or revoke them | Data taking stops, and their disks keep what they have |
+
+`TestAKeepersWordAloneDestroysNoFrame` shows both open bugs. No mend has been tried yet. A store would have to see an admin's signature on a deletion, which today needs only the token, and to look in its site's archive itself before it evicts.

@@ -59,7 +59,9 @@ type buffer struct {
 
 	// recalled is closed once a keeper has said what became of earlier frames, or has had its chance.
 	recalled chan struct{}
-	witness  atomic.Pointer[inventory.Witness]
+	informed atomic.Bool
+	// knowsAllSince is the map's BufferLeft when the buffer was last told all that any store has taken, if it was.
+	knowsAllSince atomic.Pointer[int64]
 	// newRuns is above every run that an earlier life took frames of. It is set before the witness KnowsAll.
 	newRuns atomic.Uint64
 
@@ -105,7 +107,6 @@ func Run(ctx context.Context, n *node.Node) error {
 	b.relayedSums = assert.Must(lru.New[frame.Key, frame.Copy](relaysRemembered))
 	b.deletedSums = assert.Must(lru.New[frame.Key, frame.Sum](relaysRemembered))
 	b.firstCopies.waiting = map[frame.Key][]chan struct{}{}
-	b.witness.Store(&inventory.Witness{})
 	b.stoodIn, b.parities = map[string]time.Time{}, map[*custody.Group][]madeParity{}
 	b.metrics = newMetrics(b)
 	_, diskChanged := h.Hello()
@@ -322,7 +323,7 @@ func (b *buffer) read(by wire.Peer, p protocol.Piece) (protocol.PieceSource, err
 
 func (b *buffer) gauges() inventory.Gauges {
 	gauges := b.door.gauges()
-	gauges.Witness = *b.witness.Load()
+	gauges.Witness = b.witness()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	gauges.Used, gauges.Pinned = b.custody.Usage()

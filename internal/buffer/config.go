@@ -16,7 +16,7 @@ func (b *buffer) takeUp(ctx context.Context, config *cluster.Config) {
 	}
 	streams := config.TakenBy(b.Self)
 	if before := b.streams.Swap(&streams); before != nil && !slices.Equal(*before, streams) {
-		go b.recallFrom(ctx, config.Select("", cluster.Keeper), time.Time{}) // which names other buffers have taken
+		go b.recallFrom(ctx, "", time.Time{}) // which names other buffers have taken
 	}
 	b.tell(func(c *custody.Custody) {
 		c.SetConfig(config, b.Self)

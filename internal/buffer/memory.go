@@ -100,7 +100,7 @@ func (b *buffer) earlier(ctx context.Context, key frame.Key) (past, error) {
 		return past{}, ctx.Err()
 	}
 	var doubt frame.Origin
-	if !b.witness.Load().Informed { // read first, since the records come before it
+	if !b.witness().Informed {
 		doubt = frame.Unvouched
 	}
 	if len(copies) == 0 && !b.storage.Record(key.Series()).Seen.Has(key.N) {

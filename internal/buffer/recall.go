@@ -18,28 +18,45 @@ import (
 // recall asks the keepers what became of the earlier frames of this buffer's streams. The disk cannot say: it may be
 // empty or old, and look no different. That makes the buffer a witness.
 func (b *buffer) recall(ctx context.Context) {
+	left := b.Config.Now().Origin().BufferLeft
 	started, done := time.Now(), sync.OnceFunc(func() { close(b.recalled) })
 	defer time.AfterFunc(askFor, done).Stop()
 	var sites sync.WaitGroup
 	for _, site := range b.Config.Sites {
-		sites.Go(func() { b.recallFrom(ctx, b.Config.Select(site, cluster.Keeper), time.Time{}) })
+		sites.Go(func() { b.recallFrom(ctx, site, time.Time{}) })
 	}
 	sites.Wait()
-	b.witness.Store(&inventory.Witness{Informed: ctx.Err() == nil})
+	b.informed.Store(ctx.Err() == nil)
 	done()
 
-	b.newRuns.Store(b.recallFrom(ctx, b.Config.Select("", cluster.Keeper), started))
-	if ctx.Err() == nil {
-		b.witness.Store(&inventory.Witness{Informed: true, KnowsAll: true})
-	}
+	// Keepers no longer ask a buffer that has left, so the others must learn what the stores have from it.
+	b.Config.Follow(ctx, func(config *cluster.Config) {
+		if now := config.Origin().BufferLeft; now != left {
+			left, started = now, time.Now()
+		} else if b.knowsAllSince.Load() != nil {
+			return
+		}
+		if newRuns := b.recallFrom(ctx, "", started); ctx.Err() == nil {
+			b.newRuns.Store(newRuns)
+			b.knowsAllSince.Store(new(left))
+		}
+	})
 }
 
-// recallFrom learns the history from any of some keepers, and returns a number above all of its runs.
+// witness says how much the buffer knows. Read it first, since the records come before it.
+func (b *buffer) witness() inventory.Witness {
+	since := b.knowsAllSince.Load()
+	knowsAll := since != nil && *since == b.Config.Now().Origin().BufferLeft
+	return inventory.Witness{Informed: b.informed.Load(), KnowsAll: knowsAll}
+}
+
+// recallFrom learns the history from any keeper of a site, or of either, and returns a number above all of its runs.
 // Unless since is zero, it waits for a keeper that has heard every store since then.
-func (b *buffer) recallFrom(ctx context.Context, keepers []*cluster.Node, since time.Time) (newRuns uint64) {
+func (b *buffer) recallFrom(ctx context.Context, site string, since time.Time) (newRuns uint64) {
 	var req protocol.RecallRequest
 	pause := protocol.Redial
-	for i := rand.IntN(len(keepers)); ctx.Err() == nil; i++ {
+	for i := rand.IntN(len(b.Config.Select(site, cluster.Keeper))); ctx.Err() == nil; i++ {
+		keepers := b.Config.Select(site, cluster.Keeper) // dead ones may have been replaced
 		if req.Incarnation = b.storage.Incarnation(); !since.IsZero() {
 			req.HeardWithin, pause = max(time.Since(since), 1), timing.Heartbeat
 		}
@@ -63,7 +80,7 @@ func (b *buffer) recallFrom(ctx context.Context, keepers []*cluster.Node, since 
 // neverCame reports whether the buffer can prove that no store has had a frame from it. In a deleted run, that
 // leaves out what the deletion saw.
 func (b *buffer) neverCame(key frame.Key) bool {
-	witness := b.witness.Load().KnowsAll // read first, since the records come before it
+	witness := b.witness().KnowsAll
 	run, record := b.storage.Run(key.Run), b.storage.Record(key.Series())
 	if run.Deleted() { // it has no records, so only what this process remembers counts
 		witness, record = witness && key.Run >= b.newRuns.Load(), inventory.Record{}

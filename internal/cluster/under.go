@@ -8,6 +8,8 @@ type Origin struct {
 	Serial int64
 	// EverTook lists, for each stream, the buffers that this map or an earlier one has let take it.
 	EverTook map[string][]string
+	// BufferLeft is the Serial of the last map that removed a buffer, or 0.
+	BufferLeft int64
 	// Takes lists the streams that the node which goes by the Config takes. See TakenBy.
 	Takes []string
 }

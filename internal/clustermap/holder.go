@@ -122,7 +122,8 @@ func (h *Holder) goBy(m *Map, memory Memory) error {
 		return fmt.Errorf("the map of epoch %d cannot be read: %w", m.Epoch, err)
 	}
 	next := &state{Map: m, Memory: memory, shared: shared, replaced: make(chan struct{})}
-	origin := cluster.Origin{Serial: m.Serial, EverTook: m.EverTook, Takes: h.streams(m, shared)}
+	origin := cluster.Origin{Serial: m.Serial, EverTook: m.EverTook, BufferLeft: m.BufferLeft}
+	origin.Takes = h.streams(m, shared)
 	config := h.Own.Under(shared, origin, h.self)
 	if h.self.Role == cluster.Keeper {
 		config.TakeSafeguards(h.judge(next))

@@ -37,6 +37,8 @@ type Map struct {
 	Digests []string `json:"digests"`
 	// EverTook lists, for each stream, those of today's buffers that any epoch has let take it.
 	EverTook map[string][]string `json:"ever_took"`
+	// BufferLeft is the Serial of the last map that removed a buffer, or 0. No buffer can speak for what that one took.
+	BufferLeft int64 `json:"buffer_left,omitempty"`
 	// FirstGrace is the earliest delete_grace that is known. It stands in for that of a deletion which records none.
 	// It is 0 in a map of an earlier release, whose own File then has it.
 	FirstGrace time.Duration `json:"first_grace,omitempty"`
@@ -49,9 +51,13 @@ func (m *Map) Next(file *cluster.Config, signature []byte, now time.Time) *Map {
 		File: file.Text(), Signature: signature,
 		Digests: append(slices.Clip(m.Digests), file.Settings().Digest()), EverTook: map[string][]string{},
 	}
-	next.FirstGrace = file.DeleteGrace
+	next.FirstGrace, next.BufferLeft = file.DeleteGrace, m.BufferLeft
 	if before, err := file.ParseBeside(m.File); err == nil {
 		next.FirstGrace = cmp.Or(m.FirstGrace, before.DeleteGrace)
+		leaves := func(n *cluster.Node) bool { return !file.Lists(n) }
+		if slices.ContainsFunc(before.Select("", cluster.Buffer), leaves) {
+			next.BufferLeft = next.Serial
+		}
 	}
 	if signature == nil && m.Signature != nil {
 		next.Signature, next.SignedFile, next.SignatureNumber = m.Signature, m.Signed(), m.SignatureNumber

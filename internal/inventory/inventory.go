@@ -45,7 +45,7 @@ type Update struct {
 	Incarnation Incarnation `cbor:"10,keyasint,omitempty"`
 	// CaughtUp is the Boot in which the store was last told that it has caught up.
 	CaughtUp uint64 `cbor:"7,keyasint,omitempty"`
-	// Emptied says that the keeper knew this store under another Boot, and that it then started with empty disks.
+	// Emptied says that the keeper knew this machine under another Boot, and that it then started with empty disks.
 	Emptied bool `cbor:"20,keyasint,omitempty"`
 	// Machine is its node.Env's. Only the first page of a boot has it.
 	Machine string `cbor:"30,keyasint,omitempty"`

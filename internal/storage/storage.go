@@ -55,7 +55,7 @@ type Host struct {
 	log     *slog.Logger
 	ballast []byte
 	node    *node.Node
-	// emptyBoot is the boot in which a store started with empty disks, or 0.
+	// emptyBoot is the boot in which the machine started with empty disks, or 0.
 	emptyBoot uint64
 
 	membership membership
@@ -101,7 +101,7 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 			return nil, err
 		}
 	}
-	if h.role == cluster.Store && h.Incarnation() == inventory.NoIncarnation {
+	if h.Incarnation() == inventory.NoIncarnation {
 		h.emptyBoot = h.Boot()
 	}
 	h.ReadRecords()

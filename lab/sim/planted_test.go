@@ -96,7 +96,7 @@ var operatedBugs = []plantedBug{{
 	edits: []lockstep.Edit{{File: "internal/inventory/deletion.go", Old: `(c.Key.Pass != "" || named(d.Removed, c))`, New: "true"}},
 }, {
 	name: "an undelete does nothing", promise: 2,
-	edits: []lockstep.Edit{{File: "internal/keeper/runs/delete.go", Old: "d.Undelete()"}},
+	edits: []lockstep.Edit{{File: "internal/keeper/runs/delete.go", Old: "record.Deletion.Undelete()"}},
 }, {
 	name: "no verdict tells of frames that are turned away", promise: 5,
 	edits: []lockstep.Edit{{File: "internal/keeper/monitor/status.go", Old: "TurnedAway: s.Gauges.TurnedAway,"}},

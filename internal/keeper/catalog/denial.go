@@ -14,7 +14,8 @@ import (
 // have it has said that it does not. Silence is no answer, however long it lasts.
 //
 // Those machines are the buffers that may have taken it, and every store. But every frame enters through a buffer.
-// So if those buffers are witnesses, and none has ever had it, the stores need not be asked.
+// So if those buffers are witnesses, and none has ever had it, the stores need not be asked. The ledger must then
+// confirm that no newer map has named other buffers.
 
 // Deniers lists the stores and the buffers that must deny a frame or an output. neverCame says that its buffers are
 // witnesses, and have never had it. Nothing can be denied unless known is true: some machine may be missing here.
@@ -25,6 +26,7 @@ func (v *View) Deniers(name frame.Series, neverCame bool) (stores, buffers []*So
 
 func (v *View) knownDeniers(name frame.Series, neverCame bool) (stores, buffers []*Source) {
 	buffers = v.MayHaveTaken(name)
+	neverCame = neverCame && !slices.ContainsFunc(buffers, v.missedARemoval)
 	if len(buffers) == 0 { // it is an output, or its stream has been removed, or there never was such a stream
 		run, _ := v.Run(name.Run)
 		neverCame = name.Raw() && len(run.Streams) > 0 && !slices.Contains(run.Streams, name.Stream) &&
@@ -53,7 +55,7 @@ func (v *View) neverCame(s *series, frames frame.Set) frame.Set {
 	}
 	for _, b := range v.MayHaveTaken(s.name) {
 		// A buffer is told the history only of the streams that it takes now.
-		if !b.Gauges.Witness.KnowsAll || !slices.Contains(v.Takers(s.name.Stream), b) {
+		if !v.isWitness(b) || !slices.Contains(v.Takers(s.name.Stream), b) {
 			return nil
 		}
 	}

@@ -46,7 +46,7 @@ func (v *View) continueRollCalls() {
 
 func (v *View) callRoll(id uint64, r *run) {
 	machines := slices.DeleteFunc(slices.Clone(v.sources), func(s *Source) bool { return !v.mayBringStream(s, r) })
-	if slices.ContainsFunc(machines, func(b *Source) bool { return !b.Gauges.Witness.KnowsAll }) {
+	if slices.ContainsFunc(machines, func(b *Source) bool { return !v.isWitness(b) }) {
 		machines = append(machines, v.stores()...)
 	}
 	awaited := ""

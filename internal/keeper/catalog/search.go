@@ -85,7 +85,7 @@ func (v *View) advance(now, wall time.Time, s *series, q *search) (over bool) {
 		return true // and a new one begins
 	}
 	lastWord := answeredBy(now, buffers)
-	heard := answeredBy(lastWord, stores)
+	heard := earlier(answeredBy(lastWord, stores), v.mapCurrentAt(now))
 	if len(buffers) == 0 {
 		lastWord = heard
 	}

@@ -105,7 +105,7 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	run, _ := v.Run(name.Run)
 	if name.Raw() {
 		had, period := offered.Union(s.record.Saved), cmp.Or(run.Period, time.Second)
-		sum.Absent = absentFrom(run, name.Stream, had)
+		sum.Absent = absentFrom(run, name.Stream, had, s.record)
 		had = had.Union(sum.Absent.Intersect(frame.Span(0, had.End()))) // they are no gap
 		sum.overtaken = closedBy(had, period)
 		sum.Closed = sum.overtaken

@@ -52,6 +52,8 @@ type View struct {
 	recorded bool
 	// outdated says that a source was Outdated when the last Conclude began.
 	outdated bool
+	// mapConfirmed is when the ledger's majority last had no newer map than the view.
+	mapConfirmed time.Time
 
 	unopened     int    // see maxUnopened
 	lastSequence uint64 // the highest of any run

@@ -24,6 +24,8 @@ type scene struct {
 	boots  map[string]uint64 // 0 while a node is down
 	gauges map[string]inventory.Gauges
 	maps   map[string]inventory.MapInUse
+
+	noLedger bool
 }
 
 func newScene(t *testing.T, moreStores ...string) *scene {
@@ -64,6 +66,9 @@ func (s *scene) hear(nodes ...string) {
 		} else {
 			s.Hear(s.now, source, u)
 		}
+	}
+	if !s.noLedger {
+		s.ConfirmMap(s.now, s.config.Origin().Serial)
 	}
 	s.Conclude(s.now, s.now)
 	s.nodes["r1"].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: s.Record(stream)}}})

@@ -2,9 +2,11 @@ package catalog
 
 import (
 	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // A frame is nowhere only if every machine that may have been given it says so. The keeper's map does not settle which
@@ -38,4 +40,33 @@ func (v *View) MayHaveTaken(name frame.Series) (buffers []*Source) {
 		}
 	}
 	return buffers
+}
+
+// missedARemoval reports whether a buffer has yet to hear that another has left, for whose frames it cannot speak.
+func (v *View) missedARemoval(b *Source) bool { return b.Map.Serial < v.config.Origin().BufferLeft }
+
+func (v *View) isWitness(b *Source) bool { return b.Gauges.Witness.KnowsAll && !v.missedARemoval(b) }
+
+// ConfirmMap takes in the serial that the ledger's map had when its majority was asked. It reports whether the view's
+// is as new.
+func (v *View) ConfirmMap(asked time.Time, serial int64) bool {
+	current := serial <= v.config.Origin().Serial
+	if current && asked.After(v.mapConfirmed) {
+		v.mapConfirmed = asked
+	}
+	return current
+}
+
+// LacksAStore reports whether only the ledger can confirm the map.
+func (v *View) LacksAStore(now time.Time) bool { return answeredBy(now, v.stores()).IsZero() }
+
+// mapCurrentAt is the time up to which the ledger, or else all the stores, have told of no newer map.
+func (v *View) mapCurrentAt(now time.Time) time.Time {
+	if answered := answeredBy(now, v.stores()); answered.After(v.mapConfirmed) {
+		return answered
+	}
+	if now.Sub(v.mapConfirmed) > timing.LedgerSession {
+		return time.Time{} // as for a machine that is silent
+	}
+	return v.mapConfirmed
 }

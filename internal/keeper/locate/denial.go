@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
@@ -34,11 +35,26 @@ func (l *Locator) denied(ctx context.Context, key frame.Key, news func(protocol.
 		defer l.watch.Unlock()
 		return len(silent) == 0 && !slices.ContainsFunc(machines, hasUnreadDisk)
 	}
-	if _, buffers, known := deniers(); !known || !deny(buffers) {
+	_, asked, known := deniers()
+	if !known || !deny(asked) {
 		return false
 	}
 	stores, _, _ := deniers()
-	return deny(stores)
+	if len(stores) == 0 && !l.watch.ConfirmMap(ctx) {
+		stores = l.allStores()
+	}
+	if !deny(stores) {
+		return false
+	}
+	_, buffersNow, known := deniers()
+	return known && !slices.ContainsFunc(buffersNow, func(b *catalog.Source) bool { return !slices.Contains(asked, b) })
+}
+
+func (l *Locator) allStores() []*catalog.Source {
+	l.watch.Lock()
+	defer l.watch.Unlock()
+	isBuffer := func(s *catalog.Source) bool { return s.Role == cluster.Buffer }
+	return slices.DeleteFunc(slices.Clone(l.watch.View.Sources()), isBuffer)
 }
 
 func hasUnreadDisk(s *catalog.Source) bool { return s.Gauges.Unread }

@@ -2,12 +2,15 @@ package watch
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // Placement is that of the map which the view goes by.
@@ -15,6 +18,7 @@ func (w *Watcher) Placement() *cluster.Placement { return w.placement.Load() }
 
 // followMap has the view go by each new map, and watches that map's buffers, stores and keepers, until ctx ends.
 func (w *Watcher) followMap(ctx context.Context) {
+	w.Background.Go(func() { w.keepMapConfirmed(ctx) })
 	w.Config.ForEach(ctx, func(config *cluster.Config) []*cluster.Node {
 		if before := w.config; config != before {
 			w.Change(func() {
@@ -49,4 +53,33 @@ func (w *Watcher) setMap(now time.Time, config *cluster.Config) {
 	w.division.Store(division(config, w.Self.Location))
 	w.View.SetMap(now, config)
 	w.TellFounding(func(f *catalog.Founding) { f.SetMachines(NodesOf(w.View.Sources())) })
+}
+
+// ConfirmMap reports whether the ledger's majority says, and soon, that there is no newer map than the view's.
+func (w *Watcher) ConfirmMap(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, timing.Heartbeat)
+	defer cancel()
+	asked := time.Now()
+	if !w.db.Loaded() || w.db.Problem() != nil || w.db.CatchUp(ctx) != nil {
+		return false
+	}
+	var newest struct{ Serial int64 }
+	if value := w.db.ClusterMap(); len(value) > 0 && json.Unmarshal(value, &newest) != nil {
+		return false
+	}
+	w.Lock()
+	defer w.Unlock()
+	return w.View.ConfirmMap(asked, newest.Serial)
+}
+
+// keepMapConfirmed lets gaps get loss records on their buffers' word while a store is silent.
+func (w *Watcher) keepMapConfirmed(ctx context.Context) {
+	for clock.Tick(ctx, ChoreEvery) {
+		w.Lock()
+		due := w.View.LacksAStore(time.Now())
+		w.Unlock()
+		if due {
+			w.ConfirmMap(ctx)
+		}
+	}
 }
