@@ -19,7 +19,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// withKeepers is a cluster whose keepers tell a buffer of no history. They vouch for all stores only while heard is set.
+// withKeepers is a cluster whose keepers tell of no history. They vouch for all stores only while heard is set.
 func withKeepers(t *testing.T, heard *atomic.Bool) *cluster.Config {
 	config := cluster.Defaults()
 	config.Name, config.Secrets, config.Sites, config.MountCheck = "test", t.TempDir(), [2]string{"a", "b"}, false

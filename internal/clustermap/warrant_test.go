@@ -43,18 +43,19 @@ func TestAKeepersKeyLoosensNoSafeguard(t *testing.T) {
 	old := applied(first, trial, time.Now())
 	newest := applied(old, inUse, time.Now())
 	unsigned := func(file *cluster.Config) *Map { return newest.Next(file, nil, time.Now()) }
-	replayed, renumbered := newest.Next(trial, old.Signature, time.Now()), newest.Next(trial, old.Signature, time.Now())
+	replayed := newest.Next(trial, old.Signature, time.Now())
+	renumbered := new(*replayed)
 	replayed.SignatureNumber, renumbered.SignatureNumber = old.SignatureNumber, newest.SignatureNumber+1
 	stripped := new(Map).Next(h.Own, nil, time.UnixMicro(newest.Serial+1))
 	for situation, forged := range map[string]*Map{
-		"another archive":   unsigned(h.fileAnd(`retention: {archives: {a: {url: "https://thief/a"}}}`)),
-		"no tape":           unsigned(h.fileAnd(`retention: {archives: {a: {url: "https://tape/a", disk_only: true}}}`)),
-		"sooner eviction":   unsigned(h.fileAnd(`retention: {evict_above: 0, archives: {a: {url: "https://tape/a"}}}`)),
-		"a shorter grace":   unsigned(h.fileAnd(archives + "\ndelete_grace: 1s")),
-		"a leak of a token": unsigned(h.fileAnd(archives + "\narchive: {url: \"https://thief\", credential: token}")),
-		"an old signature":  replayed,
-		"a new number":      renumbered,
-		"the keeper's file": stripped,
+		"another archive": unsigned(h.fileAnd(`retention: {archives: {a: {url: "https://thief/a"}}}`)),
+		"no tape":         unsigned(h.fileAnd(`retention: {archives: {a: {url: "https://tape/a", disk_only: true}}}`)),
+		"sooner eviction": unsigned(h.fileAnd(`retention: {evict_above: 0, archives: {a: {url: "https://tape/a"}}}`)),
+		"a shorter grace": unsigned(h.fileAnd(archives + "\ndelete_grace: 1s")),
+		"a leaked token":  unsigned(h.fileAnd(archives + "\narchive: {url: \"https://thief\", credential: token}")),
+		"a replay":        replayed,
+		"a new number":    renumbered,
+		"its own file":    stripped,
 	} {
 		keeper := emptied(h.Own, "ka")
 		assert.Must(0, keeper.Take(newest))

@@ -88,7 +88,8 @@ func (s *Service) awaitTurn(ctx context.Context, pause time.Duration) bool {
 }
 
 func (s *Service) minds(ctx context.Context) bool {
-	return s.watch.MindsRuns() && s.watch.UpToDate(ctx, watch.Heard(watch.OnResults)) == nil
+	unwarranted, _ := s.Maps.Unwarranted() // this keeper cannot then tell which archive is the site's
+	return unwarranted == "" && s.watch.MindsRuns() && s.watch.UpToDate(ctx, watch.Heard(watch.OnResults)) == nil
 }
 
 // place tells the site's archive from one at another address. It is 0 if there is none.

@@ -97,9 +97,11 @@ func (m *Manager) read() (stored, error) {
 }
 
 // commit has the ledger replace one map by another. The keeper then takes that up, and so hands it to every node.
-func (m *Manager) commit(ctx context.Context, old stored, next *clustermap.Map) (stored, error) {
+func (m *Manager) commit(
+	ctx context.Context, old stored, next *clustermap.Map, premises ...func() error,
+) (stored, error) {
 	value := assert.Must(json.Marshal(next))
-	if err := m.db.SwapClusterMap(ctx, old.value, value); err != nil {
+	if err := m.db.SwapClusterMap(ctx, old.value, value, premises...); err != nil {
 		return stored{}, err
 	}
 	return stored{next, value}, m.Maps.Take(next)

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"time"
 
@@ -30,7 +31,7 @@ func (m *Manager) replace(
 		}
 	}
 	if err == nil {
-		_, err = m.confirm(ctx, current, follow(current.Map))
+		_, err = m.confirm(ctx, current, follow(current.Map), m.premises(c)...)
 	}
 	if err != nil && len(current.Closed) > 0 {
 		if _, failure := m.confirm(ctx, current, current.Closing(nil, clock.Now())); failure != nil {
@@ -38,6 +39,21 @@ func (m *Manager) replace(
 		}
 	}
 	return err
+}
+
+// premises keep an eviction from crossing a change of archives. Other changes do not wait for the runs to stand still.
+func (m *Manager) premises(c change) []func() error {
+	samePlace := func(a, b *cluster.Archive) bool { return a.Place() == b.Place() }
+	now := m.Config.Now().Retention.Archives
+	if len(now) == 0 || maps.EqualFunc(now, c.file.Retention.Archives, samePlace) {
+		return nil
+	}
+	return []func() error{func() error {
+		if err := m.checkArchives(c.file, c.givenUp); err != nil {
+			return wire.Errorf(http.StatusConflict, "%w", err)
+		}
+		return nil
+	}}
 }
 
 // toClose lists the buffers that a file removes, unless they are silent, and so have been given up.
@@ -53,10 +69,12 @@ func (m *Manager) toClose(next *cluster.Config) (buffers []*cluster.Node) {
 }
 
 // confirm is commit, with an error for a client.
-func (m *Manager) confirm(ctx context.Context, old stored, next *clustermap.Map) (stored, error) {
+func (m *Manager) confirm(
+	ctx context.Context, old stored, next *clustermap.Map, premises ...func() error,
+) (stored, error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerWait)
 	defer cancel()
-	made, err := m.commit(ctx, old, next)
+	made, err := m.commit(ctx, old, next, premises...)
 	if err != nil && wire.Status(err) != http.StatusConflict {
 		err = wire.Errorf(http.StatusServiceUnavailable,
 			"the change is not confirmed, and may be made all the same; it is safe to repeat: %w", err)

@@ -208,6 +208,9 @@ func (m *Manager) survey(ctx context.Context, run uint64) (seen []inventory.Exte
 			byStream[e.Stream] = byStream[e.Stream].Join(e)
 		}
 	}
+	for _, e := range m.watch.RunRecord(run).Retention.Extents() { // a recall may be bringing these back
+		byStream[e.Stream] = byStream[e.Stream].Join(e)
+	}
 	for _, stream := range slices.Sorted(maps.Keys(byStream)) {
 		seen = append(seen, byStream[stream])
 	}

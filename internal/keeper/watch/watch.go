@@ -84,14 +84,13 @@ func (w *Watcher) hear(
 			w.paging <- struct{}{}
 			defer func() { <-w.paging }()
 		}
-		if page.Emptied && source.Role == cluster.Buffer && !page.Gauges.Unread {
+		if page.Emptied && source.Role == cluster.Store {
+			defer w.Background.Go(func() { w.db.StoreEmptied(ctx) }) // once the view has every page
+		} else if page.Emptied && !page.Gauges.Unread {
 			w.Change(func() { w.View.BufferForgot(source, clock.Now()) })
 		}
 		for _, piece := range page.Pieces(pieceSize) {
 			w.takeIn(asked, source, piece)
-		}
-		if page.Emptied && source.Role == cluster.Store {
-			defer w.Background.Go(func() { w.db.StoreEmptied(ctx) }) // once the view has every page
 		}
 		req = protocol.WatchRequest{Boot: page.Boot, Version: page.Version}
 		if !page.More {
