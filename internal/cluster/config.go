@@ -274,6 +274,14 @@ func (c *Config) OtherSite(site string) string {
 	return c.Sites[0]
 }
 
+// SiteNumber is 0 for one site and 1 for the other. All nodes agree on it, in whichever order their files list them.
+func (c *Config) SiteNumber(site string) int {
+	if site > c.OtherSite(site) {
+		return 0
+	}
+	return 1
+}
+
 // Streams lists every stream, buffer by buffer.
 func (c *Config) Streams() []string {
 	var streams []string

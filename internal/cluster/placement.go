@@ -34,6 +34,9 @@ const (
 // It follows from the names of the streams, buffers and stores, in whatever order they are listed.
 // A store that joins or leaves moves few homes. journal/placement.md has the figures.
 type Placement struct {
+	// listedFirst is the SiteNumber of the file's first site.
+	listedFirst int
+
 	streams map[string]int // numbered buffer by buffer
 	rows    map[string]int // numbered by name
 	sites   map[string]seating
@@ -67,6 +70,7 @@ func (c *Config) Placement() *Placement {
 	}
 	p.turns = min(max(totalWidth/streams, minWidth), maxWidth)
 	p.spansPerDoubling = min(max(totalSpans/streams, minSpans), maxSpans)
+	p.listedFirst = c.SiteNumber(c.Sites[0])
 	for _, site := range c.Sites {
 		stores := seat(slices.DeleteFunc(c.Select(site, Store), func(n *Node) bool { return c.Entry(n).Draining }))
 		p.sites[site] = seating{stores, sharedRota(owners, p.turns, len(stores))}
@@ -102,8 +106,8 @@ func place(streams map[string]int, name string) int {
 	return int(crc32.ChecksumIEEE([]byte(name)) % uint32(max(len(streams), 1)))
 }
 
-// FirstSite is the site, 0 or 1, that gets a stream's frames first while both links do well.
-func (p *Placement) FirstSite(stream string) int { return p.Index(stream) % 2 }
+// FirstSite is the place in Config.Sites of the site that gets a stream's frames first while both links do well.
+func (p *Placement) FirstSite(stream string) int { return (p.Index(stream) + p.listedFirst) % 2 }
 
 // Homes lists a site's stores, the best place for the key first.
 func (p *Placement) Homes(site string, key frame.Key) []*Node {

@@ -10,7 +10,7 @@ import (
 
 // Bug 2302.
 func TestAnyTextIsComparedAndWrittenAsItIs(t *testing.T) {
-	for _, text := range []string{"\tgain\toffset\ntpc\t1.5\n", " a\nb", "\n\ta", "a \n\n", "<<", "~", "1e3", "\u2028\tb\n"} {
+	for _, text := range []string{"\tgain\ntpc\t1.5\n", " a\nb", "\n\ta", "a \n\n", "<<", "~", "1e3", "\u2028\tb\n"} {
 		file := valid + fmt.Sprintf("passes: {prompt: {parameters: {table: %+q}}}\n", text)
 		config := assert.Must(Parse("/f.yaml", []byte(file)))
 		again := assert.Must(Parse("/f.yaml", assert.Must(strictyaml.Marshal(config))))
@@ -36,5 +36,19 @@ passes: {prompt: {span: 0, groups: {all: ["*"]}, parameters: {a: "", b: "1", c: 
 `
 	if got := assert.Must(Parse("/f.yaml", []byte(file))).Settings().Digest(); got != "a5ec83fe3f93107a" {
 		t.Errorf("the digest is %s", got)
+	}
+}
+
+// Bug 3001.
+func TestNodesAgreeOnTheSitesInWhicheverOrderTheyListThem(t *testing.T) {
+	a, b := assert.Must(Parse("/f.yaml", []byte(valid))), assert.Must(Parse("/f.yaml", []byte(valid)))
+	b.Sites = [2]string{a.Sites[1], a.Sites[0]}
+	if a.SiteNumber(a.Sites[0])+b.SiteNumber(b.Sites[0]) != 1 {
+		t.Error("two sites have one number")
+	}
+	for _, stream := range a.Streams() {
+		if a.Sites[a.Placement().FirstSite(stream)] != b.Sites[b.Placement().FirstSite(stream)] {
+			t.Errorf("%s has two first sites", stream)
+		}
 	}
 }

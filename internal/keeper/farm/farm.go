@@ -129,7 +129,7 @@ func (c *Counter) vote(all, last *Farm) {
 
 // recalledReport has the strikes from before this keeper's start, until their frames have had time for a result.
 func (c *Counter) recalledReport() dispatch.Report {
-	r := dispatch.Report{Site: slices.Index(c.Config.Sites[:], c.Self.Location)}
+	r := dispatch.Report{Site: c.Config.Now().SiteNumber(c.Self.Location)}
 	if time.Since(c.started) < c.Config.Now().Deadline {
 		r.Referrals = c.recalled.Referrals
 	}

@@ -214,7 +214,7 @@ func (d *Dispatcher) step(ctx context.Context) {
 func (d *Dispatcher) keeperState() dispatch.KeeperState {
 	self, keepers := d.node.Self, d.site.Keepers()
 	return dispatch.KeeperState{
-		Site:    slices.Index(d.node.Config.Sites[:], self.Location),
+		Site:    d.node.Config.Now().SiteNumber(self.Location),
 		Keeper:  slices.IndexFunc(keepers, func(k *cluster.Node) bool { return k.Name == self.Name }),
 		Keepers: len(keepers),
 		Urgent:  d.site.Urgent(),
