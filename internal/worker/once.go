@@ -25,6 +25,9 @@ import (
 // runOnce starts a process for one task. Its output ends when its standard output is closed, unless it is given a path to write to.
 func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (output []byte, err error) {
 	toFile, paths := in.spec.Mentions(cluster.OutputVariable), t.paths()
+	if err := in.spec.CheckExpansion(paths); err != nil {
+		return nil, err
+	}
 	command := in.spec.Expand(paths)
 	delete(paths, cluster.InputVariable) // it may be too long for the environment
 	// It is opened first, since the program could put a link to another directory in its place.
