@@ -5,11 +5,12 @@
 **Cause.** The tracer saw the signal, but not who sent it. So it only held the result for 1.1 s, to see whether the worker was signalled too.
 
 **Mend.** The tracer reads the sender. A signal of preemption from outside the program ends the attempt as preempted, whatever the exit status, and a resident or shared process gets no further task. One that the process ignores does not count.
+A site can choose its own signal for that, so any other from outside counts too, if it would have been deadly and the program catches it.
 
 | Case | How the sender is known |
 |---|---|
 | A handler, or the default action | The signal names a process. It is the program's own if the tracer follows it, or lately did: `/bin/kill` is often gone by then |
-| `sigwait` | The tracer stops at the call's end, and reads the signal. It is the program's own if that was seen to send it to this process or its group |
+| `sigwait`, `sigpending` | The tracer stops at the call's end, and reads the signal. It is the program's own if that was seen to send it to this process or its group |
 | The program has made a PID namespace | A sender within it is the program's. One outside it has no number, and is judged as for `sigwait` |
 | The kernel | SIGXCPU is a stop. The others come from a timer or a terminal of the program's own |
 
@@ -20,5 +21,5 @@ The test of a Python program that is interrupted from outside used to demand tha
 
 **Cost.** Each `kill` that a program calls now stops at the tracer. An operator's `kill -USR1`, as to `dd`, repeats the task.
 
-**Left: bug 3182.** The worker sees nothing of a program that it may not trace, of a signal that is read from a `signalfd` or only found pending, or of work that a relay such as `docker` has done elsewhere.
+**Left: bug 3182.** The worker sees nothing of a program that it may not trace, of a signal that is read from a `signalfd`, or of work that a relay such as `docker` has done elsewhere.
 Those still rest on the worker's own signal coming within 1.1 s, and a stage that they lose needs `pipefail`. `TestEveryStopAndLossIsNoticed` is expected to fail.

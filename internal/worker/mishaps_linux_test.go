@@ -45,10 +45,16 @@ func TestAProgramThatWasToldToStopHasNotSucceeded(t *testing.T) {
 			`sh -c 'echo $$ >$outsider; exec sleep 999' | cat`,
 			`python3 -c 'import os, signal; signal.pthread_sigmask(0, [15])
 print(os.getpid(), flush=True); signal.sigwait([15])' >$outsider`,
+			`python3 -c 'import os, signal, time; signal.pthread_sigmask(0, [15]); print(os.getpid(), flush=True)
+while not signal.sigpending(): time.sleep(0.01)' >$outsider`,
 		} {
 			if output, err := runLine(t, p, line, syscall.SIGTERM); !errors.Is(err, errSignalled) {
 				t.Errorf("%s gave %q, %v", line, output, err)
 			}
+		}
+		const quits = `trap 'exit 0' ALRM; echo $$ >$outsider; while sleep 0.01; do :; done`
+		if _, err := runLine(t, p, quits, syscall.SIGALRM); !errors.Is(err, errSignalled) {
+			t.Errorf("a site's own choice of signal gave %v", err)
 		}
 	})
 }

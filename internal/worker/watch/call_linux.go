@@ -44,8 +44,8 @@ func (t *tracer) calls(thread int) (request int) {
 		if e = n.explain(e); e.Kind != 0 {
 			t.note(e)
 		}
-		if e.Kind == Catches && n.number == unix.SYS_RT_SIGTIMEDWAIT {
-			return unix.PTRACE_SYSCALL // only its result shows which signal it takes
+		if e.Kind == Catches && (n.number == unix.SYS_RT_SIGTIMEDWAIT || n.number == unix.SYS_RT_SIGPENDING) {
+			return unix.PTRACE_SYSCALL // only its end shows which signal it finds
 		}
 	}
 	return unix.PTRACE_CONT

@@ -46,11 +46,21 @@ func describe(thread int, file string) description {
 	return description(text)
 }
 
-// numbers gives one zero for a missing line. An ID has a number for each PID namespace, the innermost last.
-func (d description) numbers(name string) (all []int) {
+func (d description) line(name string) string {
 	_, rest, _ := strings.Cut(string(d), "\n"+name+":\t")
 	line, _, _ := strings.Cut(rest, "\n")
-	for word := range strings.SplitSeq(line, "\t") {
+	return line
+}
+
+// has is for a line that is a set of signals.
+func (d description) has(name string, signal syscall.Signal) bool {
+	set, _ := strconv.ParseUint(d.line(name), 16, 64) // the kernel wrote it
+	return set>>(signal-1)&1 == 1
+}
+
+// numbers gives one zero for a missing line. An ID has a number for each PID namespace, the innermost last.
+func (d description) numbers(name string) (all []int) {
+	for word := range strings.SplitSeq(d.line(name), "\t") {
 		number, _ := strconv.Atoi(word)
 		all = append(all, number)
 	}
@@ -97,20 +107,37 @@ func (t *tracer) hasSent(to description, signal syscall.Signal) bool {
 func (t *tracer) signalled(thread int, signal syscall.Signal) (deliver syscall.Signal) {
 	const afterCall = unix.SIGTRAP | 0x80
 	if signal == afterCall {
-		var registers unix.PtraceRegs
-		_ = unix.PtraceGetRegs(thread, &registers) // it may have been killed
-		if taken := syscall.Signal(lastCall(&registers).result); isStop(taken) {
-			t.gets(thread, taken, t.hasSent(describe(thread, "status"), taken))
-		}
+		t.hasAsked(thread)
 		return 0
 	}
 	if isStop(signal) {
 		t.gets(thread, signal, t.isOwn(thread, signal))
+	} else if !slices.Contains(harmless, signal) && !t.isOwn(thread, signal) {
+		if describe(thread, "status").has("SigCgt", signal) { // with no handler, it Dies
+			t.gets(thread, signal, false)
+		}
 	}
 	if signal != unix.SIGPIPE && endedEarly(thread) {
 		t.note(Event{Kind: Wakes, Thread: thread, Signal: signal})
 	}
 	return signal
+}
+
+// harmless are the signals that end no process unless it wants them to.
+var harmless = []syscall.Signal{
+	unix.SIGCHLD, unix.SIGURG, unix.SIGWINCH, unix.SIGCONT, unix.SIGSTOP, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU,
+}
+
+// hasAsked tells of the signals that a thread has just taken, or found pending, without a handler.
+func (t *tracer) hasAsked(thread int) {
+	var registers unix.PtraceRegs
+	_ = unix.PtraceGetRegs(thread, &registers) // it may have been killed
+	taken, status := syscall.Signal(lastCall(&registers).result), describe(thread, "status")
+	for _, s := range preempt.Signals {
+		if signal := s.(syscall.Signal); signal == taken || status.has("ShdPnd", signal) {
+			t.gets(thread, signal, t.hasSent(status, signal))
+		}
+	}
 }
 
 func (t *tracer) gets(thread int, signal syscall.Signal, own bool) {

@@ -10,14 +10,14 @@ import "syscall"
 // A Kind is what a thread does.
 type Kind int
 
-// The kinds. Gets, IsStopped and Catches are told only for preempt.Signals, and Dies only for others.
+// The kinds. Gets and Catches are told only for preempt.Signals, and Dies only for others.
 const (
 	Starts       Kind = iota + 1 // it has started a process, or become another program
 	Appears                      // it is a new thread or process, which has yet to run
 	Dies                         // Signal, which no other of the program's processes sent, has killed its process
 	Ends                         // it has ended, and its parent does not know yet
 	Gets                         // it gets Signal from one of the program's processes
-	IsStopped                    // it gets Signal from outside the program
+	IsStopped                    // Signal comes from outside, and is of preemption or else deadly and caught
 	Catches                      // it installs a handler for Signal (never SIGINT), or asks whether one has come
 	Uncatches                    // preempt.Uncatch removes the handler for Signal that Go's runtime has installed
 	Wakes                        // Signal has cut a call short. In a traced process, even an ignored one does
