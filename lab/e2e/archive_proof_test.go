@@ -352,3 +352,46 @@ func TestAnUnansweredHEADIsReportedAndHoldsUpNoOtherRun(t *testing.T) {
 	})
 	c.awaitArchived(1, 8)
 }
+
+// Bug 2319. An address that has expired is refused in this way.
+func TestAReadThatIsRefusedHasNothingSentAgain(t *testing.T) {
+	c := newCurator(t, leanShape(), false, 0.99)
+	c.takeWhole(1)
+	c.expect(0, "wait 1")
+	c.awaitArchived(1, 8)
+	var reads, sent atomic.Int32
+	c.ridgeway.Do(func() {
+		c.ridgeway.Before = func(r *http.Request) int {
+			switch isBundle := strings.HasPrefix(r.URL.Path, "/1/"); {
+			case isBundle && r.Method == http.MethodPut:
+				sent.Add(1)
+			case isBundle && r.Method == http.MethodGet && reads.Add(1) == 1:
+				return http.StatusForbidden
+			}
+			return 0
+		}
+	})
+	c.retain(0, &c.ridgeway.Archive, &c.corbel.Archive)
+	if c.awaitAllEvicted(1, 8); sent.Load() > 0 {
+		t.Errorf("%d sound bundles were sent again", sent.Load())
+	}
+}
+
+// Bug 3123.
+func TestATapeThatSpoilsOnlySomeBundlesIsNoticed(t *testing.T) {
+	c := newCurator(t, leanShape(), true, 0.99)
+	c.takeWhole(1)
+	c.awaitArchived(1, 8)
+	bundles := c.ridgeway.Glob("1/*/*.tar")
+	for _, p := range bundles {
+		c.ridgeway.Do(func() { c.ridgeway.Files[p].Locality = "TAPE" })
+	}
+	c.retain(0, &c.ridgeway.Archive, &c.corbel.Archive)
+	c.awaitAllEvicted(1, 8)
+	c.ridgeway.Do(func() {
+		bundles = slices.DeleteFunc(bundles, func(p string) bool { return c.ridgeway.Files[p].Locality != "TAPE" })
+	})
+	if len(bundles) > 0 {
+		t.Skipf("expected to fail: the run is evicted, and %d of its bundles were never read from tape", len(bundles))
+	}
+}

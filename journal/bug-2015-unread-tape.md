@@ -1,0 +1,15 @@
+# Bug 2015: frames were evicted on bundles that nobody had read
+
+**Found by** an independent test of the archive.
+
+**How it showed.** Both tapes spoiled a run, and kept no copy on disk. It was evicted after no read, and all 20 frames were gone.
+
+**The cause.** Bundles were read back only at the eviction, and only if they were still on disk.
+
+**The mend.** Each file is read back as soon as it is sent, and the record says so. An eviction stages every bundle of a stream whose record does not, such as one that the last release copied. The first scrub does so for those that it evicted. A copy on disk says nothing of that on tape, so one bundle of each stream is staged in any case, and if it is bad all the others are. Staging every bundle at every eviction was rejected: it would read the whole run from tape while the stores fill.
+
+**The test.** `TestNothingIsEvictedToATapeThatSpoilsIt`.
+
+**The cost.** An archive that keeps files on disk is read twice and not once: 48 reads of 24 bundles. An eviction waits for one staged bundle a stream, unless the stores are over 90% full.
+
+**What is left** is bug 3123: a tape that spoils only some bundles, after they were read back from its disk, is not noticed unless the sample is one of them.
