@@ -31,6 +31,8 @@ type Recall struct {
 	Unreadable int `json:"unreadable"`
 	// Problem says why the last try failed. The site goes on trying.
 	Problem string `json:"problem,omitempty"`
+	// Waiting says what a recall that has not failed is waiting for, such as the tape or an eviction.
+	Waiting string `json:"waiting,omitempty"`
 }
 
 // An ArchiveCheck is what a site has just found of a run's evicted frames in its archive.

@@ -83,6 +83,8 @@ func (s *session) recallAtBothSites(ctx context.Context, run uint64, streams []s
 		r.answered, r.unreadable = true, max(r.unreadable, progress.Unreadable)
 		if progress.Missing > 0 && progress.Problem != "" {
 			r.problems = append(r.problems, site+" is stuck "+progress.Problem)
+		} else if progress.Missing > 0 && progress.Waiting != "" {
+			r.problems = append(r.problems, site+" is still "+progress.Waiting)
 		}
 		r.working = r.working || progress.Missing > 0 && progress.Problem == ""
 	}

@@ -1,10 +1,13 @@
 package bundle
 
 import (
+	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
@@ -52,4 +55,45 @@ func TestARefusalSaysWhatWasRefused(t *testing.T) {
 	expect(t, archive.Claim(t.Context(), "a", "b"), "s3:ListBucket")
 	expect(t, archive.Put(t.Context(), fileOf("7/b", nil), senderOf(nil)),
 		`7/b: the archive answers 403 Forbidden to PUT ("AccessDenied")`)
+}
+
+// Bug 2321.
+func TestADoorThatRedirectsIsSentNoBytes(t *testing.T) {
+	a, atDoor := newSoundArchive(t), make(chan int64, 1)
+	a.door = func(w http.ResponseWriter, r *http.Request) bool {
+		conn, rest, _ := w.(http.Hijacker).Hijack()
+		defer conn.Close()
+		fmt.Fprintf(conn, "HTTP/1.1 307 Elsewhere\r\nLocation: %s/b\r\nContent-Length: 0\r\n\r\n", a.pool)
+		n, _ := io.CopyN(io.Discard, rest, 1)
+		atDoor <- n
+		return true
+	}
+	a.atPool = refuse(http.StatusCreated, func(r *http.Request) bool {
+		if n := <-atDoor; n > 0 {
+			t.Error("the door is sent the file")
+		}
+		io.Copy(io.Discard, r.Body)
+		return true
+	})
+	to := Upload{Access: Access{URL: a.config.URL, CA: assert.Must(os.ReadFile(a.config.CA))}}
+	_, err := to.Do(t.Context(), bodyOf(make([]byte, 1<<20)))
+	expect(t, err, "")
+}
+
+// Bug 2327.
+func TestAColdObjectIsRestored(t *testing.T) {
+	var restores atomic.Int32
+	a := newSoundArchive(t)
+	a.door = func(w http.ResponseWriter, r *http.Request) bool {
+		if w.Header().Set("X-Amz-Storage-Class", "GLACIER"); restores.Load() > 0 {
+			w.Header().Set("X-Amz-Restore", `ongoing-request="false"`)
+		}
+		asked := func(r *http.Request) bool { return r.URL.Query().Has("restore") && restores.Add(1) > 0 }
+		return refuse(http.StatusAccepted, asked)(w, r)
+	}
+	archive := asS3(a)
+	defer archive.Close()
+	for _, want := range []string{ErrStaging.Error(), ""} {
+		expect(t, archive.Fetch(t.Context(), a.files[:1], func(context.Context, File) error { return nil }), want)
+	}
 }

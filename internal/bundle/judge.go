@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -36,29 +37,24 @@ func (a *Archive) Judge(ctx context.Context, files []File) (map[File]Standing, e
 	return a.judge(ctx, files, a.checkListed)
 }
 
-func (a *Archive) judge(
-	ctx context.Context, files []File, listed func(context.Context, File) error,
-) (map[File]Standing, error) {
+// A listing succeeds if the archive's namespace has a file. That outlasts the loss of its tape.
+type listing func(context.Context, File) (mayBeOnDisk bool, _ error)
+
+func (a *Archive) judge(ctx context.Context, files []File, listed listing) (map[File]Standing, error) {
 	var mu sync.Mutex
 	found := map[File]Standing{}
 	if err := checkEach(ctx, files, func(ctx context.Context, f File) error {
-		err := listed(ctx, f)
-		if !IsLost(err) {
-			return err
-		}
+		onDisk, err := listed(ctx, f)
 		mu.Lock()
 		defer mu.Unlock()
-		found[f] = Standing{Lost: fmt.Errorf("%s: %w", f.Path, err)}
-		return nil
+		if found[f] = (Standing{OnDisk: onDisk}); IsLost(err) {
+			found[f], err = Standing{Lost: fmt.Errorf("%s: %w", f.Path, err)}, nil
+		}
+		return err
 	}); err != nil {
 		return nil, err
 	}
-	var kept []File
-	for _, f := range files {
-		if found[f].Lost == nil {
-			kept, found[f] = append(kept, f), Standing{OnDisk: true}
-		}
-	}
+	kept := slices.DeleteFunc(slices.Clone(files), func(f File) bool { return found[f].Lost != nil })
 	if a.config.DiskOnly || len(kept) == 0 {
 		return found, nil
 	}
@@ -73,18 +69,17 @@ func (a *Archive) judge(
 	return found, err
 }
 
-// checkListed returns nil if the archive's namespace has a file. That outlasts the loss of its tape.
-func (a *Archive) checkListed(ctx context.Context, f File) error {
+func (a *Archive) checkListed(ctx context.Context, f File) (mayBeOnDisk bool, _ error) {
 	if a.config.S3Region != "" {
-		return a.checkSize(ctx, f)
+		return a.checkObject(ctx, f)
 	}
-	return a.checkDigest(ctx, f)
+	return true, a.checkDigest(ctx, f)
 }
 
 // Check returns nil if the archive has all the files, and otherwise the first thing that it finds wrong. An archive may
 // only remember a checksum, so every file that can be read without a recall from tape is given to readBack.
 func (a *Archive) Check(ctx context.Context, files []File, readBack func(context.Context, ReadBack) error) error {
-	unasked, listed := func(context.Context, File) error { return nil }, a.checkDigest
+	unasked, listed := func(context.Context, File) (bool, error) { return true, nil }, a.checkListed
 	if a.config.S3Region != "" { // it knows no checksum that Butterfly does, and the reading shows the size
 		listed = unasked
 	}
@@ -107,9 +102,7 @@ func (a *Archive) Check(ctx context.Context, files []File, readBack func(context
 }
 
 // safeOnDisk picks the files that are on disk, if none is lost or unsafe.
-func (a *Archive) safeOnDisk(
-	ctx context.Context, files []File, listed func(context.Context, File) error,
-) (onDisk []File, _ error) {
+func (a *Archive) safeOnDisk(ctx context.Context, files []File, listed listing) (onDisk []File, _ error) {
 	found, err := a.judge(ctx, files, listed)
 	for _, f := range files {
 		if err = cmp.Or(err, found[f].Lost, found[f].Unsafe); found[f].OnDisk {

@@ -23,6 +23,8 @@ import (
 const (
 	// answerWait allows for an archive that works out a checksum only when it is asked, or that asks us to come back.
 	answerWait = 5 * time.Minute
+	// continueWait is for how long a PUT keeps its bytes back, in case a door sends it elsewhere.
+	continueWait = 10 * time.Second
 	// maxTries and maxRedirects end a request to an archive that stays busy, or that leads in a circle.
 	maxTries, maxRedirects = 10, 10
 )
@@ -39,7 +41,7 @@ func newClient(ca []byte) *http.Client {
 	leaveToFollow := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &http.Client{CheckRedirect: leaveToFollow, Transport: httpsOnly{&http.Transport{
 		TLSClientConfig: config, TLSHandshakeTimeout: answerWait, ResponseHeaderTimeout: answerWait,
-		MaxIdleConnsPerHost: checksAtOnce, DisableCompression: true, ExpectContinueTimeout: time.Second,
+		MaxIdleConnsPerHost: checksAtOnce, DisableCompression: true, ExpectContinueTimeout: continueWait,
 	}}}
 }
 
@@ -128,7 +130,7 @@ func (r request) ask(ctx context.Context) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	resp, err := backoff.Retry(ctx, func() (*http.Response, error) {
 		resp, err := r.follow(ctx, cancel)
-		if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+		if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
 			return nil, err // a busy server may hang up without an answer
 		} else if err != nil {
 			return nil, backoff.Permanent(err)
@@ -240,6 +242,7 @@ func (r request) send(ctx context.Context, cancel context.CancelCauseFunc) (*htt
 		req.Header["Idempotency-Key"] = nil // net/http then sends it again if an idle connection had been closed
 	case http.MethodPut:
 		req.Header.Set("Expect", "100-continue") // a door may send it on to a data server
+		req.Close = true                         // or net/http would send the door the bytes all the same
 	}
 	maps.Copy(req.Header, r.header)
 	if r.token != "" {

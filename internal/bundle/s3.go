@@ -1,12 +1,17 @@
 package bundle
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
+	"sync"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 )
@@ -14,13 +19,64 @@ import (
 // partSize is the most that goes to S3 in one request. It takes no more than 5 GiB. Tests shorten it.
 var partSize int64 = 1 << 30
 
-// checkSize is all that S3 can say of a file without reading it.
-func (a *Archive) checkSize(ctx context.Context, f File) error {
+// An object is what S3 says of a file without reading it.
+type object struct{ http.Header }
+
+// cold reports whether it is in a storage class from which it must be restored, as from tape, and is not.
+func (o object) cold() bool {
+	class := o.Get("X-Amz-Storage-Class")
+	return (class == "GLACIER" || class == "DEEP_ARCHIVE" || o.tiered()) &&
+		!strings.Contains(o.Get("X-Amz-Restore"), `ongoing-request="false"`)
+}
+
+func (o object) tiered() bool { return o.Get("X-Amz-Archive-Status") != "" }
+
+func (a *Archive) checkObject(ctx context.Context, f File) (onDisk bool, _ error) {
 	header, err := a.do(ctx, http.MethodHead, f.Path, nil)
 	if err == nil && header.Get("Content-Length") != strconv.FormatInt(f.Size, 10) {
-		return ErrDiffers
+		return false, ErrDiffers
 	}
-	return err
+	return !object{header}.cold(), err
+}
+
+// thaw is stage for S3. A restored copy lapses by itself.
+func (a *Archive) thaw(ctx context.Context, files []File) (online []File, waiting error) {
+	var mu sync.Mutex
+	err := checkEach(ctx, files, func(ctx context.Context, f File) error {
+		header, err := a.do(ctx, http.MethodHead, f.Path, nil)
+		if o := (object{header}); err == nil && o.cold() {
+			err = cmp.Or(a.restore(ctx, f, o), ErrStaging)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		switch {
+		case err == nil, IsLost(err): // which its reader is to find
+			online = append(online, f)
+		case errors.Is(err, ErrStaging):
+			waiting = err
+		default:
+			return err
+		}
+		return nil
+	})
+	return online, cmp.Or(err, waiting)
+}
+
+func (a *Archive) restore(ctx context.Context, f File, o object) error {
+	if o.Get("X-Amz-Restore") != "" {
+		return nil
+	}
+	body := "<RestoreRequest><Days>2</Days></RestoreRequest>"
+	if o.tiered() {
+		body = "<RestoreRequest/>"
+	}
+	err := a.askS3(ctx, http.MethodPost, f, url.Values{"restore": {""}}, []byte(body), new(struct{}))
+	// These say that it is begun, under way, and done.
+	if errors.Is(err, statusError(http.StatusAccepted)) || errors.Is(err, statusError(http.StatusConflict)) ||
+		err == nil || errors.Is(err, io.EOF) {
+		return nil
+	}
+	return fmt.Errorf("it is in a cold storage class, and restoring it needs s3:RestoreObject: %v", err)
 }
 
 func (a *Archive) upload(ctx context.Context, path string, query url.Values, u Upload, send Sender) (string, error) {

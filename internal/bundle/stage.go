@@ -106,7 +106,9 @@ func (a *Archive) Fetch(ctx context.Context, files []File, use func(context.Cont
 
 // stage picks the files that can be read now, and says why the others cannot.
 func (a *Archive) stage(ctx context.Context, files []File) (online []File, _ error) {
-	if a.config.DiskOnly || len(files) == 0 {
+	if a.config.S3Region != "" {
+		return a.thaw(ctx, files)
+	} else if a.config.DiskOnly || len(files) == 0 {
 		return files, nil
 	}
 	api, err := a.tapeAPI(ctx)

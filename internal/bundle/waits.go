@@ -54,8 +54,8 @@ func (w *Waits) Overdue() error {
 	defer w.mu.Unlock()
 	for _, open := range w.open {
 		if time.Now().After(open.due) {
-			return fmt.Errorf("the archive has left %s unfinished for %v", open.what,
-				time.Since(open.since).Round(time.Second))
+			return fmt.Errorf("the archive has left %s unfinished for over %v", open.what,
+				open.due.Sub(open.since).Round(time.Second))
 		}
 	}
 	return nil

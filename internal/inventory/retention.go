@@ -11,7 +11,7 @@ type Retention struct {
 	// Pinned keeps the run from being evicted. PinVersion counts the commands that have set it.
 	Pinned     bool   `cbor:"1,keyasint,omitempty"`
 	PinVersion uint64 `cbor:"2,keyasint,omitempty"`
-	// Recalled says when each stream was last recalled, in Unix milliseconds.
+	// Recalled has the number of each stream's last recall, which is above those of all runs' earlier ones.
 	Recalled map[string]int64 `cbor:"3,keyasint,omitempty"`
 	// Archived is by site, and then by stream.
 	Archived map[string]map[string]Archived `cbor:"4,keyasint,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/lab/archivetest"
@@ -22,6 +24,7 @@ import (
 type curator struct {
 	*shift
 	ridgeway, corbel *archivetest.Archive
+	held             *atomic.Int32 // requests that hold keeps waiting
 }
 
 func newCurator(t *testing.T, shape local.Shape, tape bool, evictAbove float64) curator {
@@ -34,7 +37,7 @@ func newCurator(t *testing.T, shape local.Shape, tape bool, evictAbove float64) 
 			tune(config)
 		}
 	}
-	c.shift = newOperator(t, shape)
+	c.shift, c.held = newOperator(t, shape), new(atomic.Int32)
 	return c
 }
 
@@ -51,8 +54,13 @@ func (c curator) hold(method string, cause, meanwhile func()) {
 	c.both(func(a *archivetest.Archive) {
 		a.Before = func(r *http.Request) int {
 			if r.Method == method && strings.HasPrefix(r.URL.Path, "/1/") {
+				c.held.Add(1)
 				waiting[a].Store(true)
-				<-gate
+				defer c.held.Add(-1)
+				select {
+				case <-gate:
+				case <-r.Context().Done():
+				}
 			}
 			return 0
 		}
@@ -133,6 +141,7 @@ func TestARecallBringsNothingBackOfAPurgedRun(t *testing.T) {
 	c.hold(http.MethodGet, func() { must(c.client.Recall(t.Context(), 1)) }, func() {
 		c.eventually(0, "run delete 1 --skip-archive-check")
 		c.eventually(0, "run delete 1 --now")
+		c.await("the recall is given up", func() bool { return c.held.Load() == 0 })
 	})
 	c.expect(0, "run recall 2")
 	if late := must(c.client.Run(t.Context(), 1)).Late; late > 0 {
@@ -393,5 +402,50 @@ func TestATapeThatSpoilsOnlySomeBundlesIsNoticed(t *testing.T) {
 	})
 	if len(bundles) > 0 {
 		t.Skipf("expected to fail: the run is evicted, and %d of its bundles were never read from tape", len(bundles))
+	}
+}
+
+func TestNoNewerRunIsEvictedWhileTheOldestAwaitsTheTape(t *testing.T) {
+	c := newCurator(t, leanShape(), true, 0.99)
+	for run := range uint64(2) {
+		c.takeWhole(int(run + 1))
+		c.expect(0, fmt.Sprint("wait ", run+1))
+		c.awaitArchived(run+1, 8)
+	}
+	c.eventually(0, "status", "Both sites are up to date")
+	var polls atomic.Int32
+	c.ridgeway.Do(func() {
+		for p, f := range c.ridgeway.Files {
+			if strings.HasPrefix(p, "1/") {
+				f.Locality = "TAPE"
+			}
+		}
+		c.ridgeway.Busy, c.ridgeway.Before = true, func(r *http.Request) int {
+			if r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, "/api/stage/") {
+				polls.Add(1)
+			}
+			return 0
+		}
+	})
+	c.retain(0, &c.ridgeway.Archive, &c.corbel.Archive)
+	c.await("the tape is asked again and again", func() bool { return polls.Load() >= 4 })
+	if evicted := must(c.client.Run(t.Context(), 2)).Evicted[local.Ridgeway]; evicted > 0 {
+		t.Errorf("%d frames of run 2 are evicted first", evicted)
+	}
+}
+
+// Bug 2330.
+func TestAKeeperWithAWrongClockRecallsToo(t *testing.T) {
+	c := newCurator(t, leanShape(), false, 0)
+	sent := c.takeWhole(1)
+	c.awaitEvicted()
+	keeper, offset := c.Config.Select(local.Corbel, cluster.Keeper)[0], filepath.Join(t.TempDir(), "clock")
+	must(0, os.WriteFile(offset, []byte("25h"), 0o600))
+	c.kill(keeper)
+	c.Wrap = func(_ *cluster.Node, cmd *exec.Cmd) { cmd.Env = append(cmd.Environ(), clock.OffsetFileEnv+"="+offset) }
+	c.start(keeper)
+	until(t, func() error { _, err := c.client.At(local.Ridgeway).Recall(t.Context(), 1); return err })
+	if c.eventually(0, "get 1 s000 0-3 --local --site corbel") != sent {
+		t.Error("other bytes have come back")
 	}
 }

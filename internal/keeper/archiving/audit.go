@@ -1,6 +1,7 @@
 package archiving
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,19 +89,22 @@ func (v *visit) audit(ctx context.Context, name frame.Series, d depth) (loss, er
 }
 
 // toScrub lists the runs whose last whole check began a scrub_period ago, or by a clock that is as far ahead.
+// The longest overdue comes first.
 func (s *Service) toScrub(now site) (due []run) {
 	if !now.hasArchive {
 		return nil
 	}
 	s.watch.Lock()
 	defer s.watch.Unlock()
+	ages := map[uint64]time.Duration{}
 	for _, id := range s.watch.View.Runs() {
 		record, _ := s.watch.View.Run(id)
 		age := clock.Now().Sub(time.UnixMilli(record.Retention.Scrubbed[s.Self.Location])).Abs()
 		if record.Retention.Archived[s.Self.Location] != nil && !record.Deleted() && age >= s.Config.Now().ScrubPeriod {
-			due = append(due, run{id: id})
+			due, ages[id] = append(due, run{id: id}), age
 		}
 	}
+	slices.SortStableFunc(due, func(a, b run) int { return cmp.Compare(ages[b.id], ages[a.id]) })
 	return due
 }
 

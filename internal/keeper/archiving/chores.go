@@ -39,6 +39,10 @@ const (
 	scrubbing      = "scrubbing"
 )
 
+// stagedAtOnce is how many runs may await the tape before those behind them wait too. Newer runs, and those in use, would
+// otherwise be evicted in the place of the oldest, and a scrub could ask for a year's bundles at once.
+var stagedAtOnce = map[string]int{evicting: 1, scrubbing: runsAtOnce}
+
 // A job is a chore, from its first try until it is done or no longer due. The Service's mu guards it.
 type job struct {
 	setback
@@ -130,7 +134,11 @@ func (s *Service) next(verb string, due []run, cancel func()) (run, *job) {
 		return c.verb == verb && j.cancel == nil &&
 			(j.place != s.place() || !slices.ContainsFunc(due, func(r run) bool { return r.id == c.run }))
 	})
+	staging := 0
 	for _, r := range due {
+		if limit := stagedAtOnce[verb]; limit > 0 && staging >= limit && !r.urgent {
+			break
+		}
 		c := chore{verb, r.id}
 		if s.jobs[c] == nil {
 			s.jobs[c] = &job{place: s.place()}
@@ -138,6 +146,8 @@ func (s *Service) next(verb string, due []run, cancel func()) (run, *job) {
 		if j := s.jobs[c]; j.cancel == nil && time.Now().After(j.until) {
 			j.cancel = cancel
 			return r, j
+		} else if errors.Is(j.err, bundle.ErrStaging) {
+			staging++
 		}
 	}
 	return run{}, nil
@@ -153,6 +163,9 @@ func (s *Service) noteOutcome(c chore, err error) {
 	}
 	if !passing(err) && !errors.Is(err, errNoRoom) && (j.pause < longestPause || passing(j.err)) {
 		s.Log.Warn("cannot yet finish "+c.verb+" a run", "run", c.run, "error", err)
+	}
+	if passing(err) != passing(j.err) { // waiting is no failure
+		j.pause = 0
 	}
 	pause := min(max(2*j.pause, time.Second), longestPause)
 	if errors.Is(err, errNoRoom) { // which is found without asking the archive

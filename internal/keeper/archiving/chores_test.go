@@ -1,6 +1,7 @@
 package archiving
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -17,7 +18,7 @@ func TestAnUnansweredRequestIsNamedAndHoldsUpNoOtherRun(t *testing.T) {
 		answered := bundle.Await(j.waits.Watch(t.Context()), "HEAD 1/b.tar", 0)
 		expect := func(stuck bool) {
 			t.Helper()
-			problem, _ := s.problems()
+			problem, _ := s.problems(site{})
 			named := strings.Contains(problem, "copying run 1: the archive has left HEAD 1/b.tar")
 			if s.busy(copying) == stuck || named != stuck {
 				t.Errorf("the loop is busy: %t; the problem is %q", s.busy(copying), problem)
@@ -29,4 +30,15 @@ func TestAnUnansweredRequestIsNamedAndHoldsUpNoOtherRun(t *testing.T) {
 		answered()
 		expect(false)
 	})
+}
+
+// Bug 2603.
+func TestARecallIsNotStuckWhileAnEvictionMakesItsRoom(t *testing.T) {
+	now, eviction := siteOf(0.8, 65, idle, evicted(recalled(5))), &job{}
+	s := &Service{jobs: map[chore]*job{{evicting, 1}: eviction, {recalling, 2}: {setback: setback{err: errNoRoom}}}}
+	for _, eviction.err = range []error{nil, errors.New("403")} {
+		if _, recalls := s.problems(now); (recalls[2].Problem != "") != (eviction.err != nil) || recalls[2] == (delay{}) {
+			t.Errorf("the eviction's error is %v, and the recall's delay %+v", eviction.err, recalls[2])
+		}
+	}
 }

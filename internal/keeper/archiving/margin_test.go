@@ -31,3 +31,28 @@ func TestFramesInOneLocationAreEvictedLastOfAll(t *testing.T) {
 		t.Errorf("%d streams are evicted, where one makes the room", len(streams))
 	}
 }
+
+// Bug 2313.
+func TestOnlyPassesThatCanGoOnHoldUpARecall(t *testing.T) {
+	by := func(pass string) func(*stream) {
+		return func(st *stream) { read(st); st.readers = []string{pass} }
+	}
+	for name, test := range map[string]struct {
+		change   func(*run)
+		pass     string
+		recalled bool
+	}{
+		"they go on":           {func(*run) {}, "sound", false},
+		"they are stalled":     {func(r *run) { r.stalled = []string{"first"} }, "sound", true},
+		"its own is stalled":   {func(r *run) { r.stalled = []string{"first"} }, "first", false},
+		"they wait themselves": {func(r *run) { r.waits = true }, "first", true},
+	} {
+		s := siteOf(0.8, 0, by("first"), by("first"), by("first"), evicted(by(test.pass)))
+		for i := range 3 {
+			test.change(&s.runs[i])
+		}
+		if recalled := !s.toRecall()[0].noRoom; recalled != test.recalled {
+			t.Errorf("%s: it is recalled: %t", name, recalled)
+		}
+	}
+}

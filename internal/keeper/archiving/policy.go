@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -26,8 +27,8 @@ type site struct {
 	hasArchive     bool
 	evictAbove     float64
 	used, capacity int64
-	reserved       int64 // for backups, beyond the capacity
-	recalledAfter  int64 // an earlier recall has lapsed
+	reserved       int64     // for backups, beyond the capacity
+	lapsedBefore   time.Time // a recall that was heeded earlier no longer counts
 	// anySilent says that a buffer or a store is, and otherHeard that none of the other site's is expected back.
 	anySilent, otherHeard bool
 	runs                  []run // the oldest first
@@ -39,6 +40,9 @@ type run struct {
 	begun                     bool // its prompt pass, which its bundles describe
 	streams                   []stream
 	passes                    []copiedPass // whose outputs are to be copied
+	// stalled is those of the passes that await its frames which cannot go on. waits says that some are evicted.
+	stalled []string
+	waits   bool
 	// noRoom says that the evicted ones among the streams are wanted back, and do not fit.
 	noRoom bool
 	// urgent says that the stores are pressed.
@@ -63,7 +67,9 @@ type stream struct {
 	pinned, buffered bool
 	grouped          bool // a parity needs its frames to rebuild others
 	recalled         int64
+	heeded           time.Time // when this keeper first saw that recall, or saw it served
 	unread, awaited  bool      // by a pass, and by one that is not paused
+	readers          []string  // the passes that await it
 	owed             frame.Set // to the other site, which has them neither in its stores nor in its archive
 	// returns says that it is evicted, and is to come back.
 	returns bool
@@ -91,9 +97,9 @@ func (st stream) strays() frame.Set {
 // unmatched is the stored frames that are to count as the archived ones again, once their bytes are known to be those.
 func (st stream) unmatched() frame.Set {
 	if st.returns {
-		return st.stored.Intersect(st.archived.Dropped())
+		return st.stored.Intersect(st.archived.Dropped()).Minus(st.doubts)
 	}
-	return st.stored.Intersect(st.archived.Returning).Minus(st.archived.Lacks)
+	return st.stored.Intersect(st.archived.Returning).Minus(st.archived.Lacks).Minus(st.doubts)
 }
 
 // atRest reports whether the stream is evicted or empty, and nothing about it can become due until its run changes.
@@ -111,9 +117,9 @@ func (st stream) evictable() bool {
 	return !st.pinned && !st.grouped && !st.moved && !st.archived.Evicted && !st.stored.Empty() && st.uncopied().Empty()
 }
 
-// recalledAt is when a stream was recalled, or 0 if that no longer counts.
-func (s site) recalledAt(st stream) int64 {
-	if st.recalled <= s.recalledAfter || st.recalled == st.archived.Spent {
+// recallOf is the number of a stream's last recall, or 0 if that no longer counts.
+func (s site) recallOf(st stream) int64 {
+	if st.heeded.Before(s.lapsedBefore) || st.recalled == st.archived.Spent {
 		return 0
 	}
 	return st.recalled
@@ -122,14 +128,14 @@ func (s site) recalledAt(st stream) int64 {
 // claim ranks a run's right to the room: a pass's is the best, and a later recall's is better than an earlier one's.
 func (s site) claim(r run) (best int64) {
 	for _, st := range r.streams {
-		if best = max(best, s.recalledAt(st)); st.unread && !st.archived.Evicted || st.pinned {
+		if best = max(best, s.recallOf(st)); st.unread && !st.archived.Evicted || st.pinned {
 			return math.MaxInt64
 		}
 	}
 	return best
 }
 
-func (s site) asked(st stream) bool { return st.pinned || s.recalledAt(st) > 0 }
+func (s site) asked(st stream) bool { return st.pinned || s.recallOf(st) > 0 }
 
 func (s site) inUse(st stream) bool {
 	return s.asked(st) || st.unread || st.buffered || !st.owed.Union(st.archived.Lacks).Empty()
@@ -260,11 +266,24 @@ func (s site) withinShare(r run) bool {
 	if total([]run{r}, dropped) > s.room()+spare {
 		return false
 	}
-	unread := total(s.pick(func(_ run, st stream) bool { return st.awaited }), func(st stream) frame.Set {
+	ahead := s.pick(func(other run, st stream) bool { return st.awaited && other.holdsUp(r, st) })
+	unread := total(ahead, func(st stream) frame.Set {
 		return st.stored.Union(st.absent)
 	})
 	return slices.ContainsFunc(r.streams, func(st stream) bool { return s.asked(st) || !st.owed.Empty() }) ||
 		unread == 0 || unread+total([]run{r}, dropped) <= s.capacity/3
+}
+
+// holdsUp reports whether an awaited stream takes from the share that a waiting run would use. It does not if its own
+// run waits too. Nor does one that only stalled passes await, but for other runs of those passes.
+func (r run) holdsUp(waiting run, st stream) bool {
+	if r.waits {
+		return false
+	}
+	return len(r.stalled) == 0 || slices.ContainsFunc(st.readers, func(pass string) bool {
+		return !slices.Contains(r.stalled, pass) ||
+			slices.ContainsFunc(waiting.streams, func(st stream) bool { return slices.Equal(st.readers, []string{pass}) })
+	})
 }
 
 // toRetrieve is the frames of a stream that are to come from the archive now.

@@ -3,6 +3,7 @@ package archiving
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -19,9 +20,12 @@ import (
 // A report is what only the keeper that does a site's work knows.
 type report struct {
 	client.ArchiveStatus
-	// Recalls has the problem of each run whose recall is stuck.
-	Recalls map[uint64]string
+	// Recalls has the delay of each run whose recall has one.
+	Recalls map[uint64]delay
 }
+
+// A delay is a recall's failure, or else what it is waiting for.
+type delay struct{ Problem, Waiting string }
 
 var reporting = wire.Method[protocol.Done, report]{Name: "archiving", Callers: []cluster.Role{cluster.Keeper}}
 
@@ -35,33 +39,63 @@ func (s *Service) report(ctx context.Context, _ wire.Peer, _ protocol.Done) (rep
 		UnarchivedBytes: total(now.runs, stream.uncopied),
 		EvictableBytes:  now.evictable(),
 	}}
-	if r.Problem, r.Recalls = s.problems(); r.Problem != "" { // an eviction needs the archive's answer
+	if r.Problem, r.Recalls = s.problems(now); r.Problem != "" { // an eviction needs the archive's answer
 		r.EvictableBytes = 0
 	}
 	return r, nil
 }
 
-// problems is why the first chore that is stuck is so, and why each recall is.
-func (s *Service) problems() (first string, recalls map[uint64]string) {
-	recalls = map[uint64]string{}
+// problems is why the first chore that is stuck is so, and what delays each recall.
+func (s *Service) problems(now site) (first string, recalls map[uint64]delay) {
+	recalls, toEvict := map[uint64]delay{}, now.toEvict()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	makesRoom := slices.ContainsFunc(toEvict, func(r run) bool {
+		j := s.jobs[chore{evicting, r.id}]
+		return j == nil || j.err == nil || passing(j.err)
+	})
 	inOrder := func(a, b chore) int { return cmp.Or(cmp.Compare(a.run, b.run), cmp.Compare(a.verb, b.verb)) }
 	for _, c := range slices.SortedFunc(maps.Keys(s.jobs), inOrder) {
-		j := s.jobs[c]
-		err, stuck := j.err, j.pause > 2*time.Second // it has failed three times
-		if overdue := j.waits.Overdue(); overdue != nil {
-			err, stuck = c.explain(overdue), true
-		}
-		switch {
-		case err == nil || passing(err):
-		case c.verb == recalling:
-			recalls[c.run] = err.Error()
-		case stuck:
-			first = cmp.Or(first, err.Error())
+		d, stuck := s.jobs[c].delay(c, makesRoom)
+		if first = cmp.Or(first, stuck); c.verb == recalling {
+			recalls[c.run] = d
 		}
 	}
 	return first, recalls
+}
+
+// delay also says why a job is stuck, if it has failed three times or a request is overdue.
+func (j *job) delay(c chore, makesRoom bool) (d delay, stuck string) {
+	switch overdue := j.waits.Overdue(); {
+	case overdue != nil:
+		d.Waiting = c.explain(overdue).Error()
+		return d, d.Waiting
+	case j.err == nil || errors.Is(j.err, errOvertaken):
+	case passing(j.err) || errors.Is(j.err, errNoRoom) && makesRoom:
+		d.Waiting = j.err.Error()
+	case j.pause > 2*time.Second:
+		return delay{Problem: j.err.Error()}, j.err.Error()
+	default:
+		d.Problem = j.err.Error()
+	}
+	return d, ""
+}
+
+// delayOf is what delays a run's recall at this site, as last heard. A site with no archive gets it from the other.
+func (s *Service) delayOf(run uint64) delay {
+	site := s.Self.Location
+	if s.place() == 0 {
+		site = s.Config.OtherSite(site)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.reports[site].Recalls[run]
+}
+
+// WhyNotBack says what delays a run's recall, or is empty.
+func (s *Service) WhyNotBack(run uint64) string {
+	d := s.delayOf(run)
+	return cmp.Or(d.Problem, d.Waiting)
 }
 
 func (s *Service) gatherReports(ctx context.Context) {

@@ -49,10 +49,10 @@ func (s *Service) Recall(w http.ResponseWriter, r *http.Request, t request.Targe
 		return wire.Errorf(http.StatusConflict, "the cluster file names no archive under `retention`")
 	}
 	if err := s.command(r.Context(), t.Run, func(kept *inventory.Retention) error {
-		recalled := map[string]int64{}
+		recalled, number := map[string]int64{}, s.lastRecall()+1
 		maps.Copy(recalled, kept.Recalled)
 		for _, stream := range streams {
-			recalled[stream] = clock.Now().UnixMilli()
+			recalled[stream] = number
 		}
 		kept.Recalled = recalled
 		return nil
@@ -60,6 +60,16 @@ func (s *Service) Recall(w http.ResponseWriter, r *http.Request, t request.Targe
 		return err
 	}
 	return s.GetRecall(w, r, t)
+}
+
+// lastRecall is the highest number that the ledger has given one.
+func (s *Service) lastRecall() (last int64) {
+	for _, record := range s.db.StoredRuns() {
+		for _, number := range record.Retention.Recalled {
+			last = max(last, number)
+		}
+	}
+	return last
 }
 
 // GetRecall counts the frames of some streams that are in an archive, and not yet back.
@@ -89,12 +99,8 @@ func (s *Service) GetRecall(w http.ResponseWriter, r *http.Request, t request.Ta
 		progress.Unreadable += missing.Len()
 	}
 	s.watch.Unlock()
-	s.mu.Lock()
-	progress.Problem = cmp.Or(progress.Problem, s.reports[s.Self.Location].Recalls[t.Run])
-	if s.Config.Now().Retention.Archives[s.Self.Location] == nil { // it gets them from the other site
-		progress.Problem = cmp.Or(progress.Problem, s.reports[s.Config.OtherSite(s.Self.Location)].Recalls[t.Run])
-	}
-	s.mu.Unlock()
+	delay := s.delayOf(t.Run)
+	progress.Problem, progress.Waiting = cmp.Or(progress.Problem, delay.Problem), delay.Waiting
 	return wire.WriteJSON(w, http.StatusOK, progress)
 }
 

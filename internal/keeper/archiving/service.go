@@ -45,6 +45,7 @@ type Service struct {
 	reports    map[string]report // by site
 	// compared is the frames of each stream's doubts whose archived bytes have been retrieved.
 	compared map[frame.Series]frame.Set
+	heeded   map[frame.Series]heeded
 }
 
 // New makes a keeper's Service.
@@ -52,7 +53,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB, tracker *progress.Tracker, man
 	s := &Service{
 		Node: watcher.Node, watch: watcher, db: db, runs: manager, progress: tracker, checking: make(transfers, 1),
 		surveyed: map[uint64]surveyed{}, jobs: map[chore]*job{}, compared: map[frame.Series]frame.Set{},
-		revisits: map[copiedPass]setback{}, verifying: map[uint64]int{},
+		revisits: map[copiedPass]setback{}, verifying: map[uint64]int{}, heeded: map[frame.Series]heeded{},
 	}
 	reporting.Serve(s.Server, s.report)
 	return s

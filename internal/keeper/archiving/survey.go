@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
@@ -24,12 +24,20 @@ type surveyed struct {
 	streams []stream
 }
 
+// heeded is when this keeper first saw a recall waiting, or served. It lapses by the time that has passed here since,
+// so no two clocks are compared.
+type heeded struct {
+	recall  int64
+	evicted bool
+	at      time.Time
+}
+
 // survey is what the site has now.
 func (s *Service) survey() site {
 	settings := s.Config.Now().Retention
 	now := site{evictAbove: settings.EvictAbove, otherHeard: true}
 	now.hasArchive = settings.Archives[s.Self.Location] != nil
-	now.recalledAfter = clock.Now().Add(-settings.KeepRecalled).UnixMilli()
+	now.lapsedBefore = time.Now().Add(-settings.KeepRecalled)
 	s.watch.Lock()
 	for _, m := range s.watch.View.Sources() {
 		now.count(m, m.Location == s.Self.Location)
@@ -38,11 +46,26 @@ func (s *Service) survey() site {
 	s.watch.Unlock()
 	for _, id := range ids {
 		if r := s.surveyRun(id); len(r.streams) > 0 {
-			now.runs = append(now.runs, r)
+			now.runs = append(now.runs, s.withPasses(r))
 		}
 	}
 	slices.SortStableFunc(now.runs, func(a, b run) int { return cmp.Compare(a.sequence, b.sequence) })
 	return now
+}
+
+// withPasses adds to a run what keeps its passes from reading it.
+func (s *Service) withPasses(r run) run {
+	if !slices.ContainsFunc(r.streams, func(st stream) bool { return st.awaited }) {
+		return r
+	}
+	r.waits = slices.ContainsFunc(r.streams, func(st stream) bool { return st.awaited && st.archived.Evicted })
+	summary, _ := s.progress.Summary(r.id) // a run that has gone has no passes
+	for _, pass := range summary.Passes {
+		if s.progress.WithWorkers(pass).State == client.Stalled {
+			r.stalled = append(r.stalled, pass.Name)
+		}
+	}
+	return r
 }
 
 func (s *site) count(m *catalog.Source, here bool) {
@@ -120,6 +143,12 @@ func (s *Service) surveyStream(name frame.Series, record inventory.RunRecord) st
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	st.doubts = st.doubts.Minus(s.compared[name])
+	if last := s.heeded[name]; st.recalled == here.Spent {
+		delete(s.heeded, name)
+	} else if last.recall != st.recalled || last.evicted != here.Evicted {
+		s.heeded[name] = heeded{st.recalled, here.Evicted, time.Now()}
+	}
+	st.heeded = s.heeded[name].at
 	return st
 }
 
@@ -138,7 +167,9 @@ func (s *Service) noteReaders(id uint64, streams []stream) {
 			done, _ := s.db.Done(frame.Series{Run: id, Pass: pass.Name, Stream: group})
 			frames = frames.Minus(plan.Spans(done))
 			st.unread = st.unread || !frames.Empty()
-			st.awaited = st.awaited || !control.Paused && !frames.Intersect(st.archived.Frames).Empty()
+			if !control.Paused && !frames.Intersect(st.archived.Frames).Empty() {
+				st.awaited, st.readers = true, append(st.readers, pass.Name)
+			}
 		}
 	}
 }

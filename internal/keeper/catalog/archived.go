@@ -57,3 +57,9 @@ func (v *View) Evicted(name frame.Series, site string) frame.Set {
 	}
 	return nil
 }
+
+// Unmatched is the names under which this site's stores may have other bytes than it has evicted.
+func (v *View) Unmatched(name frame.Series) frame.Set {
+	here, _ := v.Archived(name)
+	return here.Dropped().Union(here.Returning.Minus(here.Lacks))
+}

@@ -224,6 +224,11 @@ func (tr *Tracker) WithWorkers(pass client.Pass) client.Pass {
 	if pass.State != client.Running {
 		return pass
 	}
+	if tr.WhyNotBack != nil && pass.Input == "" && !pass.Complete {
+		if why := tr.WhyNotBack(pass.Run); why != "" {
+			pass.Incomplete += "; " + why
+		}
+	}
 	quota := tr.tasks.HeldByQuota(pass.Run, pass.Name)
 	if why := cmp.Or(quota, tr.locator.WhyNoFile(pass.PassSpec), tr.farm.Stalled(pass.Run, pass.Name)); why != "" {
 		pass.State, pass.Stalled = client.Stalled, why

@@ -23,6 +23,9 @@ type Tracker struct {
 	farm    *farm.Counter
 	purger  *deletion.Purger
 
+	// WhyNotBack, if set, says what delays the recall of a run's frames.
+	WhyNotBack func(run uint64) string
+
 	// runSummaries goes out of date in the same step as the view changes, so the view's lock guards it.
 	runSummaries map[uint64]runSummary
 	outputSizes  map[uint64]outputSizes // likewise

@@ -92,7 +92,7 @@ func (m *mailbox) postReadable(view *catalog.View, name frame.Series, getsFirstC
 	for _, h := range now.stores { // last, since they are scattered, and seldom add anything
 		now.frames = now.frames.Union(h.Marked[frame.Extra])
 	}
-	now.frames = now.frames.Minus(view.Evicted(name, view.Site()))
+	now.frames = now.frames.Minus(view.Unmatched(name))
 	if run, _ := view.Run(name.Run); run.Deleted() {
 		now.frames = nil
 	} else if run.Ended {
