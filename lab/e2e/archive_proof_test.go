@@ -206,7 +206,7 @@ func TestTheScrubReplacesAllThatIsLostAndSaysWhenItCannot(t *testing.T) {
 	c.eventually(0, "status", "Corbel's archiving is stuck", "403")
 }
 
-// Bugs 2015 and 2225. One tape spoils bundles as they come, and the other once they have left its disks.
+// Bug 2015. One tape spoils bundles as they come, and the other once they have left its disks.
 func TestNothingIsEvictedToATapeThatSpoilsIt(t *testing.T) {
 	c := newCurator(t, leanShape(), true, 0.99)
 	spoil := func(path string, f *archivetest.File) {
@@ -384,6 +384,22 @@ func TestAReadThatIsRefusedHasNothingSentAgain(t *testing.T) {
 	if c.awaitAllEvicted(1, 8); sent.Load() > 0 {
 		t.Errorf("%d sound bundles were sent again", sent.Load())
 	}
+}
+
+// Bug 2015. An archive that has lost its identity may have other files than were read back.
+func TestNoRunIsDeletedOnBundlesThatWereNeverRead(t *testing.T) {
+	c := newCurator(t, leanShape(), true, 0.99)
+	c.takeWhole(1)
+	c.expect(0, "wait 1")
+	c.awaitArchived(1, 8)
+	for _, p := range c.ridgeway.Glob("1/*/*.tar") {
+		c.ridgeway.Do(func() { c.ridgeway.Busy, c.ridgeway.Files[p].Locality = true, "TAPE" })
+	}
+	lose(c.ridgeway, "manifests/identity-*")
+	c.expect(exitRefused, "run delete 1")
+	c.eventually(exitRefused, "run delete 1", "on its way from tape")
+	c.ridgeway.Do(func() { c.ridgeway.Busy = false })
+	c.eventually(0, "run delete 1")
 }
 
 // Bug 3123.

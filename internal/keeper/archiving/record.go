@@ -69,7 +69,8 @@ func (s *Service) hasLedgersMap() bool {
 		return false
 	}
 	held, _ := s.Maps.Current()
-	return held.Serial == stored.Serial
+	unwarranted, _ := s.Maps.Unwarranted()
+	return held.Serial == stored.Serial && unwarranted == ""
 }
 
 func (s *Service) asSurveyed(record inventory.RunRecord, st stream) bool {

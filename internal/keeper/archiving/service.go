@@ -40,7 +40,8 @@ type Service struct {
 	opened     *bundle.Archive
 	identities identities
 	jobs       map[chore]*job
-	verifying  map[uint64]int // how many requests are checking each run
+	verifying  map[uint64]int       // how many requests are checking each run
+	deleting   map[uint64]time.Time // when a deletion of each run last asked for its manifests
 	revisits   map[copiedPass]setback
 	reports    map[string]report // by site
 	// compared is the frames of each stream's doubts whose archived bytes have been retrieved.
@@ -54,7 +55,9 @@ func New(watcher *watch.Watcher, db *resultdb.DB, tracker *progress.Tracker, man
 		Node: watcher.Node, watch: watcher, db: db, runs: manager, progress: tracker, checking: make(transfers, 1),
 		surveyed: map[uint64]surveyed{}, jobs: map[chore]*job{}, compared: map[frame.Series]frame.Set{},
 		revisits: map[copiedPass]setback{}, verifying: map[uint64]int{}, heeded: map[frame.Series]heeded{},
+		deleting: map[uint64]time.Time{},
 	}
+	manager.OwnArchive = s.forDeletion
 	reporting.Serve(s.Server, s.report)
 	return s
 }

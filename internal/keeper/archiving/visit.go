@@ -134,7 +134,8 @@ func (s *Service) hasWork(run uint64) bool {
 			return true
 		}
 	}
-	return s.verifying[run] > 0
+	maps.DeleteFunc(s.deleting, func(_ uint64, told time.Time) bool { return time.Since(told) > repeatWithin })
+	return s.verifying[run] > 0 || !s.deleting[run].IsZero()
 }
 
 // transfers is a semaphore.

@@ -191,6 +191,7 @@ components:
         missing: {type: integer, description: The archived frames that this site's stores lack}
         unreadable: {type: integer, description: Those that the other site's lack too}
         problem: {type: string, description: Why the last try failed}
+        waiting: {type: string, description: What a recall that has not failed is waiting for}
 
     ArchiveCheck:
       type: object

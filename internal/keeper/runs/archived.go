@@ -67,7 +67,7 @@ func (m *Manager) checkSiteArchives(
 			case err == nil:
 				extent = extent.Join(proven)
 			case wire.Status(err) == http.StatusLocked: // all streams' manifests are to be staged together
-				staging = wire.Errorf(http.StatusConflict, "the list of run %d's bundles is on its way from tape at "+
+				staging = wire.Errorf(http.StatusConflict, "what is to be checked of run %d is on its way from tape at "+
 					"%s: delete the run again later", id, site)
 			default:
 				return nil, wire.Errorf(http.StatusConflict, "run %d is not safe in %s's archive: %v. To delete it "+
@@ -126,12 +126,11 @@ func (m *Manager) prove(ctx context.Context, _ wire.Peer, req proofRequest) (non
 	if settings == nil || settings.Demand() != req.Demand {
 		return none, wire.Errorf(http.StatusConflict, "the cluster's map has just changed that archive")
 	}
-	archive, err := bundle.OpenArchive(*settings)
-	if err != nil {
-		return none, wire.Errorf(http.StatusConflict, "%v", err)
+	var manifest bundle.Manifest
+	archive, err := m.OwnArchive(ctx, req.Series)
+	if err == nil {
+		manifest, err = archive.Manifest(ctx, req.Series, req.Manifest)
 	}
-	defer archive.Close()
-	manifest, err := archive.Manifest(ctx, req.Series, req.Manifest)
 	if errors.Is(err, bundle.ErrStaging) {
 		return none, wire.Errorf(http.StatusLocked, "%v", err)
 	} else if err != nil {

@@ -2,8 +2,12 @@
 package runs
 
 import (
+	"context"
+
 	"golang.org/x/sync/semaphore"
 
+	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/deletion"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
 	"github.com/halcyon-daq/butterfly/internal/keeper/passes"
@@ -24,6 +28,9 @@ type Manager struct {
 	purger   *deletion.Purger
 	progress *progress.Tracker
 	passes   *passes.Manager
+
+	// OwnArchive is the site's archive, if its word for a stream counts. It may be bundle.ErrStaging.
+	OwnArchive func(context.Context, frame.Series) (*bundle.Archive, error)
 
 	gathering *semaphore.Weighted // see maxGathered
 }

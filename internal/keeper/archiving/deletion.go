@@ -1,0 +1,41 @@
+package archiving
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+// repeatWithin is for how long what a deletion has had staged stays pinned for its repeat.
+const repeatWithin = 24 * time.Hour
+
+// forDeletion is the site's archive, if a deletion may take its word for a stream as an eviction does: it is the one
+// on record, and what is only on tape was read back once. Otherwise the run's scrub is made due, which reads it.
+func (s *Service) forDeletion(ctx context.Context, name frame.Series) (*bundle.Archive, error) {
+	settings := s.Config.Now().Retention.Archives[s.Self.Location]
+	v, err := s.claimedVisit(ctx, &job{place: settings.Place()})
+	if err != nil {
+		return nil, err
+	}
+	archived := s.watch.RunRecord(name.Run).Retention.Archived[s.Self.Location][name.Stream]
+	switch {
+	case settings.DiskOnly: // the deletion reads it all
+		return v.archive, nil
+	case s.moved(archived):
+		return nil, errors.New("it has another address or identity by now, and has yet to be checked")
+	case archived.Read:
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.deleting[name.Run] = time.Now()
+		return v.archive, nil
+	}
+	scrubNow := func(record inventory.RunRecord) (inventory.Retention, error) {
+		record.Retention.Scrubbed = with(record.Retention.Scrubbed, s.Self.Location, 0)
+		return record.Retention, nil
+	}
+	return nil, gravest(bundle.ErrStaging, s.amend(ctx, settings.Place(), name.Run, scrubNow))
+}
