@@ -37,7 +37,8 @@ func TestARecallIsNotStuckWhileAnEvictionMakesItsRoom(t *testing.T) {
 	now, eviction := siteOf(0.8, 65, idle, evicted(recalled(5))), &job{}
 	s := &Service{jobs: map[chore]*job{{evicting, 1}: eviction, {recalling, 2}: {setback: setback{err: errNoRoom}}}}
 	for _, eviction.err = range []error{nil, errors.New("403")} {
-		if _, recalls := s.problems(now); (recalls[2].Problem != "") != (eviction.err != nil) || recalls[2] == (delay{}) {
+		_, recalls := s.problems(now)
+		if (recalls[2].Problem != "") != (eviction.err != nil) || recalls[2] == (delay{}) {
 			t.Errorf("the eviction's error is %v, and the recall's delay %+v", eviction.err, recalls[2])
 		}
 	}

@@ -282,7 +282,7 @@ func (r run) holdsUp(waiting run, st stream) bool {
 	}
 	return len(r.stalled) == 0 || slices.ContainsFunc(st.readers, func(pass string) bool {
 		return !slices.Contains(r.stalled, pass) ||
-			slices.ContainsFunc(waiting.streams, func(st stream) bool { return slices.Equal(st.readers, []string{pass}) })
+			slices.ContainsFunc(waiting.streams, func(w stream) bool { return slices.Equal(w.readers, []string{pass}) })
 	})
 }
 

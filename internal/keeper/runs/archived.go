@@ -67,8 +67,8 @@ func (m *Manager) checkSiteArchives(
 			case err == nil:
 				extent = extent.Join(proven)
 			case wire.Status(err) == http.StatusLocked: // all streams' manifests are to be staged together
-				staging = wire.Errorf(http.StatusConflict, "what is to be checked of run %d is on its way from tape at "+
-					"%s: delete the run again later", id, site)
+				staging = wire.Errorf(http.StatusConflict, "what is to be checked of run %d is on its way from "+
+					"tape at %s: delete the run again later", id, site)
 			default:
 				return nil, wire.Errorf(http.StatusConflict, "run %d is not safe in %s's archive: %v. To delete it "+
 					"all the same, add --skip-archive-check", id, site, err)
