@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -70,6 +71,9 @@ func (d *Disk) commitBatch(requests []*request) error {
 	var err error
 	if len(batch) > 0 {
 		err = d.log.append(payload)
+	}
+	if errors.Is(err, errRemoved) {
+		_ = d.closeLog() // so that the next change begins a new one
 	}
 
 	d.mu.Lock()

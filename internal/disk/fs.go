@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -103,6 +104,31 @@ func (root osFS) Free() (int64, error) {
 }
 
 type osFile struct{ *os.File }
+
+// errRemoved ends the use of one file, and not that of its disk.
+var errRemoved = fmt.Errorf("%w for a moment: a file was removed while it was being written", ErrOutOfService)
+
+// Sync also fails if the file has lost its name, since nobody would find what is written to it.
+func (f osFile) Sync() error {
+	if err := f.syncData(); err != nil {
+		return err
+	}
+	opened, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	names := []string{f.Name()}
+	if dir, isLog := strings.CutSuffix(f.Name(), newLogName); isLog { // it is renamed after its first sync
+		names = []string{dir + logName, f.Name()}
+	}
+	for _, name := range names {
+		now, err := os.Stat(name)
+		if err == nil && os.SameFile(opened, now) || err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: %s", errRemoved, names[0])
+}
 
 func (f osFile) WriteAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.WriteAt(p, offset)

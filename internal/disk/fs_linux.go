@@ -23,7 +23,7 @@ func tune(f *os.File, direct bool) {
 // preferHugePages makes memory cheaper for the kernel to pin in direct I/O.
 func preferHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
 
-func (f osFile) Sync() error { return f.explain("fdatasync", unix.Fdatasync(int(f.Fd()))) }
+func (f osFile) syncData() error { return f.explain("fdatasync", unix.Fdatasync(int(f.Fd()))) }
 
 func (f osFile) Allocate(offset, length int64) error { return f.fallocate(0, offset, length) }
 

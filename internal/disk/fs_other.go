@@ -10,6 +10,6 @@ import "os"
 func tune(*os.File, bool)    {}
 func preferHugePages([]byte) {}
 
-func (f osFile) Sync() error               { return classify(f.File.Sync()) }
+func (f osFile) syncData() error           { return classify(f.File.Sync()) }
 func (f osFile) Allocate(_, _ int64) error { return nil }
 func (f osFile) Punch(_, _ int64) error    { return nil }

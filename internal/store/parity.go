@@ -106,12 +106,7 @@ func (s *store) dropParity(ctx context.Context, _ wire.Peer, where parity.Wherea
 
 // inAnArchive reports whether either site has evicted a frame, and so has proven that its archive has it.
 func (s *store) inAnArchive(key frame.Key) bool {
-	for _, streams := range s.storage.Run(key.Run).Retention.Archived {
-		if streams[key.Stream].Dropped().Has(key.N) {
-			return true
-		}
-	}
-	return false
+	return s.evictedAt(s.Config.Sites[0], key) || s.evictedAt(s.Config.Sites[1], key)
 }
 
 func (s *store) confirmAtBoth(ctx context.Context, c frame.Copy, found parity.Found) (err error) {

@@ -57,12 +57,20 @@ func (s *store) promise(key frame.Key, class link.Class, size int64) (release fu
 
 // allocate begins a copy on a disk of which it leaves a share free.
 func (s *store) allocate(key frame.Key, reserve float64, size int64) (*disk.ArrayWriter, error) {
+	return s.allocateAs(frame.Primary, key, reserve, size)
+}
+
+// allocateAs is allocate, for a copy that may be a new output.
+func (s *store) allocateAs(mark frame.Mark, key frame.Key, reserve float64, size int64) (*disk.ArrayWriter, error) {
 	if reserve == 0 {
 		return s.storage.Disk.Create(key, size)
 	}
 	s.room.mu.Lock() // so that copies which begin together see each other
 	defer s.room.mu.Unlock()
 	if err := s.checkReserve(key, reserve, size); err != nil {
+		return nil, err
+	}
+	if err := s.checkShare(mark, key, size); err != nil {
 		return nil, err
 	}
 	writer, err := s.storage.Disk.CreateWhere(key, size, func(v *disk.Volume) bool { return leaves(v, reserve, size) })
@@ -72,8 +80,7 @@ func (s *store) allocate(key frame.Key, reserve float64, size int64) (*disk.Arra
 	return writer, err
 }
 
-// checkReserve refuses a copy that would fill the reserve of every disk, or take a later pass beyond its share.
-// The caller holds room.mu.
+// checkReserve refuses a copy that would fill the reserve of every disk. The caller holds room.mu.
 func (s *store) checkReserve(key frame.Key, reserve float64, size int64) error {
 	fits := func(v *disk.Volume) bool { return leaves(v, reserve, size) }
 	switch {
@@ -83,7 +90,15 @@ func (s *store) checkReserve(key frame.Key, reserve float64, size int64) error {
 		return s.storage.Disk.Problem()
 	case !slices.ContainsFunc(s.storage.Disk.Volumes(), fits):
 		return s.errFull(reserve)
-	case reserve == cluster.PromptReserve && s.hasItsShare(key.Pass, size):
+	}
+	return nil
+}
+
+// checkShare refuses a new output that would take a later pass beyond its share. A committed one was within
+// that once, and must be at both sites. The caller holds room.mu.
+func (s *store) checkShare(mark frame.Mark, key frame.Key, size int64) error {
+	isNew := mark == frame.Pending && s.Config.Now().Reserve(key.Series()) == cluster.PromptReserve
+	if isNew && s.hasItsShare(key.Pass, size) {
 		const text = "%s: the pass %s has its share of %s, which keeps the rest for other passes"
 		return wire.Errorf(http.StatusInsufficientStorage, text, cluster.StoreFull, key.Pass, s.Self.Name)
 	}

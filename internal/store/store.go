@@ -187,7 +187,7 @@ func (s *store) write(c frame.Copy, body io.Reader) error {
 	if c.Key.Series().File() { // its first copy
 		reserve = cluster.FrameReserve
 	}
-	writer, err := s.allocate(c.Key, reserve, c.Size)
+	writer, err := s.allocateAs(c.Mark, c.Key, reserve, c.Size)
 	if err != nil {
 		return storage.Explain(c.Key, err)
 	}

@@ -32,6 +32,7 @@ const maxTooLarge = 4096
 type partial struct {
 	writer *disk.ArrayWriter
 	source frame.Copy
+	mark   frame.Mark // that it is to get
 	broke  time.Time
 	placed func() // ends the promise of room, which the writer takes over
 	// diskErr is this store's own failure, after which the copy cannot be resumed.
@@ -185,10 +186,10 @@ func (s *store) fetch(ctx context.Context, t *turn, from *cluster.Node, req prot
 		return frame.Copy{}, err
 	}
 	p := s.resume(req.Key, req.Sum)
+	p.mark = req.Mark
 	var err error
 	if p.writer == nil { // or it has its room already
-		known, _ := s.tooLarge.Get(req.Key)
-		if p.placed, err = s.promise(req.Key, req.Rank.Class(), max(req.Size, known)); err != nil {
+		if p.placed, err = s.admit(req); err != nil {
 			return frame.Copy{}, err
 		}
 		defer p.placed()
@@ -216,6 +217,23 @@ func (s *store) fetch(ctx context.Context, t *turn, from *cluster.Node, req prot
 		}
 	}
 	return commit(p.writer, p.source)
+}
+
+// admit promises room to a copy, before any of the link is spent on it.
+func (s *store) admit(req protocol.TakeRequest) (release func(), _ error) {
+	known, _ := s.tooLarge.Get(req.Key)
+	size := max(req.Size, known)
+	release, err := s.promise(req.Key, req.Rank.Class(), size)
+	if err != nil || req.Mark != frame.Pending {
+		return release, err
+	}
+	s.room.mu.Lock()
+	err = s.checkShare(req.Mark, req.Key, size)
+	s.room.mu.Unlock()
+	if err != nil {
+		release()
+	}
+	return release, err
 }
 
 // last puts bytes that come from their buffer after any others that the store has under their name, whatever the buffer's clock said.
@@ -300,7 +318,8 @@ func (s *store) fetchOverLink(ctx context.Context, t *turn, from *cluster.Node, 
 func (s *store) create(p *partial, source frame.Copy) error {
 	if p.writer == nil {
 		p.source = source
-		p.writer, p.diskErr = s.allocate(source.Key, s.Config.Now().Reserve(source.Key.Series()), source.Size)
+		reserve := s.Config.Now().Reserve(source.Key.Series())
+		p.writer, p.diskErr = s.allocateAs(p.mark, source.Key, reserve, source.Size)
 		if p.placed(); p.diskErr != nil { // the size that was asked for may have been a guess
 			s.tooLarge.Add(source.Key, source.Size)
 		}
