@@ -63,11 +63,25 @@ func (s *Source) hearMap(asked time.Time, u inventory.Update) {
 // Drained reports whether a machine may be removed. When last heard, it knew that it was leaving, and had nothing.
 func (v *View) Drained(s *Source) bool {
 	knows := s.Leaving() && !s.Asked.IsZero() && s.Map.Serial >= cmp.Or(s.leavingFrom, v.config.Origin().Serial+1)
-	if !knows || s.Gauges.Used > 0 || len(s.Gauges.Arriving)+s.Gauges.Taking > 0 ||
+	if !knows || len(s.Gauges.Arriving)+s.Gauges.Taking > 0 ||
 		s.Asked.Sub(s.lastFrame) < quietBeforeDrained || s.Role == cluster.Buffer && v.tookLastFrame(s) {
 		return false
 	}
-	return !slices.ContainsFunc(v.Debtors(), func(run uint64) bool { return v.Debt(run).Left[s.Name] > 0 })
+	anyLeft := slices.ContainsFunc(v.Debtors(), func(run uint64) bool { return v.Debt(run).Left[s.Name] > 0 })
+	return !anyLeft && (s.Gauges.Used == 0 || s.Gauges.Used <= v.undecidedBytes(s))
+}
+
+// undecidedBytes is the size of a store's attempts in the series of which it has nothing else. A stalled pass may never
+// commit them, and a task whose attempt has gone is tried again.
+func (v *View) undecidedBytes(store *Source) (bytes int64) {
+	for _, r := range v.runs {
+		for _, s := range r.series {
+			if i := s.holder(store); i >= 0 && !s.name.Raw() && s.holders[i].Good().Empty() {
+				bytes += s.holders[i].Bytes
+			}
+		}
+	}
+	return bytes
 }
 
 // tookLastFrame reports whether a buffer has the newest frame of a stream in an open run. However long ago that came,
