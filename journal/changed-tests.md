@@ -607,3 +607,20 @@ The reader wrote neither, and planted no bug.
 |---|---|
 | One timing of `TestFullBuffersAtTheEdge` is expected to fail (`3e82efa7`) | **No.** The test was right, and the system is not mended. Any breach of promise 6 is excused in that timing. The play ends there, so its later losses and its recovery go unjudged, which `playOn` would avoid. The other timings keep their demands |
 | The archive's tests prefer XRootD 5.9, behind a door that asks again (`191ba75e`) | The demands are the same, but **the surroundings are easier.** The door repeats a HEAD, and turns other silence into a 502. The test of retention no longer reaches XRootD directly. A new unit test shows that a silent request is given up, but not that a keeper then tries again |
+
+## Demands that were put back
+
+Second readers had called each of these changes less strict.
+
+| What had been eased | What is demanded now | What that shows |
+|---|---|---|
+| The schedules of bugs 301 and 304 let a frame wait without limit | `TestAnImpatientDetectorIsNotRefused` plays them with a wait of 4 s too | Both bugs are open again. Over a third of the timings refuse a frame late, by up to 5 s |
+| The timing of bug 1639 ended at its first refusal, and the test of 1637 at its first failing timing | Every timing is played to its end, and must keep the other promises | Both stay open |
+| The simulated operator accepted the suspect failures of any complete pass | It does so only for a program that fails on most frames, or on all | The 200 seeds of `TestCommands` pass |
+| The judge of promise 6 reckoned each site as if it were alone | With both up, it reckons with usual running. `TestMachinesWithLittleToSpareKeepThePromises` draws machines of 1.9 to 2.3 times the rate | No needless refusal in 30 seeds, but late results: bug 3061 |
+| Two end-to-end tests waited for a later pass between runs | They first give it a minute beside the live run | Bug 1758, if the machine is busy |
+| The drills' detector opened at most 200 connections a second | A scenario with `flood: true` has no limit | lab/known has one for bug 952 |
+| The archive's tests had a door that repeated a HEAD | `TestAnUnansweredHEADIsReportedAndHoldsUpNoOtherRun` has none | Bug 2329, which is mended |
+| `scripts/known-bugs` could fail nothing, and an expected failure in Go passed in silence once it stopped failing | With `--strict`, each listed script or Go test must show its bug | |
+
+The simulated ledger took a revision for a transaction that changed nothing, which etcd does not. It no longer does.
