@@ -32,3 +32,26 @@ func TestWhatWasSavedUnderAnotherAuthorityIsNotBelieved(t *testing.T) {
 		}
 	}
 }
+
+// Bug 3164. A second cluster was founded with the same name and secrets.
+func TestTheMapOfAnotherFoundingIsNotTaken(t *testing.T) {
+	keeper, file := newServices(t)["keeper"], must(cluster.Load("../../deploy/cluster.yaml"))
+	own := new(clustermap.Map).Next(file, nil, time.UnixMicro(1)).Next(file, nil, time.UnixMicro(2))
+	keeper.takeMap(own)
+	keeper.takeMap(new(clustermap.Map).Next(file, nil, time.UnixMicro(3)))
+	if held, _ := keeper.maps.Current(); held != own {
+		t.Skip("expected to fail: bug 3164: the other cluster's map has replaced this one's")
+	}
+}
+
+// Bug 3165.
+func TestAKeepersKeyCannotRevokeCertificatesThatAreYetToBeIssued(t *testing.T) {
+	services := newServices(t, "store-0")
+	store := services["store-0"]
+	forged := request{Known: auth.Serials{"worker": 1 << 62}}
+	_, _ = exchange.Call(t.Context(), services["keeper"].client, store.self, forged) // the store has no disk
+	renewed := auth.Credential{Name: "worker", Serial: time.Now().AddDate(1, 0, 0).UnixMicro()}
+	if store.identity.Revocations.Check(renewed) != nil {
+		t.Skip("expected to fail: bug 3165: with no token, the name is shut out for good")
+	}
+}

@@ -30,9 +30,10 @@ func (p *Purger) MayPurge(d inventory.Deletion, guardians results.Guardians) boo
 	return d.InGrace
 }
 
-// Purge is the step that ends a grace, if it may end.
-func (p *Purger) Purge(d *inventory.Deletion, guardians results.Guardians) {
+// Purge is the step that ends a grace, if it may end. It takes the deletion's Twins too.
+func (p *Purger) Purge(d *inventory.Deletion, twins []inventory.Extent, guardians results.Guardians) {
 	if p.MayPurge(*d, guardians) {
+		d.Hidden = slices.Concat(d.Hidden, twins)
 		d.Purge()
 	}
 }
@@ -113,9 +114,10 @@ func (p *Purger) Follow(ctx context.Context) {
 			}
 		})
 		for _, run := range due {
+			twins := p.Twins(ctx, run, deletions[run])
 			purge := func(record *inventory.RunRecord, guardians results.Guardians) error {
 				if record.Deletion.Step == deletions[run].Step {
-					p.Purge(&record.Deletion, guardians)
+					p.Purge(&record.Deletion, twins, guardians)
 				}
 				return nil
 			}

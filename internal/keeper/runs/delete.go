@@ -41,13 +41,9 @@ func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Ta
 		!run.Deleted.IsZero() && m.purger.MayPurge(inLedger, guardians); {
 	case r.URL.Query().Get("now") == "true":
 		// It takes two requests, so that no single mistyped number destroys a run.
-		step = func(record *inventory.RunRecord, guardians results.Guardians) error {
-			if m.purger.Purge(&record.Deletion, guardians); record.Deletion.InGrace {
-				return wire.Errorf(http.StatusConflict, "run %d was deleted without a look at the archive that the "+
-					"keepers' files now name: delete it again first", t.Run)
-			}
-			return nil
-		}
+		var twins []inventory.Extent
+		request.ShowingLife(w, func() { twins = m.purger.Twins(r.Context(), t.Run, inLedger) })
+		step = m.endGrace(t.Run, inLedger, twins)
 	case !deleted || force && run.Late > 0:
 		checked, err := m.prepareDeletion(w, r, run, force)
 		if err != nil {
@@ -86,6 +82,20 @@ func (m *Manager) beginGrace(run uint64, before life, checked inventory.Deletion
 		d, grace := &record.Deletion, m.purger.Grace(record.Deletion, guardians)
 		d.Delete(clock.Now().UnixMilli(), checked.Hidden)
 		d.Archive, d.Met, d.Grace = checked.Archive, checked.Met, grace
+		return nil
+	}
+}
+
+// endGrace is the step that purges a run, with the twins that were found for its deletion.
+func (m *Manager) endGrace(run uint64, surveyed inventory.Deletion, twins []inventory.Extent) deletion.Step {
+	return func(record *inventory.RunRecord, guardians results.Guardians) error {
+		if record.Deletion.Step != surveyed.Step {
+			twins = nil
+		}
+		if m.purger.Purge(&record.Deletion, twins, guardians); record.Deletion.InGrace {
+			return wire.Errorf(http.StatusConflict, "run %d was deleted without a look at the archive that the "+
+				"keepers' files now name: delete it again first", run)
+		}
 		return nil
 	}
 }

@@ -1,0 +1,79 @@
+package deletion
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+// Twins names the copies that a deletion in its grace did not see, but that have the very bytes of one that it did.
+// A frame that was sent to two buffers has two origins, and the stores with one of them may have been silent.
+// What cannot be compared now is left out, and so is kept.
+func (p *Purger) Twins(ctx context.Context, run uint64, d inventory.Deletion) (twins []inventory.Extent) {
+	ctx, cancel := context.WithTimeout(ctx, Wait)
+	defer cancel()
+	stores := p.watch.UpStores(p.Config.Select("", cluster.Store))
+	surveys, _ := watch.AskAll(ctx, p.Client, protocol.Survey, stores, run)
+	unseen := map[string]frame.Set{}
+	for _, survey := range surveys {
+		for _, e := range survey.Value {
+			unseen[e.Stream] = unseen[e.Stream].Union(withOtherOrigins(d.Hidden, e))
+		}
+	}
+	for _, stream := range slices.Sorted(maps.Keys(unseen)) {
+		var copies []frame.Copy
+		page := protocol.Selection{Series: frame.Series{Run: run, Stream: stream}}
+		for left := unseen[stream]; !left.Empty(); left = left.Minus(page.Frames) {
+			page.Frames = left.Lowest(protocol.MaxSelection)
+			lists, _ := watch.AskAll(ctx, p.Client, protocol.List, stores, page)
+			for _, list := range lists {
+				copies = append(copies, list.Value...)
+			}
+		}
+		if found := twinsAmong(copies, d); len(found) > 0 {
+			twins = append(twins, inventory.ExtentOf(stream, found))
+		}
+	}
+	return twins
+}
+
+// withOtherOrigins is those of a store's frames that are hidden, but not with the origins that they have there.
+func withOtherOrigins(hidden []inventory.Extent, stored inventory.Extent) (frames frame.Set) {
+	i := slices.IndexFunc(hidden, func(e inventory.Extent) bool { return e.Stream == stored.Stream })
+	if i < 0 {
+		return nil
+	}
+	for _, in := range stored.Intakes {
+		others := in.Frames.Intersect(hidden[i].Frames)
+		for _, seen := range hidden[i].Intakes {
+			if seen.Origin == in.Origin {
+				others = others.Minus(seen.Frames)
+			}
+		}
+		frames = frames.Union(others)
+	}
+	return frames
+}
+
+// twinsAmong leaves out copies with no origin, since to name those is to name any bytes under their names.
+func twinsAmong(copies []frame.Copy, d inventory.Deletion) (twins []frame.Copy) {
+	named := map[frame.Key][]frame.Sum{}
+	for _, c := range copies {
+		if d.Names(c) {
+			named[c.Key] = append(named[c.Key], c.Sum)
+		}
+	}
+	for _, c := range copies {
+		if c.Origin != 0 && !d.Names(c) && slices.Contains(named[c.Key], c.Sum) {
+			twins = append(twins, c)
+		}
+	}
+	slices.SortFunc(twins, func(a, b frame.Copy) int { return a.Key.Compare(b.Key) })
+	return twins
+}

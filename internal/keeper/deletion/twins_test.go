@@ -1,0 +1,52 @@
+package deletion
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+func copyOf(n uint32, data string, closed int64, origin frame.Origin) frame.Copy {
+	key := frame.Series{Run: 1, Stream: "s"}.At(n)
+	return frame.Copy{Key: key, Sum: frame.SumOf([]byte(data)), Closed: closed, Origin: origin}
+}
+
+func deletionOf(seen ...frame.Copy) (d inventory.Deletion) {
+	d.Delete(9, []inventory.Extent{inventory.ExtentOf("s", seen)})
+	return d
+}
+
+// Bug 3044.
+func TestOnlyTheSameBytesUnderAnotherOriginAreTwins(t *testing.T) {
+	first, standby := frame.OriginIn(5), frame.OriginIn(6)
+	seen := []frame.Copy{copyOf(0, "same", 1, first), copyOf(1, "one", 2, first)}
+	unseen := []frame.Copy{copyOf(0, "same", 5, standby), copyOf(1, "other", 5, standby), copyOf(2, "same", 5, standby)}
+	d := deletionOf(seen...)
+	if frames := withOtherOrigins(d.Hidden, inventory.ExtentOf("s", unseen)); !frames.Equal(frame.Span(0, 2)) {
+		t.Errorf("frames %s are compared", frames)
+	}
+	if frames := withOtherOrigins(d.Hidden, d.Hidden[0]); !frames.Empty() {
+		t.Errorf("frames %s are compared for nothing", frames)
+	}
+	if twins := twinsAmong(slices.Concat(unseen, seen), d); !slices.Equal(twins, unseen[:1]) {
+		t.Errorf("the twins are %v", twins)
+	}
+}
+
+// Bug 115. The copies are from before disk format 3, and the first frame 1 is on a disk that is in no machine.
+func TestAForcedDeletionTakesNoBytesThatItNeverSaw(t *testing.T) {
+	d := deletionOf(copyOf(0, "only", 1, 0), copyOf(1, "second", 3, 0))
+	if d.Purge(); d.Removes(copyOf(1, "first", 2, 0)) {
+		t.Skip("expected to fail: bug 115: other bytes go with the name")
+	}
+}
+
+// Bug 3167.
+func TestATwinThatWasAwayUntilAfterThePurgeIsNoLateFrame(t *testing.T) {
+	d := deletionOf(copyOf(0, "same", 1, frame.OriginIn(5)))
+	if d.Purge(); !d.Removes(copyOf(0, "same", 5, frame.OriginIn(6))) {
+		t.Skip("expected to fail: bug 3167: the deleted bytes come back")
+	}
+}
