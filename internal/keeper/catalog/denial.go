@@ -102,7 +102,8 @@ func (v *View) RecordFor(role cluster.Role, name frame.Series) inventory.Record 
 }
 
 // MayLackFrames reports whether a stream may have frames that only a silent site knows of. A listing denies all that
-// it leaves out, so none can be given then. That is so if a buffer may have forgotten what it passed on to that site.
+// it leaves out, so none can be given then. That is so if a buffer is silent too, or may have forgotten what it passed
+// on to that site.
 func (v *View) MayLackFrames(name frame.Series) bool {
 	run, _ := v.Run(name.Run)
 	if run.Ended && v.Record(name).Seen.Union(v.Summary(name).Lost).Prefix() >= run.Frames || run.Settled {
@@ -111,7 +112,7 @@ func (v *View) MayLackFrames(name frame.Series) bool {
 	silentSince, silent := v.siteSilentSince()
 	return silent && slices.ContainsFunc(v.MayHaveTaken(name), func(b *Source) bool {
 		// An earlier life will do, if this keeper heard it when the site had already fallen silent.
-		return !b.Gauges.Witness.Informed && !b.askedInformed.After(silentSince)
+		return !b.Up || !b.Gauges.Witness.Informed && !b.askedInformed.After(silentSince)
 	})
 }
 

@@ -38,7 +38,8 @@ func (l *Locator) Stored(name frame.Series) (stored frame.Set) {
 	) {
 		stored = stored.Union(l.watch.View.Record(name).Seen.Minus(offlineInBuffer))
 	}
-	return stored.Minus(s.InBuffer).Union(s.Saved).Minus(s.Lost)
+	record := l.watch.View.Record(name) // the other site may show as saved what this one has yet to record
+	return stored.Minus(s.InBuffer).Union(s.Saved).Union(record.Saved.Minus(record.Forfeited())).Minus(s.Lost)
 }
 
 // DueInTree is what a collection of the WebDAV tree must list. Its readers have no catalog to hold it to, so that is
@@ -85,6 +86,12 @@ func (l *Locator) holdingsAt(sites []string, name frame.Series) (bySite map[stri
 func (l *Locator) EachCopy(
 	ctx context.Context, name frame.Series, sites []string, due frame.Set, kept int64, yield func(frame.Copy) error,
 ) error {
+	if name.Raw() && len(sites) > 1 {
+		if err := watch.Await(ctx, func() error { return l.unheardOf(name) }); err != nil {
+			return err
+		}
+		due = due.Union(l.Stored(name)) // the keeper may only now have heard of them
+	}
 	archived, err := l.archivedCopies(ctx, name, due)
 	if err != nil {
 		return err
@@ -116,7 +123,7 @@ func (l *Locator) eachStored(
 	// A keeper may hear that a frame is saved, or an output committed, a moment before it hears of the copy.
 	err := watch.Await(ctx, func() error {
 		holdings, left = l.holdingsAt(sites, name)
-		return cmp.Or(l.unlisted(name, due.Minus(left)), l.unheardOf(name, sites))
+		return l.unlisted(name, due.Minus(left))
 	})
 	if err != nil {
 		return err
@@ -181,12 +188,13 @@ func (l *Locator) unlisted(name frame.Series, absent frame.Set) error {
 }
 
 // unheardOf is the error of a listing of both sites that may leave out frames which this keeper cannot know of.
-func (l *Locator) unheardOf(name frame.Series, sites []string) error {
+func (l *Locator) unheardOf(name frame.Series) error {
 	l.watch.Lock()
 	defer l.watch.Unlock()
-	if len(sites) == 1 || !l.watch.View.MayLackFrames(name) {
+	if !l.watch.View.MayLackFrames(name) {
 		return nil
 	}
 	return wire.Errorf(http.StatusServiceUnavailable, "the listing may be short: a site is silent, and a buffer of "+
-		"%s cannot say what it passed on before it restarted. ?local=true lists what this site has", name.Stream)
+		"%s is silent too, or cannot say what it passed on before it restarted. ?local=true lists what this site has",
+		name.Stream)
 }
