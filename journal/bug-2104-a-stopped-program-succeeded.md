@@ -12,7 +12,7 @@ A site can choose its own signal for that, so any other from outside counts too,
 | A handler, or the default action | The signal names a process. It is the program's own if the tracer follows it, or lately did: `/bin/kill` is often gone by then |
 | `sigwait`, `sigpending` | The tracer stops at the call's end, and reads the signal. It is the program's own if that was seen to send it to this process or its group |
 | The program has made a PID namespace | A sender within it is the program's. One outside it has no number, and is judged as for `sigwait` |
-| The kernel | SIGXCPU is a stop. The others come from a timer or a terminal of the program's own |
+| The kernel | SIGXCPU is a stop, unless the program set that limit itself (bug 3244). The others come from a timer or a terminal of the program's own |
 
 A program's own signal still holds the result for 1.1 s, since a relay may be passing on one that came unseen.
 

@@ -16,6 +16,6 @@ A resident process that has lost one is replaced. In a shared program, the loss 
 
 **Rejected.** To count only stages that write to a pipe would keep `reco || fallback` after a crash. But the worker cannot tell that from `reco; rm scratch`, which is far commoner, and commits half an output.
 
-**Tests.** `TestAProgramThatLostAStageHasFailed` and `TestAStageThatASharedProgramLosesCostsItsOtherTasksNothing` failed first. `TestAProgramMayEndItsOwnHelpers` has eleven programs that must still pass.
+**Tests.** `TestAProgramThatLostAStageHasFailed` and `TestAStageThatASharedProgramLosesCostsItsOtherTasksNothing` failed first. `TestAProgramMayEndItsOwnHelpers` has the programs that must still pass.
 
 **Cost.** A wrapper that falls back after a crash now fails, unless the first try writes to a file by name, with `>&2`. An exit status that a shell hides is still believed, as it is by hand. For programs that cannot be traced, see bug 3182 in [bug 2104](bug-2104-a-stopped-program-succeeded.md).

@@ -5,9 +5,9 @@
 **Causes.** A directory's `flock` is known to one machine only, so a free lock did not mean a dead owner. And an output directory that had gone was read as an empty one.
 
 **Mend.** A scratch directory's name has marks of the host and the boot that made it, and a worker removes only those that match in either. The host alone would leave the scratch of containers, whose names change. The boot alone would leave all after a reboot.
-It is renamed before it is emptied, so that no task sees a part of it. A task whose output directory has gone is handed back, in every convention, and its process is replaced.
+It is renamed before it is emptied, so that no task sees a part of it. A task whose workspace has gone is handed back, in every convention, and its process is replaced.
 
 **Tests.** `TestAWorkerLeavesAnotherMachinesScratchAlone` and `TestATaskWhoseScratchIsRemovedIsHandedBack`, which failed first.
-`TestEachTaskHasItsOwnLogAndFiles` had a task remove its own output directory and succeed. The worker cannot tell who removed it, so that case has moved to the second test, where it may be handed back.
+The first version went by the output directory, which was [bug 3247](bug-3247-a-program-removed-its-output-directory.md).
 
 **Cost.** One `lstat` for each task. What a killed worker of an earlier release has left must be removed by hand.

@@ -4,7 +4,7 @@
 
 **Cause.** After each task with files, the worker removed the directory and made another.
 
-**Mend.** It is emptied in place. If it has gone, the process is replaced. [Bug 2121](bug-2121-a-late-file-was-the-next-frames.md) says how one directory is kept from mixing tasks.
+**Mend.** It is emptied in place. If it goes between tasks, the process is replaced. [Bug 2121](bug-2121-a-late-file-was-the-next-frames.md) says how one directory is kept from mixing tasks.
 
 **Test.** `TestAResidentProgramMayStayInItsOutputDirectory`, which failed first.
 

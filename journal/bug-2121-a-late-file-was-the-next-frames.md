@@ -8,7 +8,7 @@
 
 | The late file is written | What happens |
 |---|---|
-| By the task's own path, as `task.output_dir` and `Frame.OutputPath` give | That path is a link, which is renamed at the task's end. The write fails |
+| By the task's own path, as `task.output_dir` and `Frame.OutputPath` give | That path leads through a link, which is renamed at the task's end. The write fails |
 | By a thread or process that the task started | Once a build is known to leave files, the worker waits up to a second for those, and the file is its own task's. If one ends during a later task that has files, that task is repeated by a fresh process |
 | Between tasks | The process is replaced. If the worker had waited already, each task of that build gets a process of its own from then on |
 

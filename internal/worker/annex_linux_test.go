@@ -53,6 +53,7 @@ func TestEachTaskHasItsOwnLogAndFiles(t *testing.T) {
 			{`printf 1 >a.root; : >'é %?#'; printf o; printf ' l' >&2`, "o", " l", files{"a.root": "1", "é %?#": ""}},
 			{`printf 2 >b; echo why >&2; exit 3`, "", "why\nTraceback", nil},
 			{`head -c 1000000 /dev/zero >&2; printf end >&2`, "", long, nil},
+			{`rmdir "$PWD"`, "", "", nil},
 			{`printf 3 >c; echo short >&2`, "", "short\n", files{"c": "3"}},
 		} {
 			h := b.harvest(t, c.line)

@@ -89,6 +89,8 @@ func TestAProgramMayEndItsOwnHelpers(t *testing.T) {
 		`sleep 999 & kill -KILL $!; wait`,
 		`timeout 0.05 sh -c 'sleep 999 | cat'`,
 		`timeout -s KILL 0.05 sh -c 'sleep 999 | cat'`,
+		`perl -e 'alarm 1; sleep 999' & (ulimit -t 1; while :; do :; done) &
+			(ulimit -St 1; while :; do :; done); wait`, // bug 3244
 		`timeout -s QUIT 0.05 sleep 999`,
 		`sh -c 'kill -ILL $$' >/dev/null`, // a trial of the processor's instructions
 		`sleep 999 & python3 -c "import os, signal; signal.pidfd_send_signal(os.pidfd_open($!), 9)"; wait`,

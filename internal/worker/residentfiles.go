@@ -15,14 +15,14 @@ import (
 // lendDir gives a task a path to the directory, which leads there only until the task has been answered.
 func (r *resident) lendDir(t *task) error {
 	r.family.NextTask()
-	t.OutputDir = r.linkOfTask()
-	if r.tasks > 0 { // takeFiles has passed it on
+	t.OutputDir = filepath.Join(r.linkOfTask(), filepath.Base(r.space.out())) // to find, a link is no directory
+	if r.tasks > 0 {                                                          // takeFiles has passed it on
 		return nil
 	}
-	return os.Symlink(filepath.Base(r.space.out()), t.OutputDir)
+	return os.Symlink(".", r.linkOfTask())
 }
 
-func (r *resident) linkOfTask() string { return r.space.out() + "-" + strconv.Itoa(r.tasks) }
+func (r *resident) linkOfTask() string { return r.space.dir + "/task-" + strconv.Itoa(r.tasks) }
 
 // dirIsVacant reports whether an idle process's directory is empty, and can be expected to stay so.
 func (r *resident) dirIsVacant() bool {
@@ -45,9 +45,10 @@ func (r *resident) takeFiles(ctx context.Context, t *task, room int64) (clean bo
 	if r.spaceClosed {
 		return false, errors.New("the program was stopped before its files were read")
 	}
-	passedOn := os.Rename(t.OutputDir, r.linkOfTask()) == nil
-	if t.made, _, err = outputDir(r.space.out()).read(ctx, r.isWritten, room); err == nil && len(t.made) == 0 {
-		return passedOn, nil
+	passedOn := os.Rename(filepath.Dir(t.OutputDir), r.linkOfTask()) == nil
+	exists := false
+	if t.made, exists, err = outputDir(r.space.out()).read(ctx, r.isWritten, room); err == nil && len(t.made) == 0 {
+		return passedOn && (exists || os.Mkdir(r.space.out(), 0o700) == nil), nil
 	}
 	r.build.leavesFiles.Store(true)
 	if _, earlierEnded := r.family.Jobs(); earlierEnded {

@@ -40,6 +40,16 @@ func TestAResidentProgramMayStayInItsOutputDirectory(t *testing.T) {
 	}
 }
 
+// Bugs 3243 and 3247.
+func TestAResidentTasksOutputDirIsADirectoryLikeAnyOther(t *testing.T) {
+	t.Parallel()
+	p := residentWriter(t, "def reconstruct(task): assert not task.output_dir.is_symlink(); task.output_dir.rmdir()")
+	_, first := fileOf(t, p, "a")
+	if _, second := fileOf(t, p, "b"); second != first {
+		t.Errorf("process %s was replaced by %s", first, second)
+	}
+}
+
 // writesDuringTheNext has each task's job write its file while the next task runs. It lacks the function start.
 const writesDuringTheNext = `waiting = []
 def write(task, turn, done):

@@ -14,7 +14,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
@@ -142,8 +141,8 @@ func (s *scratch) shorten(path string) string {
 
 // check fails if scratch has not served a process as an ordinary directory would have.
 func (s *scratch) check(space *workspace) error {
-	if _, err := os.Lstat(space.out()); err != nil {
-		return fmt.Errorf("$%s was removed while the program ran: %w", cluster.OutputDirVariable, err)
+	if _, err := os.Lstat(space.io()); err != nil { // a program may well remove the others itself
+		return fmt.Errorf("its scratch directory was removed while the program ran: %w", err)
 	}
 	if !s.noexec {
 		return nil

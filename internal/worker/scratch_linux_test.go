@@ -45,9 +45,6 @@ func TestATaskWhoseScratchIsRemovedIsHandedBack(t *testing.T) {
 		if h := <-made; h.State != work.Returned || !strings.Contains(h.Error, "was removed") {
 			t.Errorf("it is %s, with the files %q: %s", h.State, h.files, h.Error)
 		}
-		if h := b.harvest(t, `rmdir "$PWD"`); h.State == work.Failed || len(h.files) > 0 {
-			t.Errorf("a task that removed its own directory is %s, with %q: %s", h.State, h.files, h.Error)
-		}
 		if h := b.harvest(t, ": >file"); len(h.files) != 1 {
 			t.Errorf("the next task has the files %q: %s", h.files, h.Error)
 		}

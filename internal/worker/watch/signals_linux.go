@@ -3,6 +3,7 @@
 package watch
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -74,6 +75,22 @@ func (d description) innermost(name string) int {
 
 func isStop(signal syscall.Signal) bool { return slices.Contains(preempt.Signals, os.Signal(signal)) }
 
+func isAlarm(signal syscall.Signal) bool {
+	return signal == unix.SIGALRM || signal == unix.SIGVTALRM || signal == unix.SIGPROF
+}
+
+// metOwnLimit reports whether a process has used up a limit of processor time that is lower than the worker's.
+func metOwnLimit(process int) bool {
+	var its, ours unix.Rlimit
+	var used unix.Timespec
+	clock := int32(^process << 3) // the one that Linux holds to the limit
+	if errors.Join(unix.Prlimit(process, unix.RLIMIT_CPU, nil, &its), unix.Getrlimit(unix.RLIMIT_CPU, &ours),
+		unix.ClockGettime(clock, &used)) != nil {
+		return false
+	}
+	return its.Cur < ours.Cur && uint64(used.Sec)+1 >= its.Cur && used.Sec > 0 // each SIGXCPU adds a second to it
+}
+
 // noteSending reports whether a call sends a signal, now or when the caller's parent dies.
 func (t *tracer) noteSending(n *call) bool {
 	s := sending{int(int32(n.arguments[0])), syscall.Signal(uint32(n.arguments[1]))}
@@ -113,7 +130,7 @@ func (t *tracer) signalled(thread int, signal syscall.Signal) (deliver syscall.S
 	if isStop(signal) {
 		t.gets(thread, signal, t.isOwn(thread, signal))
 	} else if !slices.Contains(harmless, signal) && !t.isOwn(thread, signal) {
-		if describe(thread, "status").has("SigCgt", signal) { // with no handler, it Dies
+		if isAlarm(signal) || describe(thread, "status").has("SigCgt", signal) { // or else it Dies
 			t.gets(thread, signal, false)
 		}
 	}
@@ -158,7 +175,8 @@ func (t *tracer) isOwn(thread int, signal syscall.Signal) bool {
 	case failure != 0: // it has been killed, which is judged by itself
 		return true
 	case info.Code != byKill && info.Code != byQueue && info.Code != byThreadKill:
-		return signal != unix.SIGXCPU // any other is from a timer or a terminal that the program has made
+		// Any other is from a timer or a terminal that the program has made.
+		return signal != unix.SIGXCPU || metOwnLimit(describe(thread, "status").innermost("Tgid"))
 	case sender == 0: // it is in an outer PID namespace
 		return t.hasSent(describe(thread, "status"), signal)
 	default:
@@ -173,14 +191,14 @@ func isContained(status description) bool {
 
 // died tells of a thread that a signal has killed, unless that is one of the ways in which programs end their helpers.
 func (t *tracer) died(thread int, signal syscall.Signal) {
-	if signal == unix.SIGPIPE || isStop(signal) {
+	if signal == unix.SIGPIPE || isStop(signal) || isAlarm(signal) { // one from outside has been told
 		return
 	}
 	status := describe(thread, "status")
 	if status.innermost("Tgid") != thread || t.hasSent(status, signal) {
 		return
 	}
-	if signal != unix.SIGKILL || !isContained(status) || !namespaceEnds(status) {
+	if own := signal == unix.SIGKILL && (metOwnLimit(thread) || isContained(status) && namespaceEnds(status)); !own {
 		t.note(Event{Kind: Dies, Thread: thread, Signal: signal})
 	}
 }
