@@ -4,10 +4,10 @@
 
 **Cause.** The working directory lies in scratch, and nothing checked that files can run there.
 
-**Mend.** A worker tries that as it starts. If they cannot, it hands back each task whose process has an executable file in its part of scratch, copied or made by itself, and names the mount and the cure.
+**Mend.** A worker tries that as it starts. If they cannot, it hands back each task whose process tries to run a file in its part of scratch, copied or made by itself, and names the mount and the cure.
 
 **Rejected.** To refuse to start would be shorter, but `/tmp` is `noexec` on many hardened machines, where programs that are named by an absolute path work well.
 
 **Test.** `TestAProgramWhoseToolsCannotRunInScratchIsRefused`, which failed first.
 
-**Cost.** On such a scratch only, a walk of the workspace after each task. A program whose `dir` has an executable file that it never runs is refused too.
+**Cost.** On such a scratch only, the tracer also stops at `exec` and `access`. See [bug 3256](bug-3256-a-noexec-scratch-stopped-sound-programs.md).

@@ -61,6 +61,7 @@ type process struct {
 	extras              watch.Extras
 	checkMentions       workdir.MentionCheck
 	abandoned           atomic.Pointer[watch.Event]
+	couldNotRun         atomic.Pointer[string] // see noteRun
 	forwards            atomic.Bool
 
 	signalsBefore    uint64     // programs.signals when it started
@@ -135,7 +136,7 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 	cmd, space := proc.cmd, proc.space
 	view := sandbox.Task{Scratch: p.scratch.dir, Own: append([]string{space.dir}, space.shown...), Tag: proc.family.Tag}
 	view.Unconfined, view.Memory = proc.unconfined, int64(in.spec.Memory)
-	proc.extras.Lists = space.work.SetWatched(proc.watched)
+	proc.extras.Lists, proc.extras.Runs = space.work.SetWatched(proc.watched), p.scratch.noexec
 	cmd.Dir, err = space.work.Reset(space.workRoot())
 	proc.extras.Writes, proc.checkMentions = space.work.NeedsNoteWrite(), space.work.MentionCheck()
 	for _, dir := range view.Own {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
@@ -140,24 +138,14 @@ func (s *scratch) shorten(path string) string {
 }
 
 // check fails if scratch has not served a process as an ordinary directory would have.
-func (s *scratch) check(space *workspace) error {
-	if _, err := os.Lstat(space.io()); err != nil { // a program may well remove the others itself
+func (s *scratch) check(proc *process) error {
+	if _, err := os.Lstat(proc.space.io()); err != nil { // a program may well remove the others itself
 		return fmt.Errorf("its scratch directory was removed while the program ran: %w", err)
 	}
 	if !s.noexec {
 		return nil
 	}
-	// A search of PATH passes over such a file in silence, and runs another.
-	return filepath.WalkDir(space.dir, func(_ string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() {
-			return nil
-		}
-		if info, err := entry.Info(); err == nil && info.Mode()&0o100 != 0 {
-			return &handBack{work.LargeDir, fmt.Sprintf("the program could not run its file %s, since %s is mounted "+
-				"noexec: give the worker a `dir` on another filesystem", entry.Name(), filepath.Dir(s.dir))}
-		}
-		return nil
-	})
+	return proc.checkRuns()
 }
 
 // newPath is one that has not been used before.

@@ -70,9 +70,9 @@ func TestAProgramWhoseToolsCannotRunInScratchIsRefused(t *testing.T) {
 			t.Errorf("%s is %s, with %q: %s", line, h.State, h.output, h.Error)
 		}
 	}
-	spec.Dir = t.TempDir()
+	spec.Dir = installOrdinary(t) // bug 3256
 	if h := newBench(t, spec, disk).harvest(t, "factor 7"); h.output != "7: 7\n" {
-		t.Errorf("a program with no tools of its own gave %q: %s", h.output, h.Error)
+		t.Errorf("a program that runs none of its tools gave %q: %s", h.output, h.Error)
 	}
 }
 

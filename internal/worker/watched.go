@@ -48,6 +48,8 @@ func (p *process) note(e watch.Event) {
 		p.lookUp(e, func(path string) bool { p.space.work.NoteListing(path); return false })
 	case watch.Writes:
 		p.lookUp(e, func(path string) bool { p.space.work.NoteWrite(path); return false })
+	case watch.Runs:
+		p.lookUp(e, p.noteRun)
 	case watch.Seeks:
 		if p.isOutputPipe(e.Path) {
 			p.build.seeksOutput.Store(true)

@@ -138,7 +138,7 @@ func (p *programs) judge(proc *process, t *task, err error) error {
 }
 
 func (p *programs) inspect(proc *process, failed bool) {
-	proc.scratchErr = cmp.Or(proc.scratchErr, p.scratch.check(proc.space))
+	proc.scratchErr = cmp.Or(proc.scratchErr, p.scratch.check(proc))
 	proc.spaceErr = cmp.Or(proc.spaceErr, proc.space.work.Check())
 	if failed {
 		p.noteRoom(proc)

@@ -156,6 +156,10 @@ func (n *call) aboutPath() (Kind, string, error) {
 	switch n.number {
 	case sysLstat, sysReadlink, sysOpen, sysCreat:
 		dir, rest = unix.AT_FDCWD, n.arguments[:]
+	case unix.SYS_EXECVE, sysAccess:
+		kind, dir, rest = Runs, unix.AT_FDCWD, n.arguments[:]
+	case unix.SYS_EXECVEAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2:
+		kind = Runs
 	}
 	opens := n.number == sysOpen || n.number == unix.SYS_OPENAT
 	if n.number == sysCreat || opens && rest[1]&writing != 0 {

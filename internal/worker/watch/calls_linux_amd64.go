@@ -5,6 +5,7 @@ import "golang.org/x/sys/unix"
 const (
 	ownArchitecture = unix.AUDIT_ARCH_X86_64
 	sysLstat        = unix.SYS_LSTAT
+	sysAccess       = unix.SYS_ACCESS
 	sysOpen         = unix.SYS_OPEN
 	sysCreat        = unix.SYS_CREAT
 	sysReadlink     = unix.SYS_READLINK

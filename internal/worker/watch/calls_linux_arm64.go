@@ -8,7 +8,7 @@ const (
 )
 
 // There are no such calls.
-const sysLstat, sysReadlink, sysOpen, sysCreat = 1 << 20, 1 << 21, 1 << 22, 1 << 23
+const sysLstat, sysReadlink, sysOpen, sysCreat, sysAccess = 1 << 20, 1 << 21, 1 << 22, 1 << 23, 1 << 24
 
 func lastCall(r *unix.PtraceRegs) endedCall {
 	return endedCall{int64(r.Regs[8]), int64(r.Regs[0]), -1, int64(r.Regs[1]), int64(r.Regs[2]), int64(r.Regs[3])}

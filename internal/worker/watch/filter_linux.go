@@ -89,6 +89,11 @@ func filter(extras Extras) check {
 	}
 	add(ifFlag(2, opening), unix.SYS_OPENAT)
 	add(ifFlag(1, opening), sysOpen)
+	if extras.Runs {
+		add(check{tell}, unix.SYS_EXECVE, unix.SYS_EXECVEAT)
+		add(ifFlag(1, unix.X_OK), sysAccess)
+		add(ifFlag(2, unix.X_OK), unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2)
+	}
 	if extras.Lists {
 		add(check{tell}, unix.SYS_GETDENTS64)
 	}

@@ -26,12 +26,13 @@ const (
 	Inspects                     // it asks what is at Path, and will not follow a link there
 	Lists                        // it reads the directory at Path
 	Writes                       // it opens Path for writing
+	Runs                         // it runs Path, or asks whether it may
 	Seeks                        // it moves about in its standard output, which is at Path
 	Unobservable                 // it hides its memory, has 32-bit calls, or is a debugger itself
 )
 
 // Extras are the kinds that are told only if they are asked for.
-type Extras struct{ Lists, Writes bool }
+type Extras struct{ Lists, Writes, Runs bool }
 
 // An Event is told while its thread waits.
 type Event struct {
