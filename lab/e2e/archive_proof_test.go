@@ -120,7 +120,7 @@ func TestKeepersOutliveThePurgeOfARunThatIsBeingCopied(t *testing.T) {
 		c.eventually(0, fmt.Sprint("run end ", run, " --frames 1"))
 	}
 	c.hold(http.MethodPut, func() { take(1) }, func() {
-		c.eventually(0, "run delete 1 --force")
+		c.eventually(0, "run delete 1 --force --skip-archive-check")
 		c.eventually(0, "run delete 1 --now")
 		c.atBothSites(exitNotFound, "get 1 s017 0", "was deleted")
 		take(2)
