@@ -12,6 +12,9 @@
 | By a thread or process that the task started | Once a build is known to leave files, the worker waits up to a second for those, and the file is its own task's. If one ends during a later task that has files, that task is repeated by a fresh process |
 | Between tasks | The process is replaced. If the worker had waited already, each task of that build gets a process of its own from then on |
 
+What a wrapper's background monitor starts does not count. At first it did, and each `sleep` that ended during a task restarted the program: `TestAWrappersMonitorDoesNotRestartAResidentProgram`.
+A program that itself replaces a thread or a process in every task, and leaves files, is still restarted so.
+
 **Rejected.** A real directory for each task would break a program that has a tool write to `$BUTTERFLY_OUTPUT_DIR`, and then reads the file from `task.output_dir`.
 To replace every process that has a second thread at its answer would end residence for numpy and for Go.
 

@@ -50,6 +50,22 @@ func TestAResidentTasksOutputDirIsADirectoryLikeAnyOther(t *testing.T) {
 	}
 }
 
+// Each task has the monitor's present child end, and waits for its next.
+func TestAWrappersMonitorDoesNotRestartAResidentProgram(t *testing.T) {
+	t.Parallel()
+	spec := served(t, `def reconstruct(task):
+    (task.output_dir / "hits").write_bytes(task.data)
+    for name in "ba": open(os.environ["TMPDIR"] + "/" + name, "w").close()
+    return str(os.getpid()).encode()`, "reconstruct")
+	const wrapper = `mkfifo $TMPDIR/a $TMPDIR/b; while cat $TMPDIR/b && cat $TMPDIR/a; do :; done >&2 & "$@"`
+	spec.Resident, spec.Command = true, append([]string{"sh", "-c", wrapper, "sh"}, spec.Command...)
+	p := allowing(t, spec)
+	_, first := fileOf(t, p, "a")
+	if file, second := fileOf(t, p, "b"); file != "b" || second != first {
+		t.Errorf("frame b has the file %q, from process %s after %s", file, second, first)
+	}
+}
+
 // writesDuringTheNext has each task's job write its file while the next task runs. It lacks the function start.
 const writesDuringTheNext = `waiting = []
 def write(task, turn, done):

@@ -31,7 +31,7 @@ func (f *Family) Note(e watch.Event) {
 		delete(f.earlier, e.Thread)
 		delete(f.present, e.Thread)
 	case watch.Appears:
-		f.present[e.Thread] = true
+		f.noteJob(e.Thread)
 	case watch.Dies:
 		f.noteDeath(e.Thread, e.Signal)
 	case watch.IsStopped:
@@ -57,6 +57,21 @@ func (f *Family) noteHandling(e watch.Event) {
 		}
 	case watch.Uncatches:
 		delete(f.handlers, handler{f.processOf(e.Thread), e.Signal})
+	}
+}
+
+// noteJob passes over what a process in a shell's background starts, such as a wrapper's monitor.
+// That process is a job itself, and cannot be the one that reads the frames. The caller holds mu.
+func (f *Family) noteJob(thread int) {
+	if !f.resident {
+		return
+	}
+	s := statusOf(thread)
+	if s.process == thread {
+		s.process = s.parent
+	}
+	if input, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/0", s.process)); input != os.DevNull {
+		f.present[thread] = true
 	}
 }
 

@@ -6,6 +6,7 @@ import "maps"
 type jobs struct {
 	present, earlier map[int]bool
 	earlierEnded     bool
+	resident         bool
 }
 
 // NextTask is called before a resident program is given one.
@@ -14,7 +15,7 @@ func (f *Family) NextTask() {
 	defer f.mu.Unlock()
 	maps.Copy(f.earlier, f.present)
 	clear(f.present)
-	f.earlierEnded = false
+	f.earlierEnded, f.resident = false, true
 }
 
 // Jobs counts the threads and processes that the present task has started, and that have not ended.
