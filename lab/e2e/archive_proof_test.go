@@ -465,3 +465,24 @@ func TestAKeeperWithAWrongClockRecallsToo(t *testing.T) {
 		t.Error("other bytes have come back")
 	}
 }
+
+// Bug 3230.
+func TestNoRunIsDeletedWhoseOutputsAreYetToBeArchived(t *testing.T) {
+	shape := leanShape()
+	shape.Tune = func(c *cluster.Config) { c.Retention.Outputs = []string{client.Prompt} }
+	c := newCurator(t, shape, false, 0.99)
+	c.corbel.Do(func() {
+		c.corbel.Before = func(r *http.Request) int {
+			if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/passes/") {
+				return http.StatusInsufficientStorage
+			}
+			return 0
+		}
+	})
+	c.takeWhole(1)
+	c.atBothSites(0, "wait 1")
+	c.awaitArchived(1, 8)
+	c.eventually(exitRefused, "run delete 1", "not safe in corbel's archive", "lacks outputs")
+	c.corbel.Do(func() { c.corbel.Before = nil })
+	c.eventually(0, "run delete 1")
+}

@@ -39,3 +39,21 @@ func (s *Service) forDeletion(ctx context.Context, name frame.Series) (*bundle.A
 	}
 	return nil, gravest(bundle.ErrStaging, s.amend(ctx, settings.Place(), name.Run, scrubNow))
 }
+
+// outputsForDeletion looks for every bundle of a run's named passes, and sends those that the archive lacks.
+func (s *Service) outputsForDeletion(ctx context.Context, run uint64) error {
+	summary, err := s.progress.Summary(run)
+	passes := s.namedPasses(summary)
+	if len(passes) == 0 {
+		return err
+	}
+	v, err := s.claimedVisit(ctx, &job{place: s.place()})
+	if err != nil {
+		return err
+	}
+	v.verifies = true
+	for _, pass := range passes {
+		err = gravest(err, v.copyPass(ctx, pass))
+	}
+	return err
+}

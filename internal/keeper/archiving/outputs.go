@@ -144,7 +144,7 @@ func (v *visit) copyPass(ctx context.Context, pass copiedPass) error {
 }
 
 // shipOutputs needs no manifest, since the ledger names every output. It reads back only what it sends, and what
-// `verify` finds on disk, since nothing is dropped on the strength of it.
+// `verify` or a deletion finds on disk, since outputs can be made again.
 func (v *visit) shipOutputs(ctx context.Context, g runs.Gathered) error {
 	all := bundle.Manifest{Bundles: g.Cut(int64(v.Config.Now().BundleSize))}
 	return v.deliver(ctx, v.bundles(all, g.Holders), nil, demand{read: func(p parcel, st bundle.Standing) bool {

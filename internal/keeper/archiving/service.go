@@ -57,7 +57,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB, tracker *progress.Tracker, man
 		revisits: map[copiedPass]setback{}, verifying: map[uint64]int{}, heeded: map[frame.Series]heeded{},
 		deleting: map[uint64]time.Time{},
 	}
-	manager.OwnArchive = s.forDeletion
+	manager.OwnArchive, manager.ArchiveOutputs = s.forDeletion, s.outputsForDeletion
 	reporting.Serve(s.Server, s.report)
 	return s
 }

@@ -25,6 +25,8 @@ type proofRequest struct {
 	// The archive must have all the Frames, and the very bytes of the Copies, which are those in the stores.
 	Frames frame.Set
 	Copies []frame.Copy
+	// Outputs says that it must also have those of the run's outputs which the cluster file wants there.
+	Outputs bool
 }
 
 // proveArchived answers with all that the archive was found to have.
@@ -60,6 +62,7 @@ func (m *Manager) checkSiteArchives(
 		if req.Frames.Empty() {
 			continue
 		}
+		req.Outputs = len(frames) == 0
 		for _, site := range slices.Sorted(maps.Keys(config.Retention.Archives)) {
 			req.Demand = config.Retention.Archives[site].Demand()
 			proven, err := m.askForProof(ctx, site, req)
@@ -142,6 +145,11 @@ func (m *Manager) prove(ctx context.Context, _ wire.Peer, req proofRequest) (non
 	}
 	if err := archive.Check(ctx, manifest.Files(), m.ReadBack); err != nil {
 		return none, wire.Errorf(http.StatusConflict, "%v", err)
+	}
+	if req.Outputs {
+		if err := m.ArchiveOutputs(ctx, req.Series.Run); err != nil {
+			return none, wire.Errorf(http.StatusConflict, "it lacks outputs: %v", err)
+		}
 	}
 	_, proven := distinct(req.Series.Stream, manifest.Copies())
 	return proven, nil

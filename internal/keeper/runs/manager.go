@@ -31,6 +31,8 @@ type Manager struct {
 
 	// OwnArchive is the site's archive, if its word for a stream counts. It may be bundle.ErrStaging.
 	OwnArchive func(context.Context, frame.Series) (*bundle.Archive, error)
+	// ArchiveOutputs returns nil once that archive has the outputs of a run that `retention.outputs` names.
+	ArchiveOutputs func(ctx context.Context, run uint64) error
 
 	gathering *semaphore.Weighted // see maxGathered
 }
