@@ -11,3 +11,5 @@
 **The test.** `TestKeepersOutliveThePurgeOfARunThatIsBeingCopied`.
 
 **The cost.** None.
+
+Since the mend of bug 2005, that deletion is refused. The case was played again with `--skip-archive-check`, and no keeper died.
