@@ -20,3 +20,6 @@ A record of an earlier build has no unpaired frames, and so means what it meant 
 **Tests.** `TestARestartedKeeperDoublesJustWhatTheDarkSiteNeverHad` failed before. `TestARecordOfAnEarlierBuildIsRead` covers the format.
 
 **Cost.** A live stream's record changes once more for each frame, unless both sites are heard within one turn of the recorder. Earlier builds cannot read the new records.
+
+**Open, as bug 3144.** Records only grow, so they cannot say that a site has since lost a frame. If a site is emptied and then goes dark, and the other's keeper restarts before it has doubled those frames, they wait on one store.
+`TestARestartedKeeperKnowsWhatTheDarkSiteHadLost` is expected to fail.

@@ -8,6 +8,7 @@
 
 **Mend.** It [changes nothing](bug-2613-salvage-wrote-to-its-source.md), so every try says the same. `Disk.Unaccounted` names each suspect, each missing data file, and each file in `damaged/` whose frame the disk lacks.
 If the index had to be rebuilt, it also names each data file with bytes that are no known record. Those may be the remains of a released frame, but without the log nothing can tell. A suspect that reads right is salvaged.
+A node's own rebuild passed over a corrupt record in silence, and so left no trace for a later `salvage`. It now copies such a record to `damaged/`.
 
 **Test.** `TestSalvageChangesNothingAndSucceedsOnlyWithEveryFrame` failed before.
 

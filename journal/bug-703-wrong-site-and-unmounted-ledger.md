@@ -66,4 +66,4 @@ Without any it stops, and names the cure. Sites on one flat network can list the
 `TestSitesThatNothingTellsApartDoNotBothTakeFrames` fails without the check. It costs a store of the second site one more sample at its start, which takes half a second while the first is dark.
 
 **Two things remain.** lab/known/frames/store_listed_at_the_wrong_site.py has every node on one machine, and differs from `butterfly up` in no file and no packet. It fails for as long as rehearsals work.
-And a store that cannot reach the first site runs, as it must beside a dark one. If near sites without `site_networks` are cut off from each other from that store's start on, and a buffer reaches both, its copies count until the cut ends.
+And a store that cannot reach the first site runs, as it must beside a dark one. If near sites without `site_networks` are cut off from each other from that store's start on, and a buffer reaches both, its copies count until the cut ends. That is bug 3143.

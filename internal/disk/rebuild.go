@@ -151,7 +151,11 @@ func (d *Disk) scan(id uint64) ([]change, error) {
 	if err != nil {
 		return nil, err
 	}
-	if puts := d.secret.records(data, from); len(puts) > 0 {
+	puts, corrupt := d.secret.allRecords(data, from)
+	for _, c := range corrupt {
+		d.keepCorrupt(suspect{Series: c.Series, Entry: c.Entry})
+	}
+	if len(puts) > 0 {
 		// The writer may have been killed before its sync.
 		return puts, errors.Join(f.Sync(), d.fs.SyncDir(dataDir))
 	}
@@ -162,7 +166,13 @@ func (d *Disk) scan(id uint64) ([]change, error) {
 func longFileTail(size int64) int64 { return size - blockSumsSize(size) - 2*alignment }
 
 // records lists a put for each intact record whose trailer is in data, which was read from p.
-func (k secret) records(data []byte, p place) (puts []change) {
+func (k secret) records(data []byte, p place) []change {
+	intact, _ := k.allRecords(data, p)
+	return intact
+}
+
+// allRecords is records, and also lists those of which only the trailer is intact.
+func (k secret) allRecords(data []byte, p place) (intact, corrupt []change) {
 	for offset, payload := range k.envelopes(data, p, single) {
 		t, ok := decodeTrailer(payload)
 		c := t.Copy
@@ -170,10 +180,12 @@ func (k secret) records(data []byte, p place) (puts []change) {
 			continue
 		}
 		at := extent{File: p.file, Offset: offset - c.Size, Length: recordSize(c.Size, payload)}
+		put := change{Op: opPut, Series: c.Key.Series(), Entry: entryOf(c, at)}
 		if at.Offset >= p.offset && c.Key.SumOf(data[at.Offset-p.offset:][:c.Size]) != c.Sum {
-			continue
+			corrupt = append(corrupt, put)
+		} else {
+			intact = append(intact, put)
 		}
-		puts = append(puts, change{Op: opPut, Series: c.Key.Series(), Entry: entryOf(c, at)})
 	}
-	return puts
+	return intact, corrupt
 }

@@ -124,6 +124,19 @@ func (d *Disk) keepUnread(id uint64) error {
 	return nil
 }
 
+// keepCorrupt keeps the bytes of a corrupt record that a rebuild has found, unless the index knows its copy.
+func (d *Disk) keepCorrupt(s suspect) {
+	if known, _ := d.find(s.id().key, s.Entry.Sum); known != (entry{}) || d.readOnly {
+		return
+	}
+	if f, err := d.fs.Open(s.name(), false); err == nil { // it was set aside before
+		_ = f.Close()
+		return
+	}
+	err := d.copyOut(s.Entry.At, s.name())
+	d.logger.Error("corrupt record set aside", "key", s.id().key, "in", s.name(), "error", err)
+}
+
 // setAsideUnused keeps the data files in which a rebuild found nothing. It may only have failed to read them.
 func (d *Disk) setAsideUnused(files []uint64) error {
 	for _, id := range files {

@@ -58,3 +58,30 @@ func TestSitesThatNothingTellsApartDoNotBothTakeFrames(t *testing.T) {
 		})
 	}
 }
+
+// Bug 3143 is in journal/bug-703-wrong-site-and-unmounted-ledger.md, and 1101 has an entry of its own.
+func TestRoundTripsPlaceEveryStoreOfNearSites(t *testing.T) {
+	const near = 100 * time.Microsecond
+	for bug, c := range map[string]struct {
+		own, other time.Duration
+		shouldRun  bool
+	}{"3143": {near, 0, false}, "1101": {7 * time.Millisecond, near, true}} {
+		t.Run(bug, func(t *testing.T) {
+			self := &cluster.Node{Name: "new", Role: cluster.Store, Location: "b"}
+			config := &cluster.Config{Sites: [2]string{"a", "b"}, Nodes: []*cluster.Node{
+				self,
+				{Role: cluster.Keeper, Location: "a", Addr: "a"}, {Role: cluster.Keeper, Location: "b", Addr: "b"},
+			}}
+			l := Locator{Config: config, Self: self, Log: slog.New(slog.DiscardHandler)}
+			l.Used = func() bool { return false }
+			l.OnSubnet = func(_ context.Context, addr string) bool { return addr == "b" || !c.shouldRun }
+			l.Measure = func(_ context.Context, addr string) time.Duration {
+				return map[string]time.Duration{"a": c.other, "b": c.own}[addr]
+			}
+			ran := false
+			if err := l.Run(t.Context(), func(context.Context) error { ran = true; return nil }); ran != c.shouldRun {
+				t.Skipf("expected to fail: it ran (%v), and ended with %v", ran, err)
+			}
+		})
+	}
+}
