@@ -13,4 +13,4 @@ An order by the stores' names would need no such step, but it would empty the sa
 
 **Tests.** `TestARestartedKeeperGivesAnUnheardStoreItsGrace` and `TestOfTwoPrimariesOnlyTheHomesStays` failed before.
 
-**Cost.** If one store is wiped while another has never answered the keeper, the wiped one's frames wait out that grace too.
+**Cost.** If one store was wiped before the keeper started, and another has never answered it, the wiped one's frames wait out that grace too.

@@ -26,7 +26,7 @@ func init() {
 		Long: `Copy the frames out of a stopped buffer's or store's data directory, or out of a set-aside-N in it.
 It needs no cluster, checks every frame, and writes nothing to DISK. It lists the files that it writes, as
 OUT/RUN/STREAM/FRAME. Other bytes under the same name go to OUT/RUN/STREAM.CHECKSUM/FRAME.
-It exits 1 if a frame may be left out, and names each copy or file that is damaged or missing.
+It exits 1 if a frame on DISK may be left out, or the disk's log names one that is gone, and says which.
 
 "butterfly send RUN STREAM --follow OUT/RUN/STREAM" sends them to a cluster.`,
 		Args: cobra.ExactArgs(2),

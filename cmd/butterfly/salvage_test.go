@@ -55,6 +55,8 @@ func damage(fault, dir, file string, offset int64) error {
 		return f.Close()
 	case "cut":
 		return os.Truncate(file, offset+10)
+	case "empty":
+		return os.Truncate(file, 0)
 	case "remove":
 		return os.Remove(file)
 	case "unlog":
@@ -75,7 +77,7 @@ func damage(fault, dir, file string, offset int64) error {
 func TestSalvageChangesNothingAndSucceedsOnlyWithEveryFrame(t *testing.T) {
 	for faults, frames := range map[string]int{
 		"": 3, "unlog": 3, "unlog run": 3, "flip": 2, "cut": 2, "remove": 0, "flip unlog": 2, "cut unlog": 2,
-		"flip run": 2, "cut run": 2, "remove run": 0, "flip run unlog run": 2, "flip unlog run": 2,
+		"flip run": 2, "cut run": 2, "remove run": 0, "flip run unlog run": 2, "flip unlog run": 2, "empty unlog": 0,
 	} {
 		for _, size := range []int{2000, 1_100_000} {
 			dir, file, offset := diskWithFrames(t, size)

@@ -74,7 +74,7 @@ func (d *Disk) checkExplained(name string, id uint64) error {
 	switch {
 	case err != nil || size > maxSegment && d.index.files[id] > 0: // a file so long has one record
 		return err
-	case size > maxSegment:
+	case size > maxSegment || size == 0:
 		return fmt.Errorf("%s may be what is left of a frame", name)
 	}
 	data, holes, err := readAround(f, 0, size)

@@ -20,20 +20,20 @@ func TestSitesThatNothingTellsApartDoNotBothTakeFrames(t *testing.T) {
 		subnet, hosts       string
 		runs, refused       bool
 	}{
-		"far apart":                {own: near, other: far, subnet: "ab", runs: true},
-		"near, on one subnet":      {own: near, other: near, subnet: "ab", refused: true},
+		"far apart":                {own: near, other: far, subnet: "bc", runs: true},
+		"near, on one subnet":      {own: near, other: near, subnet: "bc", refused: true},
 		"near, on a third subnet":  {own: near, other: near, refused: true},
-		"near, on the other's":     {own: near, other: near, subnet: "a", refused: true},
-		"on the other's machine":   {own: near, other: wire.SameMachine, subnet: "ab", refused: true},
+		"near, on the other's":     {own: near, other: near, subnet: "c", refused: true},
+		"on the other's machine":   {own: near, other: wire.SameMachine, subnet: "bc", refused: true},
 		"near, on its own subnet":  {own: near, other: near, subnet: "b", runs: true},
-		"near, and the file says":  {own: near, other: near, subnet: "ab", hosts: "127.0.0.1", runs: true},
-		"a rehearsal":              {own: wire.SameMachine, other: wire.SameMachine, subnet: "ab", runs: true},
+		"near, and the file says":  {own: near, other: near, subnet: "bc", hosts: "127.0.0.1", runs: true},
+		"a rehearsal":              {own: wire.SameMachine, other: wire.SameMachine, subnet: "bc", runs: true},
 		"near, and at first dark":  {own: near, other: near, darkFor: time.Minute, runs: true, refused: true},
 		"apart, and at first dark": {own: near, other: far, darkFor: time.Minute, runs: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			self := &cluster.Node{Name: "new", Role: cluster.Store, Location: "b", Addr: "127.0.0.1:1"}
-			config := &cluster.Config{Sites: [2]string{"a", "b"}, Nodes: []*cluster.Node{self}}
+			config := &cluster.Config{Sites: [2]string{"c", "b"}, Nodes: []*cluster.Node{self}}
 			for _, site := range config.Sites {
 				config.Nodes = append(config.Nodes, &cluster.Node{Role: cluster.Keeper, Location: site, Addr: site})
 			}
@@ -42,12 +42,13 @@ func TestSitesThatNothingTellsApartDoNotBothTakeFrames(t *testing.T) {
 			}
 			began, ran := time.Now(), false
 			l := Locator{Config: config, Self: self, Log: slog.New(slog.DiscardHandler)}
+			l.Used = func() bool { return false }
 			l.OnSubnet = func(_ context.Context, addr string) bool { return strings.Contains(c.subnet, addr) }
 			l.Measure = func(_ context.Context, addr string) time.Duration {
-				if addr == "a" && time.Since(began) < c.darkFor {
+				if addr == "c" && time.Since(began) < c.darkFor {
 					return 0
 				}
-				return map[string]time.Duration{"a": c.other, "b": c.own}[addr]
+				return map[string]time.Duration{"c": c.other, "b": c.own}[addr]
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 			defer cancel()
@@ -68,20 +69,40 @@ func TestRoundTripsPlaceEveryStoreOfNearSites(t *testing.T) {
 	}{"3143": {near, 0, false}, "1101": {7 * time.Millisecond, near, true}} {
 		t.Run(bug, func(t *testing.T) {
 			self := &cluster.Node{Name: "new", Role: cluster.Store, Location: "b"}
-			config := &cluster.Config{Sites: [2]string{"a", "b"}, Nodes: []*cluster.Node{
+			config := &cluster.Config{Sites: [2]string{"c", "b"}, Nodes: []*cluster.Node{
 				self,
-				{Role: cluster.Keeper, Location: "a", Addr: "a"}, {Role: cluster.Keeper, Location: "b", Addr: "b"},
+				{Role: cluster.Keeper, Location: "c", Addr: "c"}, {Role: cluster.Keeper, Location: "b", Addr: "b"},
 			}}
 			l := Locator{Config: config, Self: self, Log: slog.New(slog.DiscardHandler)}
 			l.Used = func() bool { return false }
 			l.OnSubnet = func(_ context.Context, addr string) bool { return addr == "b" || !c.shouldRun }
 			l.Measure = func(_ context.Context, addr string) time.Duration {
-				return map[string]time.Duration{"a": c.other, "b": c.own}[addr]
+				return map[string]time.Duration{"c": c.other, "b": c.own}[addr]
 			}
 			ran := false
 			if err := l.Run(t.Context(), func(context.Context) error { ran = true; return nil }); ran != c.shouldRun {
 				t.Skipf("expected to fail: it ran (%v), and ended with %v", ran, err)
 			}
 		})
+	}
+}
+
+// Bug 3228. The sites are near, and the store is listed at the first.
+func TestAStoreOfTheFirstSiteMustBeOnItsSubnetToo(t *testing.T) {
+	self := &cluster.Node{Name: "new", Role: cluster.Store, Location: "c"}
+	config := &cluster.Config{Sites: [2]string{"c", "b"}, Nodes: []*cluster.Node{self}}
+	for _, site := range config.Sites {
+		config.Nodes = append(config.Nodes, &cluster.Node{Role: cluster.Keeper, Location: site, Addr: site})
+	}
+	for _, c := range []struct {
+		subnet     string
+		used, runs bool
+	}{{"c", false, true}, {"bc", false, true}, {"b", true, false}, {"", false, false}, {"", true, true}} {
+		l := Locator{Config: config, Self: self, Used: func() bool { return c.used }}
+		l.OnSubnet = func(_ context.Context, addr string) bool { return strings.Contains(c.subnet, addr) }
+		l.Measure = func(context.Context, string) time.Duration { return 100 * time.Microsecond }
+		if err := l.Run(t.Context(), func(context.Context) error { return nil }); (err == nil) != c.runs {
+			t.Errorf("%+v: %v", c, err)
+		}
 	}
 }

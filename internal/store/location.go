@@ -59,7 +59,9 @@ func (l Locator) Run(ctx context.Context, run func(context.Context) error) error
 		}
 		placed = true
 	}
-	apart, err := l.checkApart(ctx)
+	used := l.Used()
+	checkApart := func(ctx context.Context) (bool, error) { return l.checkApart(ctx, used) }
+	apart, err := checkApart(ctx)
 	if err != nil {
 		return err
 	}
@@ -70,7 +72,7 @@ func (l Locator) Run(ctx context.Context, run func(context.Context) error) error
 		group.Go(func() error { return await(ctx, recheckEvery, l.check) })
 	}
 	if !apart {
-		group.Go(func() error { return await(ctx, sampleWait, l.checkApart) })
+		group.Go(func() error { return await(ctx, sampleWait, checkApart) })
 	}
 	return group.Wait()
 }
@@ -84,25 +86,30 @@ func await(ctx context.Context, pause time.Duration, check func(context.Context)
 }
 
 // checkApart fails if the other site is so near that check cannot tell the two apart, and nothing else does.
-// One site's stores are enough to keep out: the first then goes on as beside a dark site, and no frame is refused.
-func (l Locator) checkApart(ctx context.Context) (apart bool, _ error) {
-	first := l.Config.Sites[0]
-	if l.Self.Location == first || l.Config.SiteNetworks != nil {
+func (l Locator) checkApart(ctx context.Context, used bool) (apart bool, _ error) {
+	if l.Config.SiteNetworks != nil {
 		return true, nil
 	}
-	other, _ := l.distance(ctx, first)
+	otherSite := l.Config.OtherSite(l.Self.Location)
+	other, _ := l.distance(ctx, otherSite)
 	if other == 0 || other == wire.Refused || other >= farAway {
 		return other >= farAway, nil
 	}
-	if own, _ := l.distance(ctx, l.Self.Location); own == wire.SameMachine {
-		return true, nil // this machine is all of its site, as in a rehearsal
+	switch own, _ := l.distance(ctx, l.Self.Location); own {
+	case wire.SameMachine: // this machine is all of its site, as in a rehearsal
+		return true, nil
+	case 0: // a lone survivor must give out its frames
+		return false, nil
 	}
-	if l.sharesSubnet(ctx, l.Self.Location) && !l.sharesSubnet(ctx, first) {
+	withOwn, withOther := l.sharesSubnet(ctx, l.Self.Location), l.sharesSubnet(ctx, otherSite)
+	// Where subnets say nothing, keeping one site out is enough. The other goes on, so no frame is refused.
+	goesOn := l.Config.SiteNumber(l.Self.Location) == 0 && (withOwn || used && !withOther)
+	if withOwn && !withOther || goesOn {
 		return true, nil
 	}
-	return false, fmt.Errorf("nothing shows that %s stands at %s: %s is under %v away, and subnets do not tell them "+
-		"apart. List each site's networks, or its stores' hosts, under site_networks in the cluster file",
-		l.Self.Name, l.Self.Location, first, farAway)
+	return false, fmt.Errorf("nothing shows that %s stands at %s: %s is under %v away, and its subnet is not its "+
+		"site's alone. Correct its location, or list each site's networks, or its stores' hosts, under site_networks",
+		l.Self.Name, l.Self.Location, otherSite, farAway)
 }
 
 // sharesSubnet reports whether one of a site's keepers is on a subnet of this machine's.

@@ -20,10 +20,3 @@ func TestHeldFramesAreSoonSafeAgainOnABusySite(t *testing.T) {
 		})
 	}
 }
-
-// Bug 3146.
-func TestAShortHotBufferIsNotRefusedBesideStoresThatHaveTime(t *testing.T) {
-	needs(t, long, "it is expected to fail: use -long")
-	t.Parallel()
-	expectLateRefusals(t, point("story=sags,skew=1,buffer=12,machine=3.5,outage=80,after=10").setup(), "scheduler.md")
-}

@@ -24,6 +24,7 @@ func (v *View) SetMap(now time.Time, config *cluster.Config) {
 		if source == nil {
 			// A view that has caught up stays so, and counts the machine as silent.
 			source, v.firstMiss = &Source{Node: n, tried: now, down: now}, cmp.Or(v.firstMiss, v.started)
+			source.added = !v.started.IsZero()
 		}
 		delete(before, n)
 		v.sources, v.byNode[n] = append(v.sources, source), source

@@ -159,6 +159,9 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 		if old.Bytes == h.Bytes && old.Holding.Equal(*h.Holding) && old.record.Equal(*h.record) {
 			return // as nearly all that a restarted store says
 		}
+		if h.Bytes <= old.Bytes || old.said != h.said {
+			v.noteLeft(s, old, h.Marked[frame.Primary])
+		}
 	}
 	v.touch(entry.Series)
 	length := s.record.Offered().End()
@@ -213,6 +216,7 @@ func (v *View) forgetStale(from *Source) {
 			case s.holders[i].said == from.boot:
 				from.held++
 			default:
+				v.noteLeft(s, s.holders[i], nil)
 				s.holders, s.summary = slices.Delete(s.holders, i, i+1), nil
 				r.version++
 			}

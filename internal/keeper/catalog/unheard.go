@@ -26,10 +26,28 @@ func (v *View) notePaired(s *series) {
 	s.record.Unpaired = unpaired.Minus(at[0].Intersect(at[1]))
 }
 
-// Unheard reports whether one of a site's stores has never answered, and is not yet Gone.
+// Unheard reports whether one of a site's stores has never answered, and is neither new nor Gone.
 func (v *View) Unheard(site string) bool {
-	unheard := func(s *Source) bool { return s.Asked.IsZero() && !s.Gone && s.Location == site }
+	unheard := func(s *Source) bool { return s.Asked.IsZero() && !s.added && !s.Gone && s.Location == site }
 	return slices.ContainsFunc(v.stores(), unheard)
+}
+
+type siteSeries struct {
+	site string
+	name frame.Series
+}
+
+// noteLeft remembers the primary copies that a store has lost, while its site has an Unheard one.
+func (v *View) noteLeft(s *series, old Holder, kept frame.Set) {
+	left := old.Marked[frame.Primary].Minus(kept)
+	if left.Empty() || !v.Unheard(old.Location) {
+		return
+	}
+	if v.left == nil {
+		v.left = map[siteSeries]frame.Set{}
+	}
+	at := siteSeries{old.Location, s.name}
+	v.left[at] = v.left[at].Union(left)
 }
 
 // Presumed is the frames that a site's Unheard stores may have. It excuses a repair, and vouches for no copy.
@@ -38,7 +56,7 @@ func (v *View) Presumed(name frame.Series, site string) frame.Set {
 		return nil
 	}
 	record := v.Record(name)
-	frames := record.Paired().Minus(record.Lost(inventory.DestroyedSaved))
+	frames := record.Paired().Minus(record.Lost(inventory.DestroyedSaved)).Minus(v.left[siteSeries{site, name}])
 	for _, h := range v.Holders(name) {
 		switch {
 		case h.Role == cluster.Buffer: // a pin lasts until both sites have the frame

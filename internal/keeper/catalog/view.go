@@ -69,6 +69,8 @@ type View struct {
 
 	groups groups
 
+	left map[siteSeries]frame.Set // see noteLeft
+
 	moments   []moment // the last few, oldest first; see arrived
 	upheavals uint64
 }
@@ -97,6 +99,8 @@ type Source struct {
 
 	// CaughtUp says that, since the store started, a keeper has made sure that its site has the records of all that it had shown.
 	CaughtUp bool
+	// added says that it came into the map after the keeper had started.
+	added bool
 	// joined says that it has an incarnation.
 	joined bool
 

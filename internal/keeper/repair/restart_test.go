@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -81,5 +82,36 @@ func TestARestartedKeeperKnowsWhatTheDarkSiteHadLost(t *testing.T) {
 	s.restart(map[string]frame.Set{"r0": frame.SetOf(0), "r1": nil})
 	if needsOf(s.view, raw).double.Empty() {
 		t.Skip("expected to fail: the frame stays on one store until the other site answers")
+	}
+}
+
+// Bug 3223.
+func TestAStoreThatWasJustAddedExcusesNoRepair(t *testing.T) {
+	s := newStory(t)
+	s.has("r0", raw, frame.Primary, 0)
+	s.has("c0", raw, frame.Primary, 0)
+	s.saved(0)
+	s.restart(map[string]frame.Set{"r0": nil, "r1": nil, "c0": frame.SetOf(0), "c1": nil})
+	next, added := *s.config, *s.config.Node("r0")
+	added.Name = "r2"
+	next.Nodes = append(slices.Clone(next.Nodes), &added)
+	if s.view.SetMap(s.now, &next); needsOf(s.view, raw).fetch.Empty() {
+		t.Error("a store that has never run is taken to have the frame")
+	}
+}
+
+// Bug 3223.
+func TestAnUnheardStoreDoesNotExcuseWhatAnotherWasSeenToLose(t *testing.T) {
+	for _, update := range []inventory.Update{{Boot: 2}, {Boot: 1, Entries: []inventory.Entry{{Series: raw}}}} {
+		s := newStory(t)
+		s.has("r0", raw, frame.Primary, 0)
+		s.has("r1", raw, frame.Primary, 1)
+		s.has("c0", raw, frame.Primary, 0, 1)
+		s.saved(0, 1)
+		s.restart(map[string]frame.Set{"r0": frame.SetOf(0), "c0": frame.SetOf(0, 1), "c1": nil})
+		s.view.Hear(s.now, s.source("r0"), update)
+		if fetch := needsOf(s.view, raw).fetch; !fetch.Equal(frame.SetOf(0)) {
+			t.Errorf("after %+v, it fetches [%s]", update, fetch)
+		}
 	}
 }

@@ -1,0 +1,16 @@
+# Bug 3145: held frames stay exposed on a busy site
+
+It is open. [The measurements of parity](parity.md) found it.
+
+**How it shows.** Beside a dark site, a store is destroyed. Its held frames are then on one machine, or need every member of their group, until repair has caught up. Repair ranks as backfill, and so yields to new frames and to the prompt pass.
+
+**What we tried.** Each figure is one play of `TestHeldFramesAreSoonSafeAgainOnABusySite`, in which the store goes after 60 dark seconds. It is how long frames were exposed, and how full the fullest buffer became.
+
+| Extra copies and rebuilds rank as | Copies | One parity |
+|---|---|---|
+| Backfill, as now | over 62 s, when the play ended | over 62 s |
+| Stranded frames, just behind new ones | over 62 s; 67% | 54 s; 58% |
+| A buffer's extra copies | 21 s; 75% | 51 s; 62% |
+
+As now, the buffers reach 55 to 60%. The second rank gains little. The third goes by age, and so comes before every new frame: a minute's frames already fill the buffers further, and we expect two hours' to have new ones refused. So we kept neither.
+A mend needs a rank that gives way as the buffers fill.
