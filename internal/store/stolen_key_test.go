@@ -34,6 +34,7 @@ func TestAKeepersWordAloneDestroysNoFrame(t *testing.T) {
 			n := &node.Node{
 				Self: &cluster.Node{Role: cluster.Store, Location: "a", Dir: t.TempDir()}, Env: node.System,
 				Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+				Config: cluster.NewLive(&cluster.Config{}),
 			}
 			s := &store{Node: n, storage: assert.Must(storage.Open(t.Context(), n))}
 			defer s.storage.Disk.Close()
