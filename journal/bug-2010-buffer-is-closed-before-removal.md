@@ -16,7 +16,7 @@ A buffer also looks at its map again before it acknowledges, for the case that i
 | A buffer with no stream is no standby | People add spare buffers just for that |
 | Closing it by a call | It would open again at a restart, and nobody could say when to open it after an unconfirmed write |
 
-If the keeper dies between the two maps, the buffer stays closed until the command is repeated, as its error asks.
+If the keeper dies between the two maps, another opens the buffer again (bug 3226).
 
 **The tests** are `TestABufferThatIsGivenUpTakesNoStreamAndNoFrameWithIt`, in lab/e2e, and `TestAClosedBufferTakesNothingUntilItIsOpenedAgain`. Both fail without the mend.
 

@@ -6,11 +6,11 @@
 
 **The cause.** A node compared its file's time with the serial of the last `apply`, and a keeper compared it with the time of the map's file.
 
-**The mend.** No file's time is read any more. A file is an edit if no map has had its digest. It stops being one when the running node sees a further `apply`, and the node saves that with its map.
+**The mend.** A file is an edit if no map has had its digest. It is then reported, and binds deletions, whatever its time. It stops being one when the running node sees a further `apply`, and the node saves that with its map.
 A batch job has no disk, and cannot tell an edit from a file that was left behind. So once programs are signed, a worker runs those, unless the map has the very programs of its own file.
 
-Keeping the time as a mere brake was rejected: the edit would still have been refused for a day.
+**A wrong first try** read no file's time at all. An old file then undid a later `apply` (bugs 3221 and 3222). So the time can still hold other changes back, and `status` then says so.
 
 **The tests** are `TestAnEditedFileCountsUntilTheNodeSeesALaterApply`, and the end of `TestEveryWayToChangeTheArchivesIsChecked`, which fails without the mend.
 
-**The cost.** `status` now also reports an old file that was never the map. If every keeper starts with such a file, it counts as a new edit.
+**The cost.** `status` now also reports an old file that was never the map.

@@ -6,11 +6,11 @@
 
 **The cause.** A worker replaces only paths, and leaves the rest for a shell, even if there is none.
 
-**The mend.** A cluster file is refused if any other `$BUTTERFLY_` variable stands outside the script that follows a shell's `-c`. The error shows the command with a shell.
-A map that is already saved still opens. A program that is started for each task then fails with that cause, as it does if its pass lacks a `$BUTTERFLY_FILE_NAME` of the command.
+**The mend.** `cluster check` refuses a command in which any other `$BUTTERFLY_` variable stands outside the script that follows a shell's `-c`. So does every change of the map, unless that command is already in use.
+A program that is started for each task also fails if an argument of one word is left with such a variable, or with a `$BUTTERFLY_FILE_NAME` that its pass lacks. At first nodes refused such a file too, which was bug 3227.
 
 Replacing the variable was rejected. The argument may be code for awk, ROOT or Python, and a pass must not be able to give a worker any. A resident program has no one value either.
 
 **The test** is `TestNoProgramGetsAVariablesNameForItsValue`. It fails without the mend.
 
-**The cost.** A command that reaches a shell by another name, such as `flock FILE -c SCRIPT`, must now say `sh -c`.
+**The cost.** A new command that reaches a shell by another name, such as `flock FILE -c SCRIPT`, must now say `sh -c`.

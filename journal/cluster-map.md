@@ -61,7 +61,7 @@ A keeper that restarts with an edited file proposes it as the next map:
 |---|---|
 | was an earlier map's; removes a node, a stream or a program; changes an address, a pass or an archive; evicts sooner; or lowers `delete_grace` or `max_frame` | once every keeper has started with it. Until then a deletion must meet both files |
 | removes a store or a buffer that is not drained | only if no map has had it, and that machine has not answered since a keeper started. The machine is then given up |
-| comes after `cluster apply` has been used | once every keeper has started with it, if no map has had it, and it takes nothing away |
+| comes after `cluster apply` has been used | once every keeper has started with it, if it takes nothing away, and was written since or only guards runs against deletion |
 | only adds an `archive` with no credential, or raises `delete_grace` | at once |
 | is any other | once a keeper, a buffer or a store in another location has started with it too |
 

@@ -32,6 +32,9 @@ func checkClusterCommand() *cobra.Command {
 		Use: "check FILE", Short: "Say what is wrong with a cluster file, with no cluster", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			config, err := cluster.Load(args[0])
+			if err == nil {
+				err = config.CheckCommands(nil)
+			}
 			if err != nil {
 				return cli.UsageError(err)
 			}

@@ -52,6 +52,9 @@ Keep authority.pem, which can make any certificate, to yourself.`,
 }
 
 func warnOfPrograms(out io.Writer, config *cluster.Config) {
+	if err := config.CheckCommands(nil); err != nil {
+		fmt.Fprintln(out, "warning:", err)
+	}
 	for _, name := range slices.Sorted(maps.Keys(config.Programs)) {
 		for _, doubt := range worker.Doubts(config.Programs[name]) {
 			fmt.Fprintf(out, "warning: programs.%s: %s\n", name, doubt)

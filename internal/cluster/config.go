@@ -90,6 +90,7 @@ type Config struct {
 
 	path    string
 	text    []byte
+	written time.Time
 	origin  Origin
 	entries map[*Node]*Entry // set by a Live; see Entry
 }

@@ -21,14 +21,19 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Parse(path, text)
+	file, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	c, err := Parse(path, text)
+	if err == nil {
+		c.written = file.ModTime()
+	}
+	return c, err
 }
 
 // Parse is Load for text that is, or will be, at path.
-func Parse(path string, text []byte) (*Config, error) { return parse(path, text, checker.variables) }
-
-// parse makes the checks that every saved map has passed, and some more.
-func parse(path string, text []byte, more ...func(checker)) (*Config, error) {
+func Parse(path string, text []byte) (*Config, error) {
 	base, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
 		return nil, err
@@ -39,9 +44,6 @@ func parse(path string, text []byte, more ...func(checker)) (*Config, error) {
 	if f.Err() == nil {
 		c.complete(base)
 		check(f, c)
-		for _, also := range more {
-			also(checker{File: f, config: c})
-		}
 	}
 	if err := f.Err(); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -57,19 +58,23 @@ var (
 	scriptOption = regexp.MustCompile(`^-[a-zA-Z]*c`)
 )
 
-// CheckExpansion refuses a command whose program would get a variable's name in place of its value.
+// CheckExpansion refuses a command whose program would get a variable's name in place of its value. It passes over an
+// argument of several words, which a wrapper may hand to a shell.
 func (p Program) CheckExpansion(paths map[string][]string) error {
-	if name := p.unread(func(name string) bool { _, known := paths[name]; return known }); name != "" {
+	if name := p.unread(func(name, argument string) bool {
+		_, known := paths[name]
+		return known || len(strings.Fields(argument)) > 1
+	}); name != "" {
 		return fmt.Errorf("the program's command has $%s, which is no path of this task, and no shell reads it", name)
 	}
 	return nil
 }
 
 // unread names a variable in the command that is neither replaced nor in a shell's script, or is empty.
-func (p Program) unread(replaced func(name string) bool) string {
+func (p Program) unread(replaced func(name, argument string) bool) string {
 	for i, argument := range p.Command {
 		for _, mention := range variable.FindAllString(argument, -1) {
-			if !replaced(variableName(mention)) && !p.isScript(i) {
+			if !replaced(variableName(mention), argument) && !p.isScript(i) {
 				return variableName(mention)
 			}
 		}
@@ -88,12 +93,18 @@ func (p Program) isScript(argument int) bool {
 	return false
 }
 
-// variables checks that every variable in a command will get its value. Putting a pass's text into an argument is no
-// cure: the argument may be code, and a pass must not give a worker any.
-func (c checker) variables() {
-	for _, name := range slices.Sorted(maps.Keys(c.config.Programs)) {
-		unread := c.config.Programs[name].unread(pathVariable.MatchString)
-		c.must(unread == "", "programs."+name+".command", "the program would get the text $%s, since workers replace "+
-			`only paths; let a shell read it, as in [sh, -c, 'exec PROGRAM "$%[1]s"']`, unread)
+// CheckCommands checks that every variable will get its value, in those commands that are not already in use. Putting
+// a pass's text into an argument is no cure: the argument may be code, and a pass must not give a worker any.
+// A node starts without this check, since frames must be taken whatever is wrong with a program.
+func (c *Config) CheckCommands(inUse map[string]Program) (problems error) {
+	for _, name := range slices.Sorted(maps.Keys(c.Programs)) {
+		p, before := c.Programs[name], inUse[name].Command
+		unread := p.unread(func(variable, _ string) bool { return pathVariable.MatchString(variable) })
+		// The first word's path depends on where the file is.
+		if unread != "" && (before == nil || !slices.Equal(before[1:], p.Command[1:])) {
+			problems = errors.Join(problems, fmt.Errorf("programs.%s.command: workers replace only paths, and no "+
+				`shell is seen to read $%s; name one, as in [sh, -c, 'exec PROGRAM "$%[2]s"']`, name, unread))
+		}
 	}
+	return problems
 }

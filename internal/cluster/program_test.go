@@ -28,12 +28,16 @@ func TestNoProgramGetsAVariablesNameForItsValue(t *testing.T) {
 		config := assert.Must(Parse("/f.yaml", []byte(valid)))
 		config.Programs["scale"] = Program{Command: strings.Split(line, "|")}
 		text := assert.Must(strictyaml.Marshal(config))
-		if _, err := Parse("/f.yaml", text); (err == nil) != taken {
+		config, err := Parse("/f.yaml", text)
+		if err != nil {
+			t.Fatalf("no node starts with %s (bugs 3227 and 3250): %v", line, err)
+		}
+		if err := config.CheckCommands(nil); (err == nil) != taken || config.CheckCommands(config.Programs) != nil {
 			t.Errorf("%s gets %v", line, err)
 		}
-		if _, err := config.ParseBeside(text); err != nil {
-			t.Errorf("a saved map with %s cannot be read: %v", line, err)
-		}
+	}
+	if err := (Program{Command: []string{"flock", "l", "-c", "reco $BUTTERFLY_RUN"}}).CheckExpansion(nil); err != nil {
+		t.Error(err)
 	}
 	p := Program{Command: []string{"reco", "--gains=$BUTTERFLY_FILE_GAINS"}}
 	if p.CheckExpansion(nil) == nil || p.CheckExpansion(map[string][]string{"BUTTERFLY_FILE_GAINS": {"/g"}}) != nil {

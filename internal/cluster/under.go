@@ -25,8 +25,13 @@ func (c *Config) TakenBy(self *Node) []string {
 	return c.origin.Takes
 }
 
+// WrittenBefore reports whether the file was loaded from disk, and last changed before a time in microseconds.
+func (c *Config) WrittenBefore(at int64) bool {
+	return !c.written.IsZero() && c.written.UnixMicro() < at
+}
+
 // ParseBeside is Parse for the text of a map, whose relative paths start where this file's do.
-func (c *Config) ParseBeside(text []byte) (*Config, error) { return parse(c.path, text) }
+func (c *Config) ParseBeside(text []byte) (*Config, error) { return Parse(c.path, text) }
 
 // Lists reports whether the Config has a node with the same name, role and location.
 func (c *Config) Lists(n *Node) bool {

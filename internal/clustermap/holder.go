@@ -131,7 +131,8 @@ func (h *Holder) goBy(m *Map, memory Memory) error {
 	if slices.Contains(m.Digests, h.OwnDigest()) {
 		next.Spent = h.OwnDigest()
 	}
-	if next.edited = next.Spent != h.OwnDigest(); next.edited {
+	// A file that looks older than the last `apply` is reported all the same, since a clock may have been wrong.
+	if next.edited = next.Spent != h.OwnDigest(); next.edited && !h.Own.WrittenBefore(m.Applied) {
 		config.TakeEdits(h.Own)
 	}
 	if h.self.Role == cluster.Worker {

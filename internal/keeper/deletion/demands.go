@@ -35,7 +35,7 @@ func (p *Purger) binding(guardians results.Guardians) results.Guardians {
 		binding["the ledger"] = results.Guardian{Archive: file.Demand(), Grace: file.DeleteGrace}
 	}
 	for name, g := range guardians {
-		if g.Epoch >= current.Epoch && p.Config.Node(name) != nil {
+		if g.Epoch >= current.Epoch && !current.Has(g.File) && p.Config.Node(name) != nil {
 			binding[name] = g
 		}
 	}

@@ -32,7 +32,8 @@ func (m *Manager) check(ctx context.Context, c change) error {
 	began := time.Now()
 	// A refusal may only mean that a buffer has yet to answer again.
 	err := watch.Await(ctx, func() error { return m.checkRemovals(removed(now, c.file), began, c.gone) })
-	return errors.Join(err, m.checkOpenRuns(c.file, c.givenUp), m.checkArchives(c.file, c.givenUp))
+	return errors.Join(err, m.checkOpenRuns(c.file, c.givenUp), m.checkArchives(c.file, c.givenUp),
+		c.file.CheckCommands(now.Programs))
 }
 
 func (m *Manager) checkRemovals(nodes []*cluster.Node, began time.Time, givenUp func(*catalog.Source) bool) error {

@@ -59,12 +59,17 @@ func New(watcher *watch.Watcher, db *resultdb.DB) *Manager {
 
 // Run keeps the keeper's map and the ledger's the same, and offers the keeper's own file, until ctx ends.
 func (m *Manager) Run(ctx context.Context) {
+	var seen sighting
 	for pause := watch.Tick; clock.Tick(ctx, pause); {
 		if !m.db.Loaded() || m.db.Problem() != nil {
 			continue
 		}
 		step, cancel := context.WithTimeout(ctx, ledgerWait)
-		if current, err := m.reconcile(step); err == nil && m.offerOwnFile(step, current) == nil {
+		current, err := m.reconcile(step)
+		if err == nil && seen.abandoned(current.Map, time.Now()) {
+			current, err = m.commit(step, current, current.Closing(nil, clock.Now()))
+		}
+		if err == nil && m.offerOwnFile(step, current) == nil {
 			pause = watch.ChoreEvery // what has failed is tried again
 		}
 		cancel()

@@ -55,15 +55,28 @@ func (m *Manager) offerOwnFile(ctx context.Context, current stored) error {
 
 // declare tells the ledger which file the keeper has, if that is news.
 func (m *Manager) declare(ctx context.Context, current stored) error {
-	if m.db.Guardians()[m.Self.Name].File == m.digest {
+	last := m.db.Guardians()[m.Self.Name].File
+	if last == m.digest {
 		return nil
 	}
 	g := results.Guardian{File: m.digest}
-	// After an apply, a file of an earlier epoch has only been slow to reach this machine.
-	if !current.Has(m.digest) && (current.Applied == 0 || !slices.Contains(current.Digests, m.digest)) {
+	if isEdit(current.Map, last, m.digest) {
 		g.Epoch, g.Archive, g.Grace = max(current.Epoch, 1), m.Maps.Own.Demand(), m.Maps.Own.DeleteGrace
 	}
 	return m.db.SetGuardian(ctx, g)
+}
+
+// isEdit reports whether a keeper that has gone from one file to another asks for a change. After an apply, a file of
+// an earlier epoch has only been slow to reach its machine, unless it has taken the place of a later one.
+func isEdit(current *clustermap.Map, last, now string) bool {
+	for _, digest := range slices.Backward(current.Digests) {
+		if digest == now {
+			return current.Applied == 0 && !current.Has(now)
+		} else if digest == last {
+			break
+		}
+	}
+	return true
 }
 
 // proposes reports whether the keeper proposes its file in place of the current map.
@@ -104,11 +117,11 @@ func (m *Manager) checkConsent(current stored, earlier bool) error {
 	if err != nil {
 		return err
 	}
-	loss := takesAway(shared, m.Maps.Own)
-	risk := cmp.Or(loss, shared.LoosenedBy(m.Maps.Own))
+	if err := m.checkAgainstApply(current, shared, earlier); err != nil {
+		return err
+	}
+	risk := cmp.Or(takesAway(shared, m.Maps.Own), shared.LoosenedBy(m.Maps.Own))
 	switch other := m.dissenter(); {
-	case loss != "" && current.Applied > 0:
-		return fmt.Errorf("the file %s, and may be older than the one that was last applied", loss)
 	case other != "" && risk != "":
 		return fmt.Errorf("the file %s, and %s has not started with it", risk, other)
 	case other != "" && (earlier || current.Applied > 0):
@@ -116,6 +129,23 @@ func (m *Manager) checkConsent(current stored, earlier bool) error {
 	}
 	if !m.seconded() && !shared.Settings().SameButForDeletion(m.Maps.OwnSettings()) {
 		return errors.New("the file may be out of date, and no node in another location has started with it")
+	}
+	return nil
+}
+
+// checkAgainstApply keeps a restart from undoing a `cluster apply`. The file's time can only hold a change back, and
+// never one that only guards runs against deletion.
+func (m *Manager) checkAgainstApply(current stored, shared *cluster.Config, earlier bool) error {
+	loss := takesAway(shared, m.Maps.Own)
+	if earlier { // such a file vouches for nothing
+		loss = cmp.Or(loss, shared.LoosenedBy(m.Maps.Own))
+	}
+	switch {
+	case current.Applied == 0:
+	case loss != "":
+		return fmt.Errorf("the file %s, and may be older than the one that was last applied", loss)
+	case m.Maps.Own.WrittenBefore(current.Applied) && !shared.Settings().SameButForDeletion(m.Maps.OwnSettings()):
+		return errors.New("the file seems to be older than the one that was last applied")
 	}
 	return nil
 }

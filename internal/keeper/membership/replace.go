@@ -41,6 +41,21 @@ func (m *Manager) replace(
 	return err
 }
 
+// A sighting is when a keeper first saw a map in the ledger.
+type sighting struct {
+	serial int64
+	at     time.Time
+}
+
+// abandoned reports whether a map has kept buffers closed for longer than a removal takes, so that its keeper may have
+// died. To open them is safe even if it has not: its next write then fails.
+func (s *sighting) abandoned(current *clustermap.Map, now time.Time) bool {
+	if s.serial != current.Serial {
+		*s = sighting{current.Serial, now}
+	}
+	return len(current.Closed) > 0 && now.Sub(s.at) > ledgerWait
+}
+
 // premises keep an eviction from crossing a change of archives. Other changes do not wait for the runs to stand still.
 func (m *Manager) premises(c change) []func() error {
 	samePlace := func(a, b *cluster.Archive) bool { return a.Place() == b.Place() }

@@ -63,3 +63,12 @@ func TestNoLaterFileShortensTheGraceOfADeletionThatRecordsNone(t *testing.T) {
 		t.Errorf("once it is deleted again, its grace is %s", old.Deletion.Grace)
 	}
 }
+
+// Bug 3224. An earlier release worded a file's demand otherwise.
+func TestAKeeperWithTheMapsFileDemandsNoMoreThanTheMap(t *testing.T) {
+	m := deleterAfter(t, time.Hour)
+	old := results.Guardians{m.Self.Name: {File: m.Maps.OwnDigest(), Epoch: 1, Archive: "in other words"}}
+	if err := m.purger.CheckFilesAgree(old); err != nil {
+		t.Error(err)
+	}
+}
