@@ -1,12 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"github.com/halcyon-daq/butterfly/internal/annex"
 )
@@ -49,15 +52,18 @@ func (c *Client) OutputFiles(ctx context.Context, name Name) ([]OutputFile, erro
 		return nil, err
 	}
 	var files []OutputFile
-	err = c.call(ctx, http.MethodGet, path, nil, &files)
+	answer, err := c.exchange(ctx, path, request{method: http.MethodGet, onlyWhole: c.wantsWhole(name)})
+	if err == nil || answer != nil && errors.Is(err, ErrBehind) {
+		err = cmp.Or(err, json.Unmarshal(answer, &files))
+	}
 	return files, err
 }
 
-// OpenFile begins to read one of a task's files.
+// OpenFile begins to read one of a task's files. After At, it reads only that site's own copy.
 func (c *Client) OpenFile(ctx context.Context, name Name, file string) (*Reader, error) {
 	path, err := name.pathOf("files")
 	if err = errors.Join(err, malformed(annex.CheckName(file))); err != nil {
 		return nil, err
 	}
-	return c.openPath(ctx, name, path+"/"+url.PathEscape(file), nil)
+	return c.openPath(ctx, name, path+"/"+url.PathEscape(file), url.Values{"local": {strconv.FormatBool(c.oneSite)}})
 }

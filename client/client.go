@@ -69,6 +69,10 @@ type Client struct {
 	// Patience is how long a request is tried again while no node answers it.
 	// Every keeper is tried once, however little there is.
 	Patience time.Duration
+	// AsItIs has Get, Open, OpenFile and OutputFiles give an output that is incomplete or in doubt, where they
+	// would fail with ErrIncomplete. It is off because nothing else in their answers says so. Set it if you check
+	// each Outcome yourself. See journal/bug-3024-go-passes-over-the-verdict.md.
+	AsItIs bool
 
 	conn    Connection
 	bearer  *bearer

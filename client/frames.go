@@ -67,10 +67,35 @@ func (c *Client) Frames(ctx context.Context, run uint64, stream string) ([]Frame
 			return true
 		})
 	})
+	if err == nil && len(frames) == 0 {
+		err = c.checkExists(ctx, run, stream)
+	}
 	return frames, err
 }
 
-// Get reads a whole frame or output.
+// checkExists explains an empty listing: it fails if the cluster has no such run or, if one is given, no such stream.
+func (c *Client) checkExists(ctx context.Context, run uint64, stream string) error {
+	once := *c
+	once.Patience = 0
+	catalog, err := once.Catalog(ctx, run)
+	if !slices.ContainsFunc(catalog.Streams, func(s StreamCatalog) bool { return s.Known > 0 }) && !c.oneSite {
+		if _, err := once.RunWithoutPasses(ctx, run); StatusOf(err) == http.StatusNotFound {
+			return err
+		}
+	}
+	if _, known := c.conn.Streams[stream]; known || stream == "" || err != nil {
+		return nil
+	}
+	if !slices.ContainsFunc(catalog.Streams, func(s StreamCatalog) bool { return s.Stream == stream }) {
+		return &Error{Status: http.StatusNotFound, Detail: fmt.Sprintf("run %d has no stream %q", run, stream)}
+	}
+	return nil
+}
+
+// wantsWhole reports whether a read must heed the keeper's verdict. One of a site's own copy is about the bytes alone.
+func (c *Client) wantsWhole(name Name) bool { return name.IsOutput() && !c.AsItIs && !c.oneSite }
+
+// Get reads a whole frame or output. For an output that is incomplete or in doubt, the error is an ErrIncomplete.
 func (c *Client) Get(ctx context.Context, name Name) ([]byte, error) {
 	r, err := c.Open(ctx, name)
 	if err != nil {
@@ -99,7 +124,9 @@ func (c *Client) open(ctx context.Context, name Name, query url.Values) (*Reader
 }
 
 func (c *Client) openPath(ctx context.Context, name Name, path string, query url.Values) (*Reader, error) {
-	r := &Reader{ctx: ctx, client: c, path: path, query: query, hasher: name.key().Hasher()}
+	r := &Reader{
+		ctx: ctx, client: c, path: path, query: query, onlyWhole: c.wantsWhole(name), hasher: name.key().Hasher(),
+	}
 	if err := r.connect(); err != nil {
 		return nil, err
 	}
@@ -123,11 +150,13 @@ type Reader struct {
 	offset  int64
 	hasher  frame.Hasher
 	backoff backoff
+
+	onlyWhole bool
 }
 
 // connect asks for the bytes from r.offset on.
 func (r *Reader) connect() error {
-	req := request{method: http.MethodGet}
+	req := request{method: http.MethodGet, onlyWhole: r.onlyWhole}
 	if r.offset > 0 {
 		req.header = http.Header{"Range": {fmt.Sprintf("bytes=%d-", r.offset)}}
 	}

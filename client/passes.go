@@ -184,6 +184,8 @@ func (c *Client) results(ctx context.Context, run uint64, pass, after, option st
 		})
 		if StatusOf(err) == http.StatusConflict {
 			err = fmt.Errorf("the listing is %w: %w", ErrIncomplete, err)
+		} else if err == nil && yielded == 0 {
+			err = c.checkExists(ctx, run, "")
 		}
 		if err != nil && !errors.Is(err, errStopped) {
 			yield(Result{}, err)

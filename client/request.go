@@ -14,6 +14,7 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"net/url"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -219,6 +220,8 @@ type request struct {
 	silence time.Duration
 	// heard, if it is set, is given the headers of any answer.
 	heard func(http.Header)
+	// onlyWhole has the keeper refuse an output that is incomplete or in doubt.
+	onlyWhole bool
 	// lastResort is the keeper's.
 	lastResort bool
 	// command is set if the request may undo another, and version is then this attempt's.
@@ -267,7 +270,7 @@ func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) 
 	if r.header != nil {
 		req.Header = r.header.Clone()
 	}
-	req.Header.Set(DoubtHeader, "true")
+	req.Header.Set(DoubtHeader, strconv.FormatBool(!r.onlyWhole))
 	if r.version != "" {
 		req.Header.Set(VersionHeader, r.version)
 	}
@@ -325,7 +328,14 @@ func (c *Client) judge(resp *http.Response, r request) (*http.Response, error) {
 	if resp.StatusCode == http.StatusUnauthorized {
 		return nil, denial{problem(resp), c.bearer.mayBeRenewed()}
 	}
-	return nil, problem(resp)
+	return nil, r.refusal(problem(resp))
+}
+
+func (r request) refusal(answer *Error) error {
+	if r.onlyWhole && answer.Status == http.StatusConflict {
+		return fmt.Errorf("the output is %w: %w", ErrIncomplete, answer)
+	}
+	return answer
 }
 
 // noAnswer explains a failed exchange without the URL, which may carry a redirect's authority.

@@ -140,6 +140,8 @@ type Result struct {
 	Missing int `json:"missing"`
 	// Conflict says that different bytes were sent under the name of one of its frames. It may be made of either.
 	Conflict bool `json:"conflict,omitempty"`
+	// Doubt, if set, says why the result may be wrong, and how to accept that.
+	Doubt string `json:"doubt,omitempty"`
 	// Incomplete says that one of those has turned up since, that the run's end has moved, that an input, a file or the output's
 	// replacement is Incomplete, or that the worker is distrusted.
 	// Redo is the next command to run, which redoes such an input or else the task. Once the task is redone, it is empty and ReplacedIn is set.

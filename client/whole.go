@@ -65,24 +65,34 @@ func (p Pass) CheckDoubt() error {
 	return doubtError(fmt.Sprintf("the results of pass %s of run %d may be wrong: %s", p.Name, p.Run, p.Doubt))
 }
 
+// CheckDoubt returns an ErrIncomplete that says what to do, if the result, which is of the given pass, has a Doubt.
+func (r Result) CheckDoubt(pass string) error {
+	if r.Doubt == "" {
+		return nil
+	}
+	const text = "results of pass %s, such as %s/%d, may be wrong: %s"
+	return doubtError(fmt.Sprintf(text, pass, r.Stream, r.Frame, r.Doubt))
+}
+
 // A doubtError is an ErrIncomplete without that one's words, since the pass has all its results.
 type doubtError string
 
 func (e doubtError) Error() string { return string(e) }
 func (doubtError) Unwrap() error   { return ErrIncomplete }
 
-// replacements has the results that a follower was given with a ReplacedIn.
-type replacements map[Name]bool
+// replacements has the ReplacedIn that a follower was given for each result.
+type replacements map[Name]string
 
 func (given replacements) note(r Result) {
 	if r.ReplacedIn != "" && r.Redo == "" {
-		given[Name{Stream: r.Stream, Frame: r.Frame}] = true
+		given[Name{Stream: r.Stream, Frame: r.Frame}] = r.ReplacedIn
 	}
 }
 
 // check fails for a result that no longer stands, unless the follower was told so. An output that only cannot be read any more stands.
 func (given replacements) check(r Result) error {
-	if r.ReplacedIn == "" || r.Status == OK && !r.Incomplete || given[Name{Stream: r.Stream, Frame: r.Frame}] {
+	told := given[Name{Stream: r.Stream, Frame: r.Frame}]
+	if r.ReplacedIn == "" || r.Status == OK && !r.Incomplete || told == r.ReplacedIn {
 		return nil
 	}
 	return fmt.Errorf("the listing is %w: the result of %s/%d has been replaced in pass %s; list them again from the first", ErrIncomplete, r.Stream, r.Frame, r.ReplacedIn)

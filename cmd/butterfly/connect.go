@@ -45,7 +45,7 @@ func connected(cmd *cobra.Command, run func(ctx context.Context, s *session, arg
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		s := &session{
 			site: cmp.Or(*site, os.Getenv("BUTTERFLY_SITE")), json: *asJSON,
-			in: cmd.InOrStdin(), out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr(),
+			in: cmd.InOrStdin(), out: cmd.OutOrStdout(), notes: cli.ForPeople(cmd.ErrOrStderr()),
 		}
 		if err := s.connect(cmp.Or(*path, os.Getenv("BUTTERFLY_CONNECT")), *token); err != nil {
 			return cli.UsageError(err)
@@ -69,7 +69,9 @@ func (s *session) connect(path, token string) (err error) {
 	} else if err := s.conn.PreferUsersToken(); err != nil {
 		return err
 	}
-	s.client, err = client.New(s.conn, s.site)
+	if s.client, err = client.New(s.conn, s.site); err == nil {
+		s.client.AsItIs = true // a command fetches such an output, and then exits 3
+	}
 	return err
 }
 

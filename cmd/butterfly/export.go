@@ -1,12 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -25,7 +28,7 @@ name, state, size and checksums, and the reason for a loss or a failure. A resul
 also has what made it: the program and its build, the parameters, the files and the inputs.
 
 If FILE ends in .csv, it is written as CSV. Any extension but that and .parquet is refused.
-If a result is incomplete and awaits a redo, it writes the manifest all the same, and exits 3.`,
+If a result is in doubt or awaits a redo, it writes the manifest all the same, and exits 3.`,
 		Args: cobra.ExactArgs(2),
 	}
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
@@ -58,7 +61,7 @@ func (s *session) export(ctx context.Context, number uint64, path string) error 
 		}
 	}
 	progress := cli.NewBar(s.notes, "exporting", int64(total), cli.Counting())
-	frames, results, awaiting := 0, 0, 0
+	frames, results, awaiting, doubted := 0, 0, 0, map[string]bool{}
 	err = writeWhole(path, func(file io.Writer) error {
 		var manifest audit.Writer
 		if extension == ".csv" {
@@ -76,6 +79,9 @@ func (s *session) export(ctx context.Context, number uint64, path string) error 
 			if row.Redo != "" {
 				awaiting++
 			}
+			if row.Pass != "" && (row.Reason == audit.Conflict || row.Reason == audit.Doubt) {
+				doubted[row.Pass] = true
+			}
 			_, err := manifest.Write([]audit.Row{row})
 			return err
 		})
@@ -91,7 +97,18 @@ func (s *session) export(ctx context.Context, number uint64, path string) error 
 	if err == nil && awaiting > 0 {
 		return fmt.Errorf("run %d is %w: %d results await a redo, and the manifest's column `redo` has the commands", number, client.ErrIncomplete, awaiting)
 	}
-	return err
+	return cmp.Or(err, s.checkDoubts(ctx, number, doubted))
+}
+
+// checkDoubts fails if any of some passes has a doubt that nobody has accepted.
+func (s *session) checkDoubts(ctx context.Context, run uint64, passes map[string]bool) error {
+	for _, name := range slices.Sorted(maps.Keys(passes)) {
+		pass, err := s.client.Pass(ctx, run, name)
+		if err = cmp.Or(err, pass.CheckDoubt()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkReplaceable lets a manifest take the place of nothing but an empty file or another manifest.

@@ -48,7 +48,7 @@ func (s *session) checkStands(ctx context.Context, output client.Name) error {
 	if err != nil {
 		return fmt.Errorf("cannot tell whether the output is whole: %w", err)
 	}
-	return cmp.Or(checkOwnBytes(output, result), checkNoConflict(output, result.Conflict))
+	return cmp.Or(checkOwnBytes(output, result), result.CheckDoubt(output.Pass))
 }
 
 // checkOwnBytes fails if the bytes at an output's own path are incomplete, whether or not they have a replacement.

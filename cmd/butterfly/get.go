@@ -107,7 +107,7 @@ func (g *getter) getOwnCopies(ctx context.Context, name client.Name, frames fram
 		}
 		if name.Pass != "" && doubt == nil {
 			result, _ := site.Outcome(ctx, name) // a site that is cut off gives what it knows with the error
-			doubt = cmp.Or(checkOwnBytes(name, result), checkNoConflict(name, result.Conflict))
+			doubt = cmp.Or(checkOwnBytes(name, result), result.CheckDoubt(name.Pass))
 		}
 	}
 	return doubt
@@ -129,7 +129,7 @@ func (g *getter) getSome(ctx context.Context, name client.Name, frames frame.Set
 		if _, err := result.Output(name.Run, name.Pass); err != nil {
 			return err
 		}
-		doubt = cmp.Or(doubt, result.Check(name.Pass), checkNoConflict(name, result.Conflict))
+		doubt = cmp.Or(doubt, result.Check(name.Pass), result.CheckDoubt(name.Pass))
 		if result.ReplacedIn != "" {
 			fmt.Fprintf(g.notes, "Note: %s is replaced in pass %s, and is fetched from there.\n", name, result.ReplacedIn)
 		}
@@ -180,7 +180,7 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 		name := client.Name{Run: number, Pass: pass, Stream: row.Stream, Frame: uint32(row.Frame)}
 		result := client.Result{Stream: name.Stream, Frame: name.Frame, Redo: row.Redo, ReplacedIn: row.ReplacedIn, Provisional: row.State == audit.OutOfReach}
 		_, outOfReach := result.Output(number, pass)
-		doubt = cmp.Or(doubt, result.Check(pass), outOfReach, checkNoConflict(name, row.Reason == audit.Conflict))
+		doubt = cmp.Or(doubt, result.Check(pass), outOfReach)
 		state, err := g.stateOf(getting, name, row)
 		if err != nil {
 			return err
@@ -284,7 +284,7 @@ func (g *getter) getFrom(ctx context.Context, name client.Name, redo string) (er
 		return err
 	}
 	defer r.Close()
-	if err := g.save(r, path); err != nil || name.Pass == "" || g.dir == "" || g.local {
+	if err := g.save(r, path); err != nil || name.Pass == "" || g.dir == "" {
 		return err
 	} else if r.Files == 0 {
 		return os.RemoveAll(path + filesSuffix) // another attempt's

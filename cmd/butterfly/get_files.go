@@ -21,14 +21,19 @@ const filesSuffix = ".files"
 // getFiles fetches all the files of a task. They replace the directory beside its output's path,
 // which may have another attempt's.
 func (g *getter) getFiles(ctx context.Context, task client.Name, output string) error {
-	files, err := g.client.OutputFiles(ctx, task)
-	if err != nil {
+	from := g.client
+	if g.local {
+		from = from.At(g.site)
+		from.Patience = 0
+	}
+	files, err := from.OutputFiles(ctx, task)
+	if len(files) == 0 { // a list that is in doubt will do, since a task's files never change
 		return err
 	}
 	dir, partial := output+filesSuffix, partialBeside(output)
 	defer os.RemoveAll(partial)
 	for _, file := range files {
-		r, err := g.client.OpenFile(ctx, task, file.Name) // it refuses a name that would lead elsewhere
+		r, err := from.OpenFile(ctx, task, file.Name) // it refuses a name that would lead elsewhere
 		if err == nil {
 			err = errors.Join(copyWhole(filepath.Join(partial, file.Name), r), r.Close())
 		}

@@ -49,6 +49,10 @@ func (s *session) printLog(ctx context.Context, name client.Name) error {
 	if s.json {
 		return s.print(map[string]string{"log": string(log)}, nil)
 	}
-	_, err = s.out.Write(log)
+	out := s.out
+	if cli.IsTerminal(out) {
+		out = cli.ForPeople(out)
+	}
+	_, err = out.Write(log)
 	return err
 }

@@ -109,7 +109,7 @@ func (s *session) printPass(p client.Pass, err error) error {
 		}
 		cli.Row(w, "program", p.Program)
 		for _, name := range slices.Sorted(maps.Keys(p.Parameters)) {
-			cli.Row(w, "parameter", name+"="+firstLine(p.Parameters[name]))
+			cli.Row(w, "parameter", name+"="+cli.OneLine(p.Parameters[name]))
 		}
 		for _, name := range slices.Sorted(maps.Keys(p.Files)) {
 			cli.Row(w, "file", name+"="+p.Files[name]+", with checksum "+p.FileChecksums[name])

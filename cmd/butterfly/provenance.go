@@ -68,6 +68,6 @@ func printOrigin(w io.Writer, o audit.Origin) {
 	}
 	fmt.Fprintf(w, "%s    program %s, build %s, on %s\n", indent, o.Pass.Program, o.Result.ProgramID, cmp.Or(o.Result.Worker, o.Result.Site))
 	for _, name := range slices.Sorted(maps.Keys(o.Pass.Parameters)) {
-		fmt.Fprintf(w, "%s    parameter %s=%s\n", indent, name, firstLine(o.Pass.Parameters[name]))
+		fmt.Fprintf(w, "%s    parameter %s=%s\n", indent, name, cli.OneLine(o.Pass.Parameters[name]))
 	}
 }

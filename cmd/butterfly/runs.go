@@ -79,10 +79,19 @@ func parseRuns(text string) (ranges []runRange, _ error) {
 	return ranges, nil
 }
 
-func (s *session) selectRuns(ctx context.Context, ranges []runRange, tags []string) (chosen selection, _ error) {
+func (s *session) selectRuns(ctx context.Context, ranges []runRange, tags []string) (selection, error) {
 	if len(tags) == 0 && len(ranges) == 1 && ranges[0].first == ranges[0].last {
 		return selection{ranges[0].first}, nil
 	}
+	if len(ranges) > 0 {
+		if chosen, err := s.findRuns(ctx, ranges, nil); err != nil || len(tags) == 0 {
+			return chosen, err
+		}
+	}
+	return s.findRuns(ctx, ranges, tags)
+}
+
+func (s *session) findRuns(ctx context.Context, ranges []runRange, tags []string) (chosen selection, _ error) {
 	listed, err := s.client.FindRuns(ctx, filterFor(ranges, tags))
 	if err != nil {
 		return chosen, err
@@ -93,7 +102,7 @@ func (s *session) selectRuns(ctx context.Context, ranges []runRange, tags []stri
 		case len(ranges) > 0 && !slices.ContainsFunc(ranges, has):
 		case r.Deleted.IsZero() && !r.Purged:
 			chosen = append(chosen, r.Run)
-		default:
+		case len(ranges) == 0 || len(tags) == 0: // or it has been said
 			fmt.Fprintf(s.notes, "Note: run %d was deleted.\n", r.Run)
 		}
 	}

@@ -26,6 +26,9 @@ const (
 // Conflict is the Reason of a frame under whose name different bytes were sent, and of a result that is made of one.
 const Conflict = "conflict"
 
+// Doubt is the Reason of a result that is in doubt for any other cause.
+const Doubt = "doubt"
+
 func (r *Row) noteConflict(conflict bool) {
 	if conflict && r.Reason == "" {
 		r.Reason = Conflict
@@ -42,7 +45,7 @@ type Row struct {
 	Frame  int64  `parquet:"frame"`
 	// State is a frame's saved, held, buffered, lost or unknown, or a result's ok, failed, output_lost, incomplete or out_of_reach.
 	State string `parquet:"state,dict"`
-	// Reason is why a frame was lost, why its processing failed, or Conflict.
+	// Reason is why a frame was lost, why its processing failed, Conflict or Doubt.
 	Reason string `parquet:"reason,dict,optional"`
 
 	// Size, Checksum and Adler32 are null if no store has bytes to describe.
@@ -183,7 +186,9 @@ func resultRow(run uint64, pass string, r client.Result) Row {
 	row := newRow(client.Name{Run: run, Pass: pass, Stream: r.Stream, Frame: r.Frame}, r.Status)
 	row.ProgramID, row.ReplacedIn, row.Redo = r.ProgramID, r.ReplacedIn, r.Redo
 	row.Reason, row.Attempt, row.Closed, row.Committed = r.Error, r.Attempt, r.Closed, r.Committed
-	row.noteConflict(r.Conflict)
+	if row.noteConflict(r.Conflict); row.Reason == "" && r.Doubt != "" {
+		row.Reason = Doubt
+	}
 	for _, in := range r.Inputs {
 		row.PossibleInputs = append(row.PossibleInputs, in.Replacements...)
 		if in.Missing {

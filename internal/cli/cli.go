@@ -49,7 +49,7 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintf(os.Stderr, "%s: %v\n", cmd.CommandPath(), err)
+	fmt.Fprintf(ForPeople(os.Stderr), "%s: %v\n", cmd.CommandPath(), err)
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
 	}

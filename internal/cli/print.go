@@ -20,7 +20,7 @@ func Print(out io.Writer, asJSON bool, value any, forPeople func(w io.Writer)) e
 		return json.NewEncoder(out).Encode(value)
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	forPeople(table)
+	forPeople(ForPeople(table))
 	return table.Flush()
 }
 
@@ -44,7 +44,7 @@ type Bar struct {
 
 // NewBar counts up to a total, which is 0 if unknown. `counter` is decor.CountersNoUnit or the like.
 func NewBar(w io.Writer, label string, total int64, counter decor.Decorator) Bar {
-	progress := mpb.New(mpb.WithOutput(w), mpb.WithWidth(40))
+	progress := mpb.New(mpb.WithOutput(unescaped(w)), mpb.WithWidth(40))
 	b := progress.AddBar(0,
 		mpb.PrependDecorators(decor.Name(label)),
 		mpb.AppendDecorators(counter, decor.Name("  "), decor.Elapsed(decor.ET_STYLE_GO)))
@@ -63,6 +63,6 @@ func (b Bar) Close() {
 
 // IsTerminal reports whether a person is reading w.
 func IsTerminal(w io.Writer) bool {
-	file, ok := w.(*os.File)
+	file, ok := unescaped(w).(*os.File)
 	return ok && term.IsTerminal(int(file.Fd()))
 }

@@ -119,12 +119,14 @@ func TestTheSameBytesAtTwoBuffersAreOneFrameAndOthersAreAConflict(t *testing.T) 
 	s.start(keepers...)
 	s.eventually(0, "run end 1 --frames 2")
 	s.atBothSites(exitUnfinished, "wait 1", "pass accept-doubt 1 prompt")
+	s.atBothSites(exitUnfinished, "get 1 s000 1 --pass prompt", "may be made of either")
+	s.atBothSites(0, "get 1 s000 0 --pass prompt")
 	s.eventually(0, "pass accept-doubt 1 prompt")
 	s.eventually(0, "wait 1", "4 results")
 
 	for _, site := range s.Config.Sites {
 		s.eventually(exitRefused, "get 1 s000 1 --site "+site, "nothing shows which came first")
-		s.eventually(exitUnfinished, "get 1 s000 1 --pass prompt --site "+site, "may be made of either")
+		s.eventually(0, "get 1 s000 1 --pass prompt --site "+site) // bug 2222
 		s.eventually(0, "get 1 s000 0 --pass prompt --site "+site)
 	}
 	s.eventually(exitUnfinished, "get 1 --pass prompt --dir all", "may be made of either")

@@ -145,6 +145,9 @@ func (a *API) namedFile(r *http.Request, key request.Target) (results.Result, an
 
 func (a *API) listFiles(w http.ResponseWriter, r *http.Request, key request.Target) error {
 	_, files, err := a.filesOf(r.Context(), key)
+	if err == nil {
+		err = a.refuseIncomplete(r, key)
+	}
 	if err != nil {
 		return err
 	}

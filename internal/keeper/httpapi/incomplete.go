@@ -9,7 +9,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// refuseIncomplete keeps an incomplete output from a reader who would take it for whole.
+// refuseIncomplete keeps an output that is incomplete or in doubt from a reader who would take it for whole.
 func (a *API) refuseIncomplete(r *http.Request, key request.Target) error {
 	if key.Series().Raw() || key.Series().File() || request.HeedsDoubt(r) {
 		return nil
@@ -22,8 +22,12 @@ func (a *API) refuseIncomplete(r *http.Request, key request.Target) error {
 		return err
 	}
 	result, err := a.Lineage.PublicResult(r.Context(), committed)
-	if err != nil || !result.Incomplete {
+	if err != nil || !result.Incomplete && result.Doubt == "" {
 		return err
+	}
+	if !result.Incomplete {
+		const doubt = "%s is among results that may be wrong: %s; to have it as it is, send %s: true"
+		return wire.Errorf(http.StatusConflict, doubt, key, result.Doubt, client.DoubtHeader)
 	}
 	cure := fmt.Sprintf("read its replacement, %s", key.InPass(result.ReplacedIn))
 	if result.Redo != "" {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
@@ -71,7 +72,8 @@ func (q *Inquiry) doubts(ctx context.Context, pass string, conflict bool) (all [
 func (q *Inquiry) doubtsOfFrames(pass string, conflict bool) (all []Doubt) {
 	if conflict {
 		all = append(all, newDoubt(fmt.Sprint("conflicts ", q.run, q.conflicts()), true, fmt.Sprintf(
-			"they rest on a frame of run %d under whose name different bytes were sent", q.run)))
+			"they rest on a frame of run %d under whose name different bytes were sent, and may be made of either",
+			q.run)))
 	}
 	if q.record().Stall == inventory.NumberUsedAgain && !q.db.Control(q.run, pass).AcceptConflict {
 		all = append(all, newDoubt(fmt.Sprint("number ", q.run), false,
@@ -98,16 +100,26 @@ func (q *Inquiry) doubtsOfFiles(ctx context.Context, p results.Pass) (all []Doub
 	return all, nil
 }
 
-// inheritsConflict reports whether all of a pass's results rest on two contents under one name, through a file.
-func (q *Inquiry) inheritsConflict(ctx context.Context, pass string) (bool, error) {
-	if inherits, known := q.inherited[pass]; known {
-		return inherits, nil
+// doubtedAlike stands for those of a pass's results that have the same doubts.
+type doubtedAlike struct {
+	pass     string
+	conflict bool
+}
+
+// noteDoubts gives a result its doubt, from those that its pass is judged by. Its own Conflict is set already.
+func (q *Inquiry) noteDoubts(ctx context.Context, pass string, result *client.Result) (err error) {
+	alike := doubtedAlike{pass, result.Conflict}
+	doubts, known := q.doubted[alike]
+	if !known {
+		if doubts, err = q.doubts(ctx, pass, result.Conflict); err != nil {
+			return err
+		}
+		q.doubted[alike] = doubts
 	}
-	doubts, err := q.doubts(ctx, pass, false)
-	if err == nil {
-		q.inherited[pass] = slices.ContainsFunc(doubts, func(d Doubt) bool { return d.conflict })
+	for _, d := range doubts {
+		result.Doubt, result.Conflict = cmp.Or(result.Doubt, d.String()), result.Conflict || d.conflict
 	}
-	return q.inherited[pass], err
+	return nil
 }
 
 // UnknownFiles lists the outputs that the inquiry has met as files, and whose results are no longer known.

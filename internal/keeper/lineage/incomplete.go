@@ -49,7 +49,7 @@ type Inquiry struct {
 	Judged map[frame.Key]soundness
 
 	conflicts func() map[string]frame.Set
-	inherited map[string]bool // see inheritsConflict
+	doubted   map[doubtedAlike][]Doubt
 
 	families  map[string][]results.Pass // by the name of each member
 	distrusts map[string]distrust       // by pass
@@ -87,7 +87,7 @@ func (j *Judge) Inquire(run uint64) *Inquiry {
 		conflicts: sync.OnceValue(func() map[string]frame.Set { return j.conflictsIn(run) }),
 		passes:    j.db.Passes(run), plans: map[string]task.Plan{}, Judged: map[frame.Key]soundness{},
 		Files: map[FileSource]fileVerdict{}, allFiles: map[FileSource]fileVerdict{},
-		restsOn: map[uint64]watch.RunVersion{}, inherited: map[string]bool{},
+		restsOn: map[uint64]watch.RunVersion{}, doubted: map[doubtedAlike][]Doubt{},
 		families: map[string][]results.Pass{}, distrusts: map[string]distrust{},
 	}
 }

@@ -43,8 +43,8 @@ func (q *Inquiry) Public(ctx context.Context, r results.Result) (client.Result, 
 	if err == nil {
 		result.Files, err = q.newestFiles(ctx, plan, r.Key.N)
 	}
-	if result.Conflict = q.restsOnConflict(plan, r.Key); err == nil && !result.Conflict {
-		result.Conflict, err = q.inheritsConflict(ctx, r.Key.Pass)
+	if result.Conflict = q.restsOnConflict(plan, r.Key); err == nil {
+		err = q.noteDoubts(ctx, r.Key.Pass, &result)
 	}
 	if err != nil {
 		return result, wire.Errorf(http.StatusServiceUnavailable,

@@ -419,6 +419,7 @@ components:
         checksum: {$ref: "#/components/schemas/Checksum"}
         adler32: {$ref: "#/components/schemas/Adler32"}
         conflict: {type: boolean, description: "Different bytes were sent under the name of one of its frames, and it may be made of either"}
+        doubt: {type: string, description: "Why the result may be wrong, and how to accept that"}
         output_lost: {type: boolean, description: Every copy of the output was destroyed}
         replaced_in: {$ref: "#/components/schemas/Name", description: "The pass to read the same stream and frame from, if this output cannot be read, or the result is incomplete or failed"}
         provisional: {type: boolean, description: "That replacement only stands in for an output that is out of reach, and is withdrawn if that comes back"}
@@ -744,6 +745,7 @@ paths:
           headers:
             Butterfly-Buffers: {schema: {type: string}, description: "The addresses of the stream's buffer and then of its standbys, with spaces between them"}
             Butterfly-Buffer: {schema: {type: string}, description: The address of the buffer that answers}
+            Butterfly-Sites: {schema: {enum: [taking]}, description: Present while any site is taking frames from this buffer}
           content: {application/json: {schema: {type: array, items: {enum: [copied, here, absent]}}}}
 
   /v1/runs/{run}/streams/{stream}/frames:
@@ -921,7 +923,7 @@ paths:
       - {$ref: "#/components/parameters/pass"}
       - {$ref: "#/components/parameters/stream"}
       - {$ref: "#/components/parameters/frame"}
-    get: {operationId: getOutput, summary: The bytes of a committed output, security: *read, parameters: &ofBytes [{$ref: "#/components/parameters/connected"}, {$ref: "#/components/parameters/local"}, {$ref: "#/components/parameters/range"}], responses: &ofOutput {<<: *ofRead, "409": {description: "The output is incomplete, and the request lacks Butterfly-Accept-Doubt: true", content: *problem}}}
+    get: {operationId: getOutput, summary: The bytes of a committed output, security: *read, parameters: &ofBytes [{$ref: "#/components/parameters/connected"}, {$ref: "#/components/parameters/local"}, {$ref: "#/components/parameters/range"}], responses: &ofOutput {<<: *ofRead, "409": {description: "The output is incomplete or in doubt, and the request lacks Butterfly-Accept-Doubt: true", content: *problem}}}
 
   /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}/result:
     parameters: *output
@@ -953,6 +955,7 @@ paths:
       security: *read
       responses:
         <<: *ofRun
+        "409": {description: "The output is incomplete or in doubt, and the request lacks Butterfly-Accept-Doubt"}
         "200": {description: The files in order of name, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/OutputFile"}}}}}
 
   /v1/runs/{run}/passes/{pass}/streams/{stream}/files/{frame}/{name}:

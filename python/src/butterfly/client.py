@@ -85,6 +85,10 @@ def _not_ended(catalog: Catalog) -> str:
     return f"run {catalog.run} has not ended, as far as {catalog.site} has heard, so more frames may come"
 
 
+def _in_doubt(run: int, name: str, doubt: str) -> str:
+    return f"results of pass {name} of run {run} may be wrong: {doubt}"
+
+
 def _awaits_redo(name: str, result: Result) -> str:
     return f"pass {name} is not complete, since its result of {result.stream}/{result.frame} is incomplete: run `{result.redo}`"
 
@@ -259,7 +263,7 @@ class Client:
         if part is None:
             raise NotFoundError(404, f"run {run} has no stream {stream!r}")
         listed = self._describe_frames(run, part)
-        if absent := outside(listed, part.known):
+        if absent := outside([*listed, *(gap.frames for gap in part.unsaved if gap.state == "not_in_run")], part.known):
             message = f"stream {stream} of run {run} is listed without frames {some(absent)}, which are lost or have not arrived"
             warnings.warn(message, GapWarning, stacklevel=2)
         if beyond := [gap.frames for gap in part.beyond_end]:
@@ -303,27 +307,35 @@ class Client:
                 raise ValueError(f"{file!r} is not the name of a task's file")
             pass_name = pass_name or PROMPT
         if pass_name is not None:
-            result = self.outcome(path_of(run, stream, frame, pass_name))
-            if result.provisional:
-                cure = f"ask again when its stores answer, or read the other bytes that pass {result.replaced_in} has made of it"
-                raise IncompleteError(f"the output of {stream}/{frame} in pass {pass_name} is out of reach: {cure}")
-            if result.redo:
-                warnings.warn(_awaits_redo(pass_name, result), GapWarning, stacklevel=2)
-            if result.conflict:
-                doubt = f"different bytes were sent as a frame of {stream}/{frame}, and its output may be made of either"
-                warnings.warn(doubt, GapWarning, stacklevel=2)
-            pass_name = result.replaced_in or pass_name
+            pass_name = self._standing_pass(run, stream, frame, pass_name)
             if file is not None:
                 return self._read(f"{_task_path(run, stream, frame, pass_name, 'files')}/{file}")
         return self._read(path_of(run, stream, frame, pass_name))
 
+    def _standing_pass(self, run: int, stream: str, frame: int, pass_name: str) -> str:
+        """The pass from which to read a task's output and files: its own, or its replacement's."""
+        result = self.outcome(path_of(run, stream, frame, pass_name))
+        if result.provisional:
+            cure = f"ask again when its stores answer, or read the other bytes that pass {result.replaced_in} has made of it"
+            raise IncompleteError(f"the output of {stream}/{frame} in pass {pass_name} is out of reach: {cure}")
+        if result.redo:
+            warnings.warn(_awaits_redo(pass_name, result), GapWarning, stacklevel=3)
+        if result.doubt:
+            warnings.warn(_in_doubt(run, pass_name, result.doubt), GapWarning, stacklevel=3)
+        return result.replaced_in or pass_name
+
     def output_files(self, run: int, stream: str, frame: int, pass_name: str = PROMPT) -> list[OutputFile]:
-        """The files that were committed with a task's output, in order of name."""
+        """The files that were committed with a task's output, in order of name. Like `get`, it gives a replacement's."""
+        return self._own_files(run, stream, frame, self._standing_pass(run, stream, frame, pass_name))
+
+    def _own_files(self, run: int, stream: str, frame: int, pass_name: str) -> list[OutputFile]:
         return self._call("GET", _task_path(run, stream, frame, pass_name, "files"), list[OutputFile])
 
     def log(self, run: int, stream: str, frame: int, pass_name: str = PROMPT) -> str:
         """The standard error of a task's committed attempt, whether that succeeded or failed."""
         log = self._connection.ask(self._attempt("GET", _task_path(run, stream, frame, pass_name, "logs"), None))
+        if redo := self.outcome(path_of(run, stream, frame, pass_name)).replaced_in:
+            warnings.warn(f"{stream}/{frame} was done again, and has another log in pass {redo}", GapWarning, stacklevel=2)
         return log.decode(errors="backslashreplace")
 
     def outcome(self, path: str) -> Result:
@@ -369,8 +381,12 @@ class Client:
 
     def _warn_unless_it_stands(self, path: str) -> None:
         """A path always gives the same bytes, so all that can be done for an output that is incomplete is to say so."""
-        task = re.fullmatch(r"(runs/\d+/passes/[^/]+/streams/[^/]+)/(?:frames/(\d+)|files/(\d+)/[^/]+)", path)
-        if task and (result := self.outcome(f"{task[1]}/frames/{task[2] or task[3]}")).incomplete:
+        task = re.fullmatch(r"(runs/\d+/passes/[^/]+/streams/[^/]+)/(?:frames/(\d+)|files/(\d+)(?:/[^/]+)?)", path)
+        if not task:
+            return
+        if (result := self.outcome(f"{task[1]}/frames/{task[2] or task[3]}")).doubt:
+            warnings.warn(f"{path} is among results that may be wrong: {result.doubt}", GapWarning, stacklevel=3)
+        if result.incomplete:
             cure = f"run `{result.redo}`" if result.redo else f"read it from pass {result.replaced_in}"
             warnings.warn(f"{path} is incomplete: {cure}", GapWarning, stacklevel=3)
 
@@ -434,7 +450,15 @@ class Client:
             for state in whole.passes:
                 if not state.complete:
                     gaps.append(_unfinished(state))
-                yield result_rows(state, self.results(run, state.name, inputs=True))
+                yield result_rows(state, noting_doubt(state.name))
+
+        def noting_doubt(name: str) -> Iterator[Result]:
+            doubt = None
+            for result in self.results(run, name, inputs=True):
+                doubt = doubt or result.doubt
+                yield result
+            if doubt:
+                gaps.append(_in_doubt(run, name, doubt))
 
         gaps: list[str] = []
         manifest = table(batches())
@@ -521,13 +545,13 @@ class Client:
 
         Raises IncompleteError if the pass is cancelled, if a result awaits a redo, or if those that were given no longer stand.
         """
-        given_as_replaced = set()
+        given_as_replaced = {}
         for result in self._follow(run, name, after):
             if result.replaced_in and not result.redo:
-                given_as_replaced.add((result.stream, result.frame))
+                given_as_replaced[result.stream, result.frame] = result.replaced_in
             yield result
         for result in self._check_whole(self.get_pass(run, name)):
-            if (result.stream, result.frame) not in given_as_replaced:
+            if given_as_replaced.get((result.stream, result.frame)) != result.replaced_in:
                 replaced = f"the result of {result.stream}/{result.frame} has been replaced in pass {result.replaced_in}"
                 raise IncompleteError(f"{replaced}; list them again from the first")
 
@@ -546,7 +570,7 @@ class Client:
                 if result.replaced_in and (result.incomplete or result.status == "failed"):
                     replaced.append(result)
         if state.doubt:
-            raise IncompleteError(f"results of pass {state.name} of run {state.run} may be wrong: {state.doubt}")
+            raise IncompleteError(_in_doubt(state.run, state.name, state.doubt))
         return replaced
 
     def _follow(self, run: int, name: str, after: str | None) -> Iterator[Result]:

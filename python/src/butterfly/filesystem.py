@@ -21,7 +21,7 @@ from fsspec.implementations.local import make_path_posix
 from fsspec.spec import AbstractBufferedFile
 from fsspec.utils import other_paths
 
-from .client import NAME, Client, _left_out, _unfinished
+from .client import NAME, Client, _in_doubt, _left_out, _unfinished
 from .errors import GapWarning, NotFoundError
 from .types import Result, Run
 
@@ -135,7 +135,8 @@ class ButterflyFileSystem(AbstractFileSystem):
         if frames := re.fullmatch(rf"runs/(\d+)/streams/({NAME})/frames", path):
             return [_file(f"{path}/{f.frame}", f.size, f.checksum) for f in self.client.frames(int(frames[1]), frames[2])]
         if task := TASK_FILES.fullmatch(path):
-            files = self.client.output_files(int(task[1]), task[3], int(task[4]), task[2])
+            files = self.client._own_files(int(task[1]), task[3], int(task[4]), task[2])
+            self.client._warn_unless_it_stands(path)
             return [_file(f"{path}/{f.name}", f.size, f.checksum) for f in files]
         if not self._is_directory(path):
             raise NotFoundError(404, f"there is no directory {path}")
@@ -174,6 +175,8 @@ class ButterflyFileSystem(AbstractFileSystem):
         state = self.client.get_pass(run, name)
         if not state.complete:
             warnings.warn(_unfinished(state), GapWarning, stacklevel=2)
+        if state.doubt:
+            warnings.warn(_in_doubt(run, name, state.doubt), GapWarning, stacklevel=2)
         failed = state.failed + state.suspect + state.recovered  # a recovered output is in the redo's directory
         if failed or state.lost:
             message = f"pass {name} of run {run} lacks {failed} failed and {state.lost} lost frames"

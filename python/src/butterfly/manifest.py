@@ -100,6 +100,8 @@ def result_rows(of: Pass, results: Iterable[Result]) -> Iterator[Row]:
             row.update(size=result.size, checksum=result.checksum, adler32=result.adler32)
         row.update(state="incomplete" if result.incomplete else row["state"], replaced_in=result.replaced_in, redo=result.redo)
         _note_conflict(row, result)
+        if result.doubt and not row["reason"]:
+            row.update(reason="doubt")
         if result.provisional:
             row.update(state="out_of_reach")
         yield row

@@ -129,6 +129,7 @@ class Result(Struct, frozen=True):
     committed: datetime | None = None
     conflict: bool = False
     files: dict[str, ResultInput] = {}
+    doubt: str | None = None
 
 
 class Newest(Struct, frozen=True):
