@@ -8,4 +8,4 @@
 
 **Test.** `TestOnlyAPlainNumberIsAFrames`.
 
-**Cost.** Names such as `run7_evt12.raw` are refused.
+**Cost.** Names such as `run7_evt12.raw` were refused, until [bug 3252](bug-3252-follow-refuses-sound-names.md).

@@ -1,9 +1,11 @@
 package program
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -20,7 +22,13 @@ var started = time.Now().Add(-tick)
 // A footprint has a checksum of each scratch file that a setup has written. All of a process's setups have one
 // working directory and one $TMPDIR, so another may put its own bytes under the same name.
 // python/src/butterfly/program.py has the same rules.
-type footprint map[string]string
+type footprint map[string]content
+
+// A content is zero for what is gone, or is neither a file nor a link.
+type content struct {
+	sum   string
+	lines int64 // its size, if it ends in a newline
+}
 
 func footprintOf(setup func()) footprint {
 	written := footprint{}
@@ -50,7 +58,7 @@ func (f footprint) add(dir string, since time.Time, logs map[uint64]bool) {
 		case entry.IsDir():
 			f.add(path, since, logs)
 		case stat.Ctim.Nano() >= since.UnixNano() && !logs[stat.Ino]:
-			f[path] = contentOf(path)
+			f[path] = contentOf(path, content{})
 		}
 	}
 }
@@ -70,28 +78,32 @@ func openLogs() map[uint64]bool {
 	return logs
 }
 
-// contentOf is empty for what is gone, or is neither a file nor a link.
-func contentOf(path string) string {
+// contentOf leaves out lines that were added to the earlier content, as to a log.
+func contentOf(path string, earlier content) (now content) {
 	if target, err := os.Readlink(path); err == nil {
-		return target
+		return content{sum: target}
 	}
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-		return ""
+		return now
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return ""
+		return now
 	}
 	defer file.Close()
-	sum := crc32.NewIEEE()
-	size, err := io.Copy(sum, file)
-	return fmt.Sprint(size, sum.Sum32(), err)
+	sum, last := crc32.NewIEEE(), make([]byte, 1)
+	size, err := io.Copy(sum, io.LimitReader(file, cmp.Or(earlier.lines, math.MaxInt64)))
+	now.sum = fmt.Sprint(size, sum.Sum32(), err)
+	if _, err := file.ReadAt(last, size-1); err == nil && last[0] == '\n' {
+		now.lines = size
+	}
+	return now
 }
 
 // check fails if a file has other bytes now. In a shared program, one that is gone was some task's.
 func (f footprint) check() error {
-	for path, content := range f {
-		if now := contentOf(path); now != content && (now != "" || os.Getenv("BUTTERFLY_SHARED") != "1") {
+	for path, earlier := range f {
+		if now := contentOf(path, earlier); now != earlier && (now.sum != "" || os.Getenv("BUTTERFLY_SHARED") != "1") {
 			return fmt.Errorf("another pass's setup has replaced %s: give each a directory by os.MkdirTemp", path)
 		}
 	}

@@ -1,6 +1,7 @@
 package program
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -57,5 +58,41 @@ func TestAWrapperMayPipeAnInput(t *testing.T) {
 	f, err := readOne(strings.NewReader("unpacked"))
 	if err != nil || string(f.Data) != "unpacked" || len(f.Inputs) != 1 {
 		t.Errorf("got %+v, %v", f, err)
+	}
+}
+
+// Bug 3246.
+func TestAWrappersListKeepsItsPosition(t *testing.T) {
+	list, err := os.Open("footprint_test.go")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer list.Close()
+	data, err := besideInputs(list)
+	if left, _ := io.ReadAll(list); err != nil || len(data) == 0 || len(left) != len(data) {
+		t.Errorf("it read %d bytes, and left %d: %v", len(data), len(left), err)
+	}
+}
+
+// Bug 3242.
+func TestOnlyAddedLinesAreNoReplacement(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	for first, replaced := range map[string]bool{"2\n": false, "2": true} {
+		_ = os.WriteFile(path, []byte(first), 0o600)
+		written := footprint{path: contentOf(path, content{})}
+		_ = os.WriteFile(path, []byte(first+"5"), 0o600)
+		if err := written.check(); (err != nil) != replaced {
+			t.Errorf("%q and a 5 gave %v", first, err)
+		}
+	}
+}
+
+// Bug 3105.
+func TestAWrappersPipedListIsLeftAlone(t *testing.T) {
+	list := strings.NewReader("calo\nmuon\n")
+	if _, err := besideInputs(list); err != nil {
+		t.Fatal(err)
+	} else if list.Len() == 0 {
+		t.Skip("expected to fail: a pipe with a list cannot be told from one with a frame")
 	}
 }

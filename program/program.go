@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"runtime"
 	"strconv"
@@ -159,9 +160,10 @@ func readOne(in io.Reader) (Frame, error) {
 	if path := os.Getenv("BUTTERFLY_INPUTS"); path != "" {
 		f.Inputs, err = readInputs(path)
 	}
-	// With inputs the worker leaves standard input empty, but a wrapper may have put one of them there.
-	if err == nil && (f.Inputs == nil || !isDevice(in)) {
+	if err == nil && f.Inputs == nil {
 		f.Data, err = io.ReadAll(in)
+	} else if err == nil {
+		f.Data, err = besideInputs(in)
 	}
 	if err != nil {
 		return f, fmt.Errorf("reading the input: %w", err)
@@ -170,14 +172,18 @@ func readOne(in io.Reader) (Frame, error) {
 	return f, nil
 }
 
-// isDevice reports whether standard input is a terminal, or /dev/null.
-func isDevice(in io.Reader) bool {
-	file, ok := in.(*os.File)
-	if !ok {
-		return false
+// besideInputs reads standard input when it is a wrapper's. That may have put an input there,
+// or be reading a list from it, so a file keeps its position.
+func besideInputs(in io.Reader) ([]byte, error) {
+	if file, ok := in.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
+			return nil, nil
+		}
+		if position, err := file.Seek(0, io.SeekCurrent); err == nil {
+			in = io.NewSectionReader(file, position, math.MaxInt64)
+		}
 	}
-	info, err := file.Stat()
-	return err == nil && info.Mode()&os.ModeCharDevice != 0
+	return io.ReadAll(in)
 }
 
 // markUnfinished makes the file that UnfinishedVariable names, or takes over that of an earlier try which failed.

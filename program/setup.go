@@ -49,7 +49,6 @@ type setups[T any] struct {
 	mu    sync.Mutex
 	loads []*load[T] // the last used first
 
-	turn         sync.RWMutex // held during a setup: for writing, if that must be alone
 	begun, ended atomic.Int64 // calls of setup
 }
 
@@ -88,21 +87,15 @@ func (s *setups[T]) check(l *load[T]) error {
 	return nil
 }
 
-// run calls setup. Files that were written beside another setup may be either's, so it is then called again, alone.
+// run calls setup. Files that were written beside another setup may be either's, and are not noted.
 func (s *setups[T]) run(l *load[T], given Settings) (loaded T, err error) {
-	try := func(turn sync.Locker) (alone bool) {
-		turn.Lock()
-		defer turn.Unlock()
-		ended := s.ended.Load()
-		s.begun.Add(1)
-		defer s.ended.Add(1)
-		l.written = footprintOf(func() { loaded, err = s.setup(given) })
-		l.checked.Store(ended + 1)
-		return s.begun.Load() == ended+1
+	ended := s.ended.Load()
+	s.begun.Add(1)
+	defer s.ended.Add(1)
+	if written := footprintOf(func() { loaded, err = s.setup(given) }); s.begun.Load() == ended+1 {
+		l.written = written
 	}
-	if alone := try(s.turn.RLocker()); !alone && err == nil && len(l.written) > 0 {
-		try(&s.turn)
-	}
+	l.checked.Store(ended + 1)
 	return loaded, err
 }
 

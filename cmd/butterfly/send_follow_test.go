@@ -46,3 +46,25 @@ func TestNoRemovedOrOddFileStopsTheStream(t *testing.T) {
 		interrupt()
 	}
 }
+
+// Bugs 3251 and 3252.
+func TestFurtherNamesShowWhichNumberCounts(t *testing.T) {
+	forms := map[string]string{"run7_f%d.raw": "012", "%06d_cam_1.raw": "ended", "%d_16bit.raw": "ended"}
+	for form, want := range forms {
+		dir, got := t.TempDir(), ""
+		for n := range 3 {
+			renameInto(dir, fmt.Sprintf(form, n), "a")
+		}
+		for f, err := range followDirectory(t.Context(), dir, io.Discard) {
+			if got += fmt.Sprint(f.n); err != nil && strings.Contains(err.Error(), "cannot tell") {
+				got = got[1:] + "ended"
+			}
+			if err != nil || len(got) >= 3 {
+				break
+			}
+		}
+		if got != want {
+			t.Errorf("%s gave %s, not %s", form, got, want)
+		}
+	}
+}

@@ -15,7 +15,9 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -267,21 +269,49 @@ var (
 )
 
 // numberIn gives the frame's number in a file's name, if it has any.
-func numberIn(name string) (n uint32, found bool, _ error) {
-	stem := extensions.ReplaceAllString(name, "")
-	match := lastNumber.FindStringSubmatch(stem)
-	if match == nil || unfinishedName.MatchString(name) {
+func (f *follower) numberIn(name string) (n uint32, found bool, _ error) {
+	stem, digits, form := splitName(name)
+	if digits == "" {
 		return 0, false, nil
 	}
-	if !plainNumber.MatchString(stem) || doubtfulEnd(name, stem) != "" {
+	if !isPlain(stem, digits) && !f.counts[form] || doubtfulEnd(name, stem) != "" {
 		const doubt = "cannot tell whether the %s of %s is its frame's number: name the files like run7-000012.raw"
-		return 0, false, fmt.Errorf(doubt, match[1], name)
+		return 0, false, fmt.Errorf(doubt, digits, name)
 	}
-	number, err := strconv.ParseUint(match[1], 10, 32)
+	number, err := strconv.ParseUint(digits, 10, 32)
 	if err != nil || number > frame.MaxN {
 		return 0, false, fmt.Errorf("%s has a number that is too large for a frame", name)
 	}
 	return uint32(number), true, nil
+}
+
+// splitName gives a finished file's name without its extensions, its last number, and its form: all but that number.
+func splitName(name string) (stem, digits, form string) {
+	stem = extensions.ReplaceAllString(name, "")
+	at := lastNumber.FindStringSubmatchIndex(stem)
+	if at == nil || unfinishedName.MatchString(name) {
+		return stem, "", ""
+	}
+	return stem, name[at[2]:at[3]], name[:at[2]] + "/" + name[at[3]:]
+}
+
+// isPlain reports whether one name shows that its last number is the frame's. A longer one that stands apart may be.
+func isPlain(stem, digits string) bool {
+	words := strings.FieldsFunc(stem, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+	isRival := func(word string) bool { return len(word) > len(digits) && strings.Trim(word, "0123456789") == "" }
+	return plainNumber.MatchString(stem) && (len(digits) >= 4 || !slices.ContainsFunc(words, isRival))
+}
+
+// learnForms notes the forms of which two names differ only in their last number. That number then counts frames.
+func (f *follower) learnForms(entries []fs.DirEntry) {
+	seen := map[string]bool{}
+	for _, entry := range entries {
+		_, _, form := splitName(entry.Name())
+		if seen[form] {
+			f.counts[form] = true
+		}
+		seen[form] = true
+	}
 }
 
 // oddFiles say why some files cannot be sent. Others can.
@@ -313,13 +343,15 @@ type follower struct {
 	writes  *writeWatch
 	notes   io.Writer
 	odd     map[string]bool // what the user has been told of such files
+	oddRun  int             // how many have come since the last sound one
+	counts  map[string]bool // see learnForms
 }
 
 func newFollower(dir string, notes io.Writer) (*follower, error) {
 	writes, err := watchWrites(dir)
 	return &follower{
 		dir: dir, writes: writes, notes: notes,
-		sent: map[uint32]fs.FileInfo{}, inPlace: map[string]bool{}, odd: map[string]bool{},
+		sent: map[uint32]fs.FileInfo{}, inPlace: map[string]bool{}, odd: map[string]bool{}, counts: map[string]bool{},
 	}, err
 }
 
@@ -365,27 +397,36 @@ func followDirectory(ctx context.Context, dir string, notes io.Writer) iter.Seq2
 	}
 }
 
-// passOver warns of odd files, so that they do not stop the stream. If there are no others, there is no stream.
+// passOver warns of odd files, so that they do not stop the stream. If only they come, there is no stream.
 func (f *follower) passOver(err error) bool {
 	odd, ok := errors.AsType[oddFiles](err)
-	if !ok || len(f.sent)+len(f.seen) == 0 {
+	if !ok {
 		return false
 	}
 	for _, why := range odd {
 		if !f.odd[why.Error()] {
 			f.odd[why.Error()] = true
-			fmt.Fprintf(f.notes, "Warning: a file is not sent: %v.\n", why)
+			f.oddRun++
+			fmt.Fprintf(f.notes, "Warning: a file is not sent for now: %v.\n", why)
 		}
 	}
-	return true
+	for n := range f.seen {
+		if f.sent[n] == nil && !f.inPlace[f.seen[n].Name()] {
+			f.oddRun = 0
+		}
+	}
+	const strays = 2
+	return f.oddRun <= strays
 }
 
 // list gives the directory's files by number. If two have one number, it has neither.
 func (f *follower) list() (now map[uint32]fs.FileInfo, odd oddFiles, _ error) {
 	entries, err := os.ReadDir(f.dir)
 	now, names := map[uint32]fs.FileInfo{}, map[uint32]string{}
-	for _, entry := range slices.DeleteFunc(entries, fs.DirEntry.IsDir) {
-		n, found, err := numberIn(entry.Name())
+	entries = slices.DeleteFunc(entries, fs.DirEntry.IsDir)
+	f.learnForms(entries)
+	for _, entry := range entries {
+		n, found, err := f.numberIn(entry.Name())
 		if found && names[n] != "" {
 			err = fmt.Errorf("%s and %s would both be frame %d", names[n], entry.Name(), n)
 		} else if found {
@@ -427,7 +468,7 @@ func (f *follower) look() (due []uint32, _ error) {
 			f.inPlace[name] = true
 			fmt.Fprintf(f.notes, "Note: %s is not sent, since it is written under its own name, and nothing says when it is whole. When it is, rename it to %[1]s.tmp and back.\n", name)
 		case unchanged(f.seen[n], now[n]) && !openForWriting(filepath.Join(f.dir, name)):
-			f.sent[n], due = now[n], append(due, n)
+			f.sent[n], due, f.oddRun = now[n], append(due, n), 0
 		}
 	}
 	if f.seen = now; len(odd) > 0 {

@@ -121,6 +121,7 @@ func TestTheSameBytesAtTwoBuffersAreOneFrameAndOthersAreAConflict(t *testing.T) 
 	s.atBothSites(exitUnfinished, "wait 1", "pass accept-doubt 1 prompt")
 	s.atBothSites(exitUnfinished, "get 1 s000 1 --pass prompt", "may be made of either")
 	s.atBothSites(0, "get 1 s000 0 --pass prompt")
+	s.eventually(exitUnfinished, "get 1 --pass prompt --dir all", "may be made of either")
 	s.eventually(0, "pass accept-doubt 1 prompt")
 	s.eventually(0, "wait 1", "4 results")
 
@@ -129,7 +130,7 @@ func TestTheSameBytesAtTwoBuffersAreOneFrameAndOthersAreAConflict(t *testing.T) 
 		s.eventually(0, "get 1 s000 1 --pass prompt --site "+site) // bug 2222
 		s.eventually(0, "get 1 s000 0 --pass prompt --site "+site)
 	}
-	s.eventually(exitUnfinished, "get 1 --pass prompt --dir all", "may be made of either")
+	s.eventually(0, "get 1 --pass prompt --dir all")
 	o.serves(stream.At(0).String(), same)
 	for _, content := range [][]byte{first, second} {
 		o.serves(fmt.Sprint(stream.At(1), "?local=true&checksum=", frame.SumOf(content)), content)

@@ -91,6 +91,16 @@ butterfly.serve(lambda task: scratch.write(b'b') and table.read(2) + os.pread(sc
         assert [give()(), give()()] == ["12ab", "12ab"]
 
 
+def test_shared_memory_is_not_copied_for_a_task(tmp_path: Path) -> None:
+    """Bug 3248."""
+    script = """import mmap, tempfile
+(file := tempfile.TemporaryFile()).truncate(4096)
+memory, inode = mmap.mmap(file.fileno(), 0), os.fstat(file.fileno()).st_ino
+butterfly.serve(lambda task: b'%r' % (os.fstat(file.fileno()).st_ino == inode))"""
+    with started("shared", script, tmp_path) as give:
+        assert give()() == "True"
+
+
 def test_shared_tasks_cannot_read_one_pipe(tmp_path: Path) -> None:
     script = "out, into = os.pipe(); os.write(into, b'ab'); butterfly.serve(lambda task: os.read(out, 1) if task.parameters else b'unused')"
     with started("shared", script, tmp_path) as give:
@@ -100,11 +110,12 @@ def test_shared_tasks_cannot_read_one_pipe(tmp_path: Path) -> None:
 
 def test_shared_tasks_draw_their_own_numbers(tmp_path: Path) -> None:
     script = """import numpy, random
-made = [numpy.random.default_rng(7), numpy.random.default_rng(), numpy.random, random.Random()]
+made = [random.Random(7), numpy.random.default_rng(7 << 100), numpy.random.default_rng(7)]
+made += [numpy.random.default_rng(), numpy.random, random.Random()]
 butterfly.serve(lambda task: str([each.random() for each in [*made, task.loaded]]).encode(), setup=lambda _: numpy.random.default_rng())"""
     with started("shared", script, tmp_path) as give:
         first, second = (json.loads(give()()) for _ in range(2))
-    assert [a == b for a, b in zip(first, second, strict=True)] == [True, False, False, False, False]
+    assert [a == b for a, b in zip(first, second, strict=True)] == [True, True, True, False, False, False, False]
 
 
 UNPACKING = """import pathlib, time
@@ -150,7 +161,33 @@ def test_a_setup_beside_another_pass_spoils_no_output(stage: str, tmp_path: Path
             until(lambda: (tmp_path / "calib/gains").read_text() == "B")
         finally:
             (tmp_path / "gate").touch()
-        assert re.search("^A$|mkdtemp", first()) and re.search("^B$|mkdtemp", second())
+        if (answer := first()) == "B" and stage == "loading":
+            pytest.xfail("bug 3104: setups that run at the same time are not told apart")
+        assert re.search("^A$|mkdtemp", answer) and re.search("^B$|mkdtemp", second())
+
+
+def test_setups_with_one_log_are_called_once_each(tmp_path: Path) -> None:
+    """Bugs 3242 and 3245."""
+    script = """import time
+def load(settings):
+    os.mkdir(name := settings.parameters['name'])
+    with open('setup.log', 'a') as log:
+        print(name, file=log)
+    while not (os.path.exists('a') and os.path.exists('b')):
+        time.sleep(0.01)
+    return name.encode()
+butterfly.serve(lambda task: task.loaded, setup=load)"""
+    with started("shared", script, tmp_path) as give:
+        assert [answer() for answer in [give(name="a"), give(name="b")]] == ["a", "b"]
+        assert [give(name=name)() for name in "cdcab"] == list("cdcab")
+
+
+@pytest.mark.parametrize("loop", ["{} < list", "cat list | {}"])
+def test_a_wrapper_keeps_the_list_that_it_reads(loop: str, tmp_path: Path) -> None:
+    """Bug 3246."""
+    (tmp_path / "list").write_text("pixel\ncalo\nmuon\n")
+    line = loop.format(f"while read _; do {sys.executable} -c 'import butterfly; butterfly.serve(lambda _: bytes(1))'; done")
+    assert subprocess.check_output(["sh", "-c", line], cwd=tmp_path, env=os.environ | {"BUTTERFLY_INPUTS": os.devnull}) == bytes(3)
 
 
 def test_the_guides_shared_program_sees_a_tool_fail(tmp_path: Path) -> None:

@@ -4,6 +4,7 @@ This file imports only the standard library, and works outside its package.
 """
 
 import contextlib
+import copy
 import ctypes
 import fcntl
 import functools
@@ -20,9 +21,10 @@ import sys
 import tempfile
 import time
 import traceback
+import weakref
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -32,9 +34,8 @@ KEPT = 8
 # In seconds: how far the times of files may lag behind the clock.
 _TICK = 0.01
 _STARTED = time.time() - _TICK
-# The descriptors that a shared program's forks are meant to have in common, and the channels that its setups have in common.
+# The descriptors that a shared program's forks are meant to have in common.
 _common: set[int] = {0, 1, 2}
-_inherited: list[int] = []
 
 
 def _variable(name: str) -> str:
@@ -72,6 +73,21 @@ class Input:
         return self.path.read_bytes()
 
 
+class _Data:
+    """A field of bytes, which may be given as a function that reads them when they are first wanted."""
+
+    def __get__(self, task: "Task | None", _: object = None) -> bytes:
+        if task is None:
+            return b""
+        if callable(read := vars(task)["data"]):
+            vars(task)["data"] = read()
+        data: bytes = vars(task)["data"]
+        return data
+
+    def __set__(self, task: "Task", data: bytes | Callable[[], bytes]) -> None:
+        vars(task)["data"] = data
+
+
 @dataclass(frozen=True)
 class Task:
     """One frame to process or, in a pass that sets `groups`, `span` or `input`, one group of streams over one span of frames."""
@@ -82,7 +98,7 @@ class Task:
     pass_name: str = ""
     attempt: str = ""
     parameters: Mapping[str, str] = field(default_factory=dict)
-    data: bytes = b""
+    data: _Data = _Data()
     """The frame. It is empty if the task has `inputs`, unless a wrapper has put something on standard input."""
     inputs: list[Input] = field(default_factory=list)
     loaded: Any = field(default=None, kw_only=True)
@@ -159,7 +175,8 @@ class _Setups:
     def serve(self, process: Process, task: Task) -> bytes:
         settings = Settings(dict(task.parameters), dict(task.files))
         load = self.get(settings)
-        output = process(replace(task, loaded=load.value))
+        object.__setattr__(task := copy.copy(task), "loaded", load.value)
+        output = process(task)
         if path := self._replaced(load):
             del self._loads[settings]
             raise RuntimeError(f"let each setup write in a directory from tempfile.mkdtemp: another pass's has replaced {path}")
@@ -168,17 +185,17 @@ class _Setups:
     def get(self, settings: Settings) -> _Load:
         load = self._loads.pop(settings, None)
         if load is None or self._replaced(load):
-            load = self._run(settings, fcntl.LOCK_SH)
+            load = self._run(settings)
         self._loads[settings] = load
         if len(self._loads) > KEPT:
             del self._loads[next(iter(self._loads))]
         return load
 
-    def _run(self, settings: Settings, turn: int) -> _Load:
-        """What was written or received beside another setup may be either's, so it is then called again, alone."""
+    def _run(self, settings: Settings) -> _Load:
+        """Files that were written beside another setup may be either's, and are not noted."""
         if (tally := self._tally) is None:
             return _Load(self._setup(settings), {}, 0)
-        fcntl.lockf(tally, turn)
+        fcntl.lockf(tally, fcntl.LOCK_SH)
         try:
             begun = os.fstat(tally).st_size + os.write(tally, b".")
             time.sleep(2 * _TICK)
@@ -188,7 +205,7 @@ class _Setups:
         finally:
             os.write(tally, b".")
             fcntl.lockf(tally, fcntl.LOCK_UN)
-        return _Load(value, written, begun + 1) if is_alone or not (written or _inherited) else self._run(settings, fcntl.LOCK_EX)
+        return _Load(value, written if is_alone else {}, begun + 1)
 
     def _replaced(self, load: _Load) -> str | None:
         """A file that has other bytes now. In a shared program, one that is gone was some task's."""
@@ -197,7 +214,7 @@ class _Setups:
         is_quiet = _try_lock(self._tally)
         fcntl.lockf(self._tally, fcntl.LOCK_UN)
         for path, content in load.written.items():
-            if (now := _content(path)) != content and (now or os.environ.get("BUTTERFLY_SHARED") != "1"):
+            if (now := _content(path, content)) != content and (now or os.environ.get("BUTTERFLY_SHARED") != "1"):
                 return path
         if is_quiet:
             load.checked = count
@@ -224,17 +241,18 @@ def _written_in(directory: str, since: float, logs: set[int]) -> Iterator[str]:
                     yield entry.path
 
 
-def _content(path: str) -> object:
-    """It is None for what is gone, or is neither a file nor a link."""
+def _content(path: str, earlier: object = None) -> object:
+    """It is None for what is gone, or is neither a file nor a link. Lines that were added to the `earlier` content are left out."""
+    end = earlier[0] if isinstance(earlier, tuple) and earlier[2] == b"\n" else sys.maxsize
     with contextlib.suppress(OSError):
         if os.path.islink(path):
             return os.readlink(path)
         if os.path.isfile(path):
             with open(path, "rb") as file:
-                checksum = 0
-                while piece := file.read(1 << 20):
-                    checksum = zlib.crc32(piece, checksum)
-                return file.tell(), checksum
+                checksum, last = 0, b""
+                while piece := file.read(min(1 << 20, end - file.tell())):
+                    checksum, last = zlib.crc32(piece, checksum), piece[-1:]
+                return file.tell(), checksum, last
     return None
 
 
@@ -343,11 +361,29 @@ def _move_in(line: Mapping[str, Any]) -> None:
             os.dup2(log.fileno(), 2)
 
 
+def _beside_inputs() -> bytes | Callable[[], bytes]:
+    """With inputs, standard input is a wrapper's. It may have put one of them there, or be reading a list from it.
+
+    So a file keeps its position, and a pipe is read only on demand.
+    """
+    if sys.stdin is None or stat.S_ISCHR(mode := os.fstat(0).st_mode):
+        return b""
+    if not stat.S_ISREG(mode):
+        return functools.partial(_read_pipe, os.getpid())
+    position, data = os.lseek(0, 0, os.SEEK_CUR), sys.stdin.buffer.read()
+    os.lseek(0, position, os.SEEK_SET)
+    return data
+
+
+def _read_pipe(process: int) -> bytes:
+    if os.getpid() != process:
+        raise RuntimeError("use task.data before the task is handed to another process, since it comes through a pipe")
+    return sys.stdin.buffer.read()
+
+
 def _task_from_environment() -> Task:
     """Takes what is unset as zero, so that a program can be tried from a shell."""
     env = {name.removeprefix("BUTTERFLY_"): value for name, value in os.environ.items() if name.startswith("BUTTERFLY_")}
-    # With inputs the worker leaves standard input empty, but a wrapper may have put one of them there.
-    has_data = "INPUTS" not in env or (sys.stdin is not None and not sys.stdin.isatty())
     return Task(
         run=int(env.get("RUN", 0)),
         stream=env.get("STREAM", ""),
@@ -355,7 +391,7 @@ def _task_from_environment() -> Task:
         pass_name=env.get("PASS", ""),
         attempt=env.get("ATTEMPT", ""),
         parameters=json.loads(os.fsencode(env.get("PARAMETERS", "{}"))) or {},
-        data=sys.stdin.buffer.read() if has_data else b"",
+        data=_beside_inputs() if "INPUTS" in env else sys.stdin.buffer.read(),
         inputs=_inputs(map(json.loads, Path(env["INPUTS"]).read_bytes().splitlines())) if "INPUTS" in env else [],
         files={name.removeprefix("FILE_"): Path(value) for name, value in env.items() if name.startswith("FILE_")},
     )
@@ -454,7 +490,6 @@ def _serve_shared(process: Process, setup: Setup | None) -> None:
 
         _reopen_files()
         _common.add(control.fileno())
-        _inherited.extend(_channels())
         _fork_for_each_task(process, control, load)
 
     if setup:
@@ -529,13 +564,20 @@ def _put_at(descriptor: int, other: int) -> None:
 
 def _reopen(descriptor: int, flags: int, is_scratch: bool) -> int:
     position, anew = os.lseek(descriptor, 0, os.SEEK_CUR), os.open(f"/dev/fd/{descriptor}", flags & os.O_ACCMODE)
-    if is_scratch:
-        with open(anew, "rb") as original, tempfile.TemporaryFile() as copy:
-            shutil.copyfileobj(original, copy)
-            anew = os.dup(copy.fileno())
+    if is_scratch and not _is_mapped(os.fstat(anew).st_ino):
+        with open(anew, "rb") as original, tempfile.TemporaryFile() as own:
+            shutil.copyfileobj(original, own)
+            anew = os.dup(own.fileno())
     fcntl.fcntl(anew, fcntl.F_SETFL, flags)
     os.lseek(anew, position, os.SEEK_SET)
     return anew
+
+
+def _is_mapped(inode: int) -> bool:
+    """Such a file is shared memory. Where nothing says so, it may be."""
+    with contextlib.suppress(OSError), open("/proc/self/maps", "rb") as maps:
+        return any(int(line.split()[4]) == inode for line in maps)
+    return True
 
 
 def _is_connection(descriptor: int) -> bool:
@@ -543,8 +585,34 @@ def _is_connection(descriptor: int) -> bool:
         return borrowed.type != socket.SOCK_DGRAM
 
 
+# The generators of `random` that the system has seeded, and the hashes of the seeds that it may have given to numpy's.
+_unseeded: "weakref.WeakSet[random.Random]" = weakref.WeakSet()
+_entropies: set[int] = set()
+
+
+def _watch_seeds(module: Any) -> None:
+    """A generator does not remember who chose its seed, and one that the script chose must stay."""
+    seed, urandom = module.Random.seed, module._urandom
+
+    def noting_seed(self: random.Random, a: object = None, version: int = 2) -> None:
+        (_unseeded.add if a is None else _unseeded.discard)(self)
+        seed(self, a, version)
+
+    def noting_urandom(size: int) -> bytes:
+        drawn: bytes = urandom(size)
+        if size == 16:
+            _entropies.add(hash(int.from_bytes(drawn)))
+        return drawn
+
+    module.Random.seed, module._urandom = noting_seed, noting_urandom
+
+
+if os.environ.get("BUTTERFLY_SHARED") == "1":
+    _watch_seeds(random)
+
+
 def _reseedings() -> list[Callable[[], object]]:
-    """Finds the generators from which every fork would draw the same numbers. One of numpy's keeps a seed that the script chose."""
+    """Finds the generators from which every fork would draw the same numbers. A seed that the script chose stays."""
     numpy_random = sys.modules.get("numpy.random")
     kinds = (random.Random, numpy_random.BitGenerator) if numpy_random else random.Random
     was_frozen = gc.get_freeze_count() > 0
@@ -554,14 +622,13 @@ def _reseedings() -> list[Callable[[], object]]:
         gc.freeze()
 
     def is_unseeded(generator: Any) -> bool:
-        entropy = getattr(generator._seed_seq, "entropy", None)
-        return isinstance(entropy, int) and entropy >= 1 << 64  # numpy takes 128 bits from the system
+        if isinstance(generator, random.Random):
+            return generator in _unseeded
+        entropy = getattr(generator._seed_seq, "entropy", None)  # numpy.random.seed leaves none
+        is_global = numpy_random is not None and generator is numpy_random.mtrand._rand._bit_generator
+        return isinstance(entropy, int) and (is_global or hash(entropy) in _entropies)
 
-    return [
-        each.seed if isinstance(each, random.Random) else each.__init__
-        for each in generators
-        if isinstance(each, random.Random) or is_unseeded(each)
-    ]
+    return [each.seed if isinstance(each, random.Random) else each.__init__ for each in generators if is_unseeded(each)]
 
 
 def _serve_guarded(process: Process, worker: socket.socket) -> None:
