@@ -14,3 +14,5 @@ Applying the choice to a task's inputs was rejected. A stored result names its i
 **Test.** `TestAPassReadsNoMoreThanWasChosen`.
 
 **Cost.** A command that named a task by its first frame must now name the whole span.
+
+**Left.** The choice is judged by the run's length as the pass begins. If the end is then moved on, a redo of the last task reads frames that were not chosen (3255).

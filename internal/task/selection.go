@@ -14,7 +14,11 @@ func (p Plan) CheckUndivided(length uint32) error {
 	if p.Frames.Empty() || p.Redoes != "" {
 		return nil
 	}
-	if rest := p.covered(frame.Span(0, length)).Minus(p.Frames); !rest.Empty() {
+	chosen := p.Frames
+	if p.input != nil { // an output is known by its first frame
+		chosen = p.input.Spans(p.input.Beginning(chosen))
+	}
+	if rest := p.covered(frame.Span(0, length)).Minus(chosen.Union(p.Frames)); !rest.Empty() {
 		return fmt.Errorf("its tasks would also read the frames %.80s, since a span is never divided: choose whole "+
 			"spans, or choose the frames in a pass with no span, and take that as the input", rest)
 	}

@@ -52,13 +52,13 @@ func TestARunThatIsOpenedInACutComesAfterTheRunsThatItsSiteMissed(t *testing.T) 
 	s.expectCalibrations(5, "4/0:2")
 }
 
-// Bug 2310.
+// Bugs 2310 and 3254.
 func TestTheCalibrationThatALiveRunFollowsCannotBeDiscarded(t *testing.T) {
 	s := newCalibrated(t, cluster.Pass{Span: new(uint32(2))}, 5*time.Minute)
 	s.take(1, 3)
 	s.eventually(0, "get 1 s000 2 --pass prompt", "1/0:4")
-	s.expect(exitRefused, "pass discard 1 cal", "pass prompt still needs these outputs")
+	s.expect(exitRefused, "pass discard 1 cal", "go only with their run")
 	s.eventually(0, "run end 1 --frames 3")
 	s.eventually(0, "wait 1")
-	s.eventually(0, "pass discard 1 cal")
+	s.expect(exitRefused, "pass discard 1 cal", "go only with their run")
 }

@@ -20,7 +20,8 @@ func TestAPassReadsNoMoreThanWasChosen(t *testing.T) {
 		u.expect(exitUsage, "reprocess 1 half --span 0 --frames 5-9", "would also read the frames 0-4")
 		u.expect(exitUsage, "reprocess 1 fifth --span 4 --every 5", "would also read the frames 1-4,6-7")
 		u.expect(0, "reprocess 1 tail --span 4 --frames 4-9")
-		u.expect(exitUsage, "reprocess 1 part --input tail --frames 4", "would also read the frames 5-7")
+		u.expect(exitUsage, "reprocess 1 part --input tail --frames 5", "would also read the frames 4,6-7")
+		u.expect(0, "reprocess 1 part --input tail --frames 4") // bug 3249
 		u.expect(0, "reprocess 1 sum --input tail --span 0 --frames 4-9")
 	})
 	t.Run("bug 2217", func(t *testing.T) {

@@ -319,7 +319,7 @@ components:
         distrusts: {type: string, description: "In an admin's redo, a worker or a job. Its results among those that are redone are incomplete from then on, unless another attempt has the same outcome"}
         streams: {type: array, items: {type: string}, description: "Only these streams or groups. * matches as in a shell, when the pass begins"}
         every: {type: integer, minimum: 1, maximum: 4294967295, description: "Only those of `frames`, or of an ended run's, whose numbers are multiples of this. The pass lists them as its `frames`"}
-        frames: {$ref: "#/components/schemas/Ranges", description: Only the tasks that have any of these frames}
+        frames: {$ref: "#/components/schemas/Ranges", description: Only the tasks of these frames. Except in a redo they must divide no span}
         only: {type: object, additionalProperties: {$ref: "#/components/schemas/Ranges"}, description: Only these frames of these streams}
 
     Pass:

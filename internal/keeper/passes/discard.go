@@ -38,6 +38,10 @@ func (m *Manager) DiscardPass(w http.ResponseWriter, r *http.Request, t request.
 		if !slices.ContainsFunc(p.Follows(), func(name string) bool { return lineage.FirstOf(name, passes) == first }) {
 			continue
 		}
+		if p.Name == frame.Prompt { // a late frame gives it a task however complete it is
+			return wire.Errorf(http.StatusConflict,
+				"the prompt pass reads these outputs as its files, so they go only with their run")
+		}
 		if reader, err := m.progress.Pass(r.Context(), request.Target{Run: t.Run, Pass: p.Name}); err != nil {
 			return err
 		} else if !reader.Over() {

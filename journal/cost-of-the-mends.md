@@ -1,0 +1,15 @@
+# What the mends since 0.1.0 cost together
+
+`butterfly-lab bench` was run three times at `e0665cf3`, in turn with `cc2766bd`, on 32 cores that ran nothing else. Each cell is the median and the range, for the whole job.
+
+| | cc2766bd | e0665cf3 |
+|---|---|---|
+| 50 MB frames, a resident program: CPU in s/GB | 10.1 (9.7 to 12.0) | 10.2 (10.1 to 10.4) |
+| The same: a lone frame's delay in ms | 188 (160 to 208) | 192 (188 to 210) |
+| 50 MB frames, `--process-each`: CPU in s/GB | 9.8 (9.5 to 9.8) | 10.1 (9.5 to 11.3) |
+| The same: a lone frame's delay in ms | 212 (199 to 219) | 229 (226 to 262) |
+| 10,000 frames of 4 kB: CPU in ms for each | 6.4 (6.2 to 7.3) | 6.7 (6.3 to 7.1) |
+| The same: a lone frame's delay in ms | 31 (28 to 32) | 29 (29 to 30) |
+
+Only the figures for one process a frame lie outside the earlier range. Such a program now gets a copy of its frame that it can seek in (bug 2115).
+The bench does not use the shipped senders or Python's `serve`, and their mends were not timed. Nor were any mends after that commit.
