@@ -37,4 +37,13 @@ Stores and buffers believe a keeper about a run's record.
 | Order a copy dropped | Nothing, since the store asks a store at each site itself |
 | Take machines out of the map, or revoke them | Data taking stops, and their disks keep what they have |
 
-`TestAKeepersWordAloneDestroysNoFrame` shows both open bugs. No mend has been tried yet. A store would have to see an admin's signature on a deletion, which today needs only the token, and to look in its site's archive itself before it evicts.
+`TestAKeepersWordAloneDestroysNoFrame` shows both open bugs. These mends were weighed, and none is built:
+
+| For | Mend | What stands in its way |
+|---|---|---|
+| 3161 | The authority signs the run and the named copies, and a store checks that before it purges | `run delete` and HTTP's `DELETE` need only the token today. An undeleted run's signature could be played again. Purges of earlier releases have none |
+| 3161 | The keeper shows the admin's token to each store | Any store's machine would then give a thief that token, and a store that was away never sees it |
+| 3161 | The keeper signs with a key that it derives from the token, and that `init` certifies | Every machine needs new secrets. The last two faults of the first row stay |
+| 3162 | A store reads the manifest from its own map's archive before it evicts | Stores must then judge the safeguards too, and have the archive's authority and credential |
+
+The third keeps today's commands. A store would also have to count the grace itself, and remember an undeletion.

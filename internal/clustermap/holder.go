@@ -104,6 +104,9 @@ func (h *Holder) Take(m *Map) error {
 func (h *Holder) Restore(m *Map, memory *Memory) error {
 	h.taking.Lock()
 	defer h.taking.Unlock()
+	if saved, err := h.Own.ParseBeside(m.File); err == nil && saved.Name != h.Own.Name {
+		return fmt.Errorf("the saved map is that of a cluster named %s", saved.Name)
+	}
 	if memory == nil {
 		memory = &Memory{Trusted: m.File}
 	}

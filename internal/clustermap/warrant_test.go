@@ -102,3 +102,15 @@ func TestAnEditedFileCountsUntilTheNodeSeesALaterApply(t *testing.T) {
 		t.Error("the edit outlives a later apply")
 	}
 }
+
+// Bug 3229.
+func TestAMapThatWasSavedBeforeAWipeIsNotRestored(t *testing.T) {
+	h, first := atFirstEpoch(t, "ka")
+	renamed := h.fileWith("name: test", "name: physics")
+	assert.Must(auth.Init(renamed, false))
+	keeper := emptied(renamed, "ka")
+	err := keeper.Restore(first, nil)
+	if held, _ := keeper.Current(); err == nil || held.Epoch > 0 {
+		t.Errorf("the keeper has epoch %d, and says %v", held.Epoch, err)
+	}
+}

@@ -9,13 +9,17 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/clustermap"
+	"github.com/halcyon-daq/butterfly/internal/strictyaml"
 )
 
 // Bug 2405.
 func TestWhatWasSavedUnderAnotherAuthorityIsNotBelieved(t *testing.T) {
 	rehearsal := newServices(t)
 	first := rehearsal["keeper"]
-	must(0, first.maps.Take(new(clustermap.Map).Next(must(cluster.Load("../../deploy/cluster.yaml")), nil, time.Now())))
+	file := must(cluster.Load("../../deploy/cluster.yaml"))
+	file.Name = first.config.Name
+	file = must(file.ParseBeside(must(strictyaml.Marshal(file))))
+	must(0, first.maps.Take(new(clustermap.Map).Next(file, nil, time.Now())))
 	first.identity.Revocations.Add(auth.Serials{"store-0": 1 << 62})
 	dir := t.TempDir()
 	startOn := func(s *Service) {
