@@ -6,6 +6,16 @@ Raw data cannot be taken again, and most of the lost data that independent tests
 
 A step that an operator has ordered needs proof of the order instead. Whoever adds such a step adds its row here.
 
+## In a sender
+
+All four keep [one contract](senders-contract.md).
+
+| When | Destroys | Proof |
+|---|---|---|
+| The frame is copied | Its bytes and its name | A buffer has said that a second machine has it |
+| Memory is short, and no site is taking frames | Its bytes | A buffer has synced it. The sender goes on asking about the name, so a flush tells if the frame is lost |
+| A flush gives up, or the buffer has lost the frame | Nothing | The frame is handed back, or named if its bytes have gone |
+
 ## In a buffer
 
 | Place | Destroys | Proof |
@@ -20,6 +30,7 @@ A step that an operator has ordered needs proof of the order instead. Whoever ad
 | Place | Destroys | Proof |
 |---|---|---|
 | `store.drop` | An extra copy, a second primary ([2408](bug-2408-an-unheard-store-had-no-grace.md)), or a copy on a draining store | The store itself asks another store at each site, known by its certificate. Each reads a primary copy with that checksum from its device. The other site's eviction, in the run's record, stands in for its witness |
+| `store.evict` | The copies that a keeper names by checksum | The store's own record says that its site has evicted them, to the archive that its own map names. No disk is of another incarnation |
 | `store.dropParity` | A parity | The same for each of its frames, or a site's eviction of the frame. A draining store passes over a frame that a keeper finds nowhere |
 | `Array.DropTwins` | A second copy on another disk of the same store | The scrubber has just read the first from its device ([2004](bug-2004-the-scrubber-read-the-page-cache.md)) |
 | `store.decide` | A pending output | The ledger has committed other bytes, or the pass is cancelled. It cannot touch a decided copy |
@@ -37,4 +48,22 @@ A step that an operator has ordered needs proof of the order instead. Whoever ad
 | `index.dismiss`, `Disk.takeBack` | A suspect's record, or its file in `damaged/` | The same bytes were just written and synced, or the record was just read from the device |
 | `Disk.recount` | The entries of a missing data file | The file's number stays on record, so it can be put back |
 
-A buffer does not ask again for a receipt that is hours old, as a pinned frame's may be. When it frees the frame, the other site's copy has just been written, and the first site's is the scrubber's care like any other.
+## In a keeper
+
+| Place | Destroys | Proof |
+|---|---|---|
+| `archiving.deleteCopies` | A site's copies of a stream | The archive has the site's own mark, and the identity on record. Each file has its size and checksum, is on tape, and has been read back. The ledger's step repeats the map, the stream's record, and its pins, recalls, parities, debt and passes |
+| `archiving.deliverOne`, `bundle.Put` | An archive's earlier file of the same name, or its own part of an upload | The earlier file was shown to be lost. The new one is whole before it is moved into place, and is read back |
+| `Manifest.ReplacedBy` | No file: old bundles leave the manifest | The new ones have every copy, by checksum, and have been read back |
+| `archiving.recallStreams`, `audit` | No copy: the marks of an eviction, or of a lack | The stored copies match the manifest's checksums, or the bundle was read back whole |
+| `runs.DeleteRun` | Nothing yet: it names what a purge may take | An admin's token. Every archive of the map has just been shown to have each checksum, unless that is waived on record. The ledger's step repeats the run's opening, end and passes |
+| `deletion.Purge` | The named copies, and the run's outputs | The ledger's step. The grace is over or an admin has asked again, and the demand that was met is still today's |
+| `membership.checkRemovals`, `replace`, `ownChange` | No bytes: a machine leaves the map | It refuses new copies, and has since said that it has none that is committed. Or it is silent, and an operator has given it up |
+| `membership.checkArchives` | No bytes: an archive leaves the map | The map's own transaction finds no eviction to it, or an operator has given it up |
+
+## Where the proof falls short of the rule
+
+- A buffer does not ask again for a receipt that is hours old, as a pinned frame's may be. When it frees the frame, the other site's copy has just been written, and the first site's is the scrubber's care like any other.
+- A store does not ask the other site's archive before it drops an extra copy or a parity. It goes by the record of that site's eviction.
+- A purge does not read the archives again after the grace.
+- Stores and buffers take a keeper's word for the ledger's record of a purge or an eviction. That is the open bugs 3161 and 3162.
