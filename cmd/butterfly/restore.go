@@ -91,12 +91,13 @@ func withBundle(path string, use func(*bundle.Reader) error) error {
 // must be all of it.
 func checkBundles(files []string, partial bool) (bundle.Run, error) {
 	var all bundle.Collection
+	seen := contents{}
 	for _, file := range files {
 		if err := withBundle(file, func(r *bundle.Reader) error {
 			if !all.Add(r.Index) {
 				return fmt.Errorf("it and %s are of different runs", files[0])
 			}
-			return nil
+			return seen.add(r)
 		}); err != nil {
 			return all.Run, err
 		}
@@ -108,6 +109,27 @@ func checkBundles(files []string, partial bool) (bundle.Run, error) {
 		}
 	}
 	return all.Run, nil
+}
+
+// contents has the checksum of each frame that is to be restored, and the bundle that has it.
+type contents map[client.Name]struct{ checksum, bundle string }
+
+// add refuses a bundle that has other bytes for a frame than an earlier one, and does not mark them as a conflict.
+func (c contents) add(r *bundle.Reader) error {
+	for _, m := range r.Index.Members {
+		if m.Conflict {
+			continue
+		}
+		name := client.Name{Stream: r.Index.Stream, Frame: m.Frame}
+		other, known := c[name]
+		if known && other.checksum != m.Checksum {
+			return fmt.Errorf("it and %s have different bytes as frame %d, and neither says which came first: "+
+				"leave out the one that the archive got later", other.bundle, m.Frame)
+		}
+		other.checksum, other.bundle = m.Checksum, r.Name
+		c[name] = other
+	}
+	return nil
 }
 
 // streamsToRestore lists the streams that the old run began with, and that the cluster still has.

@@ -75,3 +75,18 @@ func TestBundlesFromBeforeTheCalibrationAreOfTheSameRun(t *testing.T) {
 		t.Error("another run of that number is taken for the same")
 	}
 }
+
+// Bug 3128.
+func TestTheOrderOfBundlesDoesNotChooseBetweenTwoContents(t *testing.T) {
+	later := bundle.Contents{Run: runOfFour(), Stream: "s", Range: frame.Range{To: 4}}.Of(
+		[]frame.Copy{{Key: frame.Key{Run: 7, Stream: "s", N: 1}, Sum: frame.SumOf([]byte("other"))}}, frame.Span(0, 4),
+	).Lay()
+	first := indexFile(t, runOfFour(), frame.Range{To: 4}, nil, 0, 1, 2, 3)
+	files := []string{filepath.Join(t.TempDir(), later.Name), first}
+	if err := os.WriteFile(files[0], later.Parts[0].Text, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := checkBundles(files, false); err == nil || !strings.Contains(err.Error(), "bytes as frame 1") {
+		t.Errorf("the check says %v", err)
+	}
+}

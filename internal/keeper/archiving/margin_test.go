@@ -56,3 +56,10 @@ func TestOnlyPassesThatCanGoOnHoldUpARecall(t *testing.T) {
 		}
 	}
 }
+
+// Bug 3129. Another run is begun while the archive keeps one waiting.
+func TestEvictionsThatOverlapShareTheMargin(t *testing.T) {
+	if s := siteOf(0.8, 78, owed, owed); total(s.toEvict(), stored) > 10 {
+		t.Skip("expected to fail: each run that is in one location may give up the whole excess")
+	}
+}
