@@ -3,6 +3,7 @@ package upgrade
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -19,6 +20,9 @@ type answer struct {
 	Values     []any  `json:",omitempty"`
 	SHA256     string `json:",omitempty"`
 }
+
+// doubtedOutput is made of the fixture's frame with two contents. Only a reader who accepts doubt gets its bytes.
+const doubtedOutput = "runs/5/passes/prompt/streams/s000/frames/0"
 
 // expectAnswers asks every question in one of the fixture's files again.
 func (c *cluster) expectAnswers(file string) {
@@ -42,7 +46,12 @@ func (c *cluster) expectAnswers(file string) {
 	incomplete := incompleteOutputs(recorded)
 	for _, want := range recorded {
 		until(c.t, func() error { // the sites have yet to hear of each other's changes
-			got, err := c.ask(want.Site, want.Path, incomplete[want.Path])
+			if want.Path == doubtedOutput {
+				if plain, err := c.ask(want.Site, want.Path, false); plain.Status != http.StatusConflict {
+					return errors.Join(err, fmt.Errorf("a plain GET of %s got %d", want.Path, plain.Status))
+				}
+			}
+			got, err := c.ask(want.Site, want.Path, incomplete[want.Path] || want.Path == doubtedOutput)
 			if err == nil && text(got) != text(want) {
 				return fmt.Errorf("the answer was\n%s\nand is now\n%s", text(want), text(got))
 			}
@@ -52,7 +61,7 @@ func (c *cluster) expectAnswers(file string) {
 	c.t.Logf("%s: %d answers are the same", file, len(recorded))
 }
 
-// incompleteOutputs has the paths of those that the release listed as incomplete. All others are read by a plain GET.
+// incompleteOutputs has the paths of those that the release listed as incomplete.
 func incompleteOutputs(recorded []answer) map[string]bool {
 	paths := map[string]bool{}
 	for _, a := range recorded {
