@@ -142,7 +142,9 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 A file for each bug that was worked on: how it showed, who found it, its cause, the fix, the test, the cost, and what is left.
 The [known issues](../README.md#known-issues) list what is still open.
 
-**What the mends cost together.** `butterfly-lab bench` with 50 MB frames was run three times at `886f618`, in turn with `09b0664`, which is from before them all.
+These files cover several of the mends since 0.1.0: [What an archive must prove](archive-proofs.md), [What the mends since 0.1.0 cost together](cost-of-the-mends.md), [Every place that destroys a copy](destroying-a-copy.md), [Who may loosen a safeguard](safeguards.md), [One contract for the four senders](senders-contract.md), [The program's view of its directory](the-programs-view.md).
+
+**What the mends before 0.1.0 cost together.** `butterfly-lab bench` with 50 MB frames was run three times at `886f618`, in turn with `09b0664`, which is from before them all.
 The medians are 8.68 CPU seconds a gigabyte against 8.26, 0.68 GB/s against 0.73, and a buffer's peak of 574 MB against 463. The floor's rate was 0.91 against 0.97, so most of the lower rate may be noise.
 
 With frames of 50 MB, `butterfly-lab bench` showed no cost of the first of these fixes. Over three runs each, in turn on an idle machine, it took 7.9 CPU seconds a GB (7.8 to 8.3) with them and 8.2 (7.9 to 8.2) at 09b0664,
@@ -400,3 +402,181 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [1638](bug-1638-a-split-fed-itself.md): a split fed itself
 - [1752 to 1755](bug-1752-to-1755-output-files.md): half an output file was committed, and `get --dir` failed (partly mended)
 - [1639](bug-1639-copies-stall-after-a-cut.md): a buffer's copies stall after a cut (open)
+- [1367](bug-1367-a-terminated-child-drops-its-queue.md): a Pool's child dropped its queue
+- [1753](bug-1753-get-stops-at-a-task-without-the-file.md): `get --file` stopped at a task without that file
+- [1754](bug-1754-get-cannot-write-a-long-name.md): `get --dir` could not write a long name
+- [1758](bug-1758-a-later-pass-starves.md): a later pass gets no slot beside a live run (open)
+- [2001](bug-2001-senders-forget-frames.md): senders forgot frames that one buffer alone had
+- [2002](bug-2002-flush-takes-silence-for-yes.md): a flush took a buffer's silence for its word
+- [2003](bug-2003-python-cannot-rescue-a-slow-frame.md): Python could not send a large frame again over a slow link
+- [2004](bug-2004-the-scrubber-read-the-page-cache.md): the scrubber read small copies from the page cache
+- [2005](bug-2005-retention-guards-a-deletion.md): `run delete` purged a run that `retention` had never archived (mended)
+- [2006](bug-2006-part-is-called-archived.md): `run list` called a part of a run archived
+- [2007](bug-2007-eviction-to-a-removed-archive.md): frames were evicted to an archive that had just been removed
+- [2008](bug-2008-emptied-archive-is-trusted.md): a rebuilt site's empty archive was taken to have its runs
+- [2009](bug-2009-lost-tape-passes.md): a file on a lost tape passed for sound
+- [2010](bug-2010-buffer-is-closed-before-removal.md): a standby was removed while it took a frame (mended)
+- [2011](bug-2011-unproven-frames-are-called-evicted.md): frames were called evicted with no proof
+- [2012](bug-2012-half-an-index-on-a-full-disk.md): a full disk served with half an index
+- [2013](bug-2013-a-restarted-keeper-trusted-a-pin.md): a restarted keeper left saved frames on one store
+- [2014](bug-2014-owed-frames-are-evicted.md): frames that the other site lacked were evicted early
+- [2015](bug-2015-unread-tape.md): frames were evicted on bundles that nobody had read
+- [2016](bug-2016-older-deletion-keeps-its-grace.md): a deletion by f8cda1f lost its grace to a later file (mended)
+- [2017](bug-2017-one-archive-passes-for-two.md): one archive passed for both sites'
+- [2018](bug-2018-restart-passes-the-same-checks.md): a restart moved an archive with no `--give-up` (mended)
+- [2019](bug-2019-lost-outputs-stay-lost.md): outputs that an archive lost were never copied again
+- [2020](bug-2020-failed-scrub-is-silent.md): a scrub that failed said nothing
+- [2021](bug-2021-a-shorter-scrub-period-was-ignored.md): a shorter `scrub_period` was ignored
+- [2022](bug-2022-no-clock-orders-files.md): a wrong clock hid an edited file (mended)
+- [2101](bug-2101-a-repointed-link-was-not-seen.md): a link that was pointed elsewhere was not seen
+- [2102](bug-2102-recall-serves-other-bytes.md): a recall served other bytes than were evicted
+- [2103](bug-2103-a-run-opened-in-a-cut.md): a run that was opened in a cut got an old calibration
+- [2104](bug-2104-a-stopped-program-succeeded.md): a program that was told to stop had half an output committed
+- [2105](bug-2105-a-killed-stage-went-unnoticed.md): a pipeline that lost a stage was ok
+- [2107](bug-2107-the-locale-garbles-parameters.md): the locale garbled a parameter
+- [2108](bug-2108-a-memory-limit-dropped-variables.md): a memory limit dropped exported functions
+- [2109](bug-2109-a-pass-took-the-build-that-was-replaced.md): a pass that began just after `cluster apply` took the old build
+- [2110](bug-2110-a-noexec-scratch-ran-another-tool.md): on a noexec scratch, a program ran another tool
+- [2111](bug-2111-a-worker-removed-anothers-scratch.md): a worker removed another's scratch, and a task lost its files
+- [2112](bug-2112-a-calibration-of-nothing.md): a calibration that was made of nothing was taken
+- [2113](bug-2113-the-guides-shared-program.md): the guide's shared program hid failures
+- [2115](bug-2115-a-frame-in-a-pipe.md): a program could not measure its frame
+- [2117](bug-2117-a-piped-frame-is-ignored.md): a frame that a wrapper piped was ignored
+- [2118](bug-2118-a-residents-output-directory-was-replaced.md): a resident program's output directory was replaced under it
+- [2119](bug-2119-a-sample-took-every-frame.md): a task read frames that its pass had left out
+- [2120](bug-2120-shared-tasks-share-too-much.md): shared tasks had one position in a file, and drew the same numbers
+- [2121](bug-2121-a-late-file-was-the-next-frames.md): a resident program's late file was committed as the next frame's
+- [2122](bug-2122-a-workers-variables-passed-for-the-tasks.md): a worker's variables passed for the task's
+- [2123](bug-2123-unreplaced-variable.md): a program got a variable's name for its value (mended)
+- [2124](bug-2124-a-setup-replaces-anothers-files.md): one pass's setup replaced another's calibration
+- [2201](bug-2201-joined-streams-edges.md): a stream that joined a run lost frames in silence (mended)
+- [2202](bug-2202-a-half-emptied-disk-undid-a-wipe.md): a half-emptied disk undid a wipe
+- [2203](bug-2203-witness-after-a-removal.md): a stream's heir denied frames that a site held (mended)
+- [2204](bug-2204-denial-needs-a-current-map.md): a keeper with an old map denied saved frames (mended)
+- [2205](bug-2205-a-restore-forgot-shown-results.md): a restore succeeded without results that had been shown
+- [2206](bug-2206-left-out-frames-count-as-covered.md): a restore took left-out frames as covered
+- [2207](bug-2207-salvage-left-a-frame-out.md): `salvage` exited 0 without a frame
+- [2208](bug-2208-deletion-commits-with-its-checks.md): `run delete` and `run reopen` both succeeded (mended)
+- [2209](bug-2209-python-exits-0-with-frames-unsent.md): a script exited 0 with its frames unsent
+- [2210](bug-2210-a-proxys-503.md): a proxy's 503 was taken for a loss
+- [2211](bug-2211-archive-keeps-a-replaced-output.md): the archive kept a replaced output unmarked
+- [2212](bug-2212-deleted-run-comes-back.md): a recall brought a purged run back
+- [2213](bug-2213-fsspec-drops-names-with-brackets.md): `fs.get` dropped names with brackets
+- [2214](bug-2214-get-mixes-two-attempts.md): `get` mixed two attempts' files
+- [2215](bug-2215-map-lists-the-old-members.md): `cluster show` listed the ledger's old members (mended)
+- [2216](bug-2216-c-prints-to-the-wrong-log.md): what C printed went to another task's log
+- [2217](bug-2217-a-redo-of-a-sample-took-the-run.md): a redo of a sample took the whole run
+- [2218](bug-2218-follow-guesses-a-number.md): `send --follow` took a bit depth for the frame
+- [2219](bug-2219-a-plain-get-serves-a-doubted-output.md): a plain GET served a doubted output
+- [2220](bug-2220-archive-keeps-a-corrected-end.md): the archive never heard of a corrected end
+- [2221](bug-2221-fsspec-reads-a-doubted-pass.md): fsspec read a doubted pass in silence
+- [2222](bug-2222-results-and-their-pass-disagree.md): results and their pass disagreed about doubt
+- [2224](bug-2224-cut-off-site-denies-a-recall.md): a site that was cut off denied a recall
+- [2225](bug-2225-forecast-counts-on-a-stuck-archive.md): the forecast of room counted on a stuck archive
+- [2228](bug-2228-a-restore-forgot-a-pin.md): a restore forgot a pin or a tag that had been acknowledged
+- [2229](bug-2229-a-second-restore-forgot-a-distrust.md): a second restore forgot a distrust
+- [2232](bug-2232-digits-are-cut-off.md): the dashboard cut digits off
+- [2233](bug-2233-a-discard-made-a-site-behind.md): a discard made a site "behind"
+- [2238](bug-2238-a-restarted-keeper-invented-a-debt.md): a restarted keeper invented a debt
+- [2301](bug-2301-purge-during-copy-kills-keepers.md): a purge during a copy killed both keepers
+- [2302](bug-2302-tabbed-value-crashes-nodes.md): a value that begins with a tab crashed every node (mended)
+- [2303](bug-2303-a-crashed-node-stayed-dead.md): the shipped units never restarted a crashed node
+- [2304](bug-2304-one-report-shut-a-worker-out.md): one outdated report shut a worker out for good
+- [2305](bug-2305-a-frame-was-never-tried-again.md): a frame was never tried again
+- [2310](bug-2310-a-discard-stopped-the-live-run.md): discarding a rolling calibration stopped the live run
+- [2311](bug-2311-clients-and-a-silent-name-server.md): clients could not connect while a name server was silent
+- [2313](bug-2313-stalled-pass-blocks-recalls.md): a stalled pass kept other passes from their evicted frames
+- [2314](bug-2314-accepted-parameters-started-no-program.md): parameters that were accepted started no program
+- [2317](bug-2317-no-task-ended-on-nfs.md): with scratch on NFS, no task with files ended
+- [2319](bug-2319-s3-addresses-expire.md): S3 addresses expired while they waited
+- [2320](bug-2320-staged-bundles-stay-pinned.md): staged bundles were never released
+- [2321](bug-2321-redirector-gets-no-bundle.md): no bundle got past an XRootD redirector
+- [2324](bug-2324-mended-authority-is-not-read.md): a mended `ca` file was not read
+- [2325](bug-2325-python-waits-for-no-run.md): Python waited for a run that does not exist
+- [2326](bug-2326-a-stray-number-exhausts-readers.md): a stray frame number exhausted readers
+- [2327](bug-2327-cold-objects-are-not-restored.md): bundles in a cold S3 class could not be recalled
+- [2329](bug-2329-silent-archive-is-not-reported.md): an unanswered request stopped the archiving in silence
+- [2330](bug-2330-wrong-clock-hangs-a-recall.md): a wrong clock made a recall wait for ever
+- [2333](bug-2333-a-spent-process-was-kept.md): a resident process that could only fail was kept
+- [2335](bug-2335-dropped-staged-bundle.md): a staged bundle that was dropped was awaited for ever
+- [2336](bug-2336-failed-mount-is-final.md): one failed tape mount was final
+- [2401](bug-2401-follow-dies-on-a-removed-file.md): `send --follow` died when saved files were removed
+- [2402](bug-2402-python-breaks-off-uploads.md): Python broke off uploads that were moving
+- [2403](bug-2403-busy-buffer-is-not-drained.md): a buffer was called drained between two frames (mended)
+- [2404](bug-2404-give-up-waives-only-its-name.md): giving a buffer up gave its streams up too (mended)
+- [2405](bug-2405-another-clusters-map.md): a rehearsal's directory brought its map into the real cluster (mended)
+- [2406](bug-2406-cpp-loses-its-ca.md): the C++ sender lost its CA after a change of directory
+- [2407](bug-2407-pins-shut-out-a-large-frame.md): pins shut out a large frame
+- [2408](bug-2408-an-unheard-store-had-no-grace.md): a store that a keeper had never heard had no grace
+- [2409](bug-2409-a-lost-log-pinned-a-whole-buffer.md): a lost log pinned a whole buffer
+- [2501](bug-2501-keepers-key-loosens-no-safeguard.md): one keeper's key redirected the archives (mended)
+- [2503](bug-2503-a-physicist-distrusted-a-worker.md): a physicist's token could distrust a worker
+- [2509](bug-2509-users-text-steers-the-terminal.md): a user's text steered another's terminal
+- [2510](bug-2510-token-is-shown-unasked.md): the token went to a host that had not asked for it
+- [2602](bug-2602-early-bundles-are-of-another-run.md): bundles from before the calibration were taken for another run's
+- [2603](bug-2603-recall-gives-up-while-room-is-made.md): `run recall` gave up while its room was being made
+- [2605](bug-2605-s3-key-that-cannot-list.md): an S3 key that could not list archived nothing, with no reason given
+- [2606](bug-2606-port-443-breaks-the-signature.md): an S3 address with port 443 had a wrong signature
+- [2608](bug-2608-get-by-checksum-needs-a-site.md): `get --checksum` needed a site
+- [2609](bug-2609-go-sender-fails-every-flush.md): one loss failed every later flush
+- [2611](bug-2611-silent-stream-has-no-bundle.md): a stream that sent nothing had no bundle in the archive
+- [2612](bug-2612-fsspec-does-not-wait-for-a-token.md): fsspec did not wait for a renewed token
+- [2613](bug-2613-salvage-wrote-to-its-source.md): `salvage` wrote to its source, and so refused a read-only disk
+- [3001](bug-3001-sites-in-another-order.md): with `sites` in another order, sound frames were committed as failed (mended)
+- [3002](bug-3002-buffer-asks-a-removed-keeper.md): a buffer asked a removed keeper for ever (mended)
+- [3003](bug-3003-parted-sites-fail-sound-frames.md): while the sites are apart, sound frames are committed as failed (open)
+- [3004](bug-3004-a-slow-store-fails-sound-frames.md): a slow store gets sound frames committed as failed (open)
+- [3005](bug-3005-two-parities-triple-the-link.md): two parities can take three times the frames' bytes (open)
+- [3006](bug-3006-a-slow-site-holds-up-a-calibration.md): a slow site keeps a run from its calibration (open)
+- [3007](bug-3007-a-metric-names-a-stream.md): the manual said that no metric names a stream
+- [3008](bug-3008-short-listing-as-a-cut-ends.md): as a cut ended, a keeper listed a stream without its saved frames (mended)
+- [3021](bug-3021-a-corrected-end-left-false-losses.md): a corrected end left false losses in a result that stayed whole
+- [3022](bug-3022-a-negated-pattern-took-the-opposite.md): a negated pattern took the streams that it was to leave out
+- [3023](bug-3023-a-tree-lacks-replaced-outputs.md): a recursive copy silently lacks replaced outputs (open)
+- [3024](bug-3024-go-passes-over-the-verdict.md): the Go client passed over what the others point out
+- [3025](bug-3025-python-lists-a-replaced-attempt.md): Python listed a replaced attempt's files
+- [3026](bug-3026-a-replacement-is-replaced.md): a follower kept a replacement that was replaced in turn
+- [3027](bug-3027-a-failed-redo-never-ends.md): if the program fails on a late frame, its pass is never whole (open)
+- [3028](bug-3028-redos-use-up-the-passes.md): the printed redos use up a run's passes (open)
+- [3029](bug-3029-get-local-leaves-out-files.md): `get --local` left out tasks' files
+- [3030](bug-3030-a-tag-hides-a-mistyped-run.md): `--tag` hid a mistyped run
+- [3031](bug-3031-provenance-cuts-a-parameter.md): `provenance` cut a parameter at its first line
+- [3032](bug-3032-a-new-pass-reads-replaced-outputs.md): a new pass is given outputs that have been replaced (open)
+- [3033](bug-3033-a-joined-streams-start.md): Python called a joined stream's start lost
+- [3034](bug-3034-results-that-nobody-counted.md): a stream that stopped early got results that nobody counted
+- [3035](bug-3035-broken-streams-hold-up-a-sound-one.md): broken streams keep a sound one from its results (open)
+- [3041](bug-3041-frames-went-into-a-removed-file.md): frames were saved into a file that had been removed
+- [3042](bug-3042-a-failing-pass-blocked-a-drain.md): one failing pass kept every drain from ending
+- [3043](bug-3043-a-share-kept-out-committed-outputs.md): replaced stores refused the outputs that their predecessors had
+- [3044](bug-3044-purge-takes-twins.md): frames that had gone through a failover came back after a purge (mended)
+- [3045](bug-3045-a-restore-beside-full-stores.md): after a restore beside full stores, no result can be read (open)
+- [3061](bug-3061-late-results-on-slow-machines.md): results are late on machines with little to spare (open)
+- [3128](bug-3128-order-of-bundles-chooses-a-content.md): the order of its files chose which of two contents a restore sent first
+- [3141](bug-3141-restarts-kept-the-scrubber-in-one-place.md): restarts kept the scrubber in one place
+- [3142](bug-3142-a-listing-vouched-for-a-copy.md): an index vouched for a copy that nobody had read
+- [3145](bug-3145-held-frames-stay-exposed.md): held frames stay exposed on a busy site
+- [3221](bug-3221-restart-undoes-an-apply.md): a restart undid a later `cluster apply` (mended)
+- [3222](bug-3222-overruled-file-comes-back.md): a new disk revived an overruled file (mended)
+- [3223](bug-3223-a-new-store-excused-repair.md): a store that had never run stopped its site's repair
+- [3224](bug-3224-upgrade-refuses-every-deletion.md): after the upgrade, a file with `archive` and `retention` had every deletion refused (mended)
+- [3225](bug-3225-file-that-is-put-back.md): a file that was put back was ignored in silence (mended)
+- [3226](bug-3226-standby-stays-closed.md): an interrupted removal left a standby closed (mended)
+- [3227](bug-3227-working-program-stops-every-node.md): a program that had worked kept every node from starting (mended)
+- [3228](bug-3228-only-one-site-was-checked.md): only the second site's stores had to show where they stood
+- [3229](bug-3229-map-from-before-a-wipe.md): a half-emptied keeper gave a wiped cluster the old map (mended)
+- [3230](bug-3230-deletion-takes-unarchived-outputs.md): a checked deletion purged outputs that were to be archived
+- [3231](bug-3231-salvage-passed-over-an-empty-file.md): beside a lost log, `salvage` passed over an empty data file
+- [3241](bug-3241-a-chosen-seed-is-replaced.md): a shared script's own seed was replaced
+- [3242](bug-3242-setups-with-one-log.md): setups that added to one log failed each other's tasks
+- [3243](bug-3243-a-tasks-output-dir-was-a-link.md): a resident task's `output_dir` was a link
+- [3244](bug-3244-a-programs-own-time-limit-failed-it.md): a program's own time limit failed its task
+- [3245](bug-3245-a-setup-is-called-twice.md): a setup was called twice in one directory
+- [3246](bug-3246-serve-eats-a-list.md): `serve` ate the list that its wrapper was reading
+- [3247](bug-3247-a-program-removed-its-output-directory.md): a program that removed its empty output directory was handed back for ever
+- [3248](bug-3248-shared-memory-is-copied.md): shared memory was copied for every task
+- [3249](bug-3249-outputs-could-not-be-chosen-by-number.md): a pass could no longer choose another's outputs by their numbers
+- [3250](bug-3250-wrappers-shell-stops-every-node.md): a wrapper's command line kept every node from starting (mended)
+- [3251](bug-3251-follow-runs-on-and-sends-nothing.md): `send --follow` ran on while it sent nothing
+- [3252](bug-3252-follow-refuses-sound-names.md): `send --follow` refused names that it had read rightly
+- [3254](bug-3254-a-late-frame-after-a-discard.md): after its calibration was discarded, a late frame got no prompt result
+- [3256](bug-3256-a-noexec-scratch-stopped-sound-programs.md): a noexec scratch stopped programs that ran nothing from it

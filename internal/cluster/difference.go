@@ -64,7 +64,7 @@ func (c *Config) Settings() Settings {
 		}
 		all.add(n.Name, n, "name", "role", "location", "streams")
 	}
-	all[setting{key: ledgerMembers}], written.Nodes = c.members(), nil
+	all[setting{key: ledgerMembers}], written.Nodes = written.members(), nil
 	all.add("", written, "nodes")
 	return all
 }
@@ -127,7 +127,9 @@ func (s Settings) SamePrograms(other Settings) bool {
 }
 
 // SameMembers reports whether two files have the same ledger members, at the same addresses.
-func (c *Config) SameMembers(other *Config) bool { return c.members() == other.members() }
+func (s Settings) SameMembers(other *Config) bool {
+	return s[setting{key: ledgerMembers}] == other.members()
+}
 
 func (c *Config) members() string {
 	var members []string

@@ -61,7 +61,7 @@ func (m *Manager) checkFixed(now, next *cluster.Config) error {
 	case next.Sites != now.Sites && next.Sites != [2]string{now.Sites[1], now.Sites[0]}:
 		return fmt.Errorf("the sites are %s and %s, and cannot change: certificates and disks bear their names",
 			now.Sites[0], now.Sites[1])
-	case !m.Maps.Own.SameMembers(next):
+	case !m.Maps.OwnSettings().SameMembers(next):
 		return errors.New("the file's ledger members are not those that this keeper started with, and they cannot " +
 			"change while it runs: see \"Change the ledger's members\" in docs/operations.md")
 	case !slices.ContainsFunc(now.Select("", cluster.Keeper), next.Lists):

@@ -14,7 +14,7 @@ func (mo *Monitor) mapStatus() client.MapStatus {
 	}
 	var file *cluster.Config
 	status.Unwarranted, file = mo.Maps.Unwarranted()
-	if status.Refusal == "" && file != nil && !file.SameMembers(mo.Maps.Own) {
+	if status.Refusal == "" && file != nil && !mo.Maps.OwnSettings().SameMembers(file) {
 		status.Refusal = "the map lists other ledger members, until the file is applied"
 	}
 	if s := mo.watch.View.Outdated(); s != nil {

@@ -128,7 +128,7 @@ func revokeFalsely(s *stage, a, b string) {
 	thief := &api.Client{HTTP: api.Over(s.asNode(liar.Name))}
 	honest := slices.DeleteFunc(s.all("buffer", "store", "keeper", "ledger"), func(n *node) bool { return n == liar })
 	for _, n := range honest {
-		answer := thief.Do(s.ctx, http.MethodPost, n.URL()+"/rpc/revocations", message, "Butterfly-Version", "3 thief")
+		answer := thief.Do(s.ctx, http.MethodPost, n.URL()+"/rpc/revocations", message, "Butterfly-Version", "4 thief")
 		s.require(check, answer.OK(), "%s is told the lie: %v", n.Name, answer)
 	}
 	s.hold(0, s.kill(s.oneEach(a, "keeper")))
