@@ -580,3 +580,9 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3252](bug-3252-follow-refuses-sound-names.md): `send --follow` refused names that it had read rightly
 - [3254](bug-3254-a-late-frame-after-a-discard.md): after its calibration was discarded, a late frame got no prompt result
 - [3256](bug-3256-a-noexec-scratch-stopped-sound-programs.md): a noexec scratch stopped programs that ran nothing from it
+- [3201](bug-3201-unread-bundles-stopped-eviction.md): after the upgrade, full stores waited for the tape to stage whole streams
+- [3202](bug-3202-restore-misses-a-joined-bundle.md): a restore misses a forgotten bundle of a stream that joined late (open)
+- [3204](bug-3204-deleted-outputs-were-not-on-tape.md): a deletion purges outputs that are not yet on tape (open)
+- [3205](bug-3205-a-deletion-outruns-a-corrected-end.md): a deletion passes archives that lack a corrected end (open)
+- [3206](bug-3206-later-bytes-are-bundled-unmarked.md): other bytes under an evicted name go into a bundle unmarked (open)
+- [3207](bug-3207-a-deletion-took-a-suspect-passes-outputs.md): a deletion purged the outputs of a pass with suspect failures

@@ -3,8 +3,10 @@ package archiving
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
@@ -43,6 +45,9 @@ func (s *Service) forDeletion(ctx context.Context, name frame.Series) (*bundle.A
 // outputsForDeletion looks for every bundle of a run's named passes, and sends those that the archive lacks.
 func (s *Service) outputsForDeletion(ctx context.Context, run uint64) error {
 	summary, err := s.progress.Summary(run)
+	if err := s.checkNoneSuspect(summary); err != nil {
+		return err
+	}
 	passes := s.namedPasses(summary)
 	if len(passes) == 0 {
 		return err
@@ -56,4 +61,15 @@ func (s *Service) outputsForDeletion(ctx context.Context, run uint64) error {
 		err = gravest(err, v.copyPass(ctx, pass))
 	}
 	return err
+}
+
+// checkNoneSuspect refuses for a complete pass whose outputs are wanted in the archive, and cannot be copied yet.
+func (s *Service) checkNoneSuspect(r client.Run) error {
+	for _, p := range r.Passes {
+		if s.names(p) && p.Complete && p.Suspect > 0 {
+			return fmt.Errorf("pass %s is not copied while it has suspect failures: redo them, or run "+
+				"`butterfly pass accept-failures %d %[1]s`", p.Name, r.Run)
+		}
+	}
+	return nil
 }

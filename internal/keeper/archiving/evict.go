@@ -18,6 +18,11 @@ import (
 // majority has recorded that. Being on record as copied proves nothing: the archive may have lost them since.
 func (s *Service) evictStreams(ctx context.Context, j *job, r run) error {
 	shipped, failure := s.ship(ctx, j, r, func(ctx context.Context, v *visit, sh *shipment) error {
+		if r.urgent {
+			if err := v.sendUnreadAgain(ctx, sh); err != nil {
+				return err
+			}
+		}
 		if err := v.prove(ctx, sh, !r.urgent); err != nil {
 			return err
 		}
@@ -34,6 +39,17 @@ func (s *Service) evictStreams(ctx context.Context, j *job, r run) error {
 	err := inParallel(proven, func(sh *shipment) error { return s.deleteCopies(ctx, sh) })
 	s.Log.Info("evicted frames", "run", r.id, "streams", len(proven))
 	return cmp.Or(failure, err)
+}
+
+// sendUnreadAgain replaces a stream's files if they were never read back, and reads the new ones from the archive's
+// disk. Pressed stores cannot wait for a tape to stage the old ones.
+func (v *visit) sendUnreadAgain(ctx context.Context, sh *shipment) error {
+	if sh.next.Read || !sh.next.Frames.Minus(sh.stored).Empty() {
+		return nil
+	}
+	err := v.deliver(ctx, sh.parcels, sh.stored, demand{read: func(parcel, bundle.Standing) bool { return true }})
+	sh.next.Read = err == nil
+	return err
 }
 
 // prove needs every file of a stream to be on tape, and to have been read back: now if it is on disk, and in any case

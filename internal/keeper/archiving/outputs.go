@@ -68,12 +68,16 @@ func (s *Service) namedPasses(r client.Run) (passes []copiedPass) {
 	}
 	slices.Sort(archives)
 	for _, p := range r.Passes {
-		named := slices.Contains(s.Config.Now().Retention.Outputs, cmp.Or(p.Redoes, p.Name))
-		if named && r.Settled && p.Complete && p.Suspect == 0 && !p.Discarded {
+		if s.names(p) && r.Settled && p.Complete && p.Suspect == 0 {
 			passes = append(passes, stateOf(r, p, archives))
 		}
 	}
 	return passes
+}
+
+// names reports whether the cluster file wants a pass's outputs in the archive, and nobody has given them up.
+func (s *Service) names(p client.Pass) bool {
+	return !p.Discarded && slices.Contains(s.Config.Now().Retention.Outputs, cmp.Or(p.Redoes, p.Name))
 }
 
 func (s *Service) awaitsRevisit(p copiedPass) bool {
