@@ -586,3 +586,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3205](bug-3205-a-deletion-outruns-a-corrected-end.md): a deletion passes archives that lack a corrected end (open)
 - [3206](bug-3206-later-bytes-are-bundled-unmarked.md): other bytes under an evicted name go into a bundle unmarked (open)
 - [3207](bug-3207-a-deletion-took-a-suspect-passes-outputs.md): a deletion purged the outputs of a pass with suspect failures
+- [3062](bug-3062-extra-copies-outlast-an-outage.md): on thin disks, extra copies can outlast an outage (open)

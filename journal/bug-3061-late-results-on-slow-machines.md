@@ -7,3 +7,6 @@
 **Cause.** It has not been traced.
 
 **Test.** `TestMachinesWithLittleToSpareKeepThePromises` is expected to fail for some seeds. Each of those must keep every promise with three times the deadline.
+
+**On busy disks.** The schedule of `TestTheRefusalsOfAFullBufferOnBusyDisksEnd` shows it too, since `abdede5a`, which changed only the handling of cluster files and so the timing.
+In 24 timings, the latest result came after 30 to 57 s at `cc2766bd`, and after 28 to 63 s since, of which two were late. In the one that was traced, the frame waited 31 s for its first store, while later frames went ahead of it.

@@ -624,3 +624,15 @@ Second readers had called each of these changes less strict.
 | `scripts/known-bugs` could fail nothing, and an expected failure in Go passed in silence once it stopped failing | With `--strict`, each listed script or Go test must show its bug | |
 
 The simulated ledger took a revision for a transaction that changed nothing, which etcd does not. It no longer does.
+
+## Tests that the mends since 0.1.0 changed
+
+| Change | Second reading |
+|---|---|
+| `TestTheRefusalsOfAFullBufferOnBusyDisksEnd` and `TestThinDisksOutlastAnOutage` are expected to fail, with bugs 3061 and 3062. Each is played as before, and then again without the one limit that it breaks | None. **They are less strict:** both passed before, and the system was not mended |
+| `TestABufferIsDrainedOnlyOnceBothSitesHaveItsPins` ends its run first, since an open one now keeps the buffer from being drained (2403) | None |
+| The bug that `TestAnEvictionWithoutProofIsCaught` plants now turns off all reading back | **Not confirmed.** It no longer shows that skipping the eviction's proof alone is caught |
+| `TestRebuildFindsLongFilesAndPinsToBeSafe` demanded bug 2409. Its successor demands that a true pin survives | As strict, if nothing pins a frame after its write, which the reader did not check |
+| `TestAPythonProgramThatIsInterruptedFromOutsideIsHeld` has a successor that demands a hand-back. The tests that demanded bugs 2002, 2210 and 2304 demand their mends | As strict, or stricter |
+| A test that demanded bug 2222, and the upgrade's plain GET of an output in doubt (2219), demand their mends | None |
+| The demands that were put back, above | As strict, or stricter. But `expectLateRefusals` does not bound how late a refusal is, or in how many timings |

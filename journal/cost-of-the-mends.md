@@ -13,3 +13,6 @@
 
 Only the figures for one process a frame lie outside the earlier range. Such a program now gets a copy of its frame that it can seek in (bug 2115).
 The bench does not use the shipped senders or Python's `serve`, and their mends were not timed. Nor were any mends after that commit.
+
+In one-machine.yaml, played twice for each build and all at once, `bda09b1f` had the same waits as `cc2766bd`. Its keepers took 138 s of CPU for 128, and its stores 174 s for 166.
+That drill also failed once at `bda09b1f`, beside other work, while the machine stalled its disks 102 times. Frames were then saved late.

@@ -62,6 +62,7 @@ func TestABufferIsDrainedOnlyOnceBothSitesHaveItsPins(t *testing.T) {
 	s.kill(corbel...)
 	s.take(1, 3)
 	s.eventually(0, status, "6 of 6 recent frames saved")
+	s.eventually(0, "run end 1 --frames 3") // so that only its pins keep the buffer from being drained
 
 	s.edit(func(*cluster.Config) { buffers[0].Streams, buffers[1].Streams = nil, []string{"s000", "s001"} })
 	keepers := s.Config.Select("ridgeway", cluster.Keeper)

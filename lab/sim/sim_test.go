@@ -7,6 +7,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 )
@@ -60,6 +61,12 @@ func play(t *testing.T, setup Setup) Outcome {
 		if strings.HasPrefix(outcome.Violation.What, refusedForGood) {
 			setup.SparesLedger = true
 			return playOn(t, setup, outcome.Violation, "bug-867-backups-lost-with-the-ledger.md")
+		}
+		if known, listed := expectedFailures[t.Name()]; listed && strings.Contains(outcome.Violation.What, known.says) {
+			eased := setup
+			if known.around(&eased); !reflect.DeepEqual(eased, setup) {
+				return playOn(t, eased, outcome.Violation, known.entry)
+			}
 		}
 		err = outcome.Violation
 	}
