@@ -9,3 +9,5 @@
 **Test.** `TestASlowLookupDoesNotCountAsConnecting` and `test_it_outwaits_a_slow_lookup`.
 
 **Cost.** Go tries a name's addresses one after another, and no longer two families at once.
+
+**Left.** Nodes still count the lookup in their time for connecting. One play since had no results, and one had them all, so the bug stays open.

@@ -48,7 +48,7 @@ func TestJobsThatReadNoAnswersHoldUpNoLongAnswer(t *testing.T) {
 func TestAWorkersPlacesAtAKeeperDoNotGrowWithItsSlots(t *testing.T) {
 	p := newPair(t)
 	p.server.identity = p.identity("keeper")
-	p.server.config.Node("worker").MaxSlots = 10_000
+	p.config.Node("worker").Now().MaxSlots = 10_000
 	if most := p.server.quotasOf(
 		p.config.Node("worker"), Peer{Name: "worker", Location: "ridgeway"}, 1)[0].most; most > storePlaces {
 		t.Skipf("expected to fail: one key may hold %d places", most)

@@ -49,11 +49,12 @@ def case():
             (c.dir / "frames").write_bytes(os.urandom(SENT * SIZE))
             with open(c.dir / "frames") as frames:
                 sent = subprocess.run(
-                    [binary(), "send", "2", stream, "--frame-size", f"{SIZE}B", "--connect", c.dir / "c/cluster.json"],
+                    ["timeout", "90", binary(), "send", "2", stream, "--frame-size", f"{SIZE}B", "--connect", c.dir / "c/cluster.json"],
                     stdin=frames,
                     stdout=subprocess.DEVNULL,
-                    timeout=90,
                 )
+            if sent.returncode == 124:
+                return True, "`send` still waited after 90 s for a site to take its frames"
             if sent.returncode:
                 return False, f"`send` exited {sent.returncode}, and so vouched for nothing"
         c.ok("run", "end", 2, "--frames", SENT)
