@@ -60,11 +60,16 @@ class _Handler(BaseHTTPRequestHandler):
     def log_message(self, *_):
         pass
 
-    def read(self):
-        if self.server.mood in ("hung", "dead"):
+    def living_mood(self) -> str | int:
+        """The mood to answer in. A buffer that has died or hung, even during the request, gives no answer."""
+        if (mood := self.server.mood) in ("hung", "dead"):
             while self.server.mood == "hung":
                 time.sleep(0.02)
             raise ConnectionAbortedError
+        return mood
+
+    def read(self):
+        self.living_mood()
         body, length = bytearray(), int(self.headers.get("Content-Length", 0))
         while len(body) < length:
             if not (piece := self.rfile.read(min(length - len(body), 200_000))):
@@ -95,7 +100,7 @@ class _Handler(BaseHTTPRequestHandler):
         buffer, address = self.server, urlsplit(self.path)
         frame, query = int(address.path.rpartition("/")[2]), dict(parse_qsl(address.query))
         buffer.offers.append((frame, query))
-        data, mood = self.read(), buffer.mood
+        data, mood = self.read(), self.living_mood()
         if frame in buffer.refused:
             return self.answer(410, {"detail": "it was refused before"})
         if mood in ("full", "crowded") and "elsewhere" in query:
@@ -119,7 +124,7 @@ class _Handler(BaseHTTPRequestHandler):
         buffer, asked = self.server, json.loads(self.read())
         if buffer.question_status != 200:
             return self.answer(buffer.question_status, {"detail": "as scripted"})
-        mood, has = buffer.mood, {(frame, xxhash.xxh3_128_hexdigest(data)) for frame, data in buffer.frames.copy().items()}
+        mood, has = self.living_mood(), {(frame, xxhash.xxh3_128_hexdigest(data)) for frame, data in buffer.frames.copy().items()}
 
         def state(frame: int, checksum: str) -> str:
             if (frame, checksum) not in has:
