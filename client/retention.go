@@ -9,7 +9,7 @@ import (
 // Archived is why a site has no copy of a saved frame, if its archive has. Recall brings it back.
 const Archived = "archived"
 
-// WhyVanished is said of a saved frame of which no copy is known. It gets no loss record, since it may turn up again.
+// WhyVanished is said of an archived frame of which no copy is known. It is Unknown or Lost, until it turns up again.
 const WhyVanished = "no store has it, and no archive does any more; " +
 	"it is lost unless its bundle is put back in an archive"
 
@@ -41,6 +41,8 @@ type ArchiveCheck struct {
 	// Intact and Problems are by stream.
 	Intact   map[string]Ranges `json:"intact"`
 	Problems map[string]string `json:"problems"`
+	// OutputsProblem says why the outputs that the archive was given were neither found there nor copied again.
+	OutputsProblem string `json:"outputs_problem,omitempty"`
 }
 
 func recallPath(run uint64, streams []string) string {

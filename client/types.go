@@ -317,6 +317,8 @@ type RunSpec struct {
 	// Streams are the run's streams, in which * matches as in a shell. By default they are all.
 	// Frames of any other are kept and processed too, but it is not expected to have every frame.
 	Streams []string `json:"streams,omitzero"`
+	// Joining are other streams, which owe every frame from the first that they send. A restore sets it.
+	Joining []string `json:"joining,omitempty"`
 	// The rest is the prompt pass's, as in a PassSpec.
 	Program    string              `json:"program,omitempty"`
 	Parameters map[string]string   `json:"parameters,omitempty"`
@@ -355,6 +357,8 @@ type Run struct {
 	Purged       bool      `json:"purged,omitempty"`
 	// Archive says of a deleted run whether the archive was checked or the check was skipped, and by whom.
 	Archive string `json:"archive,omitempty"`
+	// Removed counts the frames that a purge took, if the archives were found to have them.
+	Removed int `json:"removed,omitempty"`
 	// Late counts the frames that the deletion did not see. They are kept and can be read, but are not
 	// processed. LateFrames lists them by stream, in the form 0-4,9.
 	Late       int               `json:"late,omitempty"`
@@ -367,7 +371,7 @@ type Run struct {
 	Lost     int `json:"lost"`
 	// Destroyed counts those of the lost frames that had been saved.
 	Destroyed int `json:"destroyed,omitempty"`
-	// Vanished counts those of the saved frames that no store has, and no archive does any more.
+	// Vanished counts the archived frames that no store has, and no archive does any more. They are lost or unknown.
 	Vanished int `json:"vanished,omitempty"`
 	// BeyondEnd, LostBeyondEnd and Rejected count what the catalog lists under those names, apart from the counts above.
 	BeyondEnd     int `json:"beyond_end,omitempty"`

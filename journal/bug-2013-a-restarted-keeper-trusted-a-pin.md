@@ -21,5 +21,4 @@ A record of an earlier build has no unpaired frames, and so means what it meant 
 
 **Cost.** A live stream's record changes once more for each frame, unless both sites are heard within one turn of the recorder. Earlier builds cannot read the new records.
 
-**Open, as bug 3144.** Records only grow, so they cannot say that a site has since lost a frame. If a site is emptied and then goes dark, and the other's keeper restarts before it has doubled those frames, they wait on one store.
-`TestARestartedKeeperKnowsWhatTheDarkSiteHadLost` is expected to fail.
+These records could not say that a site had since lost a frame. That was [bug 3144](bug-3144-records-could-not-tell-of-a-lost-copy.md).

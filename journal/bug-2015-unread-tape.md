@@ -14,4 +14,4 @@ The sample first let newer runs be evicted while the oldest awaited the tape, so
 
 **The cost.** An archive that keeps files on disk is read twice and not once: 48 reads of 24 bundles. An eviction waits for one staged bundle a stream, unless the stores are over 90% full.
 
-**What is left** is bug 3123: a tape that spoils only some bundles, after they were read back from its disk, is not noticed unless the sample is one of them.
+The sample left [bug 3123](bug-3123-tape-was-only-sampled.md), whose mend stages every bundle after all.

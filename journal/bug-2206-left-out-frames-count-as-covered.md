@@ -12,4 +12,4 @@
 
 **The cost.** None.
 
-**What is left** is bug 3121: if the late frame's own bundle is forgotten, the others list that frame as lost, and nothing in them says otherwise.
+That left [bug 3121](bug-3121-a-late-frames-bundle-is-forgotten.md): if the late frame's own bundle is forgotten, the others list that frame as lost, and nothing in them says otherwise.

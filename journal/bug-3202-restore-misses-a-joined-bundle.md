@@ -1,9 +1,13 @@
-# Bug 3202: a restore misses a forgotten bundle of a stream that joined late (open)
+# Bug 3202: a restore misses a forgotten bundle of a stream that joined late
 
 **Who found it.** An independent test of the archive's mends.
 
 **How it showed.** `run restore` exited 0 without a middle bundle of such a stream.
 
-**Cause.** By reading: bundle/collection.go `Add` compares Corrections, Frames and len(Streams), so `Run.Joined` is that of the first file, here another stream's old bundle (length 8).
+**Cause.** A stream that has joined grows with its late frames, while the run's end stays the same. The restore took its length from the first bundle with that end, which was another stream's old one.
 
-**Test.** `scripts/known-bugs 3202` is expected to fail.
+**Mend.** It takes the greatest length that any bundle with the newest end gives. [A restore goes by all its bundles together](restoring-from-bundles.md).
+
+**Test.** `TestAJoinedStreamIsAsLongAsAnyBundleSays`. On real processes, the restore that had passed is refused.
+
+**Cost.** None.

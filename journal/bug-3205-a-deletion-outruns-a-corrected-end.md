@@ -1,9 +1,13 @@
-# Bug 3205: a deletion passes archives that lack a corrected end (open)
+# Bug 3205: a deletion passes archives that lack a corrected end
 
 **Who found it.** An independent test of the archive's mends.
 
 **How it showed.** The restored run counted 20 of its 40 frames, and every command exited 0.
 
-**Cause.** By reading: runs/archived.go `prove` and archiving `forDeletion` ask only for frames and bytes, and not whether the stream is `outdated()`. By the code, `checkSiteArchives` also skips a stream with no frames, whose empty bundle `run restore` demands.
+**Cause.** The deletion's check asked only for frames and their bytes. It also skipped a stream that had lost every frame, whose bundle a restore demands.
 
-**Test.** `scripts/known-bugs 3205` is expected to fail.
+**Mend.** The check also puts the manifest's bundles to the restore's own test, with the run as it is now (`Manifest.Restores`). Going by the record's checksum of the description was rejected: an earlier release's records have none, and a run in its grace is not copied again.
+
+**Tests.** `TestBundlesWithAnOldEndDoNotRestoreTheRun` and `TestADeletedRunComesBackWithItsLastEndAndItsLateFrames`.
+
+**Cost.** After a correction, a deletion is refused until both archives have it.

@@ -8,7 +8,7 @@
 
 **Mend.** Nothing is presumed of a store that was added since the keeper started, nor of a frame whose primary copy the keeper has seen another store lose.
 
-A keeper that starts after both the loss and the addition knows of neither, and waits out the grace. That belongs to the open [bug 3144](bug-2013-a-restarted-keeper-trusted-a-pin.md).
+A keeper that starts after both the loss and the addition knew of neither, and waited out the grace. It now reads of the loss in the records: see [bug 3144](bug-3144-records-could-not-tell-of-a-lost-copy.md).
 
 **Tests.** `TestAStoreThatWasJustAddedExcusesNoRepair` and `TestAnUnheardStoreDoesNotExcuseWhatAnotherWasSeenToLose` failed before.
 

@@ -52,11 +52,11 @@ All four keep [one contract](senders-contract.md).
 
 | Place | Destroys | Proof |
 |---|---|---|
-| `archiving.deleteCopies` | A site's copies of a stream | The archive has the site's own mark, and the identity on record. Each file has its size and checksum, is on tape, and has been read back. The ledger's step repeats the map, the stream's record, and its pins, recalls, parities, debt and passes |
+| `archiving.deleteCopies` | A site's copies of a stream | The archive has the site's own mark, and the identity on record. Each file has its size and checksum, is on tape, and is read back, if need be from tape ([3123](bug-3123-tape-was-only-sampled.md)). The ledger's step repeats the map, the stream's record, and its pins, recalls, parities, debt and passes |
 | `archiving.deliverOne`, `bundle.Put` | An archive's earlier file of the same name, or its own part of an upload | The earlier file was shown to be lost. The new one is whole before it is moved into place, and is read back |
 | `Manifest.ReplacedBy` | No file: old bundles leave the manifest | The new ones have every copy, by checksum, and have been read back |
 | `archiving.recallStreams`, `audit` | No copy: the marks of an eviction, or of a lack | The stored copies match the manifest's checksums, or the bundle was read back whole |
-| `runs.DeleteRun` | Nothing yet: it names what a purge may take | An admin's token. Every archive of the map has just been shown to have each checksum, unless that is waived on record. The ledger's step repeats the run's opening, end and passes |
+| `runs.DeleteRun` | Nothing yet: it names what a purge may take | An admin's token. Every archive of the map has just been shown to have each checksum, the run's present end and the named outputs, unless that is waived on record. The ledger's step repeats the run's opening, end and passes |
 | `deletion.Purge` | The named copies, and the run's outputs | The ledger's step. The grace is over or an admin has asked again, and the demand that was met is still today's |
 | `membership.checkRemovals`, `replace`, `ownChange` | No bytes: a machine leaves the map | It refuses new copies, and has since said that it has none that is committed. Or it is silent, and an operator has given it up |
 | `membership.checkArchives` | No bytes: an archive leaves the map | The map's own transaction finds no eviction to it, or an operator has given it up |

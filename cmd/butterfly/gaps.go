@@ -190,7 +190,8 @@ func advice(g gap) string {
 		return "lost: unreadable: a machine has a copy that does not read right, and that may be intact.\n" +
 			"  Keep that disk, mend the fault, and restart the node. Its log names the copy."
 	case g.state == client.Lost:
-		return "lost: " + g.reason + ": no copy is left on any machine that answers."
+		return "lost: " + g.reason + ": no copy is left on any machine that answers.\n" +
+			"  NO COPY IS KNOWN in an archive either. If they were archived, have their bundle put back."
 	case g.state == beyondEnd:
 		return "beyond_end: sent although the run ended before them. They are kept, but not processed.\n  If they belong to it, end it again with its true length, or `butterfly run reopen RUN`."
 	case g.state == rejected:
@@ -199,7 +200,8 @@ func advice(g gap) string {
 	case g.state == conflict:
 		return "conflict: different bytes were sent under one name. All are kept; the first are served, if known."
 	}
-	return "unknown: not sent yet, or on a machine that this site cannot hear, even a standby: `butterfly status`."
+	return "unknown: not sent yet, or on a machine that this site cannot hear, even a standby: `butterfly status`.\n" +
+		"  That also says if an archive has mislaid them."
 }
 
 // adviceOnSaved goes by where the frames are now. "Saved" says only where they once were.

@@ -44,11 +44,19 @@ and gives way to one that starts meanwhile. After an interruption, run the same 
 		if err != nil {
 			return cli.UsageError(err)
 		}
-		if err := s.openRestored(ctx, run, old, *program); err != nil {
+		runs, err := s.client.RunsWithoutPasses(ctx)
+		if err != nil {
+			return err
+		}
+		if err := old.checkWith(runs); err != nil && !*partial {
+			return cli.UsageError(err)
+		}
+		if err := s.openRestored(ctx, run, runs, old, *program); err != nil {
 			return err
 		}
 		for _, file := range files {
-			if err := withBundle(file, func(r *bundle.Reader) error { return s.sendBundle(ctx, run, r) }); err != nil {
+			send := func(r *bundle.Reader) error { return s.sendBundle(ctx, run, old, r) }
+			if err := withBundle(file, send); err != nil {
 				return err
 			}
 		}
@@ -87,84 +95,60 @@ func withBundle(path string, use func(*bundle.Reader) error) error {
 	return nil
 }
 
-// checkBundles returns the run that all the bundles are of, as the newest describe it. Unless they may be a part, they
-// must be all of it.
-func checkBundles(files []string, partial bool) (bundle.Run, error) {
-	var all bundle.Collection
-	seen := contents{}
-	for _, file := range files {
-		if err := withBundle(file, func(r *bundle.Reader) error {
-			if !all.Add(r.Index) {
-				return fmt.Errorf("it and %s are of different runs", files[0])
-			}
-			return seen.add(r)
-		}); err != nil {
-			return all.Run, err
+// stillIn picks those of some streams that the cluster has.
+func stillIn(cluster, streams []string) (kept []string) {
+	for _, stream := range streams {
+		if slices.Contains(cluster, stream) {
+			kept = append(kept, stream)
 		}
 	}
-	for _, stream := range all.Run.Streams {
-		if absent := all.Lacks(stream); !absent.Empty() && !partial {
-			return all.Run, fmt.Errorf("the bundles with frames %s of %s are missing, of those in which the run "+
-				"has its last length of %d frames: give them too, or give --partial", absent, stream, all.Run.Frames)
-		}
-	}
-	return all.Run, nil
-}
-
-// contents has the checksum of each frame that is to be restored, and the bundle that has it.
-type contents map[client.Name]struct{ checksum, bundle string }
-
-// add refuses a bundle that has other bytes for a frame than an earlier one, and does not mark them as a conflict.
-func (c contents) add(r *bundle.Reader) error {
-	for _, m := range r.Index.Members {
-		if m.Conflict {
-			continue
-		}
-		name := client.Name{Stream: r.Index.Stream, Frame: m.Frame}
-		other, known := c[name]
-		if known && other.checksum != m.Checksum {
-			return fmt.Errorf("it and %s have different bytes as frame %d, and neither says which came first: "+
-				"leave out the one that the archive got later", other.bundle, m.Frame)
-		}
-		other.checksum, other.bundle = m.Checksum, r.Name
-		c[name] = other
-	}
-	return nil
-}
-
-// streamsToRestore lists the streams that the old run began with, and that the cluster still has.
-func streamsToRestore(old bundle.Run, cluster []string) (streams []string) {
-	for _, stream := range old.Streams {
-		if _, joined := old.Joined[stream]; !joined && slices.Contains(cluster, stream) {
-			streams = append(streams, stream)
-		}
-	}
-	return streams
+	return kept
 }
 
 // openRestored opens the new run. Its parameter restored_from makes the cluster refuse a run that was opened for anything else.
-func (s *session) openRestored(ctx context.Context, run uint64, old bundle.Run, program string) error {
-	runs, err := s.client.RunsWithoutPasses(ctx)
-	if err != nil {
-		return err
-	}
+func (s *session) openRestored(
+	ctx context.Context, run uint64, runs []client.Run, old restorable, program string,
+) error {
 	if i := slices.IndexFunc(runs, func(r client.Run) bool { return r.Run != run && r.Live && !r.Ended }); i >= 0 {
 		return &client.Error{Status: http.StatusConflict, Detail: fmt.Sprintf("run %d is being taken, and restored frames would take its room in the buffers", runs[i].Run)}
 	}
 	if slices.ContainsFunc(runs, func(r client.Run) bool { return r.Run == run && r.Opened.IsZero() }) {
 		return &client.Error{Status: http.StatusConflict, Detail: fmt.Sprintf("run %d is in use: choose a new number", run)}
 	}
-	spec := client.RunSpec{Period: cmp.Or(old.Period, "1s"), Program: cmp.Or(program, old.Program), Parameters: map[string]string{}}
+	spec, err := old.spec(program, s.client.Streams())
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(runs, func(r client.Run) bool { return r.Run == run && r.Ended && r.Frames == old.Frames }) {
+		// An ended run cannot be opened, and this very restore may have ended it.
+		prompt, err := s.client.Pass(ctx, run, client.Prompt)
+		if err != nil ||
+			maps.Equal(prompt.Parameters, spec.Parameters) && prompt.Program == cmp.Or(spec.Program, client.Prompt) {
+			return err
+		}
+	}
+	if err := s.client.StartRun(ctx, run, spec); err != nil || len(spec.FileSources) == 0 {
+		return err
+	}
+	s.noteGoneSources(ctx, run, spec)
+	return nil
+}
+
+// spec opens a run like the old one, in a cluster with some streams.
+func (old restorable) spec(program string, streams []string) (client.RunSpec, error) {
+	spec := client.RunSpec{
+		Period: cmp.Or(old.Period, "1s"), Program: cmp.Or(program, old.Program), Parameters: map[string]string{},
+	}
 	if spec.Exact = program == "" && old.DescribesPrompt(); spec.Exact && spec.Program == client.Prompt {
 		spec.Program = "" // which is the same, but that a cluster with no such program takes it
 	}
-	spec.Streams = streamsToRestore(old, s.client.Streams())
+	spec.Streams, spec.Joining = stillIn(streams, old.whole), stillIn(streams, old.joining)
 	maps.Copy(spec.Parameters, old.Parameters)
 	spec.Parameters[client.RestoredFrom] = fmt.Sprint(old.Number)
 	if len(old.OtherKeys) > 0 && program == "" {
 		var keys client.PassSpec
 		if err := json.Unmarshal(old.OtherKeys, &keys); err != nil {
-			return err
+			return spec, err
 		}
 		spec.Groups, spec.Span, spec.Files, spec.FileSources = keys.Groups, keys.Span, keys.Files, map[string]string{}
 		for name, checksum := range keys.FileChecksums { // their old paths may have gone with a run
@@ -173,30 +157,24 @@ func (s *session) openRestored(ctx context.Context, run uint64, old bundle.Run, 
 			}
 		}
 	}
-	if slices.ContainsFunc(runs, func(r client.Run) bool { return r.Run == run && r.Ended && r.Frames == old.Frames }) {
-		// An ended run cannot be opened, and this very restore may have ended it.
-		prompt, err := s.client.Pass(ctx, run, client.Prompt)
-		if err != nil || maps.Equal(prompt.Parameters, spec.Parameters) && prompt.Program == cmp.Or(spec.Program, client.Prompt) {
-			return err
-		}
-	}
-	if err := s.client.StartRun(ctx, run, spec); err != nil || len(spec.FileSources) == 0 {
-		return err
-	}
+	return spec, nil
+}
+
+func (s *session) noteGoneSources(ctx context.Context, run uint64, spec client.RunSpec) {
 	prompt, unknown := s.client.Pass(ctx, run, client.Prompt) // the run is open, so a failure must not stop the restore
 	for _, name := range slices.Sorted(maps.Keys(spec.FileSources)) {
 		if source := spec.FileSources[name]; unknown == nil && prompt.Files[name] != source {
-			fmt.Fprintf(s.notes, "Note: the file %s was %s, whose result is gone, so the cluster cannot tell whether it was incomplete.\n", name, source)
+			fmt.Fprintf(s.notes, "Note: the file %s was %s, whose result is gone, so the cluster "+
+				"cannot tell whether it was incomplete.\n", name, source)
 		}
 	}
-	return nil
 }
 
-func (s *session) sendBundle(ctx context.Context, run uint64, r *bundle.Reader) error {
+func (s *session) sendBundle(ctx context.Context, run uint64, old restorable, r *bundle.Reader) error {
 	var data bytes.Buffer
 	return r.Each(&data, func(m bundle.Member) error {
 		defer data.Reset()
-		if m.Conflict {
+		if old.later[content{r.Index.Stream, m.Frame, m.Checksum}] {
 			fmt.Fprintf(s.notes, "Note: %s is not restored. It has other bytes that were sent under its frame's name.\n", m.File)
 			return nil
 		}

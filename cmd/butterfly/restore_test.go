@@ -53,7 +53,7 @@ func TestAForgottenBundleOfLateFramesIsNoticed(t *testing.T) {
 		t.Fatal(err)
 	}
 	if _, err := checkBundles([]string{early}, false); err == nil {
-		t.Skip("expected to fail: an early bundle lists a frame as lost, and nothing in it tells of the later one")
+		t.Error("a frame is taken for lost, and its bundle lies beside the other")
 	}
 }
 

@@ -30,6 +30,13 @@ func (v *verifier) checkArchives(ctx context.Context, streams []*stream) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", site, err)
 		}
+		if found.OutputsProblem != "" {
+			v.verdict.Differences = append(v.verdict.Differences, Difference{
+				Name:    fmt.Sprintf("runs/%d/passes", run),
+				Problem: "the outputs are not safe in " + site + "'s archive: " + found.OutputsProblem,
+				Cure:    "verify again once the archive works, which copies what it lacks",
+			})
+		}
 		for _, s := range streams {
 			s.checked[site] = found.Intact[s.name]
 			v.verdict.Archived[site] += found.Intact[s.name].Len()

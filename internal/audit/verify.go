@@ -228,7 +228,7 @@ func (v *verifier) outputs(ctx context.Context, pass client.Pass, byStream map[s
 			sites := newRereaders(v.client)
 			for _, result := range results {
 				name := client.Name{Run: v.verdict.Run, Pass: pass.Name, Stream: stream, Frame: result.Frame}
-				if err := v.output(ctx, sites, name, result, pass.Complete); err != nil {
+				if err := v.output(ctx, sites, name, result, pass); err != nil {
 					return err
 				}
 			}
@@ -255,9 +255,9 @@ func (v *verifier) doubt(ctx context.Context, listed client.Pass) error {
 
 // output reads a result's output. A destroyed one is for its pass to report, but a pass that says it is complete is held to that.
 func (v *verifier) output(
-	ctx context.Context, sites rereaders, name client.Name, result client.Result, complete bool,
+	ctx context.Context, sites rereaders, name client.Name, result client.Result, pass client.Pass,
 ) error {
-	if complete && result.OutputLost && result.ReplacedIn == "" && !v.lost[name.Stream].Has(name.Frame) {
+	if pass.Complete && result.OutputLost && result.ReplacedIn == "" && !v.lost[name.Stream].Has(name.Frame) {
 		v.differ(name, "the output was destroyed, and has no replacement", fmt.Sprintf("verify again after `butterfly wait %d --pass %s`", name.Run, name.Pass))
 	}
 	if result.Suspect && result.Redo != "" {
@@ -268,7 +268,24 @@ func (v *verifier) output(
 	if result.Status == client.OK && !result.OutputLost {
 		return v.compare(ctx, sites, name, result.Checksum)
 	}
-	v.progress()
+	defer v.progress()
+	if result.Status == client.Failed && result.LogSize > 0 && !pass.Discarded {
+		return v.log(ctx, sites, name)
+	}
+	return nil
+}
+
+// log has both sites reread a failed task's log, which is stored in the place of its output.
+func (v *verifier) log(ctx context.Context, sites rereaders, name client.Name) error {
+	if err := sites.reach(ctx, v.client, name); err != nil {
+		return err
+	}
+	for _, at := range sites {
+		if len(at.sound[name.Frame]) == 0 {
+			v.differ(name, at.site+" has no good copy of the failure's log",
+				"repair copies it unasked, if the other site has it; otherwise only a redo gives another")
+		}
+	}
 	return nil
 }
 

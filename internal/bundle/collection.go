@@ -3,6 +3,7 @@ package bundle
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -11,9 +12,9 @@ import (
 type Collection struct {
 	// Run has the newest end that any of them gives, and the most final prompt pass.
 	Run Run
-	// members is by stream. So are spanned, and told, which is that without what is LeftOut. Only bundles with the
-	// newest end count for those: an older one may list as lost a frame that has turned up since.
-	members, spanned, told map[string]frame.Set
+	// members is by stream. So are spanned, told, which is that without what is LeftOut, and lost. Only bundles with
+	// the newest end count for those: an older one may list as lost a frame that has turned up since.
+	members, spanned, told, lost map[string]frame.Set
 }
 
 // Add reports whether the bundle is of the same run as the others. A run is known by its cluster, number and opening.
@@ -34,15 +35,18 @@ func (c *Collection) Add(x Index) bool {
 		cmp.Compare(len(other.Streams), len(c.Run.Streams)))
 	if first || newer > 0 {
 		c.Run, c.spanned, c.told = other, map[string]frame.Set{}, map[string]frame.Set{}
+		c.lost = map[string]frame.Set{}
 	}
 	c.Run.Program, c.Run.Parameters, c.Run.OtherKeys = prompt.Program, prompt.Parameters, prompt.OtherKeys
 	if newer >= 0 {
+		c.Run.Joined = longest(c.Run.Joined, other.Joined)
 		c.spanned[x.Stream] = c.spanned[x.Stream].Union(frame.Span(x.From, x.To))
 		told := frame.Span(x.From, x.To)
 		for _, l := range x.Lost {
 			told = told.Minus(frame.Span(l.From, l.To))
 		}
 		c.told[x.Stream] = c.told[x.Stream].Union(told).Union(trueLosses(x.Lost))
+		c.lost[x.Stream] = c.lost[x.Stream].Union(trueLosses(x.Lost))
 	}
 	var members []frame.Range
 	for _, m := range x.Members {
@@ -52,10 +56,43 @@ func (c *Collection) Add(x Index) bool {
 	return true
 }
 
+// longest has each stream's greater length. A stream that has joined grows with its late frames, under the same end.
+func longest(some, others map[string]uint32) map[string]uint32 {
+	lengths := map[string]uint32{}
+	maps.Copy(lengths, some)
+	for stream, length := range others {
+		lengths[stream] = max(lengths[stream], length)
+	}
+	return lengths
+}
+
 // Lacks is the frames of a stream that are in some other bundle, or of which the newest bundles say nothing.
 func (c *Collection) Lacks(stream string) frame.Set {
 	covered := c.spanned[stream].Intersect(c.members[stream].Union(c.told[stream]))
 	return frame.Span(0, c.Run.LengthOf(stream)).Minus(covered)
+}
+
+// Frames counts the different frames in the bundles.
+func (c *Collection) Frames() (count int) {
+	for _, frames := range c.members {
+		count += frames.Len()
+	}
+	return count
+}
+
+// Streams says how a run must be opened to have the same losses. Some streams owe it every frame, and some owe it all
+// from their first. The rest owe only the frames between their first and their last.
+func (c *Collection) Streams() (whole, joining []string) {
+	for _, stream := range c.Run.Streams {
+		_, joined := c.Run.Joined[stream]
+		switch lost := c.lost[stream].Minus(c.members[stream]); {
+		case !joined || lost.Has(0) && c.Run.LengthOf(stream) == c.Run.Frames:
+			whole = append(whole, stream)
+		case lost.Has(c.Run.Frames - 1):
+			joining = append(joining, stream)
+		}
+	}
+	return whole, joining
 }
 
 // DescribesPrompt is false for an earlier version's bundles of a run that nobody opened.

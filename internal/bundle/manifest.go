@@ -73,6 +73,38 @@ func (m Manifest) Lacking(copies []frame.Copy) []frame.Copy {
 	})
 }
 
+// ToAdd picks all the copies of those frames whose contents no one bundle has together.
+func (m Manifest) ToAdd(copies []frame.Copy) []frame.Copy {
+	byFrame := map[uint32][]frame.Copy{}
+	for _, f := range copies {
+		byFrame[f.Key.N] = append(byFrame[f.Key.N], f)
+	}
+	var together frame.Set
+	for _, c := range m.Bundles {
+		var namesakes []frame.Copy
+		for n := range c.Frames().All() {
+			namesakes = append(namesakes, byFrame[n]...)
+		}
+		apart := Contents{Copies: Manifest{[]Contents{c}}.Lacking(namesakes)}
+		together = together.Union(c.Frames().Minus(apart.Frames()))
+	}
+	return slices.DeleteFunc(slices.Clone(copies), func(f frame.Copy) bool { return together.Has(f.Key.N) })
+}
+
+// Restores reports whether a restore would take the bundles for all of a stream, in the run as it is now.
+func (m Manifest) Restores(run Run, stream string) bool {
+	var all Collection
+	all.Add(Index{Run: run})
+	for _, c := range m.Bundles {
+		x := Index{Run: c.Run, Stream: c.Stream, From: c.From, To: c.To, Lost: c.Lost}
+		for _, f := range c.Copies {
+			x.Members = append(x.Members, Member{Frame: f.Key.N})
+		}
+		all.Add(x)
+	}
+	return all.Lacks(stream).Empty()
+}
+
 func (m Manifest) encode() []byte { return assert.Must(manifestEncoding.Marshal(m)) }
 
 // Sum is the checksum by which a manifest is found.

@@ -19,6 +19,7 @@ const (
 	hasPass               // likewise
 	hasBytes              // of the holding
 	hasLosses             // as CBOR
+	hasRound              // of the record
 	hasSet                // the first of sets, whose others have the further bits
 )
 
@@ -63,6 +64,9 @@ func (all Entries) MarshalBinary() (data []byte, _ error) {
 				return nil, err
 			}
 			has, parts = has|hasLosses, appendSized(parts, losses)
+		}
+		if e.Record.Round != 0 {
+			has, parts = has|hasRound, binary.AppendUvarint(parts, e.Record.Round)
 		}
 		for bit, set := range e.sets() {
 			if !set.Empty() {
@@ -114,6 +118,9 @@ func (r *entryReader) read(e *Entry, before frame.Series) {
 	}
 	if has&hasLosses != 0 && manyLosses.Unmarshal(r.sized(), &e.Record.Losses) != nil {
 		r.malformed = true
+	}
+	if has&hasRound != 0 {
+		e.Record.Round = r.number()
 	}
 	for bit, set := range e.sets() {
 		if has&(hasSet<<bit) != 0 && set.UnmarshalBinary(r.sized()) != nil {

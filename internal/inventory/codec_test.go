@@ -14,6 +14,7 @@ import (
 func someEntries() Entries {
 	full := Entry{Series: frame.Series{Run: 7, Pass: "fit", Stream: "s"}}
 	full.Holding.Bytes, full.Record.Losses = 1<<40, Losses(frame.Span(1, 3), Throttled, time.UnixMilli(5))
+	full.Record.Round = 3
 	for i, set := range full.sets() {
 		*set = frame.SetOf(uint32(i), 100)
 	}
@@ -22,7 +23,7 @@ func someEntries() Entries {
 
 func TestAnUpdateSurvivesItsEncoding(t *testing.T) {
 	fields := func(of any) int { return reflect.TypeOf(of).NumField() }
-	if fields(Entry{})+fields(Record{})+fields(frame.Holding{})+fields(frame.Series{}) != 18 {
+	if fields(Entry{})+fields(Record{})+fields(frame.Holding{})+fields(frame.Series{}) != 19 {
 		t.Fatal("an entry has gained or lost a field, and codec.go must follow")
 	}
 	sent := Update{Boot: 1, Entries: someEntries(), Runs: RunRecords{}}

@@ -38,6 +38,17 @@ type Deletion struct {
 // Waived is the Met of a deletion that was told to skip the archive's check. It stands for any demand.
 const Waived = "waived"
 
+// RemovedWithProof counts the Removed frames, if an archive was found to have them.
+func (d Deletion) RemovedWithProof() (frames int) {
+	if d.Met == "" || d.Met == Waived {
+		return 0
+	}
+	for _, e := range d.Removed {
+		frames += e.Frames.Len()
+	}
+	return frames
+}
+
 // An Extent names the frames of a stream that machines had when they were asked. A name can be used
 // again, and a checksum for each frame would not fit the ledger, so it also says in which life of their buffer they entered, and when.
 type Extent struct {

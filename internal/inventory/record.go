@@ -88,39 +88,54 @@ type Record struct {
 	Saved frame.Set
 	// Losses are sorted by reason and frame. A copy supersedes one without erasing it.
 	Losses []Loss
-	// Unpaired is the part of Saved that no keeper has yet seen at both sites, since a pin stood in for one.
+	// Unpaired is the part of Saved that is not known to be at both sites: a pin stood in for one, or one has lost it.
 	Unpaired frame.Set
+	// Round grows whenever frames return to Unpaired. Of two records, that of the later round says which are in it.
+	Round uint64
 }
 
 type plainRecord Record
 
-// UnmarshalCBOR reads a record with Unpaired or without.
+// UnmarshalCBOR reads a record with Unpaired and Round, or without.
 func (r *Record) UnmarshalCBOR(data []byte) error {
 	*r = Record{}
-	return optional.Unmarshal(data, (*plainRecord)(r), 4)
+	return optional.Unmarshal(optional.Fill(data, 4), (*plainRecord)(r), 5)
 }
 
 // SavedSomehow records that frames are saved, and leaves open whether both sites have had them.
 func SavedSomehow(frames frame.Set) Record { return Record{Saved: frames, Unpaired: frames} }
 
-// Paired is the frames that both sites have had.
+// Paired is the frames that both sites had, when they were last heard.
 func (r Record) Paired() frame.Set { return r.Saved.Minus(r.Unpaired) }
+
+// Unpairing is the record after a site has lost some frames.
+func (r Record) Unpairing(frames frame.Set) Record {
+	if frames = frames.Intersect(r.Paired()); !frames.Empty() {
+		r.Unpaired, r.Round = r.Unpaired.Union(frames), r.Round+1
+	}
+	return r
+}
 
 // Merge is all that either record says. The order of merges does not matter.
 func (r Record) Merge(o Record) Record {
+	if r.Round < o.Round {
+		r, o = o, r
+	} else if r.Round == o.Round {
+		r.Unpaired = r.Unpaired.Minus(o.Paired())
+	}
 	return Record{
 		Seen:   r.Seen.Union(o.Seen),
 		Saved:  r.Saved.Union(o.Saved),
 		Losses: mergeLosses(r.Losses, o.Losses),
 
-		Unpaired: r.Unpaired.Minus(o.Paired()).Union(o.Unpaired.Minus(r.Saved)),
+		Unpaired: r.Unpaired.Union(o.Unpaired.Minus(r.Saved)), Round: r.Round,
 	}
 }
 
 // Equal reports whether two records say the same.
 func (r Record) Equal(o Record) bool {
 	return r.Seen.Equal(o.Seen) && r.Saved.Equal(o.Saved) && slices.Equal(r.Losses, o.Losses) &&
-		r.Unpaired.Equal(o.Unpaired)
+		r.Unpaired.Equal(o.Unpaired) && r.Round == o.Round
 }
 
 // Lost is the frames that have a loss record with the given reason.

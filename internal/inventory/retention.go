@@ -46,6 +46,8 @@ type Archived struct {
 	Returning frame.Set `cbor:"11,keyasint,omitempty"`
 	// Described is a checksum of what the bundles say besides their frames: the run's description, and the losses.
 	Described uint32 `cbor:"12,keyasint,omitempty"`
+	// Astray is those of the Lacks that went with a change of address or identity. A mistyped address looks so too.
+	Astray frame.Set `cbor:"13,keyasint,omitempty"`
 }
 
 // Exists reports whether the stream was copied at all. One that lost every frame has a bundle too.
@@ -59,6 +61,9 @@ func (a Archived) Disowns(c frame.Copy) bool {
 
 // Has is the frames that the archive is taken to have.
 func (a Archived) Has() frame.Set { return a.Frames.Minus(a.Lacks) }
+
+// MayHave is the frames that the archive which was given them has not denied.
+func (a Archived) MayHave() frame.Set { return a.Has().Union(a.Astray) }
 
 // Dropped is the frames that are evicted.
 func (a Archived) Dropped() frame.Set {
@@ -116,7 +121,7 @@ func (r Retention) size() (size int) {
 		size += 4*numberBytes + 2*len(site)
 		for stream, a := range streams {
 			size += 12*numberBytes + len(stream) + len(a.Manifest)
-			size += rangeBytes * (len(a.Frames) + len(a.Lacks) + len(a.Returning))
+			size += rangeBytes * (len(a.Frames) + len(a.Lacks) + len(a.Returning) + len(a.Astray))
 		}
 	}
 	for _, e := range r.Extents() {

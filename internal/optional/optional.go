@@ -29,8 +29,13 @@ func Marshal(value any, absent bool) ([]byte, error) {
 
 // Unmarshal decodes a struct with so many fields, into a value whose last field is 0 or nil.
 func Unmarshal(data []byte, into any, fields byte) error {
+	return decoding.Unmarshal(Fill(data, fields), into)
+}
+
+// Fill gives an encoded struct the last of so many fields, if that is all that it lacks.
+func Fill(data []byte, fields byte) []byte {
 	if len(data) > 0 && data[0] == emptyArray+fields-1 {
-		data = slices.Concat([]byte{emptyArray + fields}, data[1:], []byte{null})
+		return slices.Concat([]byte{emptyArray + fields}, data[1:], []byte{null})
 	}
-	return decoding.Unmarshal(data, into)
+	return data
 }

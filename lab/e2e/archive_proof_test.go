@@ -417,7 +417,7 @@ func TestATapeThatSpoilsOnlySomeBundlesIsNoticed(t *testing.T) {
 		bundles = slices.DeleteFunc(bundles, func(p string) bool { return c.ridgeway.Files[p].Locality != "TAPE" })
 	})
 	if len(bundles) > 0 {
-		t.Skipf("expected to fail: the run is evicted, and %d of its bundles were never read from tape", len(bundles))
+		t.Errorf("the run is evicted, and %d of its bundles were never read from tape", len(bundles))
 	}
 }
 

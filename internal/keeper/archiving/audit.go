@@ -44,8 +44,9 @@ func (s *Service) auditStreams(ctx context.Context, j *job, r run) error {
 		if !st.moved || !errors.Is(unclaimed, bundle.ErrOthers) {
 			return v.auditOrFail(ctx, st.name, lacking)
 		}
-		all := loss{st.archived.Frames, unclaimed}
-		return s.record(ctx, j.place, r.id, finding{stream: st, next: all.noteIn(st.archived)})
+		next := loss{st.archived.Frames, unclaimed}.noteIn(st.archived)
+		next.Astray = st.archived.MayHave()
+		return s.record(ctx, j.place, r.id, finding{stream: st, next: next})
 	}), unclaimed)
 }
 
@@ -81,6 +82,10 @@ func (v *visit) audit(ctx context.Context, name frame.Series, d depth) (loss, er
 		next.Lacks, next.Place, next.Read = lost.frames, v.archive.Place(), next.Read || readsAll
 		next.Identity = v.identity
 	}
+	if v.moved(was) || v.identity == 0 {
+		next.Astray = was.MayHave()
+	}
+	next.Astray = next.Astray.Intersect(next.Lacks)
 	if reflect.DeepEqual(next, was) {
 		return lost, err
 	}

@@ -126,6 +126,14 @@ func (s *Service) busy(verb string) bool {
 	return false
 }
 
+// heldUp reports whether a chore's last try did not finish it, or the archive keeps the present one waiting.
+func (s *Service) heldUp(c chore) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	j := s.jobs[c]
+	return j != nil && (j.err != nil || j.waits.Overdue() != nil)
+}
+
 // next begins a try for the first run that is not in one, nor in a pause. It forgets the jobs that are no longer due.
 func (s *Service) next(verb string, due []run, cancel func()) (run, *job) {
 	s.mu.Lock()

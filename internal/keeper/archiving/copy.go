@@ -25,11 +25,11 @@ type shipment struct {
 }
 
 func (s *Service) copyStreams(ctx context.Context, j *job, r run) error {
-	_, err := s.ship(ctx, j, r, func(context.Context, *visit, *shipment) error { return nil })
-	return err
+	shipped, failure := s.ship(ctx, j, r, func(context.Context, *visit, *shipment) error { return nil })
+	return gravest(failure, s.recordShipped(ctx, j, r.id, shipped))
 }
 
-// ship brings some streams into the archive, has each finished, and returns those whose findings are then on record.
+// ship brings some streams into the archive, has each finished, and returns those that have arrived.
 func (s *Service) ship(
 	ctx context.Context, j *job, r run, finish func(context.Context, *visit, *shipment) error,
 ) (shipped []*shipment, _ error) {
@@ -38,7 +38,6 @@ func (s *Service) ship(
 		return nil, err
 	}
 	var mu sync.Mutex
-	var findings []finding
 	failure := inParallel(r.streams, func(st stream) error {
 		sh := &shipment{finding: finding{stream: st}}
 		if err := v.shipStream(ctx, sh); err != nil {
@@ -47,18 +46,26 @@ func (s *Service) ship(
 		sh.failure = finish(ctx, v, sh)
 		mu.Lock()
 		defer mu.Unlock()
-		shipped, findings = append(shipped, sh), append(findings, sh.finding)
+		shipped = append(shipped, sh)
 		return sh.failure
 	})
-	if err := s.record(ctx, j.place, r.id, findings...); err != nil {
-		return nil, gravest(failure, err)
+	return shipped, failure
+}
+
+func (s *Service) recordShipped(ctx context.Context, j *job, run uint64, shipped []*shipment) error {
+	var findings []finding
+	for _, sh := range shipped {
+		findings = append(findings, sh.finding)
+	}
+	if err := s.record(ctx, j.place, run, findings...); err != nil {
+		return err
 	}
 	for _, sh := range shipped {
 		if sh.failure == nil {
-			v.notes.forget(sh.parcels)
+			j.notes.forget(sh.parcels)
 		}
 	}
-	return shipped, failure
+	return nil
 }
 
 // shipStream delivers every file of a stream that its record does not vouch for.
@@ -81,6 +88,7 @@ func (v *visit) shipStream(ctx context.Context, sh *shipment) (err error) {
 	sh.next.Place, sh.next.Identity, sh.next.Described = v.archive.Place(), v.identity, sh.described
 	sh.next.Lacks, sh.next.Read = nil, true
 	fresh := sh.sort(v.parcels(sh.name, manifest, sh.Holders), v.parcels(sh.name, last, nil))
+	sh.next.Astray = was.Astray.Intersect(sh.next.Lacks)
 	whole := demand{read: func(parcel, bundle.Standing) bool { return true }}
 	if err := v.deliver(ctx, fresh, was.Lacks.Intersect(sh.stored), whole); err != nil || !was.Evicted {
 		return err
@@ -142,13 +150,15 @@ func (v *visit) plan(ctx context.Context, sh *shipment) (last, next bundle.Manif
 	} else if err != nil {
 		return last, next, err
 	}
-	if differ := otherBytes(last, sh.Copies).Minus(sh.conflicts); !differ.Empty() {
+	// Only a bundle with all of a name's contents can say which came first, so the archived ones must be here too.
+	away := bundle.Contents{Copies: next.Lacking(last.Copies())}.Frames().Minus(sh.archived.Lacks)
+	if differ := otherBytes(last, sh.Copies).Minus(sh.conflicts.Minus(away)); !differ.Empty() {
 		return last, next, gravest(v.keepBoth(ctx, sh.stream, last, differ), errOvertaken)
 	}
 	if hasAll && sh.saved.Equal(sh.stored) {
 		return last, last.ReplacedBy(next), nil
 	}
-	return last, last.ExtendedBy(cut(last.Lacking(sh.Copies))), nil
+	return last, last.ExtendedBy(cut(last.ToAdd(sh.Copies))), nil
 }
 
 // sender has a bundle sent by the store that has most of its frames.

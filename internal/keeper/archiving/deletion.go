@@ -42,7 +42,7 @@ func (s *Service) forDeletion(ctx context.Context, name frame.Series) (*bundle.A
 	return nil, gravest(bundle.ErrStaging, s.amend(ctx, settings.Place(), name.Run, scrubNow))
 }
 
-// outputsForDeletion looks for every bundle of a run's named passes, and sends those that the archive lacks.
+// outputsForDeletion needs every bundle of a run's named passes on tape, and sends those that the archive lacks.
 func (s *Service) outputsForDeletion(ctx context.Context, run uint64) error {
 	summary, err := s.progress.Summary(run)
 	if err := s.checkNoneSuspect(summary); err != nil {
@@ -56,7 +56,7 @@ func (s *Service) outputsForDeletion(ctx context.Context, run uint64) error {
 	if err != nil {
 		return err
 	}
-	v.verifies = true
+	v.verifies, v.deletes = true, true
 	for _, pass := range passes {
 		err = gravest(err, v.copyPass(ctx, pass))
 	}

@@ -5,13 +5,16 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // evictStreams deletes the very copies that the archive has just been proven to have, and only once the ledger's
@@ -29,6 +32,15 @@ func (s *Service) evictStreams(ctx context.Context, j *job, r run) error {
 		sh.frees, sh.next.Evicted, sh.next.Spent, sh.next.Returning = true, true, sh.recalled, nil
 		return nil
 	})
+	s.freeing.Lock()
+	defer s.freeing.Unlock()
+	if slices.ContainsFunc(shipped, (*shipment).freesLastCopies) {
+		clock.Sleep(ctx, timing.Heartbeat-time.Since(s.freed)) // until the stores have told of their new room
+		shipped = withinExcess(shipped, s.survey().excess())
+	}
+	if err := s.recordShipped(ctx, j, r.id, shipped); err != nil {
+		return gravest(failure, err)
+	}
 	proven := slices.DeleteFunc(shipped, func(sh *shipment) bool { return !sh.frees })
 	if len(proven) == 0 {
 		return failure
@@ -37,8 +49,26 @@ func (s *Service) evictStreams(ctx context.Context, j *job, r run) error {
 		return err
 	}
 	err := inParallel(proven, func(sh *shipment) error { return s.deleteCopies(ctx, sh) })
+	s.freed = time.Now()
 	s.Log.Info("evicted frames", "run", r.id, "streams", len(proven))
 	return cmp.Or(failure, err)
+}
+
+func (sh *shipment) freesLastCopies() bool { return sh.frees && sh.alone() }
+
+// withinExcess leaves out the streams in one location that need no longer go. Another eviction may have made the room
+// while the archive kept these waiting.
+func withinExcess(shipped []*shipment, excess int64) (needed []*shipment) {
+	for _, sh := range shipped {
+		if sh.freesLastCopies() {
+			if excess <= 0 {
+				continue
+			}
+			excess -= sh.bytes(sh.stored)
+		}
+		needed = append(needed, sh)
+	}
+	return needed
 }
 
 // sendUnreadAgain replaces a stream's files if they were never read back, and reads the new ones from the archive's
@@ -52,12 +82,11 @@ func (v *visit) sendUnreadAgain(ctx context.Context, sh *shipment) error {
 	return err
 }
 
-// prove needs every file of a stream to be on tape, and to have been read back: now if it is on disk, and in any case
-// once. A copy on disk says nothing of that on tape, so with `sample` one bundle is staged if it has left the disk.
-func (v *visit) prove(ctx context.Context, sh *shipment, sample bool) error {
-	sampled := sh.parcels[int(sh.next.Manifest[0])%max(len(sh.parcels)-1, 1)]
-	lost, err := v.examine(ctx, sh.parcels, demand{onTape: true, read: func(p parcel, st bundle.Standing) bool {
-		return st.OnDisk || !sh.next.Read || sample && p.File == sampled.File
+// prove needs every file of a stream to be on tape, and reads each back. Unless it is patient, it stages none that was
+// read back before it left the archive's disk.
+func (v *visit) prove(ctx context.Context, sh *shipment, patient bool) error {
+	lost, err := v.examine(ctx, sh.parcels, demand{onTape: true, read: func(_ parcel, st bundle.Standing) bool {
+		return patient || st.OnDisk || !sh.next.Read
 	}})
 	if sh.next = lost.noteIn(sh.next); err == nil || lost.cause != nil {
 		v.notes.forget(sh.parcels)

@@ -60,6 +60,19 @@ func TestOnlyPassesThatCanGoOnHoldUpARecall(t *testing.T) {
 // Bug 3129. Another run is begun while the archive keeps one waiting.
 func TestEvictionsThatOverlapShareTheMargin(t *testing.T) {
 	if s := siteOf(0.8, 78, owed, owed); total(s.toEvict(), stored) > 10 {
-		t.Skip("expected to fail: each run that is in one location may give up the whole excess")
+		t.Error("each run that is in one location may give up the whole excess")
+	}
+	s := siteOf(0.8, 68, owed, owed, owed)
+	if s.runs[0].heldUp = true; len(s.toEvict()) != 2 {
+		t.Errorf("one run is held up, and %d are due", len(s.toEvict()))
+	}
+	var proven []*shipment
+	for _, r := range siteOf(0.8, 0, owed, owed, idle).runs {
+		proven = append(proven, &shipment{finding: finding{stream: r.streams[0], frees: true}})
+	}
+	for excess, want := range map[int64]int{-7: 1, 3: 2, 13: 3} {
+		if got := len(withinExcess(proven, excess)); got != want {
+			t.Errorf("the excess is %d by now, and %d streams go", excess, got)
+		}
 	}
 }

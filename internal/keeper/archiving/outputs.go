@@ -131,7 +131,8 @@ func (v *visit) copyPass(ctx context.Context, pass copiedPass) error {
 				return err
 			}
 			awaited.Add(int64(g.Awaited))
-			return v.shipOutputs(ctx, g)
+			all := bundle.Manifest{Bundles: g.Cut(int64(v.Config.Now().BundleSize))}
+			return v.shipOutputs(ctx, v.bundles(all, g.Holders))
 		}))
 	}
 	if err != nil {
@@ -141,18 +142,27 @@ func (v *visit) copyPass(ctx context.Context, pass copiedPass) error {
 		v.planRevisit(pass)
 		pass.state = 0
 	}
+	name := v.Self.Location + "/" + pass.name
+	if state, copied := v.watch.RunRecord(pass.run).Retention.Outputs[name]; copied && state == pass.state {
+		return nil
+	}
 	return v.amend(ctx, v.archive.Place(), pass.run, func(record inventory.RunRecord) (inventory.Retention, error) {
-		record.Retention.Outputs = with(record.Retention.Outputs, v.Self.Location+"/"+pass.name, pass.state)
+		record.Retention.Outputs = with(record.Retention.Outputs, name, pass.state)
 		return record.Retention, nil
 	})
 }
 
 // shipOutputs needs no manifest, since the ledger names every output. It reads back only what it sends, and what
 // `verify` or a deletion finds on disk, since outputs can be made again.
-func (v *visit) shipOutputs(ctx context.Context, g runs.Gathered) error {
-	all := bundle.Manifest{Bundles: g.Cut(int64(v.Config.Now().BundleSize))}
-	return v.deliver(ctx, v.bundles(all, g.Holders), nil, demand{read: func(p parcel, st bundle.Standing) bool {
+func (v *visit) shipOutputs(ctx context.Context, parcels []parcel) error {
+	err := v.deliver(ctx, parcels, nil, demand{read: func(p parcel, st bundle.Standing) bool {
 		_, sent := v.notes.of(p)
 		return st.OnDisk && (sent || v.verifies)
 	}})
+	if err != nil || !v.deletes {
+		return err
+	}
+	none := func(parcel, bundle.Standing) bool { return false }
+	lost, err := v.examine(ctx, parcels, demand{onTape: true, read: none})
+	return gravest(lost.cause, err)
 }

@@ -15,7 +15,7 @@ import (
 // higher. Nothing is recalled beyond it. So no pass and no recall can make the detector lose a frame.
 const crowded = 0.8
 
-// pressed is the share beyond which an eviction does not wait for a sample from tape.
+// pressed is the share beyond which an eviction does not wait for the tape.
 const pressed = 0.9
 
 // brim is the share beyond which even frames that the other site lacks are evicted. The stores keep the rest for frames
@@ -47,6 +47,8 @@ type run struct {
 	noRoom bool
 	// urgent says that the stores are pressed.
 	urgent bool
+	// heldUp says that its eviction is failing, or that the archive keeps it waiting.
+	heldUp bool
 }
 
 type stream struct {
@@ -219,14 +221,19 @@ func (s site) toEvict() []run {
 	return due
 }
 
-// lastOfAll is the streams that are in one location: of each run, only as many as keep new frames from being refused.
+// lastOfAll is the streams that are in one location: only as many as keep new frames from being refused. No room is
+// expected of a run that is held up, so the next stands in for it.
 func (s site) lastOfAll() []run {
-	freed := map[uint64]int64{}
+	excess, heldUp := s.excess(), map[uint64]int64{}
 	return s.pick(func(r run, st stream) bool {
-		if !r.ended || !st.evictable() || !st.alone() || freed[r.id] >= s.excess() {
+		if !r.ended || !st.evictable() || !st.alone() || heldUp[r.id] >= excess {
 			return false
 		}
-		freed[r.id] += st.bytes(st.stored)
+		if r.heldUp {
+			heldUp[r.id] += st.bytes(st.stored)
+		} else {
+			excess -= st.bytes(st.stored)
+		}
 		return true
 	})
 }

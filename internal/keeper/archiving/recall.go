@@ -61,7 +61,9 @@ func (s *Service) recallStreams(ctx context.Context, j *job, r run) error {
 // auditIfLost passes an outcome on. If that shows a loss, it has it recorded.
 func (v *visit) auditIfLost(ctx context.Context, st stream, outcome error) error {
 	if bundle.IsLost(outcome) {
-		return gravest(v.auditOrFail(ctx, st.name, thorough), outcome)
+		asking := *v // another archive may be answering by now, and a recall has not asked at all
+		unclaimed := asking.claim(ctx)
+		return gravest(asking.auditOrFail(ctx, st.name, thorough), outcome, unclaimed)
 	}
 	return outcome
 }

@@ -138,14 +138,14 @@ func (s *Service) CheckArchive(w http.ResponseWriter, r *http.Request, t request
 		return err
 	}
 	found := client.ArchiveCheck{Site: s.Self.Location, Intact: map[string]frame.Set{}, Problems: map[string]string{}}
-	request.ShowingLife(w, func() { s.verify(r.Context(), t.Run, streams, found) })
+	request.ShowingLife(w, func() { s.verify(r.Context(), t.Run, streams, &found) })
 	if err := r.Context().Err(); err != nil {
 		return err
 	}
 	return wire.WriteJSON(w, http.StatusOK, found)
 }
 
-func (s *Service) verify(ctx context.Context, run uint64, streams []string, found client.ArchiveCheck) {
+func (s *Service) verify(ctx context.Context, run uint64, streams []string, found *client.ArchiveCheck) {
 	s.noteVerifying(run, 1)
 	defer s.noteVerifying(run, -1)
 	v, unclaimed := s.claimedVisit(ctx, &job{place: s.place()})
@@ -174,7 +174,7 @@ func (s *Service) verify(ctx context.Context, run uint64, streams []string, foun
 	if unclaimed == nil {
 		v.verifies = true
 		if err := s.checking.do(ctx, func() error { return v.checkOutputs(ctx, run) }); err != nil {
-			s.Log.Warn("cannot check a run's archived outputs", "run", run, "error", err)
+			found.OutputsProblem = err.Error()
 		}
 	}
 }

@@ -36,6 +36,9 @@ type Service struct {
 	checking transfers           // see CheckArchive
 	surveyed map[uint64]surveyed // guarded by the view's lock
 
+	freeing sync.Mutex // evictions take turns, from their last look at the room until their copies have gone
+	freed   time.Time  // when the last of them ended
+
 	mu         sync.Mutex
 	opened     *bundle.Archive
 	identities identities

@@ -46,6 +46,7 @@ func (s *Service) survey() site {
 	s.watch.Unlock()
 	for _, id := range ids {
 		if r := s.surveyRun(id); len(r.streams) > 0 {
+			r.heldUp = s.heldUp(chore{evicting, id})
 			now.runs = append(now.runs, s.withPasses(r))
 		}
 	}
@@ -132,7 +133,7 @@ func (s *Service) surveyStream(name frame.Series, record inventory.RunRecord) st
 		saved: sum.Saved, stored: stored.Intersect(sum.Saved), conflicts: sum.Conflicts,
 		pinned: record.Retention.Pinned, recalled: record.Retention.Recalled[name.Stream],
 		buffered: !buffered.Empty(), owed: sum.Saved.Minus(sum.There).Minus(there.Has()),
-		grouped: !view.Cover(name).InUse().Empty(),
+		grouped: !view.Cover(name).InUse().Union(view.Cover(name).Needed).Empty(),
 	}
 	st.moved = s.moved(here)
 	// Repair brings what the other site has, and waits for a silent store. A person who has asked does not.

@@ -25,6 +25,7 @@ type visit struct {
 	// identity is the archive's, once that is known to be the site's own. Until then nothing there counts as a copy.
 	identity uint64
 	verifies bool // for a person who has asked
+	deletes  bool // the stores' outputs are to go on the strength of it
 }
 
 func (s *Service) visit(j *job) (*visit, error) {

@@ -15,7 +15,7 @@ func (v *View) Archived(name frame.Series) (here, there inventory.Archived) {
 		at := func(site string) inventory.Archived {
 			a := bySite[site][name.Stream]
 			if v.config.Retention.Archives[site] == nil { // it has been given up
-				a.Lacks = a.Frames
+				a.Lacks, a.Astray = a.Frames, nil
 			}
 			return a
 		}
@@ -37,8 +37,11 @@ func (v *View) noteArchives(name frame.Series, sum *Summary, outOfReach frame.Se
 	sum.ArchivedHere = sum.EvictedHere.Union(here.Has().Minus(onDisk))
 	sum.ArchivedThere = sum.EvictedThere.Union(there.Has().Minus(onDisk))
 	kept := sum.KeptHere().Union(sum.KeptThere()).Union(sum.InBuffer).Union(outOfReach)
-	sum.Vanished = here.Lacks.Union(there.Lacks).Minus(kept)
-	return here.Frames.Union(there.Frames)
+	if sum.Vanished = here.Lacks.Union(there.Lacks).Minus(kept); !sum.Vanished.Empty() {
+		sum.Vanished = sum.Vanished.Minus(v.Presumed(name, v.site)).Minus(v.Presumed(name, v.OtherSite()))
+	}
+	sum.inArchive = here.Has().Union(there.Has())
+	return here.MayHave().Union(there.MayHave())
 }
 
 // KeptHere is the frames that this site does not lack.

@@ -21,11 +21,14 @@ const (
 	recordCopies = 3
 )
 
-// tentative is what has still to be confirmed of a series: the frames that seem to be at both sites, and those that seem to be nowhere.
+// tentative is what has still to be confirmed of a series: the frames that seem to be at both sites,
+// those that seem to have left one, and those that seem to be nowhere.
 type tentative struct {
-	saved      frame.Set
-	savedSince time.Time
-	searches   []*search // of different frames, so that a new gap does not wait for an older one
+	saved         frame.Set
+	savedSince    time.Time
+	unpaired      frame.Set
+	unpairedSince time.Time
+	searches      []*search // of different frames, so that a new gap does not wait for an older one
 }
 
 // upStoresAnswered is the time up to which all the stores that are answering have answered.
@@ -66,10 +69,11 @@ func (v *View) Conclude(now, wall time.Time) {
 		}
 		v.RecordConflicts(s.name, v.summary(s.name, s).Doubled, wall)
 		v.concludeSaved(now, wall, answered, s)
+		v.concludeUnpaired(now, answered, s)
 		v.concludeLost(now, wall, s)
 		if catchingUp && !v.storesRecall(s) {
 			v.recorded = false
-		} else if s.tentative.saved.Empty() && len(s.tentative.searches) == 0 {
+		} else if s.tentative.saved.Empty() && s.tentative.unpaired.Empty() && len(s.tentative.searches) == 0 {
 			s.tentative, s.toConfirm = nil, false
 		}
 		return !s.toConfirm

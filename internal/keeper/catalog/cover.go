@@ -17,6 +17,8 @@ type Cover struct {
 	// Rebuildable frames are on no store that answers, and this site can rebuild them now.
 	// Mending is the rest of their groups, which that will make safe again.
 	Rebuildable, Mending frame.Set
+	// Needed is the rest of each group of this site's that lacks a frame, and could rebuild it if every store answered.
+	Needed frame.Set
 	// Weakened is the part of Here that should survive two stores, and whose group could now lose only one.
 	Weakened frame.Set
 	// Needless has the first frame of each of this site's groups whose parities may go.
@@ -27,9 +29,10 @@ type Cover struct {
 	recoverable frame.Set
 }
 
-func (c *Cover) sets() [8]*frame.Set {
+func (c *Cover) sets() [9]*frame.Set {
 	return [...]*frame.Set{
 		&c.Here, &c.There, &c.Rebuildable, &c.Mending, &c.Weakened, &c.Needless, &c.grouped, &c.recoverable,
+		&c.Needed,
 	}
 }
 
@@ -48,11 +51,14 @@ func (c *Cover) add(g *group, place int) {
 	add(&c.There, !g.own && g.safe && !m.absent)
 	add(&c.Rebuildable, g.own && g.mendable && m.absent)
 	add(&c.Mending, g.own && g.mendable && !m.absent)
+	add(&c.Needed, g.needs(m))
 	add(&c.Weakened, g.own && g.weakened)
 	add(&c.Needless, g.own && g.needless && place == 0)
 	add(&c.grouped, true)
 	add(&c.recoverable, g.recoverable)
 }
+
+func (g *group) needs(m member) bool { return g.own && g.lacksFrames && g.recoverable && !m.absent }
 
 // Cover is that of one series.
 func (v *View) Cover(name frame.Series) Cover { return v.cover(v.series(name)) }
@@ -76,6 +82,7 @@ type worth struct {
 	safe        bool // it can lose any one machine
 	mendable    bool // it lacks frames, and they can be rebuilt
 	weakened    bool // it is safe and lacks no frame, but cannot lose the two machines that it should
+	lacksFrames bool
 	recoverable bool
 	needless    bool
 }
@@ -136,7 +143,7 @@ func (v *View) assess(g *group) worth {
 	}
 	recoverable, spare := destroyed.count() <= len(parities), len(parities)-e.worst()
 	return worth{
-		own: g.site == v.site, safe: spare >= 0, recoverable: recoverable,
+		own: g.site == v.site, safe: spare >= 0, recoverable: recoverable, lacksFrames: lacksFrames,
 		weakened: spare == 0 && !lacksFrames && v.config.Hold == cluster.HoldByTwoParities,
 		mendable: lacksFrames && e.lacking.count() <= len(parities),
 		needless: needless && (destroyed&^evicted == 0 || !recoverable),

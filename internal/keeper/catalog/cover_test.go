@@ -144,7 +144,7 @@ func TestADrainingStoreDropsAParityWhoseFramesAreThenFoundDestroyed(t *testing.T
 func TestAKeeperThatFollowsEachChangeAgreesWithANewOne(t *testing.T) {
 	r, random := newStoreroom(6), rand.New(rand.NewPCG(1, 1))
 	r.config.Hold = cluster.HoldByTwoParities
-	seen := [8]bool{}
+	seen := [9]bool{}
 	for step := range 5000 {
 		store, first := random.IntN(len(r.stocks)), random.Uint32N(3)
 		listing := listingOf(random.IntN(2), grouped.At(first), grouped.At(first+1))

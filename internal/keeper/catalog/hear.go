@@ -166,7 +166,7 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 	v.touch(entry.Series)
 	length := s.record.Offered().End()
 	v.mergeRecord(s, *h.record)
-	v.notePaired(s)
+	v.notePaired(s, from)
 	s.record.Seen = s.record.Seen.Union(h.Good()).Union(h.Marked[frame.Released])
 	if entry.Series.Raw() { // an offline output may be a pending one
 		s.record.Seen = s.record.Seen.Union(h.Offline)

@@ -40,7 +40,7 @@ func (v *View) Adopt(other Shown, own inventory.Incarnation) bool {
 		name, saved := frame.Series{Run: other.Run, Stream: stream}, other.Saved[stream]
 		if s := v.series(name); !saved.Minus(s.shown).Empty() {
 			v.merge(name, inventory.SavedSomehow(saved))
-			v.notePaired(v.series(name))
+			v.notePaired(v.series(name), nil)
 			v.series(name).shown = s.shown.Union(saved)
 		}
 	}

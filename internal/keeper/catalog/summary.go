@@ -33,6 +33,7 @@ type Summary struct {
 	// A site's archive has what it has Evicted. Archived is that, and what else its archive has and no store does.
 	EvictedHere, EvictedThere, ArchivedHere, ArchivedThere frame.Set
 	// Vanished is the frames that an archive was found to lack, and that no other archive or machine is known to have.
+	// They are not Saved, and are Lost once every machine, and each archive that was given them, has denied them.
 	Vanished frame.Set
 	// Conflicts is the frames that are Doubled, or have ever been found with different bytes.
 	Conflicts frame.Set
@@ -46,6 +47,7 @@ type Summary struct {
 	losses      map[inventory.Reason]frame.Set // the parts of Lost, if there are any
 	records     []inventory.Loss
 	keptUnread  frame.Set
+	inArchive   frame.Set
 	overtaken   uint32    // what Closed would be if the run had no end
 	unexplained frame.Set // should exist, is nowhere, and has no loss record; or was saved, and has only a Retaken copy
 }
@@ -138,9 +140,9 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 		// The catalog gives the first reason that fits, and this one sorts before NeverReceived.
 		sum.losses[inventory.BufferFailed] = unreceived
 	}
-	forfeited := s.record.Forfeited()
+	forfeited := s.record.Forfeited().Minus(sum.inArchive) // whose bundles have turned up again
 	sum.Lost = throttled.Union(sum.losses[inventory.NeverReceived]).Union(sum.losses[inventory.Destroyed]).Union(forfeited.Minus(exists))
-	sum.Saved = s.shown.Minus(sum.Lost).Minus(forfeited)
+	sum.Saved = s.shown.Minus(sum.Lost).Minus(forfeited).Minus(sum.Vanished)
 	if unsaved := sum.Here.Minus(sum.Saved).Minus(sum.InBuffer); !unsaved.Empty() {
 		// Backfill has landed these, and their extra copies may go before "saved" is recorded.
 		twice = twice.Union(unsaved.Intersect(v.atBoth(s, time.Time{})))

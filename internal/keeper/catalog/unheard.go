@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -9,21 +10,52 @@ import (
 )
 
 // A silent store is taken to have what it had, until it is Gone. A keeper that has never heard it has only the
-// records to go by. So those say which saved frames both sites have had.
+// records to go by. So those say which saved frames both sites had when any keeper last heard them.
 
-// notePaired records that of the saved frames which stores of both sites have listed.
-func (v *View) notePaired(s *series) {
+// notePaired records that of the saved frames which both sites have. It may be hearing `from`. What a silent store last
+// told this keeper may be older than what it told another.
+func (v *View) notePaired(s *series, from *Source) {
 	unpaired := s.record.Unpaired
 	if unpaired.Empty() {
 		return
 	}
-	var at [2]frame.Set
+	current := func(h Holder) bool { return h.said == h.boot && (h.Up || h.paging || h.Source == from) }
+	s.record.Unpaired = v.lackedAt(v.site, s, unpaired, current).Union(v.lackedAt(v.OtherSite(), s, unpaired, current))
+}
+
+// lackedAt picks those of some frames that a site has not evicted, and has at no holder that counts.
+func (v *View) lackedAt(site string, s *series, frames frame.Set, counts func(Holder) bool) frame.Set {
 	for _, h := range s.holders {
-		if site := slices.Index(v.config.Sites[:], h.Location); site >= 0 && h.Holding != &noCopies {
-			at[site] = at[site].Union(unpaired.Intersect(h.Good()))
+		if h.Location == site && h.Holding != &noCopies && !frames.Empty() && counts(h) {
+			frames = frames.Minus(h.Good())
 		}
 	}
-	s.record.Unpaired = unpaired.Minus(at[0].Intersect(at[1]))
+	archived, there := v.Archived(s.name)
+	if site != v.site {
+		archived = there
+	}
+	return frames.Minus(archived.Dropped())
+}
+
+// concludeUnpaired records the paired frames that all of a site's stores have twice said they lack. No keeper need have
+// seen them go.
+func (v *View) concludeUnpaired(now, answered time.Time, s *series) {
+	d, sum, paired := s.tentative, v.summary(s.name, s), s.record.Paired()
+	lackedBy := func(site string, kept frame.Set) frame.Set {
+		lacked, silent := paired.Minus(kept), func(store *Source) bool { return store.Location == site && !store.Up }
+		if lacked.Empty() || slices.ContainsFunc(v.stores(), silent) {
+			return nil
+		}
+		return v.lackedAt(site, s, lacked, func(Holder) bool { return true })
+	}
+	lacked := lackedBy(v.site, sum.Here).Union(lackedBy(v.OtherSite(), sum.There))
+	if d.unpaired = d.unpaired.Intersect(lacked); !d.unpaired.Empty() && answered.After(d.unpairedSince) {
+		v.merge(s.name, s.record.Unpairing(d.unpaired))
+		d.unpaired, lacked = nil, lacked.Minus(d.unpaired)
+	}
+	if d.unpaired.Empty() {
+		d.unpaired, d.unpairedSince = lacked, now
+	}
 }
 
 // Unheard reports whether one of a site's stores has never answered, and is neither new nor Gone.
@@ -37,10 +69,15 @@ type siteSeries struct {
 	name frame.Series
 }
 
-// noteLeft remembers the primary copies that a store has lost, while its site has an Unheard one.
+// noteLeft records the primary copies that a site has lost with a store's. While the site has an Unheard store, nothing
+// could tell of them again, so they are remembered too.
 func (v *View) noteLeft(s *series, old Holder, kept frame.Set) {
 	left := old.Marked[frame.Primary].Minus(kept)
-	if left.Empty() || !v.Unheard(old.Location) {
+	if left.Empty() || old.Role != cluster.Store || v.purged(s.name.Run) {
+		return
+	}
+	another := func(h Holder) bool { return h.said == h.boot || h.Source != old.Source }
+	if s.record = s.record.Unpairing(v.lackedAt(old.Location, s, left, another)); !v.Unheard(old.Location) {
 		return
 	}
 	if v.left == nil {

@@ -84,8 +84,9 @@ func (a *API) state(key frame.Key) (state, why string) {
 	owed := a.sitesLacking(s, key)
 
 	switch {
-	case s.Vanished.Has(key.N) && s.Saved.Has(key.N):
-		return client.Saved, client.WhyVanished
+	case s.Vanished.Has(key.N):
+		state, _ = gapState(s.Catalog(key.Stream), key.N)
+		return state, client.WhyVanished
 	case s.BeyondEnd.Has(key.N) && s.Saved.Has(key.N):
 		return client.Saved, fmt.Sprintf("beyond the run's end at %d frames, so it is kept but not processed", s.Known)
 	case s.Conflicts.Has(key.N) && s.Saved.Has(key.N):

@@ -154,6 +154,7 @@ components:
       properties:
         period: {$ref: "#/components/schemas/Duration", description: The time between a stream's frames}
         streams: {type: array, minItems: 1, items: {type: string}, description: "The run's streams, in which * matches as in a shell. By default all. Frames of any other are kept too"}
+        joining: {type: array, items: {type: string}, description: "Other streams, which owe every frame from the first that they send. A restore sets it"}
         program: {type: string, description: This and the keys below are the prompt pass's}
         parameters: {$ref: "#/components/schemas/Parameters"}
         files: {$ref: "#/components/schemas/Files"}
@@ -200,6 +201,7 @@ components:
         site: {type: string}
         intact: {type: object, additionalProperties: {$ref: "#/components/schemas/Ranges"}, description: By stream}
         problems: {type: object, additionalProperties: {type: string}, description: By stream}
+        outputs_problem: {type: string, description: Why the run's archived outputs were neither found nor copied again}
 
     Run:
       type: object
@@ -215,7 +217,8 @@ components:
         deleted: {$ref: "#/components/schemas/Time"}
         archived: {type: object, additionalProperties: {type: integer}, description: The frames in each site's own archive}
         evicted: {type: object, additionalProperties: {type: integer}, description: Those of them that the site has dropped from its stores}
-        vanished: {type: integer, description: "The saved frames that no store has, and no archive does any more"}
+        removed: {type: integer, description: "The frames that a purge took, if the archives were found to have them"}
+        vanished: {type: integer, description: "The archived frames that no store has, and no archive does any more. They are lost or unknown"}
         pinned: {type: boolean}
         tags: {type: array, items: {$ref: "#/components/schemas/Name"}}
         grace_s: {type: number, description: For about how much longer the deletion can be undone}

@@ -136,6 +136,7 @@ func (tr *Tracker) sumUp(id uint64) *client.Run {
 	}
 	if record.Deleted() {
 		run.Deleted, run.Purged = watch.MilliTime(record.Deletion.At), record.Purged()
+		run.Removed = record.Deletion.RemovedWithProof()
 		run.Archive, run.LateFrames = record.Deletion.Archive, map[string]string{}
 		for stream, frames := range tr.watch.View.Late(id) {
 			run.Late, run.LateFrames[stream] = run.Late+frames.Len(), frames.String()

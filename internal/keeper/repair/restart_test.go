@@ -72,7 +72,7 @@ func TestOfTwoPrimariesOnlyTheHomesStays(t *testing.T) {
 	s.plans(aWhile, "drop 16 at r0", "drop 0 at r1")
 }
 
-// Bug 3144, in journal/bug-2013-a-restarted-keeper-trusted-a-pin.md.
+// Bug 3144.
 func TestARestartedKeeperKnowsWhatTheDarkSiteHadLost(t *testing.T) {
 	s := newStory(t)
 	s.has("r0", raw, frame.Primary, 0)
@@ -81,7 +81,7 @@ func TestARestartedKeeperKnowsWhatTheDarkSiteHadLost(t *testing.T) {
 	s.has("c0", raw, frame.Primary)
 	s.restart(map[string]frame.Set{"r0": frame.SetOf(0), "r1": nil})
 	if needsOf(s.view, raw).double.Empty() {
-		t.Skip("expected to fail: the frame stays on one store until the other site answers")
+		t.Error("the frame stays on one store until the other site answers")
 	}
 }
 

@@ -22,6 +22,8 @@ type proofRequest struct {
 	Demand   string
 	Series   frame.Series
 	Manifest frame.Sum
+	// Run is how the bundles must describe it.
+	Run bundle.Run
 	// The archive must have all the Frames, and the very bytes of the Copies, which are those in the stores.
 	Frames frame.Set
 	Copies []frame.Copy
@@ -54,15 +56,16 @@ func (m *Manager) checkSiteArchives(
 	if err != nil {
 		return nil, err
 	}
+	outputs := true // they are checked with the first stream
 	for _, stream := range run.Streams {
 		req, extent, err := m.toProve(ctx, run, stream)
 		if err != nil {
 			return nil, err
 		}
-		if req.Frames.Empty() {
+		if req.Frames.Empty() && run.LengthOf(stream) == 0 { // it has no bundle
 			continue
 		}
-		req.Outputs = len(frames) == 0
+		req.Outputs, outputs = outputs, false
 		for _, site := range slices.Sorted(maps.Keys(config.Retention.Archives)) {
 			req.Demand = config.Retention.Archives[site].Demand()
 			proven, err := m.askForProof(ctx, site, req)
@@ -77,7 +80,9 @@ func (m *Manager) checkSiteArchives(
 					"all the same, add --skip-archive-check", id, site, err)
 			}
 		}
-		frames = append(frames, extent)
+		if !extent.Frames.Empty() {
+			frames = append(frames, extent)
+		}
 	}
 	return frames, staging
 }
@@ -86,7 +91,7 @@ func (m *Manager) checkSiteArchives(
 func (m *Manager) toProve(
 	ctx context.Context, run bundle.Run, stream string,
 ) (req proofRequest, stored inventory.Extent, _ error) {
-	req.Series = frame.Series{Run: run.Number, Stream: stream}
+	req.Run, req.Series = run, frame.Series{Run: run.Number, Stream: stream}
 	m.watch.Lock()
 	s := m.watch.View.Summary(req.Series)
 	evicted := s.ArchivedHere.Union(s.ArchivedThere)
@@ -111,7 +116,9 @@ func (m *Manager) askForProof(ctx context.Context, site string, req proofRequest
 	if absent := req.Frames.Minus(archived.Has()); !absent.Empty() {
 		return e, fmt.Errorf("it lacks frames %.200s of %s", absent, req.Series)
 	}
-	req.Manifest = archived.Manifest
+	if req.Manifest = archived.Manifest; !archived.Exists() {
+		return e, fmt.Errorf("it lacks the bundle that lists the losses of %s", req.Series)
+	}
 	if site == m.Self.Location {
 		return m.prove(ctx, wire.Peer{}, req)
 	}
@@ -142,6 +149,10 @@ func (m *Manager) prove(ctx context.Context, _ wire.Peer, req proofRequest) (non
 	absent := req.Frames.Minus(manifest.Frames()).Union(bundle.Contents{Copies: manifest.Lacking(req.Copies)}.Frames())
 	if !absent.Empty() {
 		return none, wire.Errorf(http.StatusConflict, "it lacks the bytes of frames %.200s of %s", absent, req.Series)
+	}
+	if !manifest.Restores(req.Run, req.Series.Stream) {
+		return none, wire.Errorf(http.StatusConflict, "its bundles of %s do not yet have the run's present end, "+
+			"streams and losses", req.Series)
 	}
 	if err := archive.Check(ctx, manifest.Files(), m.ReadBack); err != nil {
 		return none, wire.Errorf(http.StatusConflict, "%v", err)

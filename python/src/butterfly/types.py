@@ -224,6 +224,7 @@ class Run(Struct, frozen=True):
     archived: dict[str, int] | None = None
     evicted: dict[str, int] | None = None
     vanished: int = 0
+    removed: int = 0
     pinned: bool = False
     tags: list[str] = []
     unheard: bool = False
