@@ -8,6 +8,8 @@ With both defaults the wait is ten minutes, and so in time.
 **Cause.** A site fetches no frame that a silent store of its own has, until that store's grace is over (`needsOf` in repair/needs.go).
 
 **Fix.** The planner keeps the raw frames that only a silent store here and the other site have. After an eighth to a quarter of `deadline`, it fetches as stranded those that workers wait for.
-Fetching them at once was rejected, since a store that only restarts would cost the link its whole backlog. If the store returns, the site keeps both copies of those few frames. A later pass has no deadline, and still waits for the grace.
+Fetching them at once was rejected, since a store that only restarts would cost the link its whole backlog. If the store returns, the site keeps both copies of those few frames.
 
 **Test.** `TestAFrameThatWorkersWaitForDoesNotWaitOutASilentStoresGrace` in keeper/repair.
+
+**Later passes** at first still waited for the grace. Their frames are now fetched after ten to twenty seconds, at the link's lowest rank, so a store that only restarts costs what the link has to spare. `TestALaterPassDoesNotWaitOutASilentStoresGrace` shows it.

@@ -19,7 +19,7 @@ const (
 	Fetch      Kind = iota // copy a frame from the other site, or from a buffer
 	Stranded               // the same, and soon: nobody is processing it
 	Recent                 // the same, and soon: it has only just missed its live copy
-	Later                  // the same, and last: it is an output of a later pass
+	Later                  // the same, and last: it is an output or an input of a later pass
 	Restore                // make a primary copy from another in this site
 	Double                 // make an extra copy
 	Drop                   // suggest dropping copies
@@ -112,6 +112,8 @@ type Processing interface {
 	Final(outputs frame.Series) frame.Set
 	// Wanted is those of a raw series' frames that this site would process now if it had them.
 	Wanted(raw frame.Series, frames frame.Set) frame.Set
+	// WantedLater is the same for the other passes than the prompt one.
+	WantedLater(raw frame.Series, frames frame.Set) frame.Set
 }
 
 // A Planner turns one site's needs into requests.
@@ -147,6 +149,10 @@ type work struct {
 	inFlight                                                [kinds]frame.Set
 	paused                                                  [kinds]frame.Set
 	pausedUntil                                             time.Time
+
+	// wasSilent is the frames that were silent when later passes were last asked, and forLater those that they wanted.
+	wasSilent, forLater frame.Set
+	askedLater          time.Time
 }
 
 // NewPlanner makes a planner for the view's site, whose other keepers have yet to be heard.
@@ -246,6 +252,7 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 	if name.Raw() {
 		outOfReach := w.outOfReach.of(now, now, p.config.Deadline/silentShare, w.silent)
 		due[Stranded] = w.unclaimed.of(now, now, patience, p.processing.Wanted(name, w.fetch.Union(outOfReach)))
+		due[Later] = p.forLaterPasses(now, name, w).Minus(due[Stranded])
 		if !w.fetch.Empty() {
 			known := p.view.Summary(name).Known
 			due[Recent] = w.fetch.Intersect(frame.Span(known-min(known, recentFrames), known)).Minus(due[Stranded])
@@ -260,6 +267,16 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 	}
 	due[Fetch] = fetch.Minus(due[Stranded]).Minus(due[Recent]).Minus(w.inFlight[Recent])
 	return due
+}
+
+// forLaterPasses is the frames that those wait for, and whose store has been silent for deliveryTime. They take only
+// what the link has to spare, so they need not wait as long as the prompt pass's.
+func (p *Planner) forLaterPasses(now time.Time, name frame.Series, w *work) frame.Set {
+	if now.Sub(w.askedLater) >= deliveryTime {
+		w.forLater = p.processing.WantedLater(name, w.wasSilent.Intersect(w.silent))
+		w.wasSilent, w.askedLater = w.silent, now
+	}
+	return w.forLater.Intersect(w.silent)
 }
 
 // Finished reports the end of a request.

@@ -145,3 +145,22 @@ func (p processing) Wanted(raw frame.Series, frames frame.Set) frame.Set {
 	_, claimed := p.db.Claims(frame.Series{Run: raw.Run, Pass: frame.Prompt, Stream: plan.GroupOf(raw.Stream)})
 	return frames.Minus(plan.Spans(claimed))
 }
+
+func (p processing) WantedLater(raw frame.Series, frames frame.Set) (wanted frame.Set) {
+	if frames.Empty() || p.db.Problem() != nil || p.farm.Latest().Workers[p.Self.Location].Slots == 0 {
+		return nil
+	}
+	for _, pass := range p.db.Passes(raw.Run) {
+		control := p.db.Control(raw.Run, pass.Name)
+		if pass.Name == frame.Prompt || pass.Input != "" || control.Paused || control.Cancelled {
+			continue
+		}
+		plan := p.db.PlanOf(pass)
+		read, group := plan.Reads(raw.Stream, frames.Minus(p.watch.View.Summary(raw).BeyondEnd))
+		outputs := frame.Series{Run: raw.Run, Pass: pass.Name, Stream: group}
+		done, _ := p.db.Done(outputs)
+		_, claimed := p.db.Claims(outputs)
+		wanted = wanted.Union(read.Minus(plan.Spans(done.Union(claimed))))
+	}
+	return wanted
+}
