@@ -2,7 +2,7 @@
 
 **Who found it.** The mend of [bug 2015](bug-2015-unread-tape.md) left it.
 
-**How it showed.** A run's bundles were only on tape, and it was evicted while half of them had never been read from there. A tape that had spoiled those would have gone unnoticed until a recall.
+**How it showed.** A run's bundles were only on tape, and it was evicted while some of them had never been read from there. A tape that had spoiled those would have gone unnoticed until a recall.
 
 **Cause.** The eviction staged a sample, for fear that the stores would fill while the tape read a whole run.
 

@@ -32,6 +32,22 @@ A stream that the run never had needs no store's denial.
 **Tests that are expected to fail.** `TestOneDeadBufferHoldsNothingUp` in lab/e2e shows bug 1366,
 and that a gap holds up its run while its standby is dead (bug 1364).
 
+## Why 1364, 1366 and 2312 have no mend
+
+Take two histories. In one, a standby is dead, and frame 9 was never sent. In the other, the standby is cut off from every node, but the detector reaches it, and it has acknowledged frame 9.
+Every other machine hears the same in both, for as long as the cut lasts. So it must answer the same. A loss record, a 404 or a run that is called whole is false in the second history, and so cannot be given in the first.
+
+Only a rule that forbids the second history would help.
+
+| Rule | Why not |
+|---|---|
+| A standby takes frames only under a lease from the keepers | With both sites out of reach and one buffer dead, it would refuse frames that it has room for. Those are lost for good, whereas a gap only waits |
+| It takes frames only with leave from the stream's own buffer | It is there for the case that this buffer is dead |
+| Its lease comes from any one node that it can reach | The keepers would then need every node's word that none has given one, and a lone buffer would still refuse frames |
+| The own buffer's word is enough if it has the frames before and after | A sender turns to the standby for a single frame, if one request fails |
+
+So the knowledge must come from outside, and does: an operator gives the machine up. At f8cda1f these gaps closed only because the frames of a dead buffer's streams were all lost.
+
 ## What a keeper asks before it answers
 
 This is the detail behind [docs/promises.md](../docs/promises.md).
