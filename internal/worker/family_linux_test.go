@@ -48,14 +48,26 @@ func TestASecondProcessThatFailsGivesNoOutput(t *testing.T) {
 	}
 }
 
-func TestADaemonThatFailsIsReapedAndFailsNoOtherTask(t *testing.T) {
+// Bug 2322.
+func TestNoProcessOutlivesItsProgram(t *testing.T) {
 	t.Parallel()
-	b := newBench(t, script(`eval "$BUTTERFLY_PARAM_LINE"`), t.TempDir())
-	daemon := strings.TrimSpace(b.shell(t, `setsid -f sh -c 'ulimit -c 0; echo $$; exec sleep 60 >&- 2>&-'`))
-	b.shell(t, fmt.Sprintf("kill -SEGV %s; while grep -qs 'State:.[RSD]' /proc/%[1]s/status; do :; done", daemon))
-	eventually(t, "the daemon is reaped", func() bool {
-		family.Sweep()
-		return syscall.Kill(assert.Must(strconv.Atoi(daemon)), 0) != nil
+	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
+		for _, watched := range []bool{true, false} {
+			spec.Dir = t.TempDir()
+			p := allowing(t, spec)
+			p.sandbox.CanWatch = p.sandbox.CanWatch && watched
+			const sleeps = ` sh -c 'echo $$; exec sleep 999 >&- 2>&-'`
+			left, err := runLine(t, p, "setsid -f"+sleeps+"; (timeout 1h"+sleeps+" 2>&- &) | head -n 1", 0)
+			if p.close(); len(strings.Fields(left)) != 2 {
+				t.Fatalf("it gave %q, %v", left, err)
+			}
+			for pid := range strings.FieldsSeq(left) {
+				eventually(t, "the process is killed and reaped", func() bool {
+					family.Sweep()
+					return syscall.Kill(assert.Must(strconv.Atoi(pid)), 0) != nil
+				})
+			}
+		}
 	})
 }
 

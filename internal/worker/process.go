@@ -47,8 +47,7 @@ type process struct {
 	heard   chan struct{} // closed when standard error ends
 	exited  chan struct{}
 	build   *build // what was installed when it started
-	kill    func() // kills the group; safe to repeat
-	stop    func() // kills the group, waits and closes the pipes; safe to repeat
+	stop    func() // kills them all, waits and closes the pipes; safe to repeat
 	gone    bool   // after stop: none of its family is left
 
 	isWritten writeTest
@@ -184,20 +183,15 @@ func isShortage(err error) bool {
 
 // follow looks after a process that has started, and gives it its stop.
 func (p *process) follow(hangUp, stopped func()) {
-	// Once only: when the group is gone, its number may come to mean another.
-	p.kill = sync.OnceFunc(func() {
-		p.family.Doom()
-		_ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL)
-	})
 	p.stop = sync.OnceFunc(func() {
-		p.kill()
-		_ = p.cmd.Process.Kill() // in case it left its group
+		p.killAll()
 		<-p.exited
 		p.stderr.catchUp()
 		hangUp()
 		p.endFreshness()
 		p.overlay.Close()
-		p.gone = p.family.End()
+		p.gone = p.family.Gone()
+		p.family.End()
 		stopped()
 	})
 	go func() {
@@ -209,9 +203,19 @@ func (p *process) follow(hangUp, stopped func()) {
 		clock.SleepUntil(context.Background(), p.heard, lastWordsWithin)
 		close(p.exited)
 		if !p.cmd.ProcessState.Success() {
-			p.kill() // its children must not keep the output open
+			p.killAll() // its children must not keep the output open
 		}
 	}()
+}
+
+// killAll goes on until none is left, since one may be starting another. One that hangs in the kernel is given up.
+func (p *process) killAll() {
+	ctx, cancel := context.WithTimeout(context.Background(), exitWithin)
+	defer cancel()
+	await(ctx, func() bool {
+		p.family.Kill()
+		return p.family.Gone()
+	})
 }
 
 // startServer starts a resident or shared process, whose workspace lasts until it is stopped.

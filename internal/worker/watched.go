@@ -3,7 +3,6 @@ package worker
 import (
 	"os"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/handover"
@@ -96,7 +95,7 @@ func (p *process) lookUp(e watch.Event, mustHalt func(path string) bool) {
 	select {
 	case halt := <-answer:
 		if halt {
-			p.halt(e.Thread)
+			p.family.Kill()
 		}
 	case <-time.After(deadlockedAfter):
 		p.abandon(e, 1)
@@ -107,13 +106,7 @@ func (p *process) abandon(e watch.Event, weight int32) {
 	if p.abandoned.CompareAndSwap(nil, &e) {
 		p.build.disturbed.Add(weight)
 	}
-	p.halt(e.Thread)
-}
-
-// halt kills the program before a thread goes on.
-func (p *process) halt(thread int) {
-	p.kill()
-	_ = syscall.Kill(thread, syscall.SIGKILL) // in case it left its group
+	p.family.Kill()
 }
 
 func whyAbandoned(at watch.Event) string {

@@ -14,7 +14,13 @@ import (
 func New() *Family { return &Family{} }
 
 // Start starts the first process.
-func (*Family) Start(cmd *exec.Cmd, _ bool) error { return cmd.Start() }
+func (f *Family) Start(cmd *exec.Cmd, _ bool) error {
+	err := cmd.Start()
+	if err == nil {
+		f.first = cmd.Process.Pid
+	}
+	return err
+}
 
 // Wait waits for the first process.
 func (*Family) Wait(cmd *exec.Cmd) { _ = cmd.Wait() }
@@ -25,8 +31,18 @@ func (*Family) Note(watch.Event) {}
 // Orphans knows of none here.
 func (*Family) Orphans() (left int, busy bool, failure error) { return 0, false, nil }
 
-// End cannot tell here that nothing is left.
-func (*Family) End() (gone bool) { return false }
+// Kill kills only the first process's group here.
+func (f *Family) Kill() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.doomed { // once only: when the group is gone, its number may come to mean another
+		f.doomed = true
+		_ = syscall.Kill(-f.first, syscall.SIGKILL) // it may have gone
+	}
+}
+
+// End does nothing here.
+func (*Family) End() {}
 
 // Sweep does nothing here.
 func Sweep() {}
@@ -39,3 +55,6 @@ func (*Family) Ignores(int, syscall.Signal) bool { return false }
 
 // Writes cannot tell here.
 func (*Family) Writes(*os.File) bool { return false }
+
+// Gone knows of none that is left here.
+func (*Family) Gone() bool { return true }

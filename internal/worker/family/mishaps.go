@@ -38,13 +38,6 @@ func (f *Family) StoppedBy() syscall.Signal {
 	return f.stoppedBy
 }
 
-// Doom is called before the worker kills the processes. Their deaths are then no losses.
-func (f *Family) Doom() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.doomed = true
-}
-
 // Losses are those of the whole family.
 func (f *Family) Losses() Losses {
 	f.mu.Lock()

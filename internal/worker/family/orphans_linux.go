@@ -86,13 +86,36 @@ func (f *Family) wait(cmd *exec.Cmd) {
 // adopted lists the children of the worker's main thread, to which Linux gives all orphans.
 func adopted() []int { return readPIDs(fmt.Sprintf("/proc/self/task/%d/children", os.Getpid())) }
 
+// has trusts the first process's number only until that is reaped, since it may then come to mean another.
+// The caller holds mu.
 func (f *Family) has(pid int) bool {
 	var limit unix.Rlimit
 	if unix.Prlimit(pid, unix.RLIMIT_LOCKS, nil, &limit) == nil && limit.Cur == f.Tag {
 		return true
 	}
 	group, _ := unix.Getpgid(pid)
-	return group == f.first || pid == f.first
+	return f.present[pid] || f.earlier[pid] || !f.ended && (group == f.first || pid == f.first)
+}
+
+// Kill kills all the processes, whatever their group or session. Their deaths are no losses.
+func (f *Family) Kill() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.doomed = true
+	members := f.members()
+	if !f.ended {
+		members = append(members, -f.first)
+	}
+	for _, pid := range members {
+		_ = syscall.Kill(pid, syscall.SIGKILL) // it may have gone
+	}
+}
+
+// Gone reports whether none of the processes is left.
+func (f *Family) Gone() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.members()) == 0
 }
 
 // reap notes how orphans have ended, and lists those that have not. The caller holds mu.
@@ -155,12 +178,8 @@ func (f *Family) Orphans() (left int, busy bool, failure error) {
 	return len(orphans), busy, f.failure
 }
 
-// End leaves what remains of the family to Sweep, and reports whether nothing does. It is called after Wait.
-func (f *Family) End() (gone bool) {
-	left, _, _ := f.Orphans()
-	families.Delete(f)
-	return left == 0
-}
+// End leaves what remains of the family to Sweep. It is called after Wait.
+func (f *Family) End() { families.Delete(f) }
 
 // Sweep reaps the dead orphans of families that have ended.
 func Sweep() {
@@ -177,8 +196,11 @@ func Sweep() {
 
 // isAwaited reports whether something else will reap a child: its family, or whatever started it if it is no program.
 func isAwaited(pid int) bool {
-	for f := range families.Range {
-		if f.(*Family).has(pid) {
+	for key := range families.Range {
+		f := key.(*Family)
+		f.mu.Lock()
+		has := f.has(pid)
+		if f.mu.Unlock(); has {
 			return true
 		}
 	}
