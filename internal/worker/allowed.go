@@ -35,7 +35,7 @@ func (p *programs) newInstallation(name string, spec cluster.Program) *installat
 	if !in.simulated {
 		in.doubts = Doubts(spec)
 	}
-	in.spaces.source = p.newSource(p.node, spec)
+	in.source = p.newSource(p.node, spec)
 	in.refusal = p.checkConfinement(in)
 	if _, err := in.look(); err != nil {
 		p.log.Warn("program is not installed here", "program", name, "error", err)
@@ -54,13 +54,12 @@ func (p *programs) installationFor(t *task, name string) *installation {
 	return t.installation
 }
 
-// trim removes the spare workspaces and the memory that have gone unused.
+// trim frees the memory that has gone unused.
 func (p *programs) trim() {
 	p.mu.Lock()
 	all := p.everAllowed
 	p.mu.Unlock()
 	for _, in := range all {
-		in.spaces.trim()
 		in.frames.Trim()
 	}
 }

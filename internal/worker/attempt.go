@@ -58,7 +58,7 @@ func (t turns) take(ctx context.Context) (end func()) {
 	}
 }
 
-// maxTries bounds the runs of a program in one attempt. Each may find a stand-in one directory further down.
+// maxTries bounds the runs of a program in one attempt. Each may show one more thing that it needs.
 const maxTries = 12
 
 // attempt fetches a task's inputs, runs the program on them, and stores the output. Only
@@ -100,7 +100,7 @@ func (w *worker) keep(ctx context.Context, l *lease, job protocol.Job, object []
 
 // teaches reports whether the worker has learned from an error how to run the task better.
 func teaches(err error) bool {
-	return errors.Is(err, errDisturbed) || errors.Is(err, errSharedEntry) && !errors.Is(err, workdir.ErrTooLarge)
+	return errors.Is(err, errDisturbed) || errors.Is(err, workdir.ErrInexact)
 }
 
 // produce fetches a task's inputs, runs the program once, and gives the object to store.
@@ -111,7 +111,7 @@ func (w *worker) produce(ctx context.Context, l *lease, job protocol.Job) ([]byt
 		Pass: job.Pass, Attempt: job.Lease.Attempt, Parameters: job.Parameters,
 	}}
 	t.given = l.given
-	defer w.clear(job, t)
+	defer w.clear(t)
 	err := w.gather(ctx, l, job, t)
 	t.lackedRoom = isFull(err)
 	if err = w.whyUnfetched(ctx, l, job, t, err); errors.Is(err, errTooLarge) {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/worker/handover"
+	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
 // stampTick outlasts one tick of the clock from which Linux takes a file's times.
@@ -74,7 +75,7 @@ func stampOf(path string) (stamp, error) {
 type installation struct {
 	name          string
 	spec          cluster.Program
-	spaces        workspaces
+	source        *workdir.Source
 	frames        handover.Pool
 	hadSmallFrame atomic.Bool // its last
 	doubts        []string

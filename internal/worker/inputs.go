@@ -119,7 +119,7 @@ func (p *programs) makeDirs(name string, t *task, hasInputs bool) (err error) {
 	switch in := p.installationFor(t, name); {
 	case p.scratch == nil || in == nil:
 	case !in.spec.Resident && !in.spec.Shared:
-		if t.space, err = in.spaces.take(p.scratch); err == nil {
+		if t.space, err = p.scratch.newWorkspace(); err == nil {
 			t.dir, t.unfinished = t.space.io(), filepath.Join(t.space.io(), unfinishedFile)
 			t.OutputDir = t.space.out()
 		}
@@ -130,10 +130,10 @@ func (p *programs) makeDirs(name string, t *task, hasInputs bool) (err error) {
 }
 
 // removeDirs undoes makeDirs.
-func (p *programs) removeDirs(name string, t *task) {
+func (p *programs) removeDirs(t *task) {
 	var err error
 	if t.space != nil {
-		err = p.installationFor(t, name).spaces.release(p.scratch, t.space, t.process != nil && t.process.gone)
+		err = workdir.RemoveAll(t.space.dir)
 	} else if t.dir != "" {
 		err = workdir.RemoveAll(t.dir)
 	}
@@ -143,10 +143,10 @@ func (p *programs) removeDirs(name string, t *task) {
 }
 
 // clear removes what gather made.
-func (w *worker) clear(job protocol.Job, t *task) {
+func (w *worker) clear(t *task) {
 	t.memory.Release()
 	w.files.release(t.files, t.lackedRoom)
-	w.programs.removeDirs(job.Program, t)
+	w.programs.removeDirs(t)
 }
 
 // fetchInputs puts each input in a file, and lists them. A simulated worker has no files, and keeps them in memory.

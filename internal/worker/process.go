@@ -38,6 +38,7 @@ type process struct {
 	cmd     *exec.Cmd
 	family  *family.Family
 	space   *workspace
+	view    workdir.View
 	overlay *sandbox.Overlay // nil unless its working directory is one
 	stdin   *os.File
 	stdout  *os.File
@@ -48,7 +49,6 @@ type process struct {
 	exited  chan struct{}
 	build   *build // what was installed when it started
 	stop    func() // kills them all, waits and closes the pipes; safe to repeat
-	gone    bool   // after stop: none of its family is left
 
 	isWritten writeTest
 	refusals  atomic.Int32 // in a row: see checkWear
@@ -57,17 +57,16 @@ type process struct {
 	watched, unconfined bool
 	printsOutput        bool // its standard output is that of one task
 	watcher             *os.File
-	extras              watch.Extras
-	checkMentions       workdir.MentionCheck
-	abandoned           atomic.Pointer[watch.Event]
-	couldNotRun         atomic.Pointer[string] // see noteRun
+	complaints          *os.File // of its launcher
+	abandoned           atomic.Pointer[error]
+	doomed              context.Context // it ends when the process is killed
+	doom                func()
 	forwards            atomic.Bool
 
 	signalsBefore    uint64     // programs.signals when it started
-	verdict          sync.Mutex // guards the next three, and keeps its workspace while that is judged
+	verdict          sync.Mutex // guards the next two, and keeps its workspace while that is judged
 	spaceClosed      bool
 	spaceErr         error
-	scratchErr       error
 	failedOnFullDisk atomic.Bool
 	blocksAtFailure  atomic.Int64 // what its workspace then took of the disk
 }
@@ -118,14 +117,14 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 	}
 	if err := p.launch(in, proc); err != nil {
 		hangUp()
-		closeAll(proc.watcher)
+		closeAll(proc.watcher, proc.complaints)
 		proc.overlay.Close()
 		return nil, err
 	}
 	proc.stderr.pipe = stderr
-	proc.follow(hangUp, func() { stopped(proc) })
+	proc.follow(in.source, hangUp, func() { stopped(proc) })
 	if proc.watched {
-		go watch.Serve(cmd.Process.Pid, proc.watcher, proc.extras, proc.note)
+		go watch.Serve(cmd.Process.Pid, proc.watcher, proc.view.Needs(), proc.note)
 	}
 	return proc, nil
 }
@@ -135,15 +134,16 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 	cmd, space := proc.cmd, proc.space
 	view := sandbox.Task{Scratch: p.scratch.dir, Own: append([]string{space.dir}, space.shown...), Tag: proc.family.Tag}
 	view.Unconfined, view.Memory = proc.unconfined, int64(in.spec.Memory)
-	proc.extras.Lists, proc.extras.Runs = space.work.SetWatched(proc.watched), p.scratch.noexec
-	cmd.Dir, err = space.work.Reset(space.workRoot())
-	proc.extras.Writes, proc.checkMentions = space.work.NeedsNoteWrite(), space.work.MentionCheck()
 	for _, dir := range view.Own {
 		err = errors.Join(err, os.MkdirAll(dir, 0o700))
+	}
+	if err == nil {
+		proc.view, err = in.source.NewView(space.workRoot(), proc.watched)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: making its working directory: %w", errEnvironment, err)
 	}
+	cmd.Dir = proc.view.Path()
 	cmd.Env = append(cmd.Env, "PWD="+cmd.Dir, "TMPDIR="+p.scratch.shorten(space.tmp()))
 	if in.spec.Resident {
 		cmd.Env = append(cmd.Env, cluster.OutputDirVariable+"="+space.out())
@@ -153,7 +153,8 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 	if !in.spec.Shared && !in.spec.Mentions(cluster.OutputVariable) { // their standard output carries no output
 		cmd.Env = append(cmd.Env, program.PipesVariable+"="+space.io())
 	}
-	if view.Dir = space.work.Overlaid(); view.Dir != "" {
+	if overlay, ok := proc.view.(*workdir.Overlay); ok {
+		view.Layers = overlay.Layers
 		if proc.overlay, err = sandbox.Hold(cmd, &view); err != nil {
 			return fmt.Errorf("%w: %w", errEnvironment, err)
 		}
@@ -162,6 +163,10 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 }
 
 func (p *programs) launchInto(view sandbox.Task, proc *process) (err error) {
+	if proc.complaints, view.Complaints, err = os.Pipe(); err != nil {
+		return fmt.Errorf("%w: %w", errEnvironment, err)
+	}
+	defer view.Complaints.Close()
 	if proc.watched {
 		if view.Watcher, proc.watcher, err = os.Pipe(); err != nil {
 			return fmt.Errorf("%w: %w", errEnvironment, err)
@@ -182,15 +187,14 @@ func isShortage(err error) bool {
 }
 
 // follow looks after a process that has started, and gives it its stop.
-func (p *process) follow(hangUp, stopped func()) {
+func (p *process) follow(source *workdir.Source, hangUp, stopped func()) {
+	p.doomed, p.doom = context.WithCancel(context.Background())
 	p.stop = sync.OnceFunc(func() {
 		p.killAll()
 		<-p.exited
 		p.stderr.catchUp()
 		hangUp()
-		p.endFreshness()
 		p.overlay.Close()
-		p.gone = p.family.Gone()
 		p.family.End()
 		stopped()
 	})
@@ -200,6 +204,7 @@ func (p *process) follow(hangUp, stopped func()) {
 	}()
 	go func() {
 		p.family.Wait(p.cmd)
+		p.hearLauncher(source)
 		clock.SleepUntil(context.Background(), p.heard, lastWordsWithin)
 		close(p.exited)
 		if !p.cmd.ProcessState.Success() {
@@ -208,29 +213,44 @@ func (p *process) follow(hangUp, stopped func()) {
 	}()
 }
 
+// hearLauncher keeps the failure of a launcher that has exited from being taken for the program's.
+func (p *process) hearLauncher(source *workdir.Source) {
+	defer p.complaints.Close()
+	complaint := make([]byte, unread(p.complaints))
+	if n, _ := p.complaints.Read(complaint); n == 0 {
+		return
+	}
+	why := errors.New(string(complaint))
+	if p.overlay != nil {
+		why = source.ShunOverlay(string(complaint))
+	}
+	p.abandon(fmt.Errorf("%w: %w", errEnvironment, why), 0)
+}
+
 // killAll goes on until none is left, since one may be starting another. One that hangs in the kernel is given up.
 func (p *process) killAll() {
 	ctx, cancel := context.WithTimeout(context.Background(), exitWithin)
 	defer cancel()
 	await(ctx, func() bool {
 		p.family.Kill()
+		p.doom()
 		return p.family.Gone()
 	})
 }
 
 // startServer starts a resident or shared process, whose workspace lasts until it is stopped.
 func (p *programs) startServer(in *installation, cmd *exec.Cmd, stopped func()) (*process, error) {
-	space, err := in.spaces.take(p.scratch)
+	space, err := p.scratch.newWorkspace()
 	if err != nil {
 		return nil, err
 	}
 	space.shown = []string{p.scratch.filesDir(), p.scratch.inputsDir(in.name)}
 	proc, err := p.start(in, space, cmd, func(proc *process) {
 		stopped()
-		p.closeWorkspace(in, proc)
+		p.closeWorkspace(proc)
 	})
 	if err != nil {
-		return nil, errors.Join(err, in.spaces.release(p.scratch, space, false))
+		return nil, errors.Join(err, workdir.RemoveAll(space.dir))
 	}
 	return proc, nil
 }

@@ -75,9 +75,9 @@ func newPrograms(n *node.Node) *programs {
 
 // newSource describes a program's dir, of which its working directories are made.
 func (p *programs) newSource(n *node.Node, spec cluster.Program) *workdir.Source {
-	words := shellWord.FindAllString(strings.Join(spec.Command, " "), -1)
-	source := workdir.NewSource(spec.Dir, words, p.sandbox.Hides)
-	source.CanOverlay = func(dir string) bool { return !spec.Unconfined && p.sandbox.CanOverlay(dir, p.scratch.dir) }
+	source := &workdir.Source{Dir: spec.Dir, Secret: p.sandbox.Hides, HasMounts: p.sandbox.HasMounts}
+	source.Words = shellWord.FindAllString(strings.Join(spec.Command, " "), -1)
+	source.CanOverlay = func(dir string) bool { return !spec.Unconfined && p.sandbox.CanOverlay(dir) }
 	data := sync.OnceValue(func() []string { return localDataDirs(n.Config.Now()) })
 	source.Apart = func(dir string) bool {
 		return strings.HasPrefix(filepath.Base(dir), scratchPrefix) || slices.Contains(data(), dir)

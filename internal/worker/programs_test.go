@@ -100,14 +100,14 @@ func (r runner) run(ctx context.Context, name string, t *task) (output []byte, e
 	for tries := 0; tries == 0 || teaches(err) && tries < maxTries; tries++ {
 		assert.Must(0, r.makeDirs(name, t, false))
 		output, err = r.programs.run(ctx, name, t)
-		r.removeDirs(name, t)
+		r.removeDirs(t)
 	}
 	return output, err
 }
 
 func (r runner) runBuild(ctx context.Context, name, wanted string, t *task) ([]byte, string, error) {
 	assert.Must(0, r.makeDirs(name, t, false))
-	defer r.removeDirs(name, t)
+	defer r.removeDirs(t)
 	return r.programs.runBuild(ctx, name, wanted, t)
 }
 

@@ -1,9 +1,9 @@
 package worker
 
 import (
+	"fmt"
 	"os"
 	"sync/atomic"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/handover"
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
@@ -39,35 +39,29 @@ var errDisturbed = &handBack{text: "it may not have worked as it would have by h
 // note takes in what one of a program's processes does.
 func (p *process) note(e watch.Event) {
 	switch p.family.Note(e); e.Kind {
-	case watch.Inspects:
-		if p.space.work.MayBeAStandIn(e.Path) {
-			p.lookUp(e, p.space.work.NoteLook)
-		}
-	case watch.Lists:
-		p.lookUp(e, func(path string) bool { p.space.work.NoteListing(path); return false })
-	case watch.Writes:
-		p.lookUp(e, func(path string) bool { p.space.work.NoteWrite(path); return false })
-	case watch.Runs:
-		p.lookUp(e, p.noteRun)
+	case watch.Uses:
+		p.prepareFor(e)
 	case watch.Seeks:
 		if p.isOutputPipe(e.Path) {
 			p.build.seeksOutput.Store(true)
-			p.abandon(e, 0)
+			p.abandon(disturbed("it seeks in its standard output, which is a file from now on"), 0)
 		}
 	case watch.Forwards:
 		p.forwards.Store(true)
 	case watch.Wakes:
 		if p.family.Ignores(e.Thread, e.Signal) {
-			p.abandon(e, 1)
+			p.abandon(disturbed("an ignored signal cut a call short: "+e.Signal.String()), 1)
 		}
 	case watch.Starts:
 		if p.unconfined && wasDeniedPrivileges(e.Thread) {
-			p.abandon(e, maxDisturbed)
+			p.abandon(disturbed("it needs a setuid helper"), maxDisturbed)
 		}
 	case watch.Unobservable:
-		p.abandon(e, maxDisturbed)
+		p.abandon(disturbed("it hides its memory, has 32-bit calls, or is a debugger"), maxDisturbed)
 	}
 }
+
+func disturbed(why string) error { return fmt.Errorf("%w: %s", errDisturbed, why) }
 
 // isOutputPipe reports whether a path leads to a pipe that stands for the file to which a trial by hand would write.
 func (p *process) isOutputPipe(path string) bool {
@@ -86,39 +80,27 @@ func (p *process) tookFrame(frame *handover.Delivery) {
 	}
 }
 
-// lookUp follows an event's path, and halts the program if it is told to. The path may be on a FUSE filesystem whose
-// server is one of the program's own processes, and that may be waiting for the worker.
-func (p *process) lookUp(e watch.Event, mustHalt func(path string) bool) {
-	const deadlockedAfter = 10 * time.Second
-	answer := make(chan bool, 1)
-	go func() { answer <- mustHalt(e.Path) }()
+// prepareFor tells the process's view of a path that it is about to use. If that is on a mount that hangs, the process
+// waits as it would have, and can still be killed.
+func (p *process) prepareFor(e watch.Event) {
+	if !p.view.Heeds(e) {
+		return
+	}
+	answer := make(chan error, 1)
+	go func() { answer <- p.view.Note(e) }()
 	select {
-	case halt := <-answer:
-		if halt {
-			p.family.Kill()
+	case err := <-answer:
+		if err != nil {
+			p.abandon(fmt.Errorf("%w: %w", errEnvironment, err), 0)
 		}
-	case <-time.After(deadlockedAfter):
-		p.abandon(e, 1)
+	case <-p.doomed.Done():
 	}
 }
 
-func (p *process) abandon(e watch.Event, weight int32) {
-	if p.abandoned.CompareAndSwap(nil, &e) {
-		p.build.disturbed.Add(weight)
+// abandon kills the program before any thread that is being watched goes on, and voids its tasks.
+func (p *process) abandon(why error, disturbance int32) {
+	if p.abandoned.CompareAndSwap(nil, &why) {
+		p.build.disturbed.Add(disturbance)
 	}
 	p.family.Kill()
-}
-
-func whyAbandoned(at watch.Event) string {
-	switch at.Kind {
-	case watch.Wakes:
-		return "an ignored signal cut a call short: " + at.Signal.String()
-	case watch.Seeks:
-		return "it seeks in its standard output, which is a file from now on"
-	case watch.Starts:
-		return "it needs a setuid helper"
-	case watch.Unobservable:
-		return "it hides its memory, has 32-bit calls, or is a debugger"
-	}
-	return "the worker could not look up " + at.Path
 }

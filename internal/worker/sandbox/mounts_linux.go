@@ -18,23 +18,36 @@ func (s *Sandbox) wouldPinData() bool {
 	if len(s.data) == 0 {
 		return false
 	}
-	p := &s.pinning
-	p.Lock()
-	defer p.Unlock()
-	if p.table == nil {
-		fd, _ := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0) // Go's poller would take its news
-		p.table = os.NewFile(uintptr(fd), "mountinfo")                              // which is nil after a failure
-	} else if news, _ := unix.Poll([]unix.PollFd{{Fd: int32(p.table.Fd()), Events: unix.POLLPRI}}, 0); news == 0 {
-		return p.would // nothing has been mounted or unmounted since
-	}
-	p.would = s.findPinnedData()
-	return p.would
+	_, would := s.readMounts()
+	return would
 }
 
-func (s *Sandbox) findPinnedData() bool {
+// HasMounts reports whether anything is mounted below a directory.
+func (s *Sandbox) HasMounts(dir string) bool {
+	points, _ := s.readMounts()
+	return slices.ContainsFunc(points, func(point string) bool { return point != dir && launcher.Within(dir, point) })
+}
+
+// readMounts asks none of the filesystems themselves but those of the data and the secrets.
+func (s *Sandbox) readMounts() (points []string, pinData bool) {
+	m := &s.mounts
+	m.Lock()
+	defer m.Unlock()
+	if m.table == nil {
+		fd, _ := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0) // Go's poller would take its news
+		m.table = os.NewFile(uintptr(fd), "mountinfo")                              // which is nil after a failure
+	} else if news, _ := unix.Poll([]unix.PollFd{{Fd: int32(m.table.Fd()), Events: unix.POLLPRI}}, 0); news == 0 {
+		return m.points, m.pinData // nothing has been mounted or unmounted since
+	}
 	table, _ := os.ReadFile("/proc/self/mountinfo") // without /proc there is no sandbox at all
+	all, private := mountPoints(string(table))
+	m.points, m.pinData = all, s.pinsData(private)
+	return m.points, m.pinData
+}
+
+func (s *Sandbox) pinsData(private []string) bool {
 	data, secrets := existing(s.data), existing(s.hidden)
-	return slices.ContainsFunc(privateMounts(string(table)), func(mount string) bool {
+	return slices.ContainsFunc(private, func(mount string) bool {
 		holds := func(path string) bool { return launcher.Within(mount, path) }
 		overlaps := func(dir string) bool { return holds(dir) || launcher.Within(dir, mount) }
 		return slices.ContainsFunc(data, overlaps) && !slices.ContainsFunc(secrets, holds)
@@ -43,14 +56,18 @@ func (s *Sandbox) findPinnedData() bool {
 
 var mountEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
 
-// privateMounts lists the mount points in a mountinfo file whose unmounting would not reach a copy.
-func privateMounts(table string) (points []string) {
+// mountPoints lists those in a mountinfo file, and those of them whose unmounting would not reach a copy.
+func mountPoints(table string) (all, private []string) {
 	for line := range strings.Lines(table) {
 		mount, _, _ := strings.Cut(line, " - ")
-		propagates := strings.Contains(mount, " shared:") || strings.Contains(mount, " master:")
-		if fields := strings.Fields(mount); len(fields) > 4 && !propagates {
-			points = append(points, mountEscapes.Replace(fields[4]))
+		fields := strings.Fields(mount)
+		if len(fields) <= 4 {
+			continue
+		}
+		all = append(all, mountEscapes.Replace(fields[4]))
+		if !strings.Contains(mount, " shared:") && !strings.Contains(mount, " master:") {
+			private = append(private, all[len(all)-1])
 		}
 	}
-	return points
+	return all, private
 }

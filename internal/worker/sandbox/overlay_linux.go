@@ -4,42 +4,18 @@ import (
 	"errors"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"sync"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/halcyon-daq/butterfly/internal/worker/sandbox/launcher"
 )
 
-// CanOverlay finds out, by one trial, whether a program can be given a Task with this Dir and Scratch.
-// Linux refuses some, such as a directory that has mounts below it.
-func (s *Sandbox) CanOverlay(dir, scratch string) bool {
-	if s.Kind != Namespaces || s.wouldPinData() {
-		return false
-	}
-	if can, tried := s.overlays.Load(dir); tried {
-		return can.(bool)
-	}
-	own, err := os.MkdirTemp(scratch, "trial")
-	if err != nil {
-		return false
-	}
-	defer os.RemoveAll(own)
-	trial := &exec.Cmd{Dir: filepath.Join(own, "dir")}
-	_ = os.Mkdir(trial.Dir, 0o700) // the trial finds out
-	_, err = s.run(trial, Task{Dir: dir, Scratch: scratch, Own: []string{own}})
-	if err == nil || trial.ProcessState.ExitCode() == launcher.CannotRun {
-		s.overlays.Store(dir, err == nil)
-	}
-	return err == nil
+// CanOverlay reports whether a program that works in a directory can be given Layers. Linux may still refuse them.
+func (s *Sandbox) CanOverlay(dir string) bool {
+	return s.Kind == Namespaces && !s.wouldPinData() && !s.HasMounts(dir)
 }
 
 // An Overlay is the worker's hold on the one that a launcher mounts.
 type Overlay struct {
-	// Upper is the directory that has what the program has written.
-	Upper string
-
 	mu           sync.Mutex
 	ours, theirs *os.File // the launcher sends its mount through these sockets
 	mount        *os.File
@@ -51,7 +27,7 @@ func Hold(cmd *exec.Cmd, t *Task) (*Overlay, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &Overlay{Upper: filepath.Join(t.Own[0], "overlay/upper")}
+	o := &Overlay{}
 	o.ours, o.theirs = os.NewFile(uintptr(ends[0]), "overlay"), os.NewFile(uintptr(ends[1]), "overlay")
 	t.holder, cmd.ExtraFiles = 3+len(cmd.ExtraFiles), append(cmd.ExtraFiles, o.theirs)
 	return o, nil

@@ -34,12 +34,12 @@ type Sandbox struct {
 	hidden   []string
 	data     []string // see KeepUnmountable
 
-	pinning struct { // see wouldPinData
+	mounts struct { // see readMounts
 		sync.Mutex
-		table *os.File
-		would bool
+		table   *os.File
+		points  []string
+		pinData bool
 	}
-	overlays sync.Map // what CanOverlay has found, by directory
 }
 
 // A Task is what differs between the programs that are started in a sandbox.
@@ -47,8 +47,8 @@ type Task struct {
 	// Scratch is a directory of which the program sees only the entries in Own. That takes Namespaces.
 	Scratch string
 	Own     []string
-	// Dir, if set, is shown in place of the working directory: see CanOverlay. Writes to it go to the first of Own.
-	Dir string
+	// Layers, if set, has the "upper" and "work" of an overlay, to be mounted on the working directory. See CanOverlay.
+	Layers string
 	// Tag, if set, becomes the program's soft RLIMIT_LOCKS, by which the worker knows its processes.
 	Tag uint64
 	// Memory, if set, bounds the bytes of data of each process. Files that are mapped to be read do not count.
@@ -57,6 +57,8 @@ type Task struct {
 	Unconfined bool
 	// Watcher, if set, is the gate at which the program submits to package watch.
 	Watcher *os.File
+	// Complaints, if set, is where the launcher says why it could not shut itself in.
+	Complaints *os.File
 
 	holder, watcher int // the launcher's descriptors for Hold's socket and for Watcher, or 0
 }

@@ -42,8 +42,8 @@ var canWatch = sync.OnceValue(func() (can bool) {
 	if (&Sandbox{Kind: None}).Confine(trial, Task{Watcher: theirs}); trial.Start() != nil {
 		return false
 	}
-	watch.Serve(trial.Process.Pid, gate, watch.Extras{}, func(e watch.Event) {
-		if can = can || e.Kind == watch.Inspects; e.Kind == watch.Ends && e.Thread == trial.Process.Pid {
+	watch.Serve(trial.Process.Pid, gate, watch.Extras{Reads: true}, func(e watch.Event) {
+		if can = can || e.Kind == watch.Uses; e.Kind == watch.Ends && e.Thread == trial.Process.Pid {
 			err = trial.Wait()
 		}
 	})
@@ -104,16 +104,16 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) (admit func()) {
 	} else if kind == None && t.Memory == 0 {
 		return func() {}
 	}
-	if kind == Namespaces && t.Dir == "" && s.wouldPinData() { // with a Dir, CanOverlay has just asked
+	if kind == Namespaces && t.Layers == "" && s.wouldPinData() { // with Layers, CanOverlay has just asked
 		kind = Landlock
 	}
 	plan := launcher.Plan{
-		Namespaces: kind == Namespaces, Landlock: kind == Landlock, Dir: t.Dir, Scratch: t.Scratch, Own: t.Own,
+		Namespaces: kind == Namespaces, Landlock: kind == Landlock, Layers: t.Layers, Scratch: t.Scratch, Own: t.Own,
 		Tag: int(t.Tag), Memory: int(t.Memory), Holder: t.holder, Watcher: t.watcher, Seccomp: unix.SYS_SECCOMP,
 		Hidden: existing(s.hidden), Command: append([]string{cmd.Path}, cmd.Args...),
 	}
-	if t.Dir != "" {
-		plan.RealScratch, _ = filepath.EvalSymlinks(t.Scratch) // the launcher fails without it anyway
+	if t.Complaints != nil {
+		plan.Complaints, cmd.ExtraFiles = 3+len(cmd.ExtraFiles), append(cmd.ExtraFiles, t.Complaints)
 	}
 	if _, set := os.LookupEnv("GOMAXPROCS"); !set && cmd.Env != nil {
 		plan.Thrifty, cmd.Env = true, append(cmd.Env, launcher.Thrift)

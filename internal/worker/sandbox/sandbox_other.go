@@ -34,10 +34,13 @@ func (s *Sandbox) Hides(*os.File) bool { return false }
 func OwnGroup() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
 // CanOverlay is never so here.
-func (*Sandbox) CanOverlay(_, _ string) bool { return false }
+func (*Sandbox) CanOverlay(string) bool { return false }
+
+// HasMounts knows of none here.
+func (*Sandbox) HasMounts(string) bool { return false }
 
 // An Overlay does not exist here.
-type Overlay struct{ Upper string }
+type Overlay struct{}
 
 // Hold has nothing to hold here.
 func Hold(*exec.Cmd, *Task) (*Overlay, error) { return &Overlay{}, nil }

@@ -3,7 +3,6 @@
 package watch
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"os"
@@ -18,8 +17,6 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/preempt"
 )
-
-const writing = unix.O_WRONLY | unix.O_RDWR
 
 // A call is the kernel's struct ptrace_syscall_info, and whose it is.
 type call struct {
@@ -39,7 +36,7 @@ func (t *tracer) calls(thread int) (request int) {
 	case failure == unix.ESRCH:
 	case n.architecture != ownArchitecture:
 		t.note(e)
-	case t.noteSending(&n):
+	case t.noteSending(&n), t.notePaths(&n):
 	default:
 		if e = n.explain(e); e.Kind != 0 {
 			t.note(e)
@@ -73,12 +70,8 @@ func (n *call) explain(e Event) Event {
 		e.Kind, err = n.awaited(n.arguments[0])
 	case unix.SYS_SIGNALFD4:
 		e.Kind, err = n.awaited(n.arguments[1])
-	case unix.SYS_GETDENTS64:
-		e.Kind, e.Path = Lists, n.descriptor()
 	case unix.SYS_LSEEK, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE:
 		e.Kind, e.Path = Seeks, n.descriptor()
-	default:
-		e.Kind, e.Path, err = n.aboutPath()
 	}
 	if hidesACall(err) {
 		e.Kind = Unobservable
@@ -148,34 +141,4 @@ func (n *call) awaited(address uint64) (Kind, error) {
 		return Catches, nil
 	}
 	return 0, err
-}
-
-// aboutPath reads a call that takes a path, which may be relative to one of the thread's descriptors.
-func (n *call) aboutPath() (Kind, string, error) {
-	kind, dir, rest := Inspects, int32(n.arguments[0]), n.arguments[1:]
-	switch n.number {
-	case sysLstat, sysReadlink, sysOpen, sysCreat:
-		dir, rest = unix.AT_FDCWD, n.arguments[:]
-	case unix.SYS_EXECVE, sysAccess:
-		kind, dir, rest = Runs, unix.AT_FDCWD, n.arguments[:]
-	case unix.SYS_EXECVEAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2:
-		kind = Runs
-	}
-	opens := n.number == sysOpen || n.number == unix.SYS_OPENAT
-	if n.number == sysCreat || opens && rest[1]&writing != 0 {
-		kind = Writes
-	}
-	var memory [unix.PathMax]byte
-	err := n.read(rest[0], memory[:])
-	path, _, _ := bytes.Cut(memory[:], []byte{0})
-	start := "fd/" + strconv.Itoa(int(dir))
-	switch {
-	case len(path) == 0:
-		return 0, "", err
-	case path[0] == '/':
-		start = "root"
-	case dir == unix.AT_FDCWD:
-		start = "cwd"
-	}
-	return kind, "/proc/" + strconv.Itoa(n.thread) + "/" + start + "/" + string(path), nil
 }

@@ -4,13 +4,29 @@ import "golang.org/x/sys/unix"
 
 const (
 	ownArchitecture = unix.AUDIT_ARCH_X86_64
-	sysLstat        = unix.SYS_LSTAT
-	sysAccess       = unix.SYS_ACCESS
-	sysOpen         = unix.SYS_OPEN
-	sysCreat        = unix.SYS_CREAT
-	sysReadlink     = unix.SYS_READLINK
 	foreignStart    = 243 // set_thread_area, with which every 32-bit program begins
 )
+
+var olderPathCalls = map[uint32][]pathArgument{
+	unix.SYS_OPEN:     {{path: 1}},
+	unix.SYS_STAT:     {{path: 1, use: Looks}},
+	unix.SYS_ACCESS:   {{path: 1, use: Looks}},
+	unix.SYS_LSTAT:    {{path: 1, use: Looks, stays: true}},
+	unix.SYS_READLINK: {{path: 1, use: Looks, stays: true}},
+	unix.SYS_MKDIR:    {{path: 1, use: Creates, stays: true}},
+	unix.SYS_MKNOD:    {{path: 1, use: Creates, stays: true}},
+	unix.SYS_SYMLINK:  {{path: 2, use: Links, stays: true}},
+	unix.SYS_LINK:     {{path: 1, use: Changes}, {path: 2, use: Creates, stays: true}},
+	unix.SYS_CHMOD:    {{path: 1, use: Changes}},
+	unix.SYS_CHOWN:    {{path: 1, use: Changes}},
+	unix.SYS_LCHOWN:   {{path: 1, use: Changes, stays: true}},
+	unix.SYS_UTIME:    {{path: 1, use: Changes}},
+	unix.SYS_UTIMES:   {{path: 1, use: Changes}},
+	unix.SYS_CREAT:    {{path: 1, use: Discards}},
+	unix.SYS_UNLINK:   {{path: 1, use: Discards, stays: true}},
+	unix.SYS_RMDIR:    {{path: 1, use: Discards, stays: true}},
+	unix.SYS_RENAME:   {{path: 1, use: Moves, stays: true}, {path: 2, use: Moves, stays: true}},
+}
 
 func lastCall(r *unix.PtraceRegs) endedCall {
 	return endedCall{int64(r.Orig_rax), int64(r.Rax), int64(r.Rdi), int64(r.Rsi), int64(r.Rdx), int64(r.R10)}

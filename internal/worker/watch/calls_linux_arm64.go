@@ -7,8 +7,7 @@ const (
 	foreignStart    = 0xf0005 // set_tls, with which every 32-bit program begins
 )
 
-// There are no such calls.
-const sysLstat, sysReadlink, sysOpen, sysCreat, sysAccess = 1 << 20, 1 << 21, 1 << 22, 1 << 23, 1 << 24
+var olderPathCalls map[uint32][]pathArgument // there are none
 
 func lastCall(r *unix.PtraceRegs) endedCall {
 	return endedCall{int64(r.Regs[8]), int64(r.Regs[0]), -1, int64(r.Regs[1]), int64(r.Regs[2]), int64(r.Regs[3])}

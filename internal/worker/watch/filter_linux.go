@@ -70,35 +70,21 @@ func filter(extras Extras) check {
 			own = append(own, when(unix.BPF_JEQ, call, c...)...)
 		}
 	}
-	add(check{tell}, sysLstat, sysReadlink, unix.SYS_READLINKAT, unix.SYS_PTRACE)
+	add(check{tell}, unix.SYS_PTRACE)
 	add(check{tell}, unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_SIGNALFD4, unix.SYS_RT_SIGPENDING, unix.SYS_CONNECT)
 	add(ifAmong(0, preemption...), unix.SYS_RT_SIGACTION)
 	add(ifFlag(1, math.MaxUint32), unix.SYS_KILL, unix.SYS_PIDFD_SEND_SIGNAL, unix.SYS_RT_SIGQUEUEINFO, unix.SYS_TKILL)
 	add(ifAmong(2, append(preemption, unix.SIGINT)...), unix.SYS_TGKILL)
 	add(ifAmong(0, unix.PR_SET_PDEATHSIG), unix.SYS_PRCTL)
-	add(ifFlag(2, unix.AT_SYMLINK_NOFOLLOW), unix.SYS_STATX)
-	add(ifFlag(3, unix.AT_SYMLINK_NOFOLLOW), unix.SYS_NEWFSTATAT)
 	add(ifFlag(0, unix.CLONE_UNTRACED), unix.SYS_CLONE)
 	add(check{tell}, unix.SYS_SPLICE, unix.SYS_TEE, unix.SYS_SENDFILE, unix.SYS_IO_URING_SETUP)
 	add(ifOutput(check{tell}), unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE)
 	add(ifOutput(ifMoves()), unix.SYS_LSEEK)
-	opening := uint32(unix.O_NOFOLLOW)
-	if extras.Writes {
-		opening |= writing
-		add(check{tell}, sysCreat)
-	}
-	add(ifFlag(2, opening), unix.SYS_OPENAT)
-	add(ifFlag(1, opening), sysOpen)
-	if extras.Runs {
-		add(check{tell}, unix.SYS_EXECVE, unix.SYS_EXECVEAT)
-		add(ifFlag(1, unix.X_OK), sysAccess)
-		add(ifFlag(2, unix.X_OK), unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2)
-	}
-	if extras.Lists {
-		add(check{tell}, unix.SYS_GETDENTS64)
+	if extras.Reads {
+		add(check{tell}, mounting...)
 	}
 
-	all := append(check{load(architectureAt)}, when(unix.BPF_JEQ, ownArchitecture, append(own, allow)...)...)
-	all = append(append(all, load(numberAt)), when(unix.BPF_JEQ, foreignStart, tell)...)
-	return append(all, allow)
+	foreign := slices.Concat(check{load(numberAt)}, when(unix.BPF_JEQ, foreignStart, tell), check{allow})
+	unlessOwn := unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ, K: ownArchitecture, Jt: uint8(len(foreign))}
+	return slices.Concat(check{load(architectureAt), unlessOwn}, foreign, own, pathChecks(extras), check{allow})
 }

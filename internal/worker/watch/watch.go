@@ -2,7 +2,8 @@
 //
 // The worker traces all of a program's processes, as a debugger would. They stop when they get a signal, start
 // another, or make one of the calls that a seccomp filter names, and then go on unchanged. So nothing is missed,
-// however brief, and a program that only computes, reads and writes costs nothing. It is no part of the sandbox.
+// however brief, and a program that only computes, and reads and writes what it has open, costs nothing.
+// It is no part of the sandbox.
 package watch
 
 import "syscall"
@@ -23,21 +24,36 @@ const (
 	Wakes                        // Signal has cut a call short. In a traced process, even an ignored one does
 	Forwards                     // it passes pages on, perhaps those of its frame, without copying them
 	Connects                     // it connects to another process, and not only to look up a user or to log
-	Inspects                     // it asks what is at Path, and will not follow a link there
-	Lists                        // it reads the directory at Path
-	Writes                       // it opens Path for writing
-	Runs                         // it runs Path, or asks whether it may
+	Uses                         // it is about to make some Use of Path
 	Seeks                        // it moves about in its standard output, which is at Path
 	Unobservable                 // it hides its memory, has 32-bit calls, or is a debugger itself
 )
 
-// Extras are the kinds that are told only if they are asked for.
-type Extras struct{ Lists, Writes, Runs bool }
+// A Use is what a thread does with a path. Those from Creates on are writes.
+type Use int
+
+// The uses.
+const (
+	Looks    Use = iota + 1 // it asks about it, or goes there
+	Reads                   // it opens or runs it
+	Escapes                 // it may have any path used where the watch does not see that, as by a container
+	Creates                 // it makes something there, if nothing is
+	Links                   // that is a symbolic link
+	Changes                 // it may write to it, or sets its mode or times
+	Discards                // it empties or removes it
+	Moves                   // it renames it, or another to it
+)
+
+// Extras say which Uses are told: the writes, and the others.
+type Extras struct{ Reads, Writes bool }
 
 // An Event is told while its thread waits.
 type Event struct {
 	Kind   Kind
 	Thread int
 	Signal syscall.Signal
-	Path   string // it leads through /proc, and so means to the worker what it means to the thread
+	Path   string // it is absolute, and is not cleaned
+	Use    Use
+	// Follows says that a link at the end of Path is followed, and Absolute that the thread gave Path as it is.
+	Follows, Absolute bool
 }

@@ -2,8 +2,6 @@ package workdir
 
 import (
 	"bytes"
-	"cmp"
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -16,7 +14,8 @@ import (
 // pathWord is a word that may be a path. Its second part says that a variable follows.
 var pathWord = regexp.MustCompile("([\\pL\\pN_./+@~-]+)([$%{`]|\"\\$)?")
 
-// mentionsIn gives the beginnings of the relative paths by which a text may lead above dir. See reach.
+// mentionsIn gives the beginnings of the relative paths by which a text may lead above dir.
+// One that ends in a slash is a whole name.
 func mentionsIn(text string) (mentions []string) {
 	if !strings.Contains(text, "..") {
 		return nil
@@ -39,30 +38,29 @@ func mentionsIn(text string) (mentions []string) {
 			mentions = append(mentions, path+"/")
 		}
 	}
-	for _, up := range (reach{}).with(ups...) { // after `cd ..`, any word may be such a path
-		for _, path := range (reach{}).with(locals...) {
+	for _, up := range sortedOnce(ups) { // after `cd ..`, any word may be such a path
+		for _, path := range sortedOnce(locals) {
 			mentions = append(mentions, up+"/"+path+"/")
 		}
 	}
 	return mentions
 }
 
-// mentioned gives the mentions in the command, in the files that it names, and in the small files of a dir that the
-// program names.
-func (s *Source) mentioned(v *survey) (mentions []string) {
-	files := slices.Clone(s.absolute)
-	for path := range s.named {
-		if files = append(files, filepath.Join(v.home, path)); !filepath.IsLocal(path) {
-			mentions = append(mentions, path+"/")
+func sortedOnce(texts []string) []string { return slices.Compact(slices.Sorted(slices.Values(texts))) }
+
+// mentioned gives the mentions in the command, in the files that it names, and in some more.
+func (s *Source) mentioned(home string, files []string) []string {
+	mentions := mentionsIn(strings.Join(s.Words, " "))
+	for _, word := range s.Words {
+		if word = word[strings.IndexByte(word, '=')+1:]; !filepath.IsAbs(word) {
+			word = filepath.Join(home, word)
 		}
-	}
-	if s.path != "" {
-		files = slices.AppendSeq(files, maps.Keys(cmp.Or(v.base, v).files))
+		files = append(files, word)
 	}
 	for _, path := range files {
 		mentions = append(mentions, s.mentionedInFile(path)...)
 	}
-	return append(mentions, s.inCommand...)
+	return mentions
 }
 
 type searched struct {

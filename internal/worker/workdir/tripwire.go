@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A tripwire tells whether a directory has been listed, or a file opened. A nil one is never tripped.
+// A tripwire tells whether a directory has been listed. A nil one is never tripped.
 type tripwire struct {
 	// byTime says that the access time tells, which was untouched. Otherwise the kernel's notices do.
 	byTime bool
@@ -18,7 +18,7 @@ func armForListing(dir string) (*tripwire, error) {
 	if !keepsAccessTimes(dir) {
 		return armForOpening(dir)
 	}
-	return &tripwire{byTime: true}, nil
+	return &tripwire{byTime: true}, markUntouched(dir, stampOf(dir).modified)
 }
 
 // tripped takes the path at which its file is now.

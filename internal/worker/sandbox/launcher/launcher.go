@@ -25,12 +25,12 @@ const (
 type Plan struct {
 	Namespaces, Landlock bool
 	Thrifty              bool // it was given Thrift
-	Dir, Scratch         string
-	RealScratch          string // with no link in it
+	Layers, Scratch      string
 	WorkIn               string // with Namespaces, its working directory, which root may reach only once it is mapped
 	Own, Hidden          []string
 	Tag, Memory          int
 	Holder, Watcher      int // descriptors, or 0
+	Complaints           int // likewise
 	Mapped               int // with Namespaces, the descriptor that gives a byte once its IDs are mapped
 	Seccomp              int // the number of that system call
 	// Command is a path, and then all the arguments. With an empty path, the launcher stops once it has shut itself in.
@@ -39,8 +39,8 @@ type Plan struct {
 
 func (p *Plan) fields() ([]*bool, []*int, []*string, []*[]string) {
 	return []*bool{&p.Namespaces, &p.Landlock, &p.Thrifty},
-		[]*int{&p.Tag, &p.Memory, &p.Holder, &p.Watcher, &p.Mapped, &p.Seccomp},
-		[]*string{&p.Dir, &p.Scratch, &p.RealScratch, &p.WorkIn}, []*[]string{&p.Own, &p.Hidden, &p.Command}
+		[]*int{&p.Tag, &p.Memory, &p.Holder, &p.Watcher, &p.Complaints, &p.Mapped, &p.Seccomp},
+		[]*string{&p.Layers, &p.Scratch, &p.WorkIn}, []*[]string{&p.Own, &p.Hidden, &p.Command}
 }
 
 // Arguments are those of a launcher that carries the plan out.

@@ -37,16 +37,14 @@ func launch(p Plan) error {
 		limit.Cur = uint64(p.Tag)
 		_ = syscall.Setrlimit(limitOfLocks, &limit) // the worker still knows its process group
 	}
-	if err := shutIn(p); err != nil {
+	if err := prepare(p); err != nil {
+		if p.Complaints != 0 {
+			_, _ = syscall.Write(p.Complaints, []byte(err.Error())) // the status remains
+		}
 		return err
 	}
-	if err := submit(p); err != nil {
-		return failed("cannot let the worker watch the program", err)
-	}
-	if p.Namespaces || p.Landlock {
-		if err := errors.Join(dropPowers(), leaveTerminal()); err != nil {
-			return failed(cannotHide, err)
-		}
+	if p.Complaints != 0 {
+		syscall.Close(p.Complaints)
 	}
 	path, environment := p.Command[0], os.Environ()
 	if path == "" {
@@ -83,6 +81,20 @@ func become(path string, arguments, environment []string, memory uint64) error {
 	return errno
 }
 
+// prepare does all that can fail through no fault of the program.
+func prepare(p Plan) error {
+	if err := shutIn(p); err != nil {
+		return err
+	}
+	if err := submit(p); err != nil {
+		return failed("cannot let the worker watch the program", err)
+	}
+	if !p.Namespaces && !p.Landlock {
+		return nil
+	}
+	return failed(cannotHide, errors.Join(dropPowers(), leaveTerminal()))
+}
+
 func shutIn(p Plan) error {
 	switch {
 	case p.Landlock:
@@ -92,20 +104,15 @@ func shutIn(p Plan) error {
 	case len(await(p.Mapped)) == 0:
 		return errors.New("the worker could not map the IDs of a user namespace")
 	}
+	if p.Scratch != "" {
+		if err := mountOwn(p); err != nil {
+			return err
+		}
+	}
 	if err := os.Chdir(p.WorkIn); p.WorkIn != "" && err != nil {
 		return err
 	}
-	if p.Scratch == "" {
-		return failed(cannotHide, cover(p.Hidden))
-	}
-	if err := coverScratch(p); err != nil {
-		return failed("cannot hide other tasks' files", err)
-	}
-	exposed, err := overlay(p)
-	if err != nil {
-		return failed("cannot make the working directory", err)
-	}
-	return failed(cannotHide, cover(append(exposed, p.Hidden...)))
+	return failed(cannotHide, cover(p.Hidden))
 }
 
 func prctl(option, argument uintptr) (uintptr, error) {

@@ -34,16 +34,24 @@ func cover(hidden []string) error {
 	return nil
 }
 
+// mountOwn gives the program its overlay, and its own part of scratch. That comes second, since it may lie in dir.
+func mountOwn(p Plan) error {
+	// From here, relative paths lead to the real scratch, whatever covers it.
+	if err := syscall.Chdir(p.Scratch); err != nil {
+		return failed("cannot enter the scratch directory", err)
+	}
+	if err := overlay(p); err != nil {
+		return failed("cannot mount an overlay on "+p.WorkIn, err)
+	}
+	err := coverScratch(p)
+	if err == nil && p.Layers != "" {
+		err = cover([]string{p.Layers})
+	}
+	return failed("cannot hide other tasks' files", err)
+}
+
 // coverScratch mounts something empty over scratch, and puts the task's own directories back in it.
 func coverScratch(t Plan) error {
-	dir, err := syscall.Getwd()
-	if err != nil {
-		return err
-	}
-	// From here, relative paths lead to what is covered.
-	if err := syscall.Chdir(t.Scratch); err != nil {
-		return err
-	}
 	if err := syscall.Mount("none", t.Scratch, "tmpfs", 0, "mode=700,size=4k"); err != nil {
 		return err
 	}
@@ -54,7 +62,7 @@ func coverScratch(t Plan) error {
 			return err
 		}
 	}
-	return syscall.Chdir(dir)
+	return nil
 }
 
 // handOver sends the mount at a path through a socket, which it closes.
@@ -72,36 +80,22 @@ func handOver(path string, socket int) error {
 	return syscall.Sendmsg(socket, []byte{0}, syscall.UnixRights(int(mount)), nil, 0)
 }
 
-// overlay mounts a task's Dir over the working directory, in such a way that what is written there stays in its
-// workspace. It returns the paths that must then be hidden too.
-func overlay(t Plan) (exposed []string, _ error) {
-	dir, err := syscall.Getwd()
-	if err != nil || t.Dir == "" {
-		return nil, err
+// overlay mounts the working directory over itself, in such a way that what is written there goes to Layers.
+func overlay(p Plan) error {
+	if p.Layers == "" {
+		return nil
 	}
-	if slices.ContainsFunc(t.Hidden, func(path string) bool { return Within(path, t.Dir) }) {
-		return nil, errors.New(t.Dir + " is among the secrets")
-	}
-	layers := t.Own[0] + "/overlay"
 	options := "userxattr,volatile" // without the second, the program's exit would sync the whole scratch disk
-	for option, path := range map[string]string{"lower": t.Dir, "upper": layers + "/upper", "work": layers + "/work"} {
-		_ = os.MkdirAll(path, 0o700) // Open finds out
+	layers := map[string]string{"lower": p.WorkIn, "upper": p.Layers + "/upper", "work": p.Layers + "/work"}
+	for option, path := range layers {
 		fd, err := syscall.Open(path, pathOnly|syscall.O_CLOEXEC, 0)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		options += "," + option + "dir=/proc/self/fd/" + strconv.Itoa(fd) // a path may have a comma in it
 	}
-	if err := syscall.Mount("none", dir, "overlay", 0, options); err != nil {
-		return nil, err
+	if err := syscall.Mount("none", p.WorkIn, "overlay", 0, options); err != nil {
+		return err
 	}
-	if err := handOver(dir, t.Holder); err != nil {
-		return nil, err
-	}
-	for _, path := range append([]string{t.RealScratch}, t.Hidden...) {
-		if Within(t.Dir, path) {
-			exposed = append(exposed, dir+"/"+path[len(t.Dir):])
-		}
-	}
-	return append(exposed, layers), syscall.Chdir(dir)
+	return handOver(p.WorkIn, p.Holder)
 }

@@ -1,0 +1,117 @@
+package workdir
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/halcyon-daq/butterfly/internal/worker/watch"
+)
+
+// What is copied unasked of a directory in which the worker merely happens to have been started.
+const maxSmallPaths, maxSmallBytes = 256, 4 << 20
+
+// A lazyCopy is a View in scratch of the whole machine, which has only what its process has used so far.
+type lazyCopy struct {
+	exact
+	mu sync.Mutex
+	*tree
+	linked  bool // the process has made a link, so a path from anywhere may lead here
+	escaped bool
+}
+
+func newCopy(s *Source, home, root string) (View, error) {
+	t, err := newTree(s, home, root)
+	return &lazyCopy{tree: t}, err
+}
+
+func (*lazyCopy) Needs() watch.Extras { return watch.Extras{Reads: true, Writes: true} }
+
+// Outdated looks only at the files that were opened, and may still be open. Note renews any other in time.
+func (c *lazyCopy) Outdated(func() []string) bool { return c.hasOldCopies() }
+
+func (c *lazyCopy) Heeds(e watch.Event) bool {
+	c.linked = c.linked || e.Use == watch.Links
+	return c.linked || e.Use == watch.Escapes ||
+		within(c.root, e.Path) || within(c.root, filepath.Clean(e.Path)) || within("/proc", e.Path)
+}
+
+func (c *lazyCopy) Note(e watch.Event) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e.Use == watch.Escapes {
+		return c.prepareForOthers()
+	}
+	path, err := c.follow(e)
+	if path == "" || err != nil {
+		return err
+	}
+	return c.use(path, e.Use)
+}
+
+// prepareForOthers copies dir for a container, which the worker does not see reading it.
+func (c *lazyCopy) prepareForOthers() error {
+	if c.escaped {
+		return nil
+	}
+	if c.escaped = true; c.source.Dir != "" {
+		return c.fillAll(c.home)
+	}
+	if c.source.HasMounts(c.home) || !c.fits(c.home, maxSmallPaths, min(c.room, maxSmallBytes)) {
+		return nil
+	}
+	return c.fillAll(c.home)
+}
+
+// use prepares the entry at the end of a path.
+func (t *tree) use(path string, use watch.Use) (err error) {
+	e := t.entries[path]
+	switch {
+	case e == nil:
+		return nil
+	case use == watch.Moves:
+		err = t.fillAll(path)
+		t.forgetBelow(path)
+	case use == watch.Reads, use == watch.Changes, use == watch.Discards && e.kind.IsDir():
+		err = t.fill(path)
+	}
+	e.own = e.own || use >= watch.Changes
+	return err
+}
+
+// follow goes along a path as the kernel is about to, and shapes each entry on the way.
+// It returns the source of the last, if that lies in the tree.
+func (t *tree) follow(e watch.Event) (last string, _ error) {
+	const maxLinks = 40
+	at, rest := t.start(e.Path)
+	for links := 0; len(rest) > 0 && links <= maxLinks; {
+		if at, rest = filepath.Join(at, rest[0]), rest[1:]; at == "/proc/self" {
+			at = "/proc/" + strconv.Itoa(e.Thread)
+		}
+		if err := t.shape(t.sourceOf(at)); err != nil || len(rest) == 0 && !e.Follows {
+			return t.sourceOf(at), err
+		}
+		switch text, err := os.Readlink(at); {
+		case err == nil:
+			if at = filepath.Dir(at); filepath.IsAbs(text) {
+				at = "/"
+			}
+			rest, links = append(strings.Split(text, "/"), rest...), links+1
+		case len(rest) > 0 && !errors.Is(err, syscall.EINVAL):
+			return "", nil
+		}
+	}
+	return t.sourceOf(at), nil
+}
+
+// start passes over the way to the working directory, on which there is no link.
+func (t *tree) start(path string) (at string, rest []string) {
+	if dir := t.Path(); within(dir, path) {
+		return dir, strings.Split(strings.TrimPrefix(path[len(dir):], "/"), "/")
+	}
+	return "/", strings.Split(path, "/")
+}

@@ -1,0 +1,159 @@
+package workdir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/halcyon-daq/butterfly/internal/worker/watch"
+)
+
+// shunnedFor is how long a program gets copies, after an overlay did not do.
+const shunnedFor = 10 * time.Minute
+
+// An Overlay is a View that the program's sandbox must mount at Path.
+type Overlay struct {
+	// Layers is the directory that has its "upper" and its "work".
+	Layers string
+
+	exact
+	source     *Source
+	home       string
+	inode      uint64 // home's
+	began      int64  // by fileClock
+	emptyUpper stamp  // that of the upper layer, when it was last found empty
+}
+
+// ShunOverlay has the program's next processes get copies. It returns why the last one's task does not count.
+func (s *Source) ShunOverlay(why string) error {
+	s.shunned.Store(new(time.Now()))
+	return fmt.Errorf("%w: %s", ErrInexact, why)
+}
+
+// suitsOverlay is never so for a program that names no dir. That may be a home directory, or the root.
+func (s *Source) suitsOverlay(home, root string, watched bool) bool {
+	if at := s.shunned.Load(); s.Dir == "" || at != nil && time.Since(*at) < shunnedFor || !s.CanOverlay(home) {
+		return false
+	}
+	// Without these attributes Linux mounts it all the same, but cannot replace a directory.
+	if unix.Setxattr(root, "user.butterfly", nil, 0) != nil {
+		return false
+	}
+	return watched || os.Geteuid() == 0 || filepath.WalkDir(home, func(path string, _ fs.DirEntry, _ error) error {
+		if path != home && isForeign(path) {
+			return fs.ErrPermission
+		}
+		return nil
+	}) == nil
+}
+
+// isForeign reports whether a file's owner or group is unknown in the sandbox. An overlay cannot copy that up.
+func isForeign(path string) bool {
+	var info unix.Stat_t
+	return os.Geteuid() != 0 && unix.Lstat(path, &info) == nil &&
+		(int(info.Uid) != os.Geteuid() || int(info.Gid) != os.Getegid())
+}
+
+func newOverlay(s *Source, home, root string) (View, error) {
+	o := &Overlay{Layers: root, source: s, home: home, inode: stampOf(home).inode, began: fileClock()}
+	info, err := os.Stat(home)
+	if err != nil {
+		return nil, err
+	}
+	return o, errors.Join(os.Mkdir(root+"/work", 0o700), os.Mkdir(o.upper(), 0o700), resemble(o.upper(), info))
+}
+
+func (o *Overlay) upper() string { return o.Layers + "/upper" }
+
+// shows reports whether a path lies in dir, and not in scratch, which may be there too.
+func (o *Overlay) shows(path string) bool {
+	return within(o.home, path) && !within(filepath.Join(o.Layers, "../.."), path)
+}
+
+// Path is the program's dir itself.
+func (o *Overlay) Path() string { return o.home }
+
+// Needs only the writes.
+func (*Overlay) Needs() watch.Extras { return watch.Extras{Writes: true} }
+
+// Heeds them all.
+func (*Overlay) Heeds(e watch.Event) bool { return e.Use >= watch.Creates }
+
+// Note stops the process before a write that an overlay would refuse, or would keep from those who are to see it.
+func (o *Overlay) Note(e watch.Event) error {
+	path := realPath(e.Path, e.Follows)
+	// Python does as well without its cache.
+	if !o.shows(path) || strings.Contains(path, "/__pycache__") {
+		return nil
+	}
+	if why := o.obstacle(e, path); why != "" {
+		return o.source.ShunOverlay("it writes to " + path + ", " + why)
+	}
+	return nil
+}
+
+func (o *Overlay) obstacle(e watch.Event, path string) string {
+	switch info, err := os.Lstat(path); {
+	case err == nil && e.Use < watch.Changes: // the call fails anyway
+		return ""
+	case e.Absolute:
+		return "by an absolute path, which may be meant to last"
+	case err == nil && info.IsDir() && e.Use == watch.Moves:
+		return "a directory that an overlay cannot rename"
+	}
+	for ; path != o.home; path = filepath.Dir(path) {
+		if isForeign(path) {
+			return "and " + path + " has another owner or group"
+		}
+	}
+	return ""
+}
+
+// realPath follows the links in a path, as far as that exists outside the overlay.
+func realPath(path string, lastToo bool) string {
+	if found, err := filepath.EvalSymlinks(path); lastToo && err == nil {
+		return found
+	}
+	dir, name := filepath.Split(strings.TrimRight(path, "/"))
+	if dir == "" {
+		return "/"
+	}
+	return filepath.Join(realPath(dir, true), name)
+}
+
+// Outdated is asked when the overlay has just forgotten what it can. It may still show an old file of dir:
+// one that a process has open, or that was copied to the upper layer when it was opened for writing.
+func (o *Overlay) Outdated(open func() []string) bool {
+	return o.source.hasMoved(o.home, o.inode) || o.source.HasMounts(o.home) ||
+		slices.ContainsFunc(open(), o.isReplaced) || o.upperHidesAChange()
+}
+
+func (o *Overlay) hasChanged(path string) bool { return stampOf(path).changed >= o.began }
+
+// isReplaced reports whether a path in dir, or a directory on the way to it, may be another than it was.
+func (o *Overlay) isReplaced(path string) bool {
+	return path != o.home && o.shows(path) && (o.hasChanged(path) || o.isReplaced(filepath.Dir(path)))
+}
+
+func (o *Overlay) upperHidesAChange() (hides bool) {
+	now, paths := settledStamp(o.upper()), 0
+	if now == o.emptyUpper && now.changed != 0 {
+		return false
+	}
+	_ = filepath.WalkDir(o.upper(), func(path string, e fs.DirEntry, err error) error {
+		hides = hides || err == nil && !e.IsDir() && o.hasChanged(o.home+strings.TrimPrefix(path, o.upper()))
+		paths++
+		return nil
+	})
+	if paths == 1 {
+		o.emptyUpper = now
+	}
+	return hides || now == stamp{} // a cleaner of old files may have taken it
+}
