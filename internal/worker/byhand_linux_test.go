@@ -2,11 +2,13 @@ package worker
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -26,6 +28,11 @@ var ordinaryPrograms = map[string]string{
 	"an edited setting":        `sed -i s/1/2/ calib/cuts; cat calib/cuts`,
 	"a helper that it kills":   `sleep 60 & kill $!; sleep 60 & kill -KILL $!; wait; echo done`,
 	"a fallback":               `false || echo plain`,
+	"a copy of its settings":   `cp -a calib "$TMPDIR"; tar c calib/v1 | tar xO; cat "$TMPDIR/calib/v1/gains"`,
+	"a link from elsewhere":    `ln -s "$PWD/tables" "$TMPDIR/t"; cd "$TMPDIR"; cat t/a`,
+	"a path through /proc":     `cat /proc/self/cwd/tables/b`,
+	"a resolved path above":    `cat "$(realpath ../common/geometry)"; find "$(dirname "$PWD")/common" -type f | wc -l`,
+	"the newest directory":     `ls -t periods; stat -c '%a %Y' periods periods/*`, // bug 2116
 	// Bug 2115.
 	"the frame's size":      `stat -L -c '%s %F' /dev/stdin`,
 	"the frame read twice":  `cksum /dev/stdin; cksum /dev/stdin`,
@@ -40,6 +47,12 @@ func installOrdinary(t *testing.T) string {
 	write(t, filepath.Join(dir, "calib/v1/gains"), "gain 1 1 1\n", 0o644)
 	write(t, filepath.Join(dir, "calib/cuts"), "cut 1 1 1\n", 0o644)
 	write(t, filepath.Join(dir, "../common/geometry"), "barrel\n", 0o644)
+	for i, name := range []string{"b", "c", "a"} {
+		write(t, filepath.Join(dir, "tables", name), name, 0o644)
+		period, made := filepath.Join(dir, "periods", name), time.Unix(1e9+int64(i), 0)
+		assert.Must(0, errors.Join(os.MkdirAll(period, 0o750), os.Chtimes(period, made, made)))
+		assert.Must(0, os.Chtimes(filepath.Dir(period), made, made))
+	}
 	assert.Must(0, os.Symlink("calib/v1", filepath.Join(dir, "current")))
 	return dir
 }

@@ -71,7 +71,7 @@ func TestAResidentProgramOutlastsANewFileInALargeDir(t *testing.T) {
 
 func TestADirThatCanNeitherBeMountedNorCopiedIsRefused(t *testing.T) {
 	t.Parallel()
-	spec := script("find . -type f")
+	spec := script("head -c 1 huge >&2; find . -type f")
 	spec.Unconfined, spec.Dir = true, t.TempDir()
 	b := newBench(t, spec, t.TempDir())
 	disk := assert.Must(b.programs.scratch.measure())
@@ -149,7 +149,7 @@ func TestWhatLiesAboveDirIsRealFiles(t *testing.T) {
 	t.Parallel()
 	for line, want := range map[string]string{
 		"find ../calib/gains -type f | xargs cat":                    "gain\n",
-		"ls ${PWD%%/work/*}/work >&2; grep -rh gain ../calib":        "gain\n",           // as du would
+		"ls ../../../.. >&2; grep -rh gain ../calib":                 "gain\n",           // as du would
 		"readlink ../calib; realpath --relative-to=. ../calib/gains": "../calib/gains\n", // bug 1521
 		"dd if=../../../far iflag=nofollow || true":                  "gain\n",
 		"grep -rh gain ..":                             "gain\ngain\n",
@@ -169,34 +169,25 @@ func TestWhatLiesAboveDirIsRealFiles(t *testing.T) {
 	})
 }
 
-func TestAnOperatorWhoSearchesScratchHasNothingCopied(t *testing.T) {
+func TestAnOperatorWhoSearchesScratchHasNoTaskRepeated(t *testing.T) {
 	t.Parallel()
-	meet := filepath.Join(t.TempDir(), "meet")
-	assert.Must(0, syscall.Mkfifo(meet, 0o600))
-	b := newBench(t, above(t, script("cat "+meet)), t.TempDir())
-	go func() {
-		for try := 1; ; try++ {
-			waiting, err := os.OpenFile(meet, os.O_WRONLY, 0)
-			if err != nil {
-				return
-			}
-			filepath.WalkDir(b.programs.scratch.dir, func(string, os.DirEntry, error) error { return nil })
-			os.Remove(meet)
-			syscall.Mkfifo(meet, 0o600)
-			fmt.Fprint(waiting, try)
-			waiting.Close()
-		}
-	}()
-	if tries := b.shell(t, ""); tries != "2" {
-		t.Errorf("the operator's second search was taken for the program's: it ran %s times", tries)
+	meet := t.TempDir()
+	spec := above(t, script("cd "+meet+"; echo try >>tries; until [ -e searched ]; do sleep 0.01; done; cat tries"))
+	spec.Unconfined = true
+	b, tries := newBench(t, spec, t.TempDir()), make(chan string)
+	go func() { tries <- b.shell(t, "") }()
+	eventually(t, "the task begins", func() bool { _, err := os.Stat(meet + "/tries"); return err == nil })
+	filepath.WalkDir(b.programs.scratch.dir, func(string, os.DirEntry, error) error { return nil })
+	write(t, meet+"/searched", "", 0o600)
+	if got := <-tries; got != "try\n" {
+		t.Errorf("the operator's search was taken for the program's: %q", got)
 	}
 }
 
 func TestAProgramThatCannotBeWatchedGetsNoLinkAndIsHeld(t *testing.T) {
 	t.Parallel()
 	spec := above(t, script(`find ../calib -type f; eval "$BUTTERFLY_PARAM_LINE"`))
-	b := newBench(t, spec, t.TempDir())
-	b.programs.sandbox.CanWatch = false
+	b := unwatched(t, spec, t.TempDir())
 	if got := b.shell(t, "stat -c %s ../../field"); got != "../calib/gains/1\n17825792\n" {
 		t.Errorf("it found %q", got)
 	}

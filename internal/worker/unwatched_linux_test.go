@@ -13,7 +13,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
+// unwatched has a program get neither an overlay nor a tracer.
 func unwatched(t *testing.T, spec cluster.Program, disk string) bench {
+	spec.Unconfined = true
 	b := newBench(t, spec, disk)
 	b.programs.sandbox.CanWatch = false
 	return b

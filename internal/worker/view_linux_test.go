@@ -1,0 +1,179 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
+	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
+)
+
+// inEachView has a shell run lines in a dir, with each kind of view that a machine may allow.
+func inEachView(t *testing.T, test func(t *testing.T, dir string, run func(line string) string)) {
+	for name, restrict := range map[string]func(*sandbox.Sandbox){
+		"the best":      func(*sandbox.Sandbox) {},
+		"unwatched":     func(s *sandbox.Sandbox) { s.CanWatch = false },
+		"no namespaces": func(s *sandbox.Sandbox) { s.Kind = sandbox.None },
+		"neither":       func(s *sandbox.Sandbox) { s.Kind, s.CanWatch = sandbox.None, false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := installOrdinary(t)
+			p := evaluating(t, dir)
+			restrict(p.sandbox)
+			test(t, dir, func(line string) string { return outputOf(t, p, line) })
+		})
+	}
+}
+
+func evaluating(t *testing.T, dir string) runner {
+	return allowing(t, cluster.Program{Command: script(`eval "$BUTTERFLY_PARAM_LINE"`).Command, Dir: dir})
+}
+
+func outputOf(t *testing.T, p runner, line string) string {
+	output, err := runLine(t, p, line, 0)
+	if err != nil {
+		t.Errorf("%s: %v", line, err)
+	}
+	return output
+}
+
+func needOverlays(t *testing.T) {
+	const overlay = "mkdir l u w; mount -t overlay -o userxattr,volatile,lowerdir=l,upperdir=u,workdir=w none l"
+	trial := exec.Command("unshare", "-Urm", "sh", "-c", overlay)
+	trial.Dir = t.TempDir()
+	defer workdir.RemoveAll(trial.Dir)
+	if trial.Run() != nil || syscall.Setxattr(trial.Dir, "user.trial", nil, 0) != nil {
+		t.Skip("this machine allows no overlay here")
+	}
+}
+
+// Bug 2106.
+func TestViewKeepsNoWriteForTheNextTask(t *testing.T) {
+	t.Parallel()
+	inEachView(t, func(t *testing.T, _ string, run func(string) string) {
+		const survey = "find . -type f | sort | xargs cksum"
+		before := string(byHand(t, survey, ""))
+		for _, line := range []string{
+			"cp -a calib/v1/. .",
+			"echo more >>tables/a; rm tables/b; chmod 0 tables/c",
+			"rm -r calib; mkdir calib; ls calib",
+			`perl -e 'rename "tables", "moved" or print "not renamed"'; cat moved/a; ls`,
+			"ln tables/a twin; echo more >>twin; cat tables/a",
+		} {
+			if got, want := run(line), string(byHand(t, line, "")); got != want {
+				t.Errorf("%s gave %q, and by hand %q", line, got, want)
+			}
+			if after := run(survey); after != before {
+				t.Errorf("after %s, the next task found\n%s", line, after)
+			}
+		}
+	})
+}
+
+// Bug 2323.
+func TestViewHasNoTaskRepeatedForEachFileAboveDir(t *testing.T) {
+	t.Parallel()
+	inEachView(t, func(t *testing.T, dir string, run func(string) string) {
+		for i := range 2 * maxTries {
+			write(t, filepath.Join(dir, "../modules", fmt.Sprint(i)), "x", 0o600)
+		}
+		if got := run("realpath ../modules/* | xargs cat"); got != strings.Repeat("x", 2*maxTries) {
+			t.Errorf("it read %q", got)
+		}
+	})
+}
+
+// Bugs 2114 and 2331.
+func TestViewOfNoDirTouchesOnlyWhatTheProgramUses(t *testing.T) {
+	t.Chdir(t.TempDir())
+	write(t, "parts/hits", "", 0o600)
+	makeLarge(t, "unused/field")
+	opened := assert.Must(syscall.InotifyInit1(syscall.IN_CLOEXEC | syscall.IN_NONBLOCK))
+	defer syscall.Close(opened)
+	assert.Must(syscall.InotifyAddWatch(opened, "unused", syscall.IN_OPEN))
+	p := evaluating(t, "")
+	p.sandbox.Kind = sandbox.None
+	for range 2 {
+		if got := outputOf(t, p, "ls >&2; echo own >>parts/hits; cat parts/hits"); got != "own\n" {
+			t.Errorf("it read %q", got)
+		}
+	}
+	if n, _ := syscall.Read(opened, make([]byte, 4096)); n > 0 {
+		t.Error("a directory that the program does not use was opened")
+	}
+}
+
+// Bug 2318.
+func TestViewIsAtTheDirsOwnPathUntilTheProgramMeansAWriteToLast(t *testing.T) {
+	t.Parallel()
+	needOverlays(t)
+	dir := installOrdinary(t)
+	p := evaluating(t, dir)
+	if got := outputOf(t, p, "cd "+dir+"; echo own >>calib/log; cat calib/log; cd -"); got != "own\n"+dir+"\n" {
+		t.Errorf("it gave %q", got)
+	}
+	outputOf(t, p, "echo kept >>"+dir+"/calib/log")
+	if log, err := os.ReadFile(dir + "/calib/log"); string(log) != "kept\n" {
+		t.Errorf("the log in dir has %q: %v", log, err)
+	}
+}
+
+// Bug 2318.
+func TestViewLetsAProgramWriteInAnotherUsersDir(t *testing.T) {
+	t.Parallel()
+	dir := os.Getenv("ROOTS_DIR")
+	if dir == "" {
+		t.Skip("TestTheViewsOfAnOrdinaryUser runs it")
+	}
+	if got := outputOf(t, evaluating(t, dir), "echo own >share/scratch; cat share/scratch"); got != "own\n" {
+		t.Errorf("it read %q", got)
+	}
+}
+
+// Bug 2316. The sandbox does not foresee that Linux will refuse.
+func TestAnOverlayThatCannotBeMountedIsNotTheProgramsFailure(t *testing.T) {
+	t.Parallel()
+	needOverlays(t)
+	dir := installOrdinary(t)
+	if err := syscall.Mount("none", dir+"/tables", "tmpfs", 0, ""); err != nil {
+		t.Skipf("mounting a tmpfs: %v", err)
+	}
+	defer syscall.Unmount(dir+"/tables", syscall.MNT_DETACH)
+	write(t, dir+"/tables/a", "mounted", 0o600)
+	p := evaluating(t, dir)
+	p.allowed()["p"].source.CanOverlay = func(string) bool { return true }
+	if got := outputOf(t, p, "cat tables/a"); got != "mounted" {
+		t.Errorf("it read %q", got)
+	}
+	if _, err := runLine(t, p, "exit 126", 0); err == nil || errors.Is(err, errEnvironment) {
+		t.Errorf("the program's own status 126 gave %v", err)
+	}
+}
+
+func TestTheViewsOfAnOrdinaryUser(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("the other tests have done it")
+	}
+	const nobody = 65534
+	self := assert.Must(os.Open("/proc/self/exe")) // nobody may not enter its directory
+	defer self.Close()
+	roots := assert.Must(os.MkdirTemp("/tmp", "roots"))
+	defer os.RemoveAll(roots)
+	assert.Must(0, errors.Join(os.Chmod(roots, 0o755), os.Mkdir(roots+"/share", 0o755)))
+	cmd := exec.Command("/proc/self/fd/3", "-test.run", "^TestView")
+	cmd.Dir, cmd.ExtraFiles, cmd.Env = "/", []*os.File{self}, []string{"PATH=/usr/bin:/bin", "ROOTS_DIR=" + roots}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
+	if said, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, said)
+	}
+}
