@@ -3,9 +3,11 @@ package worker
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -62,7 +64,7 @@ func byHand(t *testing.T, line, frame string) []byte {
 	files := t.TempDir()
 	write(t, filepath.Join(files, "frame"), frame, 0o644)
 	trial := exec.Command("sh", "-c", `sh -c "$0" <"$1/frame" >"$1/output"`, line, files)
-	trial.Dir = installOrdinary(t)
+	trial.Dir, trial.Env = installOrdinary(t), append(os.Environ(), "TMPDIR="+t.TempDir())
 	if said, err := trial.CombinedOutput(); err != nil {
 		t.Fatalf("by hand: %v: %s", err, said)
 	}
@@ -122,5 +124,27 @@ func TestEverySeekInTheOutputIsNoticed(t *testing.T) {
 	output, err := allowing(t, script(line)).run(t.Context(), "p", frameOf(""))
 	if err == nil && !bytes.Equal(output, byHand(t, line, "")) {
 		t.Skipf("expected to fail: the task is ok with %q", output)
+	}
+}
+
+// BenchmarkView is what a start costs with a dir of many files, of which the program uses some.
+func BenchmarkView(b *testing.B) {
+	for _, files := range []int{40, 4000} {
+		dir := b.TempDir()
+		for i := range files {
+			assert.Must(0, os.WriteFile(filepath.Join(dir, strconv.Itoa(i)), make([]byte, 10_000), 0o600))
+		}
+		for _, line := range []string{"true", "cat ? [123]? | cksum", "/usr/bin/python3 -I -c 'import asyncio'"} {
+			for _, unconfined := range []bool{false, true} {
+				name := fmt.Sprintf("files=%d/%.4s/unconfined=%v", files, filepath.Base(line), unconfined)
+				b.Run(name, func(b *testing.B) {
+					p := allowing(b, cluster.Program{Command: script(line).Command, Dir: dir, Unconfined: unconfined})
+					assert.Must(p.run(b.Context(), "p", frameOf("")))
+					for b.Loop() {
+						assert.Must(p.run(b.Context(), "p", frameOf("")))
+					}
+				})
+			}
+		}
 	}
 }

@@ -155,6 +155,8 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 	}
 	if overlay, ok := proc.view.(*workdir.Overlay); ok {
 		view.Layers = overlay.Layers
+		// An overlay is a filesystem of its own, at whose edge git would stop looking for its repository.
+		cmd.Env = append(cmd.Env, "GIT_DISCOVERY_ACROSS_FILESYSTEM=1")
 		if proc.overlay, err = sandbox.Hold(cmd, &view); err != nil {
 			return fmt.Errorf("%w: %w", errEnvironment, err)
 		}

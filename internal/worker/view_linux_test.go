@@ -66,7 +66,6 @@ func TestViewKeepsNoWriteForTheNextTask(t *testing.T) {
 			"cp -a calib/v1/. .",
 			"echo more >>tables/a; rm tables/b; chmod 0 tables/c",
 			"rm -r calib; mkdir calib; ls calib",
-			`perl -e 'rename "tables", "moved" or print "not renamed"'; cat moved/a; ls`,
 			"ln tables/a twin; echo more >>twin; cat tables/a",
 		} {
 			if got, want := run(line), string(byHand(t, line, "")); got != want {
@@ -77,6 +76,36 @@ func TestViewKeepsNoWriteForTheNextTask(t *testing.T) {
 			}
 		}
 	})
+}
+
+const renames = `perl -e 'rename "tables", "moved" or print "not renamed"'; cat moved/a; ls`
+
+func TestViewLetsAProgramRenameADirectory(t *testing.T) {
+	t.Parallel()
+	if got, want := outputOf(t, evaluating(t, installOrdinary(t)), renames), byHand(t, renames, ""); got != string(want) {
+		t.Errorf("it gave %q, and by hand %q", got, want)
+	}
+}
+
+// TestAnOverlayIsExactWithoutAWatch is expected to fail: bug 3185, in journal/the-programs-view.md.
+func TestAnOverlayIsExactWithoutAWatch(t *testing.T) {
+	t.Parallel()
+	p := evaluating(t, installOrdinary(t))
+	p.sandbox.CanWatch = false
+	if got := outputOf(t, p, renames); got != string(byHand(t, renames, "")) {
+		t.Skipf("expected to fail: it gave %q", got)
+	}
+}
+
+// TestACopyKeepsTheTimeOfChange is expected to fail: bug 3184, in journal/the-programs-view.md.
+func TestACopyKeepsTheTimeOfChange(t *testing.T) {
+	t.Parallel()
+	dir := installOrdinary(t)
+	p := evaluating(t, dir)
+	p.sandbox.Kind = sandbox.None
+	if got, want := outputOf(t, p, "stat -c %z tables/a"), outputOf(t, p, "stat -c %z "+dir+"/tables/a"); got != want {
+		t.Skipf("expected to fail: it is %q, and not %q", got, want)
+	}
 }
 
 // Bug 2323.

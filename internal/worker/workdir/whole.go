@@ -196,6 +196,8 @@ func (w *wholeCopy) learn(missed []string) (err error) {
 			return fmt.Errorf("%s is above the program's dir, and is %w: have the program name it by an absolute path",
 				path, ErrTooLarge)
 		}
+	}
+	for _, path := range missed {
 		w.source.reached.Store(path, nil)
 		err = fmt.Errorf("%w: it may need %s", ErrInexact, path)
 	}
