@@ -79,7 +79,10 @@ func (t *tree) use(path string, use watch.Use) (err error) {
 	case use == watch.Reads, use == watch.Changes, use == watch.Discards && e.kind.IsDir():
 		err = t.fill(path)
 	}
-	e.own = e.own || use >= watch.Changes
+	if use >= watch.Changes && !e.own {
+		e.own = true
+		t.copied.LoadOrStore(path, e.shaped) // only a new process can show what becomes of its source
+	}
 	return err
 }
 

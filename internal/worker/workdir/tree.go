@@ -27,7 +27,7 @@ type tree struct {
 	inode   uint64 // home's
 	entries map[string]*entry
 	room    int64    // the bytes that may still be copied
-	copied  sync.Map // the stamp of each file's and link's source, by its path
+	copied  sync.Map // by path, the stamps of the sources whose change a running process may miss
 }
 
 // An entry is what is known of one copy, under the path of its source.
@@ -298,7 +298,7 @@ func (t *tree) fits(top string, paths int, room int64) bool {
 			return fs.SkipDir
 		}
 		e := t.entries[path]
-		if info, err := f.Info(); err == nil && f.Type().IsRegular() && (e == nil || !e.filled && !e.own) {
+		if info, err := f.Info(); err == nil && f.Type().IsRegular() && (e == nil || !e.filled) {
 			room -= info.Size()
 		}
 		if paths--; paths < 0 || room < 0 {
