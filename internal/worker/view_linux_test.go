@@ -82,7 +82,8 @@ const renames = `perl -e 'rename "tables", "moved" or print "not renamed"'; cat 
 
 func TestViewLetsAProgramRenameADirectory(t *testing.T) {
 	t.Parallel()
-	if got, want := outputOf(t, evaluating(t, installOrdinary(t)), renames), byHand(t, renames, ""); got != string(want) {
+	got, want := outputOf(t, evaluating(t, installOrdinary(t)), renames), byHand(t, renames, "")
+	if got != string(want) {
 		t.Errorf("it gave %q, and by hand %q", got, want)
 	}
 }
@@ -115,7 +116,8 @@ func TestViewHasNoTaskRepeatedForEachFileAboveDir(t *testing.T) {
 		for i := range 2 * maxTries {
 			write(t, filepath.Join(dir, "../modules", fmt.Sprint(i)), "x", 0o600)
 		}
-		if got := run("realpath ../modules/* | xargs cat"); got != strings.Repeat("x", 2*maxTries) {
+		line := fmt.Sprintf("seq -f ../modules/%%g 0 %d | xargs realpath | xargs cat", 2*maxTries-1)
+		if got := run(line); got != strings.Repeat("x", 2*maxTries) {
 			t.Errorf("it read %q", got)
 		}
 	})
