@@ -4,7 +4,7 @@
 
 **Cause.** The worker killed only the first process's group.
 
-**Mend.** It kills every descendant, and every orphan that has the family's tag or is traced, until none is left. Only then is the slot free. [The program's view](the-programs-view.md) says why this is not done with a PID namespace.
+**Mend.** It kills every descendant, and every orphan that has the family's tag, until none is left. Only then is the slot free. [The program's view](the-programs-view.md) says why this is not done with a PID namespace.
 
 **Test.** `TestNoProcessOutlivesItsProgram`. It replaces a test that had a daemon outlive its task.
 

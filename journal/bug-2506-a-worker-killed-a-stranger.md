@@ -4,7 +4,7 @@
 
 **Cause.** The group was killed when the process was next looked at, which may be long after it was reaped.
 
-**Mend.** The first process's number is used only until that process is reaped, under the same lock. From then on the family is known by its tag, and by the tracer.
+**Mend.** The first process's number is used only until that process is reaped, under the same lock. From then on the family is known by its tag, among the worker's own children.
 
 **Test.** `TestAStrangerWithTheFirstProcessesNumberIsSpared`.
 

@@ -1,6 +1,6 @@
 # The program's view of its directory
 
-**This is a design, and is not in the product yet.** It has been built and tried on a branch. Until that is merged, workers use [the mirror](bug-1080-links-are-not-files.md), and the bugs below are open.
+It replaces [the mirror](bug-1080-links-are-not-files.md).
 
 ## The problem
 

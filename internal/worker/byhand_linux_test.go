@@ -24,6 +24,7 @@ var ordinaryPrograms = map[string]string{
 	"a scratch file":           `cat >>frame.raw; mkdir parts; split -b 70000 frame.raw parts/; wc -c parts/*`,
 	"a temporary file":         `f=$(mktemp); cat >"$f"; cksum <"$f"; rm "$f"`,
 	"its own tool":             `PATH=$PWD/bin:$PATH; factor; bin/factor`,
+	"its own interpreter":      `bin/macro`,
 	"a link":                   `cat current/gains; readlink current`,
 	"a search":                 `find calib -type f | sort`,
 	"a file above":             `cat ../common/geometry`,
@@ -46,6 +47,8 @@ var ordinaryPrograms = map[string]string{
 func installOrdinary(t *testing.T) string {
 	dir := filepath.Join(t.TempDir(), "release")
 	write(t, filepath.Join(dir, "bin/factor"), "#!/bin/sh\necho calibrated\n", 0o755)
+	write(t, filepath.Join(dir, "bin/macro"), "#!lib/interpreter\n", 0o755)
+	write(t, filepath.Join(dir, "lib/interpreter"), "#!/bin/sh\necho $1\n", 0o755)
 	write(t, filepath.Join(dir, "calib/v1/gains"), "gain 1 1 1\n", 0o644)
 	write(t, filepath.Join(dir, "calib/cuts"), "cut 1 1 1\n", 0o644)
 	write(t, filepath.Join(dir, "../common/geometry"), "barrel\n", 0o644)

@@ -61,6 +61,8 @@ type process struct {
 	abandoned           atomic.Pointer[error]
 	doomed              context.Context // it ends when the process is killed
 	doom                func()
+	noexec              bool                   // its scratch is
+	couldNotRun         atomic.Pointer[string] // see noteRun
 	forwards            atomic.Bool
 
 	signalsBefore    uint64     // programs.signals when it started
@@ -124,7 +126,9 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 	proc.stderr.pipe = stderr
 	proc.follow(in.source, hangUp, func() { stopped(proc) })
 	if proc.watched {
-		go watch.Serve(cmd.Process.Pid, proc.watcher, proc.view.Needs(), proc.note)
+		needs := proc.view.Needs()
+		needs.Reads, proc.noexec = needs.Reads || p.scratch.noexec, p.scratch.noexec
+		go watch.Serve(cmd.Process.Pid, proc.watcher, needs, proc.note)
 	}
 	return proc, nil
 }

@@ -83,11 +83,21 @@ func (p *process) tookFrame(frame *handover.Delivery) {
 // prepareFor tells the process's view of a path that it is about to use. If that is on a mount that hangs, the process
 // waits as it would have, and can still be killed.
 func (p *process) prepareFor(e watch.Event) {
-	if !p.view.Heeds(e) {
+	heeded, mayNotRun := p.view.Heeds(e), e.Runs && p.noexec
+	if !heeded && !mayNotRun {
 		return
 	}
 	answer := make(chan error, 1)
-	go func() { answer <- p.view.Note(e) }()
+	go func() {
+		var err error
+		if heeded {
+			err = p.view.Note(e)
+		}
+		if mayNotRun && p.noteRun(e.Path) {
+			err = p.errNoexec(e.Path)
+		}
+		answer <- err
+	}()
 	select {
 	case err := <-answer:
 		if err != nil {

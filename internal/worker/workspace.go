@@ -68,7 +68,7 @@ func (p *programs) judge(proc *process, t *task, err error) error {
 }
 
 func (p *programs) inspect(proc *process, failed bool) {
-	if proc.spaceErr = cmp.Or(proc.spaceErr, p.scratch.check(proc.space)); proc.spaceErr == nil {
+	if proc.spaceErr = cmp.Or(proc.spaceErr, p.scratch.check(proc)); proc.spaceErr == nil {
 		proc.spaceErr = proc.view.Check()
 	}
 	if failed {

@@ -36,7 +36,7 @@ var ownLimit = sync.OnceValue(func() (limit unix.Rlimit) {
 
 // New returns a family that has yet to Start.
 func New() *Family {
-	tag := min(ownLimit().Cur, 1<<62) - made.Add(1)
+	tag := aboveTags() - made.Add(1)
 	return &Family{
 		Tag: tag, handlers: map[handler]bool{}, jobs: jobs{present: map[int]bool{}, earlier: map[int]bool{}},
 		outlived: map[int]bool{}, aside: map[int]bool{}, reaped: make(chan struct{}),
@@ -86,16 +86,18 @@ func (f *Family) wait(cmd *exec.Cmd) {
 // adopted lists the children of the worker's main thread, to which Linux gives all orphans.
 func adopted() []int { return readPIDs(fmt.Sprintf("/proc/self/task/%d/children", os.Getpid())) }
 
-// has trusts the first process's number only until that is reaped, since it may then come to mean another.
+// has goes by the group only for a process that has no tag, since the number may have come to mean another program.
 // The caller holds mu.
 func (f *Family) has(pid int) bool {
 	var limit unix.Rlimit
-	if unix.Prlimit(pid, unix.RLIMIT_LOCKS, nil, &limit) == nil && limit.Cur == f.Tag {
-		return true
+	if unix.Prlimit(pid, unix.RLIMIT_LOCKS, nil, &limit) == nil && aboveTags()-limit.Cur-1 < made.Load() {
+		return limit.Cur == f.Tag
 	}
 	group, _ := unix.Getpgid(pid)
-	return f.present[pid] || f.earlier[pid] || !f.ended && (group == f.first || pid == f.first)
+	return group == f.first && pid != f.first || pid == f.first && !f.ended
 }
+
+func aboveTags() uint64 { return min(ownLimit().Cur, 1<<62) }
 
 // Kill kills all the processes, whatever their group or session. Their deaths are no losses.
 func (f *Family) Kill() {

@@ -19,6 +19,7 @@ type pathArgument struct {
 	use       Use  // zero if the call opens it, and its flags say
 	flags     int  // they may have AT_SYMLINK_NOFOLLOW
 	stays     bool // it never follows a link at its end
+	asks      bool // the next argument is a mode of access
 }
 
 const writing = unix.O_WRONLY | unix.O_RDWR | unix.O_CREAT
@@ -30,8 +31,8 @@ var pathCalls = func() map[uint32][]pathArgument {
 		unix.SYS_OPENAT2:           {{dir: 1, path: 2}},
 		unix.SYS_NEWFSTATAT:        {{dir: 1, path: 2, use: Looks, flags: 4}},
 		unix.SYS_STATX:             {{dir: 1, path: 2, use: Looks, flags: 3}},
-		unix.SYS_FACCESSAT:         {{dir: 1, path: 2, use: Looks}},
-		unix.SYS_FACCESSAT2:        {{dir: 1, path: 2, use: Looks, flags: 4}},
+		unix.SYS_FACCESSAT:         {{dir: 1, path: 2, use: Looks, asks: true}},
+		unix.SYS_FACCESSAT2:        {{dir: 1, path: 2, use: Looks, asks: true, flags: 4}},
 		unix.SYS_READLINKAT:        {{dir: 1, path: 2, use: Looks, stays: true}},
 		unix.SYS_CHDIR:             {{path: 1, use: Looks}},
 		unix.SYS_STATFS:            {{path: 1, use: Looks}},
@@ -89,6 +90,7 @@ func (n *call) connectsLocally() bool {
 // aboutPath gives an event with no Path if the call is about a descriptor.
 func (n *call) aboutPath(a pathArgument) (Event, error) {
 	e := Event{Kind: Uses, Thread: n.thread, Use: a.use}
+	e.Runs = a.use == Reads || a.asks && n.arguments[a.path]&unix.X_OK != 0
 	e.Follows = !a.stays && (a.flags == 0 || n.arguments[a.flags-1]&unix.AT_SYMLINK_NOFOLLOW == 0)
 	var memory [unix.PathMax]byte
 	err := n.read(n.arguments[a.path-1], memory[:])
@@ -103,16 +105,21 @@ func (n *call) aboutPath(a pathArgument) (Event, error) {
 	if e.Path, e.Absolute = string(path), path[0] == '/'; e.Absolute {
 		return e, nil
 	}
-	start := "cwd"
-	if a.dir > 0 && int32(n.arguments[a.dir-1]) != unix.AT_FDCWD {
-		start = "fd/" + strconv.Itoa(int(int32(n.arguments[a.dir-1])))
-	}
-	dir, err := os.Readlink("/proc/" + strconv.Itoa(n.thread) + "/" + start)
+	dir, err := n.startOf(a)
 	if os.IsNotExist(err) { // the call comes to nothing
 		return Event{}, nil
 	}
 	e.Path = dir + "/" + e.Path
 	return e, err
+}
+
+// startOf is the directory from which a relative path leads.
+func (n *call) startOf(a pathArgument) (string, error) {
+	start := "cwd"
+	if a.dir > 0 && int32(n.arguments[a.dir-1]) != unix.AT_FDCWD {
+		start = "fd/" + strconv.Itoa(int(int32(n.arguments[a.dir-1])))
+	}
+	return os.Readlink("/proc/" + strconv.Itoa(n.thread) + "/" + start)
 }
 
 func (n *call) openFlags(argument uint64) uint64 {

@@ -56,4 +56,6 @@ type Event struct {
 	Use    Use
 	// Follows says that a link at the end of Path is followed, and Absolute that the thread gave Path as it is.
 	Follows, Absolute bool
+	// Runs says that the thread runs Path, or asks whether it may.
+	Runs bool
 }

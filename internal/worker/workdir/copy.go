@@ -46,11 +46,39 @@ func (c *lazyCopy) Note(e watch.Event) error {
 	if e.Use == watch.Escapes {
 		return c.prepareForOthers()
 	}
-	path, err := c.follow(e)
-	if path == "" || err != nil {
-		return err
+	for range maxInterpreters {
+		path, err := c.follow(e)
+		if path == "" || err != nil {
+			return err
+		}
+		if err := c.use(path, e.Use); err != nil || !e.Runs {
+			return err
+		}
+		if e.Path = interpreterOf(c.place(path), e.Thread); e.Path == "" {
+			break
+		}
 	}
-	return c.use(path, e.Use)
+	return nil
+}
+
+// maxInterpreters is how many scripts in a row Linux follows.
+const maxInterpreters = 5
+
+// interpreterOf gives the path that a script's first line names, which Linux opens with no further call.
+func interpreterOf(script string, thread int) string {
+	var start [256]byte
+	file, _ := os.OpenFile(script, os.O_RDONLY|syscall.O_NONBLOCK, 0) // nor can it then be run
+	defer file.Close()
+	n, _ := file.Read(start[:])
+	line, isScript := strings.CutPrefix(string(start[:n]), "#!")
+	switch words := strings.Fields(line); {
+	case !isScript || len(words) == 0:
+		return ""
+	case filepath.IsAbs(words[0]):
+		return words[0]
+	default:
+		return "/proc/" + strconv.Itoa(thread) + "/cwd/" + words[0]
+	}
 }
 
 // prepareForOthers copies dir for a container, which the worker does not see reading it.
