@@ -62,7 +62,7 @@ func TestAProgramWhoseToolsCannotRunInScratchIsRefused(t *testing.T) {
 	spec := script(`eval "$BUTTERFLY_PARAM_LINE"`)
 	for dir, line := range map[string]string{
 		installOrdinary(t): `PATH=$OLDPWD/bin:$PATH; factor 7`,
-		t.TempDir():        `cd -; echo 'echo calibrated' >factor; chmod +x factor; PATH=$PWD:$PATH; factor 7`,
+		t.TempDir():        `cd - >&2; echo 'echo calibrated' >factor; chmod +x factor; PATH=$PWD:$PATH; factor 7`,
 	} {
 		spec.Dir = dir
 		h := newBench(t, spec, disk).harvest(t, line)
