@@ -46,3 +46,7 @@ A resident or shared process sees changes to `dir` by its next task, and is repl
 Symbolic links stand in for what lies above `dir`, and for the entries of a large directory if the program names no `dir`. A task that could tell, as `find`, `tar` and `ls` can, or that uses such an entry, is repeated with real files, and later tasks get those at once.
 If the copies would be over 100,000 paths, or half of the scratch disk for all slots together, the worker hands the tasks back and says why.
 A program that fails while that disk is full is handed back, unless it has filled the whole disk itself.
+
+**Later: no relative write is shared.** [The program's view](the-programs-view.md) has replaced the links. A write through `..`, or through a relative link, goes to the process's own copy.
+An absolute link counts as the absolute path that it holds: a write through it lasts, as it does by hand, since to make it private would lose it.
+`TestViewSharesNoRelativeWrite` tries six ways in each view. It replaces `TestNoRelativeWriteIsShared`, which was expected to fail.

@@ -16,13 +16,18 @@ It has been mended five times. Independent tests then found that:
 
 No view serves two processes. There are three, and a process gets the first that is possible.
 
-1. **An overlay, mounted at `dir`'s own path.** Its parents, paths and times are the real ones. It takes a named `dir` with no mount below it, and user namespaces.
+1. **An overlay, mounted at `dir`'s own path.** Its parents, paths and times are the real ones. It takes a named `dir` with no mount below it, user namespaces, and the tracer.
 2. **A copy in scratch, made as the process asks.** The tracer already stops a program at some calls. Here it stops at every call that takes a path, and copies that path before the call goes on. An entry gets its name when its directory is listed, its size and time when it is looked up, and its bytes when it is opened.
    Nothing is started again, and nothing is touched that the program does not use. Before a program mounts something or calls a local daemon, as for a container, a named `dir` is copied whole.
-3. **A whole copy beforehand,** for a process that has no overlay and cannot be traced. Above `dir` it keeps the mirror's links that lead nowhere, which void a task that follows one.
+3. **A whole copy beforehand,** for a process that cannot be traced. Above `dir` it keeps the mirror's links that lead nowhere, which void a task that follows one.
 
-An overlay refuses to rename a directory, and to change what an unmapped user or group owns. It would also swallow a write by an absolute path into `dir`, which the manual promises to keep.
-The tracer stops the process before any of the three. The task is repeated with the second view, which that program then keeps for ten minutes.
+**The copy defines what a write means.** One that is reached by relative steps from the first working directory is the process's own. Any other is real, and lasts.
+An overlay goes by where a write lands, and so would lose one into `dir` by an absolute path, and share one through `..`. It also refuses to rename a directory, and to change what an unmapped user or group owns.
+The tracer stops the process before any of these. The task is repeated with the second view, which that program then keeps for ten minutes.
+
+So the tracer follows how each directory was reached, be it as a working directory or by a descriptor. That is kept for each directory, and not for each process. If it was reached in both ways, the copy decides.
+A shell turns `cd ..` into an absolute path, so a write from any working directory outside `dir` and scratch is in doubt too.
+A process that calls a local daemon gets a copy if `dir` is small, as it got a mirror before: `docker -v $PWD` would see no overlay.
 
 ## Options
 
@@ -40,6 +45,9 @@ The tracer stops the process before any of the three. The task is repeated with 
 The scripts of 2101, 2106, 2110, 2114, 2116, 2316, 2318, 2322, 2323, 2331 and 2506 hold with it. Its tests run each view as root and as an ordinary user. No Mac, NFS or container runtime was tried.
 
 **A wrong guess.** We took an overlay at the real path to be exact for reading. But it has a device number of its own, and git stops looking for its repository at such an edge: `git describe` failed in 4 of 4 tasks. The worker now sets `GIT_DISCOVERY_ACROSS_FILESYSTEM`.
+
+**Another.** At first only a write's own path was asked whether it was absolute. A review found that `cd /abs/dir/results; echo >x` was then lost in silence. So were `cp x /abs/dir/results/` and `tar -C`, which open the directory and write relative to that.
+A process that could not be traced got an overlay too, and lost all such writes ([bug 3185](bug-3185-an-overlay-lost-a-lasting-write.md)).
 
 ## Cost
 
@@ -59,6 +67,4 @@ With scratch on a busy ext4, one run of that listing of 4,000 took 646 ms. A lar
 ## What it leaves
 
 - **Bug 3184.** No copy keeps a file's time of change, so a program that has no overlay can still misjudge which file is the newest by that.
-- **Bug 3185.** Nothing stops a process that cannot be traced before a write that its overlay refuses or swallows.
-- **Bug 1080** remains for a process with neither an overlay nor a tracer.
-- **Bug 942** remains above an overlay: a write through `..` changes the real file, as it does by hand.
+- **Bug 1080** remains for a process that cannot be traced.

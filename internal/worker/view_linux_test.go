@@ -80,21 +80,61 @@ func TestViewKeepsNoWriteForTheNextTask(t *testing.T) {
 
 const renames = `perl -e 'rename "tables", "moved" or print "not renamed"'; cat moved/a; ls`
 
+// Bug 3185.
 func TestViewLetsAProgramRenameADirectory(t *testing.T) {
 	t.Parallel()
-	got, want := outputOf(t, evaluating(t, installOrdinary(t)), renames), byHand(t, renames, "")
-	if got != string(want) {
-		t.Errorf("it gave %q, and by hand %q", got, want)
+	inEachView(t, func(t *testing.T, _ string, run func(string) string) {
+		if got, want := run(renames), byHand(t, renames, ""); got != string(want) {
+			t.Errorf("it gave %q, and by hand %q", got, want)
+		}
+	})
+}
+
+// Bug 3185.
+func TestViewKeepsEveryWriteByAnAbsolutePath(t *testing.T) {
+	t.Parallel()
+	for name, line := range map[string]string{
+		"open":     "echo kept >$D/calib/x",
+		"cd":       "cd $D/calib; echo kept >x",
+		"cd above": "cd $D/..; cd release; cd calib; echo kept >x",
+		"cp":       "ls calib; echo kept >x; cp x $D/calib/",
+		"mv":       "echo kept >x; mv x $D/calib",
+		"tar":      "echo kept >x; tar c x | tar x -C $D/calib",
+		"link":     "ln -s $D/calib to; echo kept >to/x",
+		"fchdir":   `ls calib; perl -e 'open D, shift; chdir D; open X, ">x"; print X "kept\n"' $D/calib`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inEachView(t, func(t *testing.T, dir string, run func(string) string) {
+				run("D=" + dir + "; " + line)
+				if x, err := os.ReadFile(dir + "/calib/x"); string(x) != "kept\n" {
+					t.Errorf("the real file has %q: %v", x, err)
+				}
+			})
+		})
 	}
 }
 
-// TestAnOverlayIsExactWithoutAWatch is expected to fail: bug 3185, in journal/the-programs-view.md.
-func TestAnOverlayIsExactWithoutAWatch(t *testing.T) {
+// Bug 942.
+func TestViewSharesNoRelativeWrite(t *testing.T) {
 	t.Parallel()
-	p := evaluating(t, installOrdinary(t))
-	p.sandbox.CanWatch = false
-	if got := outputOf(t, p, renames); got != string(byHand(t, renames, "")) {
-		t.Skipf("expected to fail: it gave %q", got)
+	for name, line := range map[string]string{
+		"open": "echo own >../common/geometry",
+		"new":  "echo own >../common/new",
+		"cd":   "cd ../common; echo own >>geometry",
+		"cp":   "cp tables/a ../common/",
+		"rm":   "rm -r ../common",
+		"link": "ln -s ../common to; echo own >to/geometry",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inEachView(t, func(t *testing.T, dir string, run func(string) string) {
+				run(line)
+				if got := run("cat " + dir + "/../common/*"); got != "barrel\n" {
+					t.Errorf("the real files have %q", got)
+				}
+			})
+		})
 	}
 }
 
@@ -149,7 +189,9 @@ func TestViewIsAtTheDirsOwnPathUntilTheProgramMeansAWriteToLast(t *testing.T) {
 	needOverlays(t)
 	dir := installOrdinary(t)
 	p := evaluating(t, dir)
-	if got := outputOf(t, p, "cd "+dir+"; echo own >>calib/log; cat calib/log; cd -"); got != "own\n"+dir+"\n" {
+	const line = `ls $PWD/tables >&2; find . >&2; mkdir -p a/b; cp tables/a calib; rm -r a; (cd "$TMPDIR"; : >x)
+		echo own >>calib/log; cat calib/log; pwd`
+	if got := outputOf(t, p, line); got != "own\n"+dir+"\n" {
 		t.Errorf("it gave %q", got)
 	}
 	outputOf(t, p, "echo kept >>"+dir+"/calib/log")

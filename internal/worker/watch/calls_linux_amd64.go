@@ -22,9 +22,9 @@ var olderPathCalls = map[uint32][]pathArgument{
 	unix.SYS_LCHOWN:   {{path: 1, use: Changes, stays: true}},
 	unix.SYS_UTIME:    {{path: 1, use: Changes}},
 	unix.SYS_UTIMES:   {{path: 1, use: Changes}},
-	unix.SYS_CREAT:    {{path: 1, use: Discards}},
-	unix.SYS_UNLINK:   {{path: 1, use: Discards, stays: true}},
-	unix.SYS_RMDIR:    {{path: 1, use: Discards, stays: true}},
+	unix.SYS_CREAT:    {{path: 1, use: Empties}},
+	unix.SYS_UNLINK:   {{path: 1, use: Removes, stays: true}},
+	unix.SYS_RMDIR:    {{path: 1, use: Removes, stays: true}},
 	unix.SYS_RENAME:   {{path: 1, use: Moves, stays: true}, {path: 2, use: Moves, stays: true}},
 }
 

@@ -22,7 +22,11 @@ type pathArgument struct {
 	asks      bool // the next argument is a mode of access
 }
 
-const writing = unix.O_WRONLY | unix.O_RDWR | unix.O_CREAT
+// Ways to open a path.
+const (
+	writing = unix.O_WRONLY | unix.O_RDWR | unix.O_CREAT
+	asStart = unix.O_DIRECTORY | unix.O_PATH
+)
 
 // pathCalls has all those that take a path, by their numbers.
 var pathCalls = func() map[uint32][]pathArgument {
@@ -34,7 +38,8 @@ var pathCalls = func() map[uint32][]pathArgument {
 		unix.SYS_FACCESSAT:         {{dir: 1, path: 2, use: Looks, asks: true}},
 		unix.SYS_FACCESSAT2:        {{dir: 1, path: 2, use: Looks, asks: true, flags: 4}},
 		unix.SYS_READLINKAT:        {{dir: 1, path: 2, use: Looks, stays: true}},
-		unix.SYS_CHDIR:             {{path: 1, use: Looks}},
+		unix.SYS_CHDIR:             {{path: 1, use: Enters}},
+		unix.SYS_FCHDIR:            {{dir: 1, use: Enters}},
 		unix.SYS_STATFS:            {{path: 1, use: Looks}},
 		unix.SYS_GETXATTR:          {{path: 1, use: Looks}},
 		unix.SYS_LGETXATTR:         {{path: 1, use: Looks, stays: true}},
@@ -51,7 +56,7 @@ var pathCalls = func() map[uint32][]pathArgument {
 		unix.SYS_FCHMODAT2:         {{dir: 1, path: 2, use: Changes, flags: 4}},
 		unix.SYS_FCHOWNAT:          {{dir: 1, path: 2, use: Changes, flags: 5}},
 		unix.SYS_UTIMENSAT:         {{dir: 1, path: 2, use: Changes, flags: 4}},
-		unix.SYS_UNLINKAT:          {{dir: 1, path: 2, use: Discards, stays: true}},
+		unix.SYS_UNLINKAT:          {{dir: 1, path: 2, use: Removes, stays: true}},
 
 		unix.SYS_LINKAT:    {{dir: 1, path: 2, use: Changes}, {dir: 3, path: 4, use: Creates, stays: true}},
 		unix.SYS_RENAMEAT:  {{dir: 1, path: 2, use: Moves, stays: true}, {dir: 3, path: 4, use: Moves, stays: true}},
@@ -92,34 +97,44 @@ func (n *call) aboutPath(a pathArgument) (Event, error) {
 	e := Event{Kind: Uses, Thread: n.thread, Use: a.use}
 	e.Runs = a.use == Reads || a.asks && n.arguments[a.path]&unix.X_OK != 0
 	e.Follows = !a.stays && (a.flags == 0 || n.arguments[a.flags-1]&unix.AT_SYMLINK_NOFOLLOW == 0)
-	var memory [unix.PathMax]byte
-	err := n.read(n.arguments[a.path-1], memory[:])
-	path, _, _ := bytes.Cut(memory[:], []byte{0})
-	if len(path) == 0 {
+	path, err := n.pathIn(a)
+	if path == "" {
 		return e, err
 	}
 	if a.use == 0 {
 		flags := n.openFlags(n.arguments[a.path])
 		e.Use, e.Follows = useOfOpening(flags), flags&unix.O_NOFOLLOW == 0
 	}
-	if e.Path, e.Absolute = string(path), path[0] == '/'; e.Absolute {
+	if e.Path = path; path[0] == '/' {
 		return e, nil
 	}
-	dir, err := n.startOf(a)
-	if os.IsNotExist(err) { // the call comes to nothing
-		return Event{}, nil
+	start, link := "", "cwd"
+	if e.From.Open = a.dir > 0 && int32(n.arguments[a.dir-1]) != unix.AT_FDCWD; e.From.Open {
+		start = strconv.Itoa(int(int32(n.arguments[a.dir-1])))
+		link = "fd/" + start
 	}
-	e.Path = dir + "/" + e.Path
+	if e.From.Dir, err = os.Readlink("/proc/" + strconv.Itoa(n.thread) + "/" + link); os.IsNotExist(err) {
+		return Event{}, nil // the call comes to nothing
+	}
+	if e.Path = e.From.Dir + "/" + path; e.From.Open && a.use != Looks && !n.wasOpenedAsStart(start) {
+		e.From = Start{}
+	}
 	return e, err
 }
 
-// startOf is the directory from which a relative path leads.
-func (n *call) startOf(a pathArgument) (string, error) {
-	start := "cwd"
-	if a.dir > 0 && int32(n.arguments[a.dir-1]) != unix.AT_FDCWD {
-		start = "fd/" + strconv.Itoa(int(int32(n.arguments[a.dir-1])))
+func (n *call) pathIn(a pathArgument) (string, error) {
+	if a.path == 0 {
+		return ".", nil
 	}
-	return os.Readlink("/proc/" + strconv.Itoa(n.thread) + "/" + start)
+	var memory [unix.PathMax]byte
+	err := n.read(n.arguments[a.path-1], memory[:])
+	path, _, _ := bytes.Cut(memory[:], []byte{0})
+	return string(path), err
+}
+
+func (n *call) wasOpenedAsStart(descriptor string) bool {
+	flags, _ := strconv.ParseUint(describe(n.thread, "fdinfo/"+descriptor).line("flags"), 8, 64) // it may have gone
+	return flags&asStart != 0
 }
 
 func (n *call) openFlags(argument uint64) uint64 {
@@ -140,7 +155,7 @@ func useOfOpening(flags uint64) Use {
 	case flags&(unix.O_CREAT|unix.O_EXCL) == unix.O_CREAT|unix.O_EXCL:
 		return Creates
 	case flags&unix.O_TRUNC != 0:
-		return Discards
+		return Empties
 	}
 	return Changes
 }
@@ -153,9 +168,9 @@ func pathChecks(extras Extras) (all check) {
 		case extras.Reads && a.use == Looks && a.flags > 0: // the C library's fstat is one of these
 			isFstat := when(unix.BPF_JSET, unix.AT_EMPTY_PATH, allow)
 			c = slices.Concat(check{load(argumentsAt + 8*uint32(a.flags-1))}, isFstat, c)
-		case extras.Reads, extras.Writes && (a.use >= Creates || number == unix.SYS_OPENAT2):
+		case extras.Reads, extras.Writes && (a.use >= Creates || a.use == Enters || number == unix.SYS_OPENAT2):
 		case extras.Writes && a.use == 0:
-			c = ifFlag(uint32(a.path), writing)
+			c = ifFlag(uint32(a.path), writing|asStart)
 		default:
 			continue
 		}

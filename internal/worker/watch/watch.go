@@ -34,18 +34,28 @@ type Use int
 
 // The uses.
 const (
-	Looks    Use = iota + 1 // it asks about it, or goes there
-	Reads                   // it opens or runs it
-	Escapes                 // it may have any path used where the watch does not see that, as by a container
-	Creates                 // it makes something there, if nothing is
-	Links                   // that is a symbolic link
-	Changes                 // it may write to it, or sets its mode or times
-	Discards                // it empties or removes it
-	Moves                   // it renames it, or another to it
+	Looks   Use = iota + 1 // it asks about it
+	Enters                 // it makes it its working directory
+	Reads                  // it opens or runs it
+	Escapes                // it may have any path used where the watch does not see that, as by a container
+	Creates                // it makes something there, if nothing is
+	Links                  // that is a symbolic link
+	Changes                // it may write to it, or sets its mode or times
+	Empties                // it makes it an empty file
+	Removes                // it removes it
+	Moves                  // it renames it, or another to it
 )
 
-// Extras say which Uses are told: the writes, and the others.
+// Extras say which Uses are told. With the Writes come the ways to the directories from which they may start:
+// each change of the working directory, and each opening of a directory as such.
 type Extras struct{ Reads, Writes bool }
+
+// A Start is a directory from which relative paths lead.
+type Start struct {
+	Dir string
+	// Open says that it is held by a descriptor, and not as a working directory.
+	Open bool
+}
 
 // An Event is told while its thread waits.
 type Event struct {
@@ -54,8 +64,10 @@ type Event struct {
 	Signal syscall.Signal
 	Path   string // it is absolute, and is not cleaned
 	Use    Use
-	// Follows says that a link at the end of Path is followed, and Absolute that the thread gave Path as it is.
-	Follows, Absolute bool
+	// From is zero if the thread gave Path as it is, or started from a directory that it had opened as if it were a file.
+	From Start
+	// Follows says that a link at the end of Path is followed.
+	Follows bool
 	// Runs says that the thread runs Path, or asks whether it may.
 	Runs bool
 }

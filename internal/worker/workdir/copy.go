@@ -1,7 +1,6 @@
 package workdir
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -104,7 +103,7 @@ func (t *tree) use(path string, use watch.Use) (err error) {
 	case use == watch.Moves:
 		err = t.fillAll(path)
 		t.forgetBelow(path)
-	case use == watch.Reads, use == watch.Changes, use == watch.Discards && e.kind.IsDir():
+	case use == watch.Reads, use == watch.Changes, use == watch.Removes && e.kind.IsDir():
 		err = t.fill(path)
 	}
 	if use >= watch.Changes && !e.own {
@@ -114,35 +113,8 @@ func (t *tree) use(path string, use watch.Use) (err error) {
 	return err
 }
 
-// follow goes along a path as the kernel is about to, and shapes each entry on the way.
-// It returns the source of the last, if that lies in the tree.
+// follow shapes each entry on a path's way. It returns the source of the last, if that lies in the tree.
 func (t *tree) follow(e watch.Event) (last string, _ error) {
-	const maxLinks = 40
-	at, rest := t.start(e.Path)
-	for links := 0; len(rest) > 0 && links <= maxLinks; {
-		if at, rest = filepath.Join(at, rest[0]), rest[1:]; at == "/proc/self" {
-			at = "/proc/" + strconv.Itoa(e.Thread)
-		}
-		if err := t.shape(t.sourceOf(at)); err != nil || len(rest) == 0 && !e.Follows {
-			return t.sourceOf(at), err
-		}
-		switch text, err := os.Readlink(at); {
-		case err == nil:
-			if at = filepath.Dir(at); filepath.IsAbs(text) {
-				at = "/"
-			}
-			rest, links = append(strings.Split(text, "/"), rest...), links+1
-		case len(rest) > 0 && !errors.Is(err, syscall.EINVAL):
-			return "", nil
-		}
-	}
-	return t.sourceOf(at), nil
-}
-
-// start passes over the way to the working directory, on which there is no link.
-func (t *tree) start(path string) (at string, rest []string) {
-	if dir := t.Path(); within(dir, path) {
-		return dir, strings.Split(strings.TrimPrefix(path[len(dir):], "/"), "/")
-	}
-	return "/", strings.Split(path, "/")
+	place, err := walk(t.Path(), e, func(place string) error { return t.shape(t.sourceOf(place)) }, os.Readlink)
+	return t.sourceOf(place), err
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,6 +30,10 @@ type Overlay struct {
 	inode      uint64 // home's
 	began      int64  // by fileClock
 	emptyUpper stamp  // that of the upper layer, when it was last found empty
+
+	mu      sync.Mutex
+	routes  map[watch.Start]route // see writes.go
+	escaped bool
 }
 
 // ShunOverlay has the program's next processes get copies. It returns why the last one's task does not count.
@@ -38,20 +43,12 @@ func (s *Source) ShunOverlay(why string) error {
 }
 
 // suitsOverlay is never so for a program that names no dir. That may be a home directory, or the root.
-func (s *Source) suitsOverlay(home, root string, watched bool) bool {
+func (s *Source) suitsOverlay(home, root string) bool {
 	if at := s.shunned.Load(); s.Dir == "" || at != nil && time.Since(*at) < shunnedFor || !s.CanOverlay(home) {
 		return false
 	}
 	// Without these attributes Linux mounts it all the same, but cannot replace a directory.
-	if unix.Setxattr(root, "user.butterfly", nil, 0) != nil {
-		return false
-	}
-	return watched || os.Geteuid() == 0 || filepath.WalkDir(home, func(path string, _ fs.DirEntry, _ error) error {
-		if path != home && isForeign(path) {
-			return fs.ErrPermission
-		}
-		return nil
-	}) == nil
+	return unix.Setxattr(root, "user.butterfly", nil, 0) == nil
 }
 
 // isForeign reports whether a file's owner or group is unknown in the sandbox. An overlay cannot copy that up.
@@ -63,6 +60,7 @@ func isForeign(path string) bool {
 
 func newOverlay(s *Source, home, root string) (View, error) {
 	o := &Overlay{Layers: root, source: s, home: home, inode: stampOf(home).inode, began: fileClock()}
+	o.routes = map[watch.Start]route{{Dir: home}: relative}
 	info, err := os.Stat(home)
 	if err != nil {
 		return nil, err
@@ -74,8 +72,10 @@ func (o *Overlay) upper() string { return o.Layers + "/upper" }
 
 // shows reports whether a path lies in dir, and not in scratch, which may be there too.
 func (o *Overlay) shows(path string) bool {
-	return within(o.home, path) && !within(filepath.Join(o.Layers, "../.."), path)
+	return within(o.home, path) && !o.inScratch(path)
 }
+
+func (o *Overlay) inScratch(path string) bool { return within(filepath.Join(o.Layers, "../.."), path) }
 
 // Path is the program's dir itself.
 func (o *Overlay) Path() string { return o.home }
@@ -83,55 +83,10 @@ func (o *Overlay) Path() string { return o.home }
 // Needs only the writes.
 func (*Overlay) Needs() watch.Extras { return watch.Extras{Writes: true} }
 
-// Heeds them all.
-func (*Overlay) Heeds(e watch.Event) bool { return e.Use >= watch.Creates }
-
-// Note stops the process before a write that an overlay would refuse, or would keep from those who are to see it.
-func (o *Overlay) Note(e watch.Event) error {
-	path := realPath(e.Path, e.Follows)
-	// Python does as well without its cache.
-	if !o.shows(path) || strings.Contains(path, "/__pycache__") {
-		return nil
-	}
-	if why := o.obstacle(e, path); why != "" {
-		return o.source.ShunOverlay("it writes to " + path + ", " + why)
-	}
-	return nil
-}
-
-func (o *Overlay) obstacle(e watch.Event, path string) string {
-	switch info, err := os.Lstat(path); {
-	case err == nil && e.Use < watch.Changes: // the call fails anyway
-		return ""
-	case e.Absolute:
-		return "by an absolute path, which may be meant to last"
-	case err == nil && info.IsDir() && e.Use == watch.Moves:
-		return "a directory that an overlay cannot rename"
-	}
-	for ; path != o.home; path = filepath.Dir(path) {
-		if isForeign(path) {
-			return "and " + path + " has another owner or group"
-		}
-	}
-	return ""
-}
-
-// realPath follows the links in a path, as far as that exists outside the overlay.
-func realPath(path string, lastToo bool) string {
-	if found, err := filepath.EvalSymlinks(path); lastToo && err == nil {
-		return found
-	}
-	dir, name := filepath.Split(strings.TrimRight(path, "/"))
-	if dir == "" {
-		return "/"
-	}
-	return filepath.Join(realPath(dir, true), name)
-}
-
 // Outdated is asked when the overlay has just forgotten what it can. It may still show an old file of dir:
 // one that a process has open, or that was copied to the upper layer when it was opened for writing.
 func (o *Overlay) Outdated(open func() []string) bool {
-	return o.source.hasMoved(o.home, o.inode) || o.source.HasMounts(o.home) ||
+	return o.source.hasMoved(o.home, o.inode) || o.source.HasMounts(o.home) || o.remembersTooMuch() ||
 		slices.ContainsFunc(open(), o.isReplaced) || o.upperHidesAChange()
 }
 

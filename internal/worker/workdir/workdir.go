@@ -79,12 +79,12 @@ func (s *Source) NewView(root string, watched bool) (View, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case s.suitsOverlay(home, root, watched):
+	case !watched:
+		return newWhole(s, home, root)
+	case s.suitsOverlay(home, root):
 		return newOverlay(s, home, root)
-	case watched:
-		return newCopy(s, home, root)
 	}
-	return newWhole(s, home, root)
+	return newCopy(s, home, root)
 }
 
 // resolve follows links, since a new build is often installed by pointing one elsewhere.

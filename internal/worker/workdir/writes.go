@@ -1,0 +1,117 @@
+package workdir
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/internal/worker/watch"
+)
+
+// A write is a process's own if it was reached by relative steps from the first working directory, and otherwise it
+// lasts. A copy does that by itself. An overlay goes by where the write lands, so it serves only while the two agree.
+
+// A route is a set of the ways in which processes have reached a path.
+type route int
+
+const (
+	relative route = 1 << iota
+	absolute
+)
+
+// Heeds all but the running of a file.
+func (*Overlay) Heeds(e watch.Event) bool { return !e.Runs }
+
+// Note stops the process before a write that an overlay would refuse, lose or share.
+func (o *Overlay) Note(e watch.Event) error {
+	if e.Use == watch.Escapes {
+		return o.prepareForOthers()
+	}
+	path, by := o.resolve(e)
+	if e.Use < watch.Creates {
+		o.noteRoute(watch.Start{Dir: path, Open: e.Use != watch.Enters}, by)
+	} else if why := o.obstacle(e, path, by); why != "" {
+		return o.source.ShunOverlay("it writes to " + path + ", " + why)
+	}
+	return nil
+}
+
+// resolve gives the path at which a call arrives, or none if it is going to fail on its way.
+func (o *Overlay) resolve(e watch.Event) (path string, by route) {
+	o.mu.Lock()
+	by = cmp.Or(o.routes[e.From], absolute)
+	o.mu.Unlock()
+	path, _ = walk(o.home, e, func(string) error { return nil }, func(link string) (string, error) {
+		text, err := os.Readlink(o.layerOf(link))
+		if filepath.IsAbs(text) {
+			by = absolute
+		}
+		return text, err
+	})
+	return path, by
+}
+
+// layerOf is where the worker finds what the process has at a path.
+func (o *Overlay) layerOf(path string) string {
+	if own := o.upper() + strings.TrimPrefix(path, o.home); o.shows(path) && exists(own) {
+		return own
+	}
+	return path
+}
+
+func exists(path string) bool { return stampOf(path) != stamp{} }
+
+func (o *Overlay) noteRoute(to watch.Start, by route) {
+	if !to.Open && !o.shows(to.Dir) && !o.inScratch(to.Dir) {
+		by |= relative // a shell makes an absolute path of `cd ..`
+	}
+	if by != absolute || o.shows(to.Dir) { // which is assumed of any other
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.routes[to] |= by
+	}
+}
+
+// remembersTooMuch bounds what is kept for a resident process that makes directory after directory.
+func (o *Overlay) remembersTooMuch() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.routes) > maxPaths
+}
+
+func (o *Overlay) obstacle(e watch.Event, path string, by route) string {
+	// Python does as well without its cache.
+	if path == "" || !o.shows(path) && by == absolute || strings.Contains(path, "/__pycache__") {
+		return ""
+	}
+	switch info, err := os.Lstat(path); {
+	case err == nil && e.Use < watch.Changes: // the call fails anyway
+		return ""
+	case err != nil && e.Use == watch.Removes: // it is the process's own, if it is there at all
+		return ""
+	case !o.shows(path):
+		return "which lies outside dir, by a relative path"
+	case by != relative:
+		return "by an absolute path, which may be meant to last"
+	case err == nil && info.IsDir() && e.Use == watch.Moves:
+		return "a directory that an overlay cannot rename"
+	}
+	for ; path != o.home; path = filepath.Dir(path) {
+		if isForeign(path) {
+			return "and " + path + " has another owner or group"
+		}
+	}
+	return ""
+}
+
+// prepareForOthers prefers a copy of a small dir, since a daemon such as Docker's would take $PWD for the real one.
+func (o *Overlay) prepareForOthers() error {
+	o.mu.Lock()
+	known := o.escaped
+	o.escaped = true
+	if o.mu.Unlock(); known || !(&tree{source: o.source, home: o.home}).fits(o.home, maxSmallPaths, maxSmallBytes) {
+		return nil
+	}
+	return o.source.ShunOverlay("it may give its working directory to another process, which would see no overlay")
+}
