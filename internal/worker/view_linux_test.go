@@ -189,7 +189,7 @@ func TestViewIsAtTheDirsOwnPathUntilTheProgramMeansAWriteToLast(t *testing.T) {
 	needOverlays(t)
 	dir := installOrdinary(t)
 	p := evaluating(t, dir)
-	const line = `ls $PWD/tables >&2; find . >&2; mkdir -p a/b; cp tables/a calib; rm -r a; (cd "$TMPDIR"; : >x)
+	const line = `ls $PWD/tables . >&2; mkdir -p a/b; cp tables/a calib; rm -r a; (cd "$TMPDIR"; : >x)
 		echo own >>calib/log; cat calib/log; pwd`
 	if got := outputOf(t, p, line); got != "own\n"+dir+"\n" {
 		t.Errorf("it gave %q", got)
