@@ -70,14 +70,15 @@ func (s State) String() string {
 	return [...]string{"running", "running", "finished", "failed", "returned", "expired"}[s]
 }
 
-// A Cause says why an attempt was Returned, where a keeper acts on that.
+// A Cause says why an attempt was Returned, or is still Running, where a keeper acts on that.
 type Cause uint8
 
 // Any other cause is zero.
 const (
-	NoRoom    Cause = iota + 1 // other things fill the worker's scratch disk, or the stores
-	Signalled                  // the program got a signal that preemption sends
-	LargeDir                   // scratch cannot show the program's dir, which only a person can mend
+	NoRoom       Cause = iota + 1 // other things fill the worker's scratch disk, or the stores
+	Signalled                     // the program got a signal that preemption sends
+	LargeDir                      // scratch cannot show the program's dir, which only a person can mend
+	Transferring                  // its inputs or its output are on their way, so the time is not the program's
 )
 
 // A Report is a worker's word on one of its leases.

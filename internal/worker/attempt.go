@@ -121,7 +121,9 @@ func (w *worker) produce(ctx context.Context, l *lease, job protocol.Job) ([]byt
 	}
 
 	start := time.Now()
+	w.because(l, 0)
 	output, build, err := w.programs.runBuild(ctx, job.Program, job.ProgramID, t)
+	w.because(l, work.Transferring)
 	if err = cmp.Or(w.files.checkUnchanged(t.files), err); err != nil {
 		mayLackRoom := !errors.Is(err, errEnvironment) && !errors.Is(err, errLargeOutput)
 		if t.lackedRoom = isFull(err) || mayLackRoom && w.crowdedOut(ctx, l, job, t); t.lackedRoom {

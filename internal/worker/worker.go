@@ -146,6 +146,7 @@ func (w *worker) obey(ctx context.Context, answer protocol.PollAnswer) {
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		l := &lease{report: work.Report{Lease: job.Lease, State: work.Running}, cancel: cancel, given: now}
+		l.report.Cause = work.Transferring
 		l.permit.receive(job.Permit)
 		l.arrival = w.join(&together, job)
 		w.leases[job.Lease.Attempt] = l
@@ -183,6 +184,13 @@ func (w *worker) report(l *lease, report work.Report) {
 	l.report = report
 	w.mu.Unlock()
 	w.announce()
+}
+
+// because has the next heartbeat say why an attempt is still running.
+func (w *worker) because(l *lease, cause work.Cause) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	l.report.Cause = cause
 }
 
 // takeSlots returns how many slots it has taken, which is fewer than wanted only if ctx has ended.

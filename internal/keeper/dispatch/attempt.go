@@ -32,6 +32,7 @@ type attempt struct {
 	item    *item // nil for a canary
 	started time.Time
 	ran     time.Duration // until its last report
+	moving  time.Duration // the part of that which it spent on transfers
 	adopted bool          // it started under another keeper, so its time here says nothing
 	beat    uint64        // the last heartbeat that reported it
 	overdue bool          // it is no longer counted on
@@ -142,6 +143,9 @@ func (t *Table) adopt(w *worker, r work.Report) *attempt {
 
 // progress applies a worker's report to a running attempt.
 func (t *Table) progress(a *attempt, r work.Report) {
+	if r.Cause == work.Transferring || a.Cause == work.Transferring {
+		a.moving += t.since(a.started) - a.ran
+	}
 	r.Lease, a.ran = a.Lease, t.since(a.started)
 	if signalled(r) && a.outOfExcuses() {
 		r.State = work.Failed
@@ -155,7 +159,7 @@ func (t *Table) progress(a *attempt, r work.Report) {
 	}
 	switch {
 	case r.State == work.Running:
-		t.keepRunning(a, r.Held)
+		t.keepRunning(a, r)
 	case r.State == work.Finished:
 		t.finish(a, r)
 	case a.extra:
@@ -170,12 +174,12 @@ func (t *Table) progress(a *attempt, r work.Report) {
 }
 
 // keepRunning frees the slots of an attempt that is held. One that stays so is stopped, or a worker could hoard leases.
-func (t *Table) keepRunning(a *attempt, held bool) {
-	a.State = work.Running
+func (t *Table) keepRunning(a *attempt, r work.Report) {
+	a.State, a.Cause = work.Running, r.Cause
 	if a.Held && t.since(a.vacated) > timing.StopNotice+timing.LeaseExpiry {
 		t.stop(a, work.Returned, "the worker held its output back for too long")
 		t.recordReturn(a)
-	} else if held {
+	} else if r.Held {
 		t.vacate(a)
 		a.Held = true
 	}
@@ -327,15 +331,34 @@ func (t *Table) findHung(p *pass) {
 		return
 	}
 	for _, a := range p.overdue {
-		if limit, known := t.timeLimit(a); known && a.running() && t.since(a.started) > limit {
-			t.stop(a, work.Failed, "the program was stopped after "+limit.Round(time.Second).String()+" without an answer")
-			t.recordFailure(a)
+		if limit, known := t.timeLimit(a); known && a.running() {
+			t.enforce(a, limit)
 		}
 	}
 }
 
+// enforce stops an attempt that has outlasted a limit. Only the program's time counts against the frame.
+// Transfers may just be slow, so the frame's next get twice as long.
+func (t *Table) enforce(a *attempt, limit time.Duration) {
+	patience := limit
+	if a.item != nil {
+		patience = max(limit, 2*a.item.longestTransfer)
+	}
+	switch {
+	case a.Cause != work.Transferring && t.since(a.started)-a.moving > limit:
+		t.stop(a, work.Failed, "the program was stopped after "+limit.Round(time.Second).String()+" without an answer")
+		t.recordFailure(a)
+	case a.Cause == work.Transferring && a.moving > patience:
+		if a.item != nil {
+			a.item.longestTransfer = a.moving
+		}
+		t.stop(a, work.Returned, "its transfers to and from the stores took over "+patience.Round(time.Second).String())
+		t.recordReturn(a)
+	}
+}
+
 // timeLimit is how long an attempt may run before it has failed. It goes by the tasks that are like its own, and with none
-// there is no telling. If the program has a timeout, this only backs that up: it leaves a deadline's time for the transfers.
+// there is no telling. If the program has a timeout, this only backs that up: it leaves a deadline's time to spare.
 func (t *Table) timeLimit(a *attempt) (limit time.Duration, known bool) {
 	p := a.pass
 	timeout, longest, known := t.config.Timeouts[p.program], p.took.longest(), true

@@ -41,6 +41,8 @@ type item struct {
 	evidence
 	referral
 
+	longestTransfer time.Duration // of those that were given up
+
 	waiting, closed bool
 }
 
