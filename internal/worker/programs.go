@@ -90,7 +90,7 @@ func (p *programs) newSource(n *node.Node, spec cluster.Program) *workdir.Source
 
 // newSandbox finds what this machine can do to keep programs from the node's secrets, and tells the operator.
 func newSandbox(n *node.Node) *sandbox.Sandbox {
-	s, err := sandbox.New(n.Config.Now().Secrets, n.Env.JobCredential, slurmSpool(n.Env.JobCredential))
+	s, err := sandbox.New(append(slurmPaths(n.Env.JobCredential), n.Config.Now().Secrets, n.Env.JobCredential)...)
 	if err != nil {
 		n.Log.Warn("programs do not get the best kind of sandbox; docs/security.md says what that means", "sandbox", s.Kind, "error", err)
 	}
@@ -99,16 +99,6 @@ func newSandbox(n *node.Node) *sandbox.Sandbox {
 	}
 	s.KeepUnmountable(localDataDirs(n.Config.Now()))
 	return s
-}
-
-// slurmSpool is the directory in which Slurm keeps the scripts of all this machine's jobs, and so their
-// credentials. It is empty unless the credential is in such a script, which is SPOOL/jobNUMBER/slurm_script.
-func slurmSpool(credential string) string {
-	job, file := filepath.Dir(credential), filepath.Base(credential)
-	if file != "slurm_script" || !strings.HasPrefix(filepath.Base(job), "job") {
-		return ""
-	}
-	return filepath.Dir(job)
 }
 
 // checkConfined fails if any program fails checkConfinement.

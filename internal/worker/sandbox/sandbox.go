@@ -63,8 +63,10 @@ type Task struct {
 	holder, watcher int // the launcher's descriptors for Hold's socket and for Watcher, or 0
 }
 
-// credentials are the environment variables that hold a credential for Butterfly, or say where one is.
-var credentials = []string{"BEARER_TOKEN", "BEARER_TOKEN_FILE", "BUTTERFLY_CONNECT", "CREDENTIALS_DIRECTORY"}
+// credentials are the environment variables that hold a credential for Butterfly, or lead to one.
+var credentials = []string{
+	"BEARER_TOKEN", "BEARER_TOKEN_FILE", "BUTTERFLY_CONNECT", "CREDENTIALS_DIRECTORY", "SLURM_JWT",
+}
 
 // Environ is this process's environment, less its credentials.
 func Environ() []string {

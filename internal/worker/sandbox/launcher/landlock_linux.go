@@ -10,19 +10,24 @@ import (
 // These are the same on every architecture.
 const (
 	sysCreateRuleset, sysAddRule, sysRestrictSelf = 444, 445, 446
-	accessRead, accessRefer                       = 1 << 2, 1 << 13
+	accessRead, accessRefer, accessSocket         = 1 << 2, 1 << 13, 1 << 16
 	rulePathBeneath                               = 1
 )
 
-// restrict allows reading everywhere but in the hidden paths. Landlock by itself keeps
+// restrict allows reading and connecting everywhere but in the hidden paths. Landlock by itself keeps
 // the program from /proc/PID and ptrace of any process outside it, and from mounting.
 func restrict(hidden []string) error {
-	handled := uint64(accessRead | accessRefer)
+	const askVersion, knowsSockets = 1, 9
+	access := uint64(accessRead)
+	if version, _, _ := syscall.RawSyscall(sysCreateRuleset, 0, 0, askVersion); int(version) >= knowsSockets {
+		access |= accessSocket
+	}
+	handled := access | accessRefer
 	rules, _, errno := syscall.RawSyscall(sysCreateRuleset, uintptr(unsafe.Pointer(&handled)), 8, 0)
 	if errno != 0 {
 		return failed("making a Landlock ruleset", errno)
 	}
-	allowReading(rules, "/", hidden)
+	allowReading(rules, "/", access, hidden)
 	if _, err := prctl(setNoNewPrivileges, 1); err != nil {
 		return err
 	}
@@ -38,16 +43,16 @@ func join(dir, name string) string {
 }
 
 // allowReading allows a path whole if nothing within it is hidden, and otherwise entry by entry.
-func allowReading(rules uintptr, path string, hidden []string) {
+func allowReading(rules uintptr, path string, access uint64, hidden []string) {
 	switch {
 	case slices.Contains(hidden, path):
 	case slices.ContainsFunc(hidden, func(secret string) bool { return Within(path, secret) }):
 		entries, _ := os.ReadDir(path) // what cannot be listed stays forbidden
 		for _, entry := range entries {
-			allowReading(rules, join(path, entry.Name()), hidden)
+			allowReading(rules, join(path, entry.Name()), access, hidden)
 		}
 	default:
-		allow(rules, path, accessRead)
+		allow(rules, path, access)
 		// A file can be linked or moved to another directory only where this allows it. If a secret could be,
 		// the next program might find it among what is allowed. The kernel takes this rule only for a directory.
 		allow(rules, path, accessRefer)
