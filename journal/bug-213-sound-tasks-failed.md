@@ -26,3 +26,9 @@ More attempts only lower that chance, which the mend above does where there is a
 **Scratch files, mended later.** A program's scratch files now lie in [its workspace](bug-942-tasks-shared-a-directory.md), where the worker can count them. A failure on a full disk is handed back, in all three conventions,
 unless the task's own files need the whole disk. `TestAProgramThatFindsNoRoomForAScratchFileIsNotFailed` was expected to fail, and now passes.
 The disk is measured only when the program has failed. One that removes its own large file first, or whose neighbour does, still gets a failure.
+
+**Room that is freed in time, mended later still.** The tracer now stops a program before it removes, empties or replaces a file. The worker measures the disk then, and before it removes a task's directory itself.
+A failure is handed back if the disk was found full at any such moment of its task, unless the task's own files then took all of it. `TestAProgramThatFindsNoRoomAndCleansUpIsNotFailed` was expected to fail, and now passes. It costs one `statfs` for each such call.
+
+**Left: bug 3401.** A file that has no name, as from `tmpfile`, frees its room when it is closed, and another user's whenever that user likes. Only the result of each `write` would show those, and to stop a program twice at every write was rejected for its cost.
+`TestAProgramThatFindsNoRoomForANamelessFileIsNotFailed` is expected to fail.

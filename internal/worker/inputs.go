@@ -54,6 +54,7 @@ type task struct {
 	files []givenFile
 	// lackedRoom says that scratch filled up during its attempt.
 	lackedRoom bool
+	foundFull  uint64 // scratch.foundFull before its program had it
 	// log is what the program wrote to standard error, and made is the files that it left, once it has run.
 	log  []byte
 	made []annex.File
@@ -131,10 +132,14 @@ func (p *programs) makeDirs(name string, t *task, hasInputs bool) (err error) {
 
 // removeDirs undoes makeDirs.
 func (p *programs) removeDirs(t *task) {
+	if t.dir == "" {
+		return
+	}
+	p.scratch.noteFull()
 	var err error
 	if t.space != nil {
 		err = workdir.RemoveAll(t.space.dir)
-	} else if t.dir != "" {
+	} else {
 		err = workdir.RemoveAll(t.dir)
 	}
 	if err != nil {

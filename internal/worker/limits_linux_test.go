@@ -40,18 +40,40 @@ func TestAProgramCannotReachAnotherWorkersScratch(t *testing.T) {
 	}
 }
 
-// TestAProgramThatFindsNoRoomAndCleansUpIsNotFailed is expected to fail: bug 213.
-func TestAProgramThatFindsNoRoomAndCleansUpIsNotFailed(t *testing.T) {
-	t.Parallel()
+// crowdedDisk has room for 1 MiB, of which a neighbour takes more than half.
+func crowdedDisk(t *testing.T) string {
 	disk := t.TempDir()
 	if err := unix.Mount("none", disk, "tmpfs", 0, "size=1M"); err != nil {
 		t.Skipf("mounting a tmpfs: %v", err)
 	}
 	t.Cleanup(func() { _ = unix.Unmount(disk, unix.MNT_DETACH) })
 	assert.Must(0, os.WriteFile(filepath.Join(disk, "neighbour"), make([]byte, 600_000), 0o600))
-	spec := script(`trap 'rm "$TMPDIR/f"' EXIT; head -c 600000 /dev/zero >"$TMPDIR/f"`)
-	spec.Dir = "/" // a link to a long path would take a page
-	if report, _ := newBench(t, spec, disk).try(t.Context(), "p", "a", protocol.Job{}); report.State == work.Failed {
+	return disk
+}
+
+// TestAProgramThatFindsNoRoomForANamelessFileIsNotFailed is expected to fail: bug 3401.
+func TestAProgramThatFindsNoRoomForANamelessFileIsNotFailed(t *testing.T) {
+	t.Parallel()
+	spec := script(`exec >"$TMPDIR/f"; rm "$TMPDIR/f"; head -c 600000 /dev/zero`)
+	spec.Dir = t.TempDir()
+	if report, _ := newBench(t, spec, crowdedDisk(t)).try(t.Context(), "p", "a", protocol.Job{}); report.State == work.Failed {
 		t.Skipf("expected to fail: the task has failed with %s", report.Error)
+	}
+}
+
+// Bug 213.
+func TestAProgramThatFindsNoRoomAndCleansUpIsNotFailed(t *testing.T) {
+	t.Parallel()
+	disk := crowdedDisk(t)
+	spec := script(`trap 'rm "$TMPDIR/f"' EXIT; head -c 600000 /dev/zero >"$TMPDIR/f"`)
+	spec.Dir = t.TempDir()
+	b := newBench(t, spec, disk)
+	if report, _ := b.try(t.Context(), "p", "a", protocol.Job{}); report.Cause != work.NoRoom {
+		t.Errorf("beside a neighbour the task is %s: %s", report.State, report.Error)
+	}
+	assert.Must(0, os.Remove(filepath.Join(disk, "neighbour")))
+	spec.Command = script(`trap 'rm "$TMPDIR/f"' EXIT; head -c 2000000 /dev/zero >"$TMPDIR/f"`).Command
+	if report, _ := newBench(t, spec, disk).try(t.Context(), "p", "a", protocol.Job{}); report.State != work.Failed {
+		t.Errorf("a task that needs more than the disk is %s: %s", report.State, report.Error)
 	}
 }

@@ -37,6 +37,7 @@ var errSignalled = &handBack{work.Signalled, "a signal ended the program, as in 
 type process struct {
 	cmd     *exec.Cmd
 	family  *family.Family
+	scratch *scratch
 	space   *workspace
 	view    workdir.View
 	overlay *sandbox.Overlay // nil unless its working directory is one
@@ -65,12 +66,12 @@ type process struct {
 	couldNotRun         atomic.Pointer[string] // see noteRun
 	forwards            atomic.Bool
 
-	signalsBefore    uint64     // programs.signals when it started
-	verdict          sync.Mutex // guards the next two, and keeps its workspace while that is judged
-	spaceClosed      bool
-	spaceErr         error
-	failedOnFullDisk atomic.Bool
-	blocksAtFailure  atomic.Int64 // what its workspace then took of the disk
+	signalsBefore  uint64     // programs.signals when it started
+	verdict        sync.Mutex // guards the next two, and keeps its workspace while that is judged
+	spaceClosed    bool
+	spaceErr       error
+	sawFullDisk    atomic.Bool  // see noteRoom
+	blocksWhenFull atomic.Int64 // what its workspace then took of the disk
 }
 
 // command prepares a program's process, with some more variables in its environment.
@@ -103,7 +104,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 	}
 	cmd.Stdout, cmd.Stderr = cmp.Or(cmd.Stdout, io.Writer(theirStdout)), theirStderr
 	proc := &process{
-		cmd: cmd, family: family.New(), space: space, stdin: stdin, stdout: stdout, outlet: outlet,
+		cmd: cmd, family: family.New(), scratch: p.scratch, space: space, stdin: stdin, stdout: stdout, outlet: outlet,
 		heard: make(chan struct{}), exited: make(chan struct{}), build: in.last.Load(), signalsBefore: p.signals.Load(),
 	}
 	proc.watched, proc.unconfined = p.sandbox.CanWatch && proc.build.watchable(), in.spec.Unconfined

@@ -250,7 +250,7 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 	if p.standIn != nil {
 		return p.standIn(ctx, name, t.Frame)
 	}
-	if in.spec.Shared {
+	if t.foundFull = p.scratch.foundFull.Load(); in.spec.Shared {
 		return p.runShared(ctx, in, t)
 	}
 	if !in.spec.Resident {

@@ -31,7 +31,7 @@ func (w *worker) fitsAlone(ctx context.Context, l *lease, job protocol.Job, t *t
 	}
 	needed, inputs := int64(0), w.inputsOnDisk(job, t)
 	if t.process != nil {
-		needed = t.process.blocksAtFailure.Load()
+		needed = t.process.blocksWhenFull.Load()
 	}
 	if t.process != nil && t.space != nil {
 		inputs = nil // they were in its workspace
@@ -70,16 +70,25 @@ func (w *worker) whyUnfetched(ctx context.Context, l *lease, job protocol.Job, t
 	return fmt.Errorf("%w: %w", errTooLarge, err)
 }
 
-// noteRoom is called when a process has failed a task, before its workspace is removed.
-func (p *programs) noteRoom(proc *process) {
-	disk, err := p.scratch.measure()
-	full := err == nil && disk.full()
-	if proc.failedOnFullDisk.Store(full); full {
-		proc.blocksAtFailure.Store(proc.space.blocksUsed(disk))
+// noteFull measures the disk, and remembers if it is full. It is called before anything may free room there.
+func (s *scratch) noteFull() (disk capacity, full bool) {
+	disk, err := s.measure()
+	if full = err == nil && disk.full(); full {
+		s.foundFull.Add(1)
+	}
+	return disk, full
+}
+
+// noteRoom is called when a process has failed a task, and before it frees room. If the disk is full,
+// it counts the process's part of that, but only once while the disk stays so.
+func (p *process) noteRoom(failed bool) {
+	disk, full := p.scratch.noteFull()
+	if wasFull := p.sawFullDisk.Swap(full); full && (failed || !wasFull) {
+		p.blocksWhenFull.Store(p.space.blocksUsed(disk))
 	}
 }
 
 // crowdedOut reports whether a program that has failed may only have found no room for its output or a scratch file.
 func (w *worker) crowdedOut(ctx context.Context, l *lease, job protocol.Job, t *task) bool {
-	return t.process != nil && t.process.failedOnFullDisk.Load() && w.fitsAlone(ctx, l, job, t)
+	return t.process != nil && t.process.scratch.foundFull.Load() != t.foundFull && w.fitsAlone(ctx, l, job, t)
 }

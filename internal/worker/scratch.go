@@ -26,8 +26,9 @@ const (
 type scratch struct {
 	dir string
 	// lock is held for as long as the process lives, which tells its directory from a killed worker's.
-	lock *os.File
-	made atomic.Uint64 // see newPath
+	lock      *os.File
+	made      atomic.Uint64 // see newPath
+	foundFull atomic.Uint64 // how often: see noteFull
 	abilities
 }
 

@@ -40,6 +40,9 @@ var errDisturbed = &handBack{text: "it may not have worked as it would have by h
 func (p *process) note(e watch.Event) {
 	switch p.family.Note(e); e.Kind {
 	case watch.Uses:
+		if e.Use >= watch.Empties {
+			p.noteRoom(false)
+		}
 		p.prepareFor(e)
 	case watch.Seeks:
 		if p.isOutputPipe(e.Path) {

@@ -72,7 +72,7 @@ func (p *programs) inspect(proc *process, failed bool) {
 		proc.spaceErr = proc.view.Check()
 	}
 	if failed {
-		p.noteRoom(proc)
+		proc.noteRoom(true)
 	}
 }
 

@@ -29,7 +29,7 @@ const (
 	Unobservable                 // it hides its memory, has 32-bit calls, or is a debugger itself
 )
 
-// A Use is what a thread does with a path. Those from Creates on are writes.
+// A Use is what a thread does with a path. Those from Creates on are writes, and from Empties on may free room.
 type Use int
 
 // The uses.
