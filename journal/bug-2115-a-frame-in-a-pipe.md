@@ -20,5 +20,4 @@ The test of bug 1582 now has a resident program too, since only those are still 
 
 **Cost.** By `BenchmarkFrameOnStandardInput`, a task that only reads a frame of 50 MB took 28 to 40 ms, and now takes 68 to 79 ms (three runs each, three cores of a shared machine). The frame is in memory twice. Resident and shared programs pay nothing.
 
-**Left: bug 3181.** A seek is not noticed in a program that cannot be watched, or through a duplicate of descriptor 1. To stop at every `lseek` would slow each read of a ROOT file.
-The output is wrong only if the program also ignores the error. `TestEverySeekInTheOutputIsNoticed` is expected to fail. `$BUTTERFLY_OUTPUT` avoids it.
+**Later.** It left [bug 3181](bug-3181-a-seek-went-unnoticed.md).

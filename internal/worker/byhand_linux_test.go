@@ -120,13 +120,39 @@ func BenchmarkFrameOnStandardInput(b *testing.B) {
 	}
 }
 
-// TestEverySeekInTheOutputIsNoticed is expected to fail: bug 3181, in journal/bug-2115-a-frame-in-a-pipe.md.
+// Bug 3181.
 func TestEverySeekInTheOutputIsNoticed(t *testing.T) {
 	t.Parallel()
-	const line = `perl -e 'open COPY, ">&STDOUT"; print COPY "????body"; seek COPY, 0, 0; print COPY "head"'`
-	output, err := allowing(t, script(line)).run(t.Context(), "p", frameOf(""))
-	if err == nil && !bytes.Equal(output, byHand(t, line, "")) {
-		t.Skipf("expected to fail: the task is ok with %q", output)
+	const seeks, much = `print O "????body"; seek O, 0, 0; print O "head"'`, `perl -e 'open F, "tables/a"; sysseek F, 1, 0 for 1..2000'; `
+	for name, line := range map[string]string{
+		"a copy":                     `perl -e 'open O, ">&STDOUT"; ` + seeks,
+		"by its path":                `perl -e 'open O, ">/dev/stdout"; ` + seeks,
+		"after many others":          much + `perl -e 'open O, ">&STDOUT"; ` + seeks,
+		"none, but a second opening": much + `printf head; printf body >/dev/stdout`,
+		"none, but a late writer":    much + `printf head; (sleep 0.1; printf body) 2>&- &`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inEachView(t, func(t *testing.T, _ string, run func(string) string) {
+				if got := run(line) + run(line); got != "headbodyheadbody" {
+					t.Errorf("two tasks gave %q", got)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOutputInAFileHasNoBannerAndIsBounded(t *testing.T) {
+	t.Parallel()
+	p := allowing(t, served(t, `print("Welcome", flush=True)`, `lambda task: task.data`))
+	p.sandbox.CanWatch = false
+	if output, err := p.run(t.Context(), "p", frameOf("hits")); string(output) != "hits" {
+		t.Errorf("the output is %q: %v", output, err)
+	}
+	p = evaluating(t, t.TempDir())
+	p.sandbox.CanWatch = false
+	if _, err := runLine(t, p, "head -c 40000000 /dev/zero; sleep 999", 0); !errors.Is(err, errLargeOutput) {
+		t.Errorf("an output without end gave %v", err)
 	}
 }
 

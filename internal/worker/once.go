@@ -48,18 +48,15 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 		return nil, err
 	}
 	t.process = proc
-	defer closeAll(printed)
+	defer printed.close()
 	defer proc.stop()
 	defer context.AfterFunc(ctx, proc.stop)()
 	defer proc.keepFresh()()
 
-	switch {
-	case toFile:
+	if toFile {
 		output, err = proc.outputAt(ctx, dir, p.maxOutput(in.name))
-	case printed != nil:
-		output, err = proc.outputInFile(ctx, printed, p.maxOutput(in.name))
-	default:
-		output, err = proc.outputInPipes(t, p.maxOutput(in.name))
+	} else {
+		output, err = proc.outputPrinted(ctx, t, printed, p.maxOutput(in.name))
 	}
 	if err == nil {
 		err = proc.finish(ctx, t, output, p.maxOutput(in.name))
@@ -73,29 +70,24 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 }
 
 // startOnce starts a process whose standard input is a file with its frame, as in a trial by hand.
-// If the program seeks in its standard output, that is a file too, and is returned.
-func (p *programs) startOnce(in *installation, t *task, cmd *exec.Cmd) (_ *process, printed *os.File, _ error) {
+// If its standard output is a file too, that is returned.
+func (p *programs) startOnce(in *installation, t *task, cmd *exec.Cmd) (_ *process, printed *printFile, _ error) {
 	input, err := handover.File(t.Data)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: making its standard input: %w", errEnvironment, err)
 	}
 	defer input.Close()
 	cmd.Stdin = input
-	if in.last.Load().seeksOutput.Load() {
-		path := filepath.Join(t.dir, outputFile)
-		theirs, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err == nil {
-			defer theirs.Close()
-			printed, err = os.Open(path)
-		}
-		if err != nil {
+	if !in.spec.Mentions(cluster.OutputVariable) {
+		if printed, err = p.newPrintFile(in.last.Load(), filepath.Join(t.dir, outputFile)); err != nil {
 			return nil, nil, fmt.Errorf("%w: making its standard output: %w", errEnvironment, err)
+		} else if printed != nil {
+			cmd.Stdout = printed.theirs
 		}
-		cmd.Stdout = theirs
 	}
 	proc, err := p.start(in, t.space, cmd, func(*process) {})
 	if err != nil {
-		closeAll(printed)
+		printed.close()
 	}
 	return proc, printed, err
 }
@@ -149,8 +141,8 @@ func (t *task) isUnfinished() bool {
 	return err == nil
 }
 
-// outputInPipes waits for a process to end. The output is in its outlet, or else on standard output.
-func (p *process) outputInPipes(t *task, maxOutput int64) ([]byte, error) {
+// outputPrinted waits for a process to end. The output is in its outlet, or else on standard output.
+func (p *process) outputPrinted(ctx context.Context, t *task, file *printFile, maxOutput int64) ([]byte, error) {
 	var sent []byte
 	var outlet errgroup.Group
 	outlet.Go(func() (err error) {
@@ -159,7 +151,7 @@ func (p *process) outputInPipes(t *task, maxOutput int64) ([]byte, error) {
 		}
 		return err
 	})
-	printed, err := readOutput(p.stdout, maxOutput+maxChatter)
+	printed, err := p.readPrinted(ctx, file, maxOutput+maxChatter)
 	if errors.Is(err, errLargeOutput) {
 		return nil, tooLarge(maxOutput)
 	}
@@ -192,14 +184,6 @@ func (p *process) outputAt(ctx context.Context, dir *os.File, maxOutput int64) (
 		return nil, p.explain(fmt.Errorf("the program left no file at $%s: %w", cluster.OutputVariable, err))
 	}
 	defer file.Close()
-	return p.outputInFile(ctx, file, maxOutput)
-}
-
-// outputInFile waits for a process to end, and for all to have closed the file.
-func (p *process) outputInFile(ctx context.Context, file *os.File, maxOutput int64) ([]byte, error) {
-	if err := p.wait(); err != nil {
-		return nil, err
-	}
 	await(ctx, func() bool { return !p.isWritten(file) })
 	return readOutput(file, maxOutput)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"slices"
@@ -56,7 +55,8 @@ type process struct {
 
 	// How it was started, and whether that has turned out to be wrong. See watched.go.
 	watched, unconfined bool
-	printsOutput        bool // its standard output is that of one task
+	pipesOutput         bool // its standard output is that of one task, and a pipe
+	seeks               int  // see noteSeek
 	watcher             *os.File
 	complaints          *os.File // of its launcher
 	abandoned           atomic.Pointer[error]
@@ -95,14 +95,15 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 	stdout, theirStdout, errOut := os.Pipe()
 	stderr, theirStderr, errErr := os.Pipe()
 	defer closeAll(theirStdin, theirStdout, theirStderr)
-	outlet, errOutlet := openOutlet(space.io(), theirStdout)
+	printed, _ := cmd.Stdout.(*os.File)
+	outlet, errOutlet := openOutlet(space.io(), cmp.Or(printed, theirStdout))
 	// The output goes first, so that nothing is read which was made from part of a frame.
 	hangUp := func() { closeAll(outlet.File, outlet.writer, stdout, stdin, stderr) }
 	if err := cmp.Or(errIn, errOut, errErr, errOutlet); err != nil {
 		hangUp()
 		return nil, fmt.Errorf("%w: %w", errEnvironment, err)
 	}
-	cmd.Stdout, cmd.Stderr = cmp.Or(cmd.Stdout, io.Writer(theirStdout)), theirStderr
+	cmd.Stdout, cmd.Stderr = cmp.Or(printed, theirStdout), theirStderr
 	proc := &process{
 		cmd: cmd, family: family.New(), scratch: p.scratch, space: space, stdin: stdin, stdout: stdout, outlet: outlet,
 		heard: make(chan struct{}), exited: make(chan struct{}), build: in.last.Load(), signalsBefore: p.signals.Load(),
@@ -113,7 +114,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 		proc.isWritten = beingWritten
 	}
 	if !in.spec.Mentions(cluster.OutputVariable) { // with a path, any process may be writing the output
-		proc.printsOutput = stdin == nil
+		proc.pipesOutput = stdin == nil && printed == nil
 		log, _ := stderr.Stat()
 		null, _ := os.Stat(os.DevNull) // nil is the same as no file
 		proc.family.Sinks = []os.FileInfo{log, null}
@@ -129,6 +130,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 	if proc.watched {
 		needs := proc.view.Needs()
 		needs.Reads, proc.noexec = needs.Reads || p.scratch.noexec, p.scratch.noexec
+		needs.Seeks = proc.pipesOutput
 		go watch.Serve(cmd.Process.Pid, proc.watcher, needs, proc.note)
 	}
 	return proc, nil

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"fmt"
-	"os"
 	"sync/atomic"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/handover"
@@ -18,9 +17,7 @@ const maxDisturbed = 3
 // habits are what a build's processes have shown of that.
 type habits struct {
 	disturbed atomic.Int32
-	// seeksOutput says that standard output must be a file. Otherwise it is a pipe, which bounds what a program
-	// can write, and loses nothing when that opens /dev/stdout anew.
-	seeksOutput atomic.Bool
+	outputHabits
 	// A resident program leavesFiles once it has left one. One that writesLate gets a new process for each task.
 	leavesFiles, writesLate atomic.Bool
 	patience                atomic.Int32 // see checkWear
@@ -45,10 +42,7 @@ func (p *process) note(e watch.Event) {
 		}
 		p.prepareFor(e)
 	case watch.Seeks:
-		if p.isOutputPipe(e.Path) {
-			p.build.seeksOutput.Store(true)
-			p.abandon(disturbed("it seeks in its standard output, which is a file from now on"), 0)
-		}
+		p.noteSeek(e.Path)
 	case watch.Forwards:
 		p.forwards.Store(true)
 	case watch.Wakes:
@@ -65,16 +59,6 @@ func (p *process) note(e watch.Event) {
 }
 
 func disturbed(why string) error { return fmt.Errorf("%w: %s", errDisturbed, why) }
-
-// isOutputPipe reports whether a path leads to a pipe that stands for the file to which a trial by hand would write.
-func (p *process) isOutputPipe(path string) bool {
-	if !p.printsOutput {
-		return false
-	}
-	ours, _ := p.stdout.Stat()
-	theirs, err := os.Stat(path)
-	return err == nil && os.SameFile(ours, theirs)
-}
 
 // tookFrame is told when a process has given its output for a frame.
 func (p *process) tookFrame(frame *handover.Delivery) {

@@ -45,15 +45,15 @@ func ifFlag(argument, flags uint32) check {
 	return append(c, allow)
 }
 
-// ifOutput is for a call whose first argument is a descriptor.
-func ifOutput(then check) check {
-	return slices.Concat(check{load(argumentsAt)}, when(unix.BPF_JEQ, 1, then...), check{allow})
+// ifMoves passes over the lseek that only asks for the position or goes to the end, as many runtimes do when they start.
+func ifMoves() check {
+	fromStart := ifAmong(2, unix.SEEK_SET)
+	return slices.Concat(check{load(argumentsAt + 8)}, when(unix.BPF_JEQ, 0, fromStart...), check{tell})
 }
 
-// ifMoves passes over the lseek that only asks for the position, as many runtimes do when they start.
-func ifMoves() check {
-	asks := slices.Concat(check{load(argumentsAt + 8*2)}, when(unix.BPF_JEQ, unix.SEEK_CUR, allow))
-	return slices.Concat(check{load(argumentsAt + 8)}, when(unix.BPF_JEQ, 0, asks...), check{tell})
+// unlessInput is for a call whose first argument is a descriptor.
+func unlessInput(then check) check {
+	return slices.Concat(check{load(argumentsAt)}, when(unix.BPF_JEQ, 0, allow), then)
 }
 
 // filter names the calls that a tracer knows.
@@ -78,8 +78,10 @@ func filter(extras Extras) check {
 	add(ifAmong(0, unix.PR_SET_PDEATHSIG), unix.SYS_PRCTL)
 	add(ifFlag(0, unix.CLONE_UNTRACED), unix.SYS_CLONE)
 	add(check{tell}, unix.SYS_SPLICE, unix.SYS_TEE, unix.SYS_SENDFILE, unix.SYS_IO_URING_SETUP)
-	add(ifOutput(check{tell}), unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE)
-	add(ifOutput(ifMoves()), unix.SYS_LSEEK)
+	if extras.Seeks {
+		add(check{tell}, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_FTRUNCATE)
+		add(unlessInput(ifMoves()), unix.SYS_LSEEK)
+	}
 	if extras.Reads {
 		add(check{tell}, mounting...)
 	}

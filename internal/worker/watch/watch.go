@@ -25,7 +25,7 @@ const (
 	Forwards                     // it passes pages on, perhaps those of its frame, without copying them
 	Connects                     // it connects to another process, and not only to look up a user or to log
 	Uses                         // it is about to make some Use of Path
-	Seeks                        // it moves about in its standard output, which is at Path
+	Seeks                        // it moves about in the open file at Path
 	Unobservable                 // it hides its memory, has 32-bit calls, or is a debugger itself
 )
 
@@ -46,9 +46,10 @@ const (
 	Moves                  // it renames it, or another to it
 )
 
-// Extras say which Uses are told. With the Writes come the ways to the directories from which they may start:
+// Extras say whether Seeks are told, and which Uses.
+// With the Writes come the ways to the directories from which they may start:
 // each change of the working directory, and each opening of a directory as such.
-type Extras struct{ Reads, Writes bool }
+type Extras struct{ Reads, Writes, Seeks bool }
 
 // A Start is a directory from which relative paths lead.
 type Start struct {

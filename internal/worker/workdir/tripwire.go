@@ -10,7 +10,7 @@ import (
 type tripwire struct {
 	// byTime says that the access time tells, which was untouched. Otherwise the kernel's notices do.
 	byTime bool
-	opened atomic.Bool
+	opened atomic.Int32
 }
 
 // armForListing prefers the access time, since a user may have only 128 queues for notices.
@@ -31,5 +31,14 @@ func (t *tripwire) tripped(path string) bool {
 		return unix.Lstat(path, &info) != nil || info.Atim.Nano() != untouched
 	}
 	takeNotices()
-	return t.opened.Load()
+	return t.opened.Load() > 0
+}
+
+// CountOpenings gives a function that says how often a file has been opened for writing since.
+func CountOpenings(path string) (count func() int, _ error) {
+	t, err := armForOpening(path)
+	return func() int {
+		takeNotices()
+		return int(t.opened.Load())
+	}, err
 }

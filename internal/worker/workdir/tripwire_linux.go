@@ -36,7 +36,8 @@ func armForOpening(path string) (_ *tripwire, err error) {
 		}
 		notices.armed = map[int32]*tripwire{}
 	}
-	id, err := unix.InotifyAddWatch(notices.queue, path, unix.IN_OPEN|unix.IN_DONT_FOLLOW)
+	// Linux merges like notices that follow each other, so the closings keep the openings apart.
+	id, err := unix.InotifyAddWatch(notices.queue, path, unix.IN_OPEN|unix.IN_CLOSE_WRITE|unix.IN_DONT_FOLLOW)
 	if err != nil {
 		return nil, fmt.Errorf("inotify of %s: %w", path, err)
 	}
@@ -67,11 +68,11 @@ func takeNotice(e unix.InotifyEvent) {
 	switch t := notices.armed[e.Wd]; {
 	case e.Mask&unix.IN_Q_OVERFLOW != 0:
 		for _, t := range notices.armed {
-			t.opened.Store(true)
+			t.opened.Add(2)
 		}
 	case e.Mask&unix.IN_IGNORED != 0:
 		delete(notices.armed, e.Wd)
-	case t != nil && e.Len == 0: // with a name, it is of one of a directory's entries
-		t.opened.Store(true)
+	case t != nil && e.Mask&unix.IN_OPEN != 0 && e.Len == 0: // with a name, it is of one of a directory's entries
+		t.opened.Add(1)
 	}
 }

@@ -2,11 +2,9 @@
 
 package workdir
 
-import "errors"
-
 func keepsAccessTimes(string) bool { return true }
 
-// armForOpening is not needed here, since no process is watched, and so none is given a stand-in.
-func armForOpening(string) (*tripwire, error) { return nil, errors.ErrUnsupported }
+// armForOpening is not needed here, where to open /dev/stdout only copies a descriptor.
+func armForOpening(string) (*tripwire, error) { return &tripwire{}, nil }
 
 func takeNotices() {}

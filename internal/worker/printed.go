@@ -1,0 +1,82 @@
+package worker
+
+import (
+	"context"
+	"io"
+	"os"
+	"sync/atomic"
+
+	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
+)
+
+// In a trial by hand, standard output is a file. A pipe needs no room, and loses nothing when a program opens
+// /dev/stdout anew. But it refuses a seek, so a process gets one only while the worker would see that.
+
+// maxSeeks is how often a process may be stopped at a seek, before its successors are spared that by a file.
+const maxSeeks = 1000
+
+type outputHabits struct{ seeksOutput, seeksMuch, reopensOutput atomic.Bool }
+
+// A printFile is the standard output of a process for one task. It is nil if that is a pipe.
+type printFile struct {
+	ours, theirs *os.File
+	openings     func() int // nil if the program needs a file anyway
+}
+
+func (p *programs) newPrintFile(b *build, path string) (_ *printFile, err error) {
+	needed, unseen := b.seeksOutput.Load(), !p.sandbox.CanWatch || !b.watchable() || b.seeksMuch.Load()
+	if !needed && (!unseen || b.reopensOutput.Load()) {
+		return nil, nil
+	}
+	f := &printFile{}
+	if f.theirs, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+		f.ours, err = os.Open(path)
+	}
+	if err == nil && !needed {
+		f.openings, err = workdir.CountOpenings(path)
+	}
+	if err != nil {
+		f.close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *printFile) close() {
+	if f != nil {
+		closeAll(f.ours, f.theirs)
+	}
+}
+
+// noteSeek is told of each that a process is about to make while its output is a pipe.
+func (p *process) noteSeek(path string) {
+	if p.seeks++; p.seeks == maxSeeks {
+		p.build.seeksMuch.Store(true)
+	}
+	ours, _ := p.stdout.Stat()
+	if theirs, err := os.Stat(path); err == nil && os.SameFile(ours, theirs) {
+		p.build.seeksOutput.Store(true)
+		p.abandon(disturbed("it seeks in its standard output, which is a file from now on"), 0)
+	}
+}
+
+// readPrinted returns what is on standard output, once every process has closed that.
+func (p *process) readPrinted(ctx context.Context, f *printFile, limit int64) ([]byte, error) {
+	if f == nil {
+		return readOutput(p.stdout, limit)
+	}
+	isLarge := func() bool {
+		info, err := f.ours.Stat()
+		return err != nil || info.Size() > limit
+	}
+	await(ctx, func() bool { return !p.alive() || isLarge() })
+	position, _ := f.theirs.Seek(0, io.SeekCurrent) // it is a plain file
+	f.theirs.Close()
+	await(ctx, func() bool { return !p.isWritten(f.ours) || isLarge() })
+	// Each opening has a position of its own, so two write over each other.
+	if f.openings != nil && f.openings()+int(min(position, 1)) > 1 {
+		p.build.reopensOutput.Store(true)
+		p.abandon(disturbed("it opens its standard output anew, which is a pipe from now on"), 0)
+	}
+	return readOutput(f.ours, limit)
+}
