@@ -86,13 +86,3 @@ func TestOnlyAddedLinesAreNoReplacement(t *testing.T) {
 		}
 	}
 }
-
-// Bug 3105.
-func TestAWrappersPipedListIsLeftAlone(t *testing.T) {
-	list := strings.NewReader("calo\nmuon\n")
-	if _, err := besideInputs(list); err != nil {
-		t.Fatal(err)
-	} else if list.Len() == 0 {
-		t.Skip("expected to fail: a pipe with a list cannot be told from one with a frame")
-	}
-}

@@ -10,6 +10,7 @@ package program
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -173,17 +175,48 @@ func readOne(in io.Reader) (Frame, error) {
 }
 
 // besideInputs reads standard input when it is a wrapper's. That may have put an input there,
-// or be reading a list from it, so a file keeps its position.
+// or be reading a list from it, so a file keeps its position, and a pipe gets its bytes back.
 func besideInputs(in io.Reader) ([]byte, error) {
-	if file, ok := in.(*os.File); ok {
-		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
-			return nil, nil
-		}
-		if position, err := file.Seek(0, io.SeekCurrent); err == nil {
-			in = io.NewSectionReader(file, position, math.MaxInt64)
-		}
+	file, ok := in.(*os.File)
+	if !ok {
+		return io.ReadAll(in)
 	}
-	return io.ReadAll(in)
+	if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
+		return nil, nil
+	}
+	if position, err := file.Seek(0, io.SeekCurrent); err == nil {
+		return io.ReadAll(io.NewSectionReader(file, position, math.MaxInt64))
+	}
+	data, err := io.ReadAll(file)
+	if err != nil || !mayBeAList(data) {
+		return data, err
+	}
+	if err := putBack(file, data); err != nil {
+		return nil, fmt.Errorf("standard input is a pipe with %d bytes of text, which a wrapper may still need, "+
+			"and they cannot be put back: give the program a file there, or /dev/null: %w", len(data), err)
+	}
+	return data, nil
+}
+
+// mayBeAList reports whether some bytes are lines of text, or names as find -print0 gives them.
+func mayBeAList(data []byte) bool {
+	isBinary := func(b byte) bool { return 0 < b && b < '\t' }
+	isEnded := bytes.HasSuffix(data, []byte{'\n'}) || bytes.HasSuffix(data, []byte{0})
+	return isEnded && !slices.ContainsFunc(data, isBinary) && !bytes.Contains(data, []byte{0, 0})
+}
+
+// putBack fills a pipe that has ended.
+func putBack(pipe *os.File, data []byte) error {
+	const setPipeSize = 1031 // F_SETPIPE_SZ, which only Linux has
+	fd, err := unix.Open(fmt.Sprint("/dev/fd/", pipe.Fd()), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	if _, err = unix.FcntlInt(uintptr(fd), setPipeSize, len(data)); err == nil {
+		_, err = unix.Write(fd, data)
+	}
+	return err
 }
 
 // markUnfinished makes the file that UnfinishedVariable names, or takes over that of an earlier try which failed.
