@@ -66,5 +66,5 @@ With scratch on a busy ext4, one run of that listing of 4,000 took 646 ms. A lar
 
 ## What it leaves
 
-- **Bug 3184.** No copy keeps a file's time of change, so a program that has no overlay can still misjudge which file is the newest by that.
+- **Bug 3403** is the rest of [bug 3184](bug-3184-a-copy-had-another-time-of-change.md).
 - **Bug 1080** remains for a process that cannot be traced.

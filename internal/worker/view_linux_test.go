@@ -138,14 +138,39 @@ func TestViewSharesNoRelativeWrite(t *testing.T) {
 	}
 }
 
-// TestACopyKeepsTheTimeOfChange is expected to fail: bug 3184, in journal/the-programs-view.md.
+// Bug 3184.
 func TestACopyKeepsTheTimeOfChange(t *testing.T) {
 	t.Parallel()
 	dir := installOrdinary(t)
 	p := evaluating(t, dir)
 	p.sandbox.Kind = sandbox.None
+	const line = "cat tables/a; stat -c %z tables tables/* current; find periods -mindepth 1 -prune -printf '%C@\n' | sort"
+	if got, want := outputOf(t, p, line), outputOf(t, p, "cd "+dir+"; "+line); got != want {
+		t.Errorf("it is %q, and not %q", got, want)
+	}
+}
+
+// TestEveryTimeOfChangeIsKept is expected to fail: bug 3403, in journal/bug-3184-a-copy-had-another-time-of-change.md.
+func TestEveryTimeOfChangeIsKept(t *testing.T) {
+	t.Parallel()
+	dir := installOrdinary(t)
+	p := evaluating(t, dir)
+	p.sandbox.CanWatch = false
 	if got, want := outputOf(t, p, "stat -c %z tables/a"), outputOf(t, p, "stat -c %z "+dir+"/tables/a"); got != want {
 		t.Skipf("expected to fail: it is %q, and not %q", got, want)
+	}
+}
+
+// The libraries find what a setup has written by its time of change.
+func TestASetupHasNothingCopiedThatItDoesNotUse(t *testing.T) {
+	t.Parallel()
+	spec := served(t, "", "lambda task: task.data, setup=lambda _: None")
+	spec.Resident, spec.Unconfined, spec.Dir = true, true, installOrdinary(t)
+	p := allowing(t, spec)
+	disk := assert.Must(p.scratch.measure())
+	assert.Must(0, os.Truncate(spec.Dir+"/tables/a", disk.blocks*disk.blockSize))
+	if _, err := p.run(t.Context(), "p", frameOf("")); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -37,6 +37,9 @@ func (t *tracer) calls(thread int) (request int) {
 	case n.architecture != ownArchitecture:
 		t.note(e)
 	case t.noteSending(&n), t.notePaths(&n):
+		if _, wanted := t.corrections[thread]; wanted {
+			return unix.PTRACE_SYSCALL
+		}
 	default:
 		if e = n.explain(e); e.Kind != 0 {
 			t.note(e)

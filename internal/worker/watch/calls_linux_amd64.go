@@ -9,9 +9,9 @@ const (
 
 var olderPathCalls = map[uint32][]pathArgument{
 	unix.SYS_OPEN:     {{path: 1}},
-	unix.SYS_STAT:     {{path: 1, use: Looks}},
+	unix.SYS_STAT:     {{path: 1, use: Looks, status: 2}},
 	unix.SYS_ACCESS:   {{path: 1, use: Looks, asks: true}},
-	unix.SYS_LSTAT:    {{path: 1, use: Looks, stays: true}},
+	unix.SYS_LSTAT:    {{path: 1, use: Looks, status: 2, stays: true}},
 	unix.SYS_READLINK: {{path: 1, use: Looks, stays: true}},
 	unix.SYS_MKDIR:    {{path: 1, use: Creates, stays: true}},
 	unix.SYS_MKNOD:    {{path: 1, use: Creates, stays: true}},

@@ -18,6 +18,7 @@ type pathArgument struct {
 	dir, path int
 	use       Use  // zero if the call opens it, and its flags say
 	flags     int  // they may have AT_SYMLINK_NOFOLLOW
+	status    int  // where it puts the file's
 	stays     bool // it never follows a link at its end
 	asks      bool // the next argument is a mode of access
 }
@@ -33,8 +34,8 @@ var pathCalls = func() map[uint32][]pathArgument {
 	all := map[uint32][]pathArgument{
 		unix.SYS_OPENAT:            {{dir: 1, path: 2}},
 		unix.SYS_OPENAT2:           {{dir: 1, path: 2}},
-		unix.SYS_NEWFSTATAT:        {{dir: 1, path: 2, use: Looks, flags: 4}},
-		unix.SYS_STATX:             {{dir: 1, path: 2, use: Looks, flags: 3}},
+		unix.SYS_NEWFSTATAT:        {{dir: 1, path: 2, use: Looks, flags: 4, status: 3}},
+		unix.SYS_STATX:             {{dir: 1, path: 2, use: Looks, flags: 3, status: 5}},
 		unix.SYS_FACCESSAT:         {{dir: 1, path: 2, use: Looks, asks: true}},
 		unix.SYS_FACCESSAT2:        {{dir: 1, path: 2, use: Looks, asks: true, flags: 4}},
 		unix.SYS_READLINKAT:        {{dir: 1, path: 2, use: Looks, stays: true}},
@@ -80,7 +81,7 @@ func (t *tracer) notePaths(n *call) bool {
 		if e, err := n.aboutPath(a); hidesACall(err) {
 			t.note(Event{Kind: Unobservable, Thread: n.thread})
 		} else if e.Path != "" {
-			t.note(e)
+			t.noteUse(n, a, e)
 		}
 	}
 	return mounts || arguments != nil

@@ -34,7 +34,7 @@ func Serve(child int, gate *os.File, extras Extras, note func(Event)) {
 		note(Event{Kind: Ends, Thread: child})
 		return
 	}
-	t := &tracer{note: note, living: map[int]bool{child: true}}
+	t := &tracer{note: note, living: map[int]bool{child: true}, corrections: map[int]correction{}}
 	for t.next() {
 	}
 }
@@ -45,6 +45,8 @@ type tracer struct {
 	living map[int]bool // its threads
 	ended  recent[int]
 	sent   recent[sending]
+
+	corrections map[int]correction // by thread
 }
 
 // meet is told of a thread by its maker and by the thread itself, in either order.
@@ -86,6 +88,7 @@ func (t *tracer) next() bool {
 			t.died(thread, syscall.Signal(c.status))
 		}
 		delete(t.living, thread)
+		delete(t.corrections, thread)
 		t.ended.add(thread)
 		t.note(Event{Kind: Ends, Thread: thread})
 		_, _ = unix.Wait4(thread, nil, unix.WNOHANG|ownTracees, nil) // its parent hears of it only now
@@ -112,6 +115,7 @@ func (t *tracer) stopped(thread, event int, signal syscall.Signal) (request int,
 			t.note(Event{Kind: Starts, Thread: thread})
 		}
 	case unix.PTRACE_EVENT_EXEC:
+		delete(t.corrections, thread) // of a leader whose number it has taken
 		t.note(Event{Kind: Starts, Thread: thread})
 	}
 	return unix.PTRACE_CONT, 0

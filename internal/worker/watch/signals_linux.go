@@ -124,7 +124,9 @@ func (t *tracer) hasSent(to description, signal syscall.Signal) bool {
 func (t *tracer) signalled(thread int, signal syscall.Signal) (deliver syscall.Signal) {
 	const afterCall = unix.SIGTRAP | 0x80
 	if signal == afterCall {
-		t.hasAsked(thread)
+		if !t.correct(thread) {
+			t.hasAsked(thread)
+		}
 		return 0
 	}
 	if isStop(signal) {

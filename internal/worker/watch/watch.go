@@ -6,7 +6,10 @@
 // It is no part of the sandbox.
 package watch
 
-import "syscall"
+import (
+	"sync/atomic"
+	"syscall"
+)
 
 // A Kind is what a thread does.
 type Kind int
@@ -71,4 +74,6 @@ type Event struct {
 	Follows bool
 	// Runs says that the thread runs Path, or asks whether it may.
 	Runs bool
+	// Changed is set if the thread asks for Path's status. It is given any time of change that is stored here.
+	Changed *atomic.Int64
 }

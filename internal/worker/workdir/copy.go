@@ -21,11 +21,12 @@ type lazyCopy struct {
 	*tree
 	linked  bool // the process has made a link, so a path from anywhere may lead here
 	escaped bool
+	written map[string]bool // the directories above all that the process has written
 }
 
 func newCopy(s *Source, home, root string) (View, error) {
 	t, err := newTree(s, home, root)
-	return &lazyCopy{tree: t}, err
+	return &lazyCopy{tree: t, written: map[string]bool{}}, err
 }
 
 func (*lazyCopy) Needs() watch.Extras { return watch.Extras{Reads: true, Writes: true} }
@@ -50,6 +51,7 @@ func (c *lazyCopy) Note(e watch.Event) error {
 		if path == "" || err != nil {
 			return err
 		}
+		c.keepTimeOfChange(path, e)
 		if err := c.use(path, e.Use); err != nil || !e.Runs {
 			return err
 		}
@@ -58,6 +60,18 @@ func (c *lazyCopy) Note(e watch.Event) error {
 		}
 	}
 	return nil
+}
+
+// keepTimeOfChange shows a process the source's, until it writes at or below a path. An overlay does the same.
+func (c *lazyCopy) keepTimeOfChange(path string, e watch.Event) {
+	if known := c.entries[path]; e.Changed != nil && known != nil && !known.own && !c.written[path] {
+		e.Changed.Store(stampOf(path).changed)
+	}
+	for e.Use >= watch.Creates && path != "/" {
+		if path = filepath.Dir(path); c.entries[path] != nil {
+			c.written[path] = true
+		}
+	}
 }
 
 // maxInterpreters is how many scripts in a row Linux follows.

@@ -1,0 +1,18 @@
+# Bug 3184: a copy had another time of change
+
+**Who found it.** A review of [the program's view](the-programs-view.md), before that was released.
+
+**How it showed.** Without an overlay, each file seemed to have been changed when the program first looked at it. So `max(files, key=os.path.getctime)` chose wrongly.
+Our own libraries look for what a `setup` has written by that time. They took all of `dir` for it, and had it copied and read.
+
+**Cause.** No call can set a file's `ctime`.
+
+**Mend.** The tracer already stops such a process at each `stat` of a path. If that is a copy which the process has not written, it stops at the call's end too, and puts the source's time into the answer.
+
+**Rejected.** To lead each read to the real file by changing the call's path would also save the copies. But the new path needs room in the program's memory, and below the stack pointer of a Go program lies other data.
+
+**Tests.** `TestACopyKeepsTheTimeOfChange`, which was expected to fail, and `TestASetupHasNothingCopiedThatItDoesNotUse`.
+
+**Cost.** A second stop for each `stat` of a copy.
+
+**Left: bug 3403.** An untraced program sees the copy's time, and so does `fstat` of an open file. `TestEveryTimeOfChangeIsKept` is expected to fail.
