@@ -123,7 +123,8 @@ func BenchmarkFrameOnStandardInput(b *testing.B) {
 // Bug 3181.
 func TestEverySeekInTheOutputIsNoticed(t *testing.T) {
 	t.Parallel()
-	const seeks, much = `print O "????body"; seek O, 0, 0; print O "head"'`, `perl -e 'open F, "tables/a"; sysseek F, 1, 0 for 1..2000'; `
+	const seeks = `print O "????body"; seek O, 0, 0; print O "head"'`
+	const much = `perl -e 'open F, "tables/a"; sysseek F, 1, 0 for 1..2000'; `
 	for name, line := range map[string]string{
 		"a copy":                     `perl -e 'open O, ">&STDOUT"; ` + seeks,
 		"by its path":                `perl -e 'open O, ">/dev/stdout"; ` + seeks,

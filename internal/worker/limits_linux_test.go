@@ -56,7 +56,8 @@ func TestAProgramThatFindsNoRoomForANamelessFileIsNotFailed(t *testing.T) {
 	t.Parallel()
 	spec := script(`exec >"$TMPDIR/f"; rm "$TMPDIR/f"; head -c 600000 /dev/zero`)
 	spec.Dir = t.TempDir()
-	if report, _ := newBench(t, spec, crowdedDisk(t)).try(t.Context(), "p", "a", protocol.Job{}); report.State == work.Failed {
+	b := newBench(t, spec, crowdedDisk(t))
+	if report, _ := b.try(t.Context(), "p", "a", protocol.Job{}); report.State == work.Failed {
 		t.Skipf("expected to fail: the task has failed with %s", report.Error)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // slurmPaths lists the ways to the scripts of an account's jobs, and so to their credentials: the directory in which
-// Slurm keeps this machine's, and the sockets at which a process gets the proof that Slurm asks for before it shows any.
+// Slurm keeps this machine's, and the sockets at which a process gets proof of its account, to ask for any.
 // It is empty unless the credential is in such a script, which is SPOOL/jobNUMBER/slurm_script.
 func slurmPaths(credential string) []string {
 	job, file := filepath.Dir(credential), filepath.Base(credential)

@@ -144,7 +144,8 @@ func TestACopyKeepsTheTimeOfChange(t *testing.T) {
 	dir := installOrdinary(t)
 	p := evaluating(t, dir)
 	p.sandbox.Kind = sandbox.None
-	const line = "cat tables/a; stat -c %z tables tables/* current; find periods -mindepth 1 -prune -printf '%C@\n' | sort"
+	const line = "cat tables/a; stat -c %z tables tables/* current; " +
+		"find periods -mindepth 1 -prune -printf '%C@\n' | sort"
 	if got, want := outputOf(t, p, line), outputOf(t, p, "cd "+dir+"; "+line); got != want {
 		t.Errorf("it is %q, and not %q", got, want)
 	}

@@ -45,7 +45,7 @@ func ifFlag(argument, flags uint32) check {
 	return append(c, allow)
 }
 
-// ifMoves passes over the lseek that only asks for the position or goes to the end, as many runtimes do when they start.
+// ifMoves passes over the lseek that only asks for the position or goes to the end, as many runtimes do at once.
 func ifMoves() check {
 	fromStart := ifAmong(2, unix.SEEK_SET)
 	return slices.Concat(check{load(argumentsAt + 8)}, when(unix.BPF_JEQ, 0, fromStart...), check{tell})

@@ -41,7 +41,8 @@ func (t *tracer) correct(thread int) bool {
 	if wanted && unix.PtraceGetRegs(thread, &registers) == nil && lastCall(&registers).result == 0 {
 		const size = unsafe.Sizeof(c.time)
 		from := []unix.Iovec{{Base: (*byte)(unsafe.Pointer(&c.time)), Len: uint64(size)}}
-		_, _ = unix.ProcessVMWritev(thread, from, []unix.RemoteIovec{{Base: c.address, Len: int(size)}}, 0) // it may have gone
+		to := []unix.RemoteIovec{{Base: c.address, Len: int(size)}}
+		_, _ = unix.ProcessVMWritev(thread, from, to, 0) // it may have gone
 	}
 	return wanted
 }

@@ -68,7 +68,7 @@ type Event struct {
 	Signal syscall.Signal
 	Path   string // it is absolute, and is not cleaned
 	Use    Use
-	// From is zero if the thread gave Path as it is, or started from a directory that it had opened as if it were a file.
+	// From is zero if the thread gave Path as it is, or started from a directory that it had opened like a file.
 	From Start
 	// Follows says that a link at the end of Path is followed.
 	Follows bool

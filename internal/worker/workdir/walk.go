@@ -12,7 +12,9 @@ import (
 
 // walk goes along a path as the kernel is about to, and visits each step. It returns the last, unless one before that
 // is missing. It passes over the way to plain, a directory to which no link leads.
-func walk(plain string, e watch.Event, visit func(string) error, readLink func(string) (string, error)) (string, error) {
+func walk(
+	plain string, e watch.Event, visit func(string) error, readLink func(string) (string, error),
+) (string, error) {
 	const maxLinks = 40
 	at, rest := "/", steps(e.Path)
 	if within(plain, e.Path) {

@@ -97,6 +97,10 @@ func (o *Overlay) obstacle(e watch.Event, path string, by route) string {
 	case err == nil && info.IsDir() && e.Use == watch.Moves:
 		return "a directory that an overlay cannot rename"
 	}
+	return o.ownersObstacle(path)
+}
+
+func (o *Overlay) ownersObstacle(path string) string {
 	for ; path != o.home; path = filepath.Dir(path) {
 		if isForeign(path) {
 			return "and " + path + " has another owner or group"
