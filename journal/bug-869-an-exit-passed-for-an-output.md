@@ -14,8 +14,14 @@ Failing a task that leaves the file beside an output would break `reconstruct ||
 
 **Cost.** One more variable for programs, and an empty file in scratch for each task. A Go program has to be built again to gain from it.
 
-**Left.** Only `sys.exit` is caught if the file cannot be made, as in a container that does not see the scratch directory, or if something else has written to the output.
+**In a container, mended later.** A library that cannot make the file says on standard error that its function has begun, and then that it has returned. The worker goes by the last of those lines.
+`TestAFunctionThatExitsInAContainerHasNoOutput` was expected to fail, and now passes for both libraries. It costs such a program two lines in each log.
 
-`TestAFunctionThatExitsInAContainerHasNoOutput` in internal/worker shows what is left, and is expected to fail.
+## Why no rule mends the rest
 
-A shell hides the status of a pipeline's early stages from a subreaper too. `butterfly init` and the worker's log warn of a command with a pipe and no `pipefail`. They do not read scripts.
+A program that exits 0 is still believed if its shell has hidden a stage's exit status. The tracer sees that status, but cannot know what it means.
+Take `stage | wc -l`, where the stage reads the frame, prints nothing and exits 1. If it is `grep`, the frame has no hits, and 0 is the right output. If it is a reconstruction that has given up, 0 is wrong.
+The two make the same system calls, so any rule gives both one verdict: it commits the wrong output or fails a sound frame. Only the author can say which it is, and `pipefail` is how a shell asks.
+In both cases the worker commits the bytes and the status that the program gives by hand. `butterfly init` and the worker's log warn of a command with a pipe and no `pipefail`.
+
+The same holds for a container that passes on neither the task's variables nor standard error. The worker then gets an exit status of 0 and no bytes, as it does from a sound program with an empty output.

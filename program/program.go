@@ -64,6 +64,12 @@ type Answer struct {
 // and from a failure whose status a wrapper has hidden. After a failure the file stays, and is no longer empty.
 const UnfinishedVariable = "BUTTERFLY_UNFINISHED"
 
+// A program that cannot make that file, as in a container, writes these lines to standard error in its place.
+const (
+	BegunLine    = "butterfly: the function has begun\n"
+	ReturnedLine = "butterfly: the function has returned\n"
+)
+
 // PipesVariable has the path of a directory with a named pipe, "pipe-" and the inode number of the standard output
 // that the worker gave the program. A program that finds it may open it, and announce that on standard output with
 // a zero byte, the path and a newline. The worker then takes the outputs from that pipe, to which nothing prints.
@@ -226,8 +232,10 @@ func markUnfinished() (unmark func(finished bool)) {
 		os.Remove(path)
 	}
 	mark, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil { // from a shell, in a container, or if a program that called this one has made it
+	if path == "" || errors.Is(err, os.ErrExist) { // from a shell, or if a program that called this one has made it
 		return func(bool) {}
+	} else if err != nil {
+		return markInLog()
 	}
 	mark.Close()
 	return func(finished bool) {
@@ -235,6 +243,15 @@ func markUnfinished() (unmark func(finished bool)) {
 			os.Remove(path)
 		} else {
 			_ = os.WriteFile(path, []byte("failed"), 0o600) // if it stays empty, it still fails the task
+		}
+	}
+}
+
+func markInLog() (unmark func(finished bool)) {
+	fmt.Fprint(os.Stderr, BegunLine)
+	return func(finished bool) {
+		if finished {
+			fmt.Fprint(os.Stderr, ReturnedLine)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/halcyon-daq/butterfly/internal/annex"
+	"github.com/halcyon-daq/butterfly/program"
 )
 
 const (
@@ -114,6 +115,14 @@ func (t *tail) String() string {
 }
 
 func lastWords(log []byte) string { return strings.TrimSpace(string(last(log, stderrKept))) }
+
+// saysUnfinished reports whether a library has said that its function has begun, and not that it has returned.
+func (t *tail) saysUnfinished() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	log := string(t.own.bytes())
+	return strings.LastIndex(log, program.BegunLine) > strings.LastIndex(log, program.ReturnedLine)
+}
 
 // take gives the log of a task that has ended, and begins the next one's.
 func (t *tail) take() (log []byte) {

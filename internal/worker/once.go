@@ -130,7 +130,7 @@ func (p *process) checkWhole(ctx context.Context, t *task, output []byte) error 
 	switch {
 	case ctx.Err() != nil: // another process may have been writing still
 		return errors.New("its output was not finished")
-	case len(output) == 0 && t.isUnfinished(): // with an output, a wrapper has fallen back on something else
+	case len(output) == 0 && (t.isUnfinished() || p.stderr.saysUnfinished()): // an output may be a wrapper's fallback
 		return fmt.Errorf("the program exited with status 0 before its function had returned an output\n%s", &p.stderr)
 	}
 	return err

@@ -179,3 +179,18 @@ func TestServeWritesWhereTheProgramHasPointedStdout(t *testing.T) {
 		t.Errorf("the output is %q: %v", output, err)
 	}
 }
+
+// Bug 869. A wrapper stands in for the container, by leading the program to a directory that does not exist.
+func TestAFunctionThatExitsInAContainerHasNoOutput(t *testing.T) {
+	t.Parallel()
+	python := served(t, "", `lambda task: os._exit(0) if task.data == b"leave" else b""`)
+	for _, inner := range []cluster.Program{goProgram(t, false), python} {
+		contained := append([]string{"env", "BUTTERFLY_UNFINISHED=/no/such"}, inner.Command...)
+		p := allowing(t, cluster.Program{Command: contained})
+		for data, fails := range map[string]bool{"leave": true, "nothing": false} {
+			if _, err := p.run(t.Context(), "p", frameOf(data)); (err != nil) != fails {
+				t.Errorf("%s on %q gave %v", inner.Command[0], data, err)
+			}
+		}
+	}
+}

@@ -414,12 +414,12 @@ def _task_from_line(line: Mapping[str, Any], data: bytes) -> Task:
 
 def _serve_one(process: Process, outputs: BinaryIO) -> None:
     """Status 0 means success here, so the process must not end with it unless the function has returned."""
-    pid, mark, finished = os.getpid(), None, False
+    pid, unmark, finished = os.getpid(), None, False
     try:
         try:
             task = _task_from_environment()
         finally:  # not sooner: until the input ends, the file belongs to a pipeline's earlier stage
-            mark = _mark_unfinished()
+            unmark = _mark_unfinished()
         outputs.write(_output(process, task))
         outputs.flush()
         finished = True
@@ -432,20 +432,24 @@ def _serve_one(process: Process, outputs: BinaryIO) -> None:
         error.add_note(_summary(error))  # the worker takes the last line for the cause
         raise
     finally:
-        if mark and os.getpid() == pid:
-            _unmark(mark, finished)
+        if unmark and os.getpid() == pid:
+            unmark(finished)
 
 
-def _mark_unfinished() -> Path | None:
+def _mark_unfinished() -> Callable[[bool], object] | None:
     """Makes the file that tells the worker of an exit which Python never sees, such as `os._exit` or a Fortran library's STOP."""
     try:
         mark = Path(os.environ["BUTTERFLY_UNFINISHED"])
         if mark.exists() and mark.stat().st_size > 0:  # an earlier try has failed
             mark.unlink()
         mark.touch(exist_ok=False)
-    except (KeyError, OSError):  # from a shell, in a container, or if a program that called this one has made it
+    except (KeyError, FileExistsError):  # from a shell, or if a program that called this one has made it
         return None
-    return mark
+    except OSError:  # a container hides the scratch directory
+        log = os.dup(2)  # the function may lead standard error elsewhere
+        os.write(log, b"butterfly: the function has begun\n")
+        return lambda finished: finished and os.write(log, b"butterfly: the function has returned\n")
+    return functools.partial(_unmark, mark)
 
 
 def _unmark(mark: Path, finished: bool) -> None:
