@@ -174,8 +174,7 @@ def test_a_terminated_child_does_not_wait_for_ever(buffers: Buffers) -> None:
 def test_a_terminated_child_sends_the_queue_of_another_threads_sender(buffers: Buffers) -> None:
     buffers.own.mood = "hung"
     script(buffers, POOL.format("multiprocessing.pool.ThreadPool(1).apply(client.sender, ['s000'])"))
-    if not buffers.standby.frames:
-        pytest.xfail("bug 3101: only the main thread can set a signal's handler")
+    assert buffers.standby.frames == {0: b"last"}
 
 
 def test_a_readout_that_cannot_wait_is_handed_lost_frames_to_make_room(buffers: Buffers) -> None:

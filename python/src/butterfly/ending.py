@@ -5,14 +5,13 @@ import ctypes
 import multiprocessing
 import multiprocessing.util
 import os
-import signal
 import sys
-import threading
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
 
 from .errors import Error
+from .termination import Reprieve
 
 _open: list["Ending"] = []
 
@@ -26,7 +25,7 @@ class Ending:
         atexit.register(self.run)
         self._at_childs_exit = multiprocessing.util.Finalize(None, self.run, exitpriority=0)  # its children skip atexit
         if multiprocessing.parent_process():  # SIGTERM is the ordinary end of a Pool's children, and of daemonic ones
-            _replace_handler(signal.SIG_DFL, _on_termination)
+            reprieve.arm()
 
     def cancel(self) -> None:
         atexit.unregister(self.run)
@@ -34,7 +33,9 @@ class Ending:
         with suppress(ValueError):
             _open.remove(self)
         if not _open:
-            _replace_handler(_on_termination, signal.SIG_DFL)
+            reprieve.disarm()
+            if _open and multiprocessing.parent_process():  # another thread has made a sender meanwhile
+                reprieve.arm()
 
     def run(self, terminated: bool = False) -> None:
         if os.getpid() != self._process:
@@ -46,17 +47,12 @@ class Ending:
             _fail_at_the_very_end()
 
 
-def _replace_handler(old: object, new: Callable[..., None] | signal.Handlers) -> None:
-    if threading.current_thread() is threading.main_thread() and signal.getsignal(signal.SIGTERM) == old:
-        signal.signal(signal.SIGTERM, new)
-
-
-def _on_termination(*_: object) -> None:
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+def _finish_all() -> None:
     for ending in _open.copy():
         ending.run(terminated=True)
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    signal.raise_signal(signal.SIGTERM)
+
+
+reprieve = Reprieve(_finish_all)
 
 
 def _fail_at_the_very_end() -> None:

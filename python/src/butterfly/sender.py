@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 from .connection import Backoff, Connection
 from .delivery import Delivery
-from .ending import Ending
+from .ending import Ending, reprieve
 from .errors import Error, QueueFullError, UnreachableError, Unsent, UnsentError
 from .kept import SHORT_PAUSE, Kept
 
@@ -92,6 +92,8 @@ class Sender:
                 self._changed.wait()
             if self._closed.is_set():
                 raise Error(_CLOSED)
+            if reprieve.has_begun:  # or its flush could go on for ever
+                raise Error(f"frame {frame} was not queued, since the process is being terminated")
             self._owed_frames += 1
             self._owed_bytes += size
             self._queue.put((run, frame, data))
