@@ -86,9 +86,9 @@ func (c *Client) RequestStart(ctx context.Context, run uint64, spec RunSpec) (Ru
 	}
 }
 
-// ErrUnheard says that a run is open, but that its prompt pass may not be the one that was asked for.
+// ErrUnheard says that a run is open, but that the other site may take it for one with the defaults.
 var ErrUnheard = errors.New("the run is open, but only this site has heard of it, so the other may process it " +
-	"without this program and these parameters: open it there too, in the same way")
+	"with the default streams, period, program and parameters: open it there too, in the same way")
 
 // EndRun says that every stream should have frames 0 to frames-1. It is for the detector, which
 // knows: it fails only if a later frame has been seen, or the run has ended with another length.

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bufio"
 	"crypto/tls"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -71,14 +72,17 @@ func TestPlainRequestsInTurnAtBothSitesAreAllCarriedOut(t *testing.T) {
 	s := newOperator(t, leanShape())
 	s.take(1, 2)
 	s.atBothSites(0, "gaps 1", "all 4 frames")
+	length := 1 // one that was withdrawn would need a version
 	for _, likeCurl := range []bool{false, true} {
 		o := s.outsider()
 		o.http.Transport.(*http.Transport).DisableKeepAlives = likeCurl
 		o.http.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 		for i := range 20 {
 			path := []string{"passes/prompt/pause", "passes/prompt/resume", "end", "reopen"}[i%4]
+			length++
+			body := fmt.Appendf(nil, `{"frames": %d}`, length)
 			url := o.keepers()[i%2] + "/v1/runs/1/" + path
-			if status, answer := o.ask(http.MethodPost, url, []byte(`{"frames": 2}`)); status != http.StatusOK {
+			if status, answer := o.ask(http.MethodPost, url, body); status != http.StatusOK {
 				t.Errorf("%s got %d: %s", path, status, answer)
 			}
 		}

@@ -100,6 +100,10 @@ func TestDestroyedOutputsAreMadeAgainUnasked(t *testing.T) {
 	u.each(local.Ridgeway, cluster.Store, u.StartNode)
 	u.requireMadeAgain(true)
 	u.outsider().expectStatus(http.StatusGone, http.MethodGet, "2/passes/prompt/streams/s000/frames/0", "")
+	u.outsider().requireWholeCopies("/v1/runs/2/passes/prompt/", 2)
+	if files, err := u.outsider().copyTree(u.Info().Sites[local.Corbel][0], "/v1/runs/3/passes/prompt/"); err == nil {
+		t.Errorf("a pass whose outputs await their redo is copied as %v", files)
+	}
 	u.eventually(0, "verify 1")
 	u.eventually(0, "verify 2")
 	u.expect(0, "get 2 --pass prompt --dir replaced", "2 outputs have been replaced", "2.s000.000000.prompt", "2.s001.000000.prompt")

@@ -26,7 +26,9 @@ func TestASiteThatIsAloneQueuesOpeningsAndEnds(t *testing.T) {
 	if status, answer := o.ask(http.MethodPost, url, []byte(`{"frames": 3}`)); status != http.StatusAccepted {
 		t.Errorf("an end that only one site has is answered %d: %s", status, answer)
 	}
-	s.expect(0, "run start 2 --streams s000 --site corbel", "the ledger has not confirmed")
+	s.expect(1, "run start 2 --streams s000 --site corbel --patience 1s", "only this site has heard of it") // bug 2226
+	s.expect(1, "run start 3 --period 5s --site corbel --patience 1s", "only this site has heard of it")
+	s.expect(0, "run start 4 --site corbel", "the ledger has not confirmed")
 	s.expect(0, "run end 2 --frames 1 --force --site corbel", "the end is queued")
 	for _, change := range []string{"end 1 --frames 1 --force", "reopen 1"} {
 		s.expect(exitUnreachable, "run "+change+" --site corbel --patience 1s", "needs the ledger's majority")

@@ -49,8 +49,9 @@ def test_a_local_copy_has_the_files(cluster: Cluster, tmp_path: Path) -> None:
 
 
 def test_a_plain_listing_of_no_run_is_refused(cluster: Cluster) -> None:
-    if 200 in (plain_get(cluster, "runs/77/streams/s000/frames"), plain_get(cluster, "runs/77/passes/prompt/results")):
-        pytest.xfail("bug 3102: it is an empty 200")
+    """Bug 3102."""
+    for path in ("runs/77/streams/s000/frames", "runs/77/passes/prompt/results", "runs/1/streams/typo/frames"):
+        assert until(lambda path=path: {plain_get(cluster, path)} - {503}) == {404}
 
 
 def test_a_tasks_files_are_its_replacements(cluster: Cluster, client: butterfly.Client) -> None:

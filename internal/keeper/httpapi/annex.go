@@ -192,8 +192,10 @@ func partEntry(result results.Result, f annex.Part) entry {
 
 // kindEntries lists a stream's collections.
 func (a *API) kindEntries(_ context.Context, t request.Target) ([]entry, error) {
-	if _, filed := a.db.Annexed(t.Series()); !filed.Empty() {
-		return collections([]string{"files", "frames"}), nil
+	for _, pass := range append(a.kinOf(t.Series()), t.Pass) {
+		if _, filed := a.db.Annexed(t.Series().InPass(pass)); !filed.Empty() {
+			return collections([]string{"files", "frames"}), nil
+		}
 	}
 	return collections([]string{"frames"}), nil
 }
@@ -202,8 +204,17 @@ func (a *API) kindEntries(_ context.Context, t request.Target) ([]entry, error) 
 func (a *API) filedEntries(ctx context.Context, t request.Target) (entries []entry, _ error) {
 	_, filed := a.db.Annexed(t.Series())
 	done, failed := a.db.Done(t.Series())
-	filed = filed.Intersect(done).Minus(failed).Minus(a.beyondEnd(t.Series()))
-	if err := wire.Reserve(ctx, int64(filed.Len())*entryMemory); err != nil {
+	standIns, replaced, err := a.standIns(ctx, t.Series())
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range standIns {
+		if s.Layout().Files > 0 {
+			entries = append(entries, entry{name: s.name})
+		}
+	}
+	filed = filed.Intersect(done).Minus(failed).Minus(replaced).Minus(a.beyondEnd(t.Series()))
+	if err := wire.Reserve(ctx, int64(filed.Len()+len(entries))*entryMemory); err != nil {
 		return nil, err
 	}
 	for n := range filed.All() {
@@ -224,24 +235,4 @@ func (a *API) fileEntries(ctx context.Context, key request.Target) (entries []en
 		entries = append(entries, partEntry(result, f))
 	}
 	return entries, err
-}
-
-// remadeEntries lists the outputs that are served from a redo's object, but for some.
-func (a *API) remadeEntries(
-	ctx context.Context, outputs frame.Series, but frame.Set,
-) (entries []entry, remade frame.Set, _ error) {
-	var replaced frame.Set
-	for _, frames := range a.Lineage.Replacements(outputs) {
-		replaced = replaced.Union(frames)
-	}
-	for n := range replaced.Minus(but).All() {
-		result, found, err := a.db.Lookup(ctx, outputs.At(n))
-		if err != nil {
-			return nil, nil, unreadable(outputs.At(n), err)
-		}
-		if found && a.Lineage.Serving(ctx, result).Key != result.Key {
-			entries, remade = append(entries, a.fileEntry(result.Output())), remade.With(n)
-		}
-	}
-	return entries, remade, nil
 }

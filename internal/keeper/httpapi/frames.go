@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -62,7 +63,8 @@ func (a *API) sendToStore(w http.ResponseWriter, r *http.Request, c locate.Copy,
 // With `local` it lists just those that this site's stores can serve now.
 func (a *API) listFrames(w http.ResponseWriter, r *http.Request, t request.Target) error {
 	var due frame.Set
-	if r.URL.Query().Get("local") != "true" {
+	local, empty := r.URL.Query().Get("local") == "true", true
+	if !local {
 		due = a.Locator.Stored(t.Series())
 	}
 	a.watch.Lock()
@@ -70,10 +72,31 @@ func (a *API) listFrames(w http.ResponseWriter, r *http.Request, t request.Targe
 	a.watch.Unlock()
 	w.Header().Set("Content-Type", "application/jsonl")
 	lines := json.NewEncoder(w)
-	return a.Locator.EachCopy(r.Context(), t.Series(), a.Locator.SitesToRead(r), due, 0, func(c frame.Copy) error {
+	err := a.Locator.EachCopy(r.Context(), t.Series(), a.Locator.SitesToRead(r), due, 0, func(c frame.Copy) error {
+		empty = false
 		return lines.Encode(client.Frame{
 			Frame: c.Key.N, Size: c.Size, Checksum: c.Sum.String(), Adler32: frame.FormatAdler(c.Adler),
 			Closed: watch.MilliTime(c.Closed), Conflict: conflicts.Has(c.Key.N),
 		})
 	})
+	if err != nil || local || !empty {
+		return err
+	}
+	return a.checkStream(t)
+}
+
+// checkStream tells a stream that has no frames from a run or a stream that does not exist.
+func (a *API) checkStream(t request.Target) error {
+	if err := a.watch.CheckHeardOf(t.Run); err != nil {
+		return err
+	}
+	a.watch.Lock()
+	defer a.watch.Unlock()
+	if slices.Contains(a.watch.Streams(t.Run), t.Stream) || slices.Contains(a.Config.Streams(), t.Stream) {
+		return nil
+	}
+	if a.watch.View.Outdated() != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "this keeper's map is old, and has no stream %s", t.Stream)
+	}
+	return wire.Errorf(http.StatusNotFound, "run %d has no stream %s", t.Run, t.Stream)
 }

@@ -26,7 +26,10 @@ import (
 // listResults writes a line for each result, but for those beyond the run's end. With follow, it goes on until the pass
 // is over.
 func (a *API) listResults(w http.ResponseWriter, r *http.Request, t request.Target) error {
-	if _, err := a.Progress.Pass(r.Context(), t); err != nil && t.Pass != frame.Prompt {
+	follow := r.URL.Query().Get("follow") == "true"
+	// A follower of the prompt pass may come before its run.
+	if _, err := a.Progress.Pass(r.Context(), t); err != nil &&
+		(t.Pass != frame.Prompt || !follow && errors.Is(err, watch.ErrNoRun)) {
 		return err
 	}
 	after, err := parseCursor(listingID(a.Config.Name, t.Run, t.Pass), r.URL.Query().Get("after"))
@@ -38,7 +41,7 @@ func (a *API) listResults(w http.ResponseWriter, r *http.Request, t request.Targ
 		API: a, target: t, w: w, cursor: after, inputs: r.URL.Query().Get("inputs") == "true",
 		beyondEnd: r.URL.Query().Get("beyond_end") == "true", written: make(chan struct{}, 1),
 	}
-	if err := l.list(r.Context(), false); err != nil || r.URL.Query().Get("follow") != "true" {
+	if err := l.list(r.Context(), false); err != nil || !follow {
 		return err
 	}
 

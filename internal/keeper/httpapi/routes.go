@@ -86,6 +86,7 @@ func (a *API) report(pattern string, on watch.Basis, behind check, answer reques
 
 func (a *API) serve(pattern string, scope auth.Scope, on watch.Basis, behind check, answer request.Handler) {
 	a.Server.Public(pattern, scope, func(w http.ResponseWriter, r *http.Request) error {
+		answer := a.inRedo(cutRedo(r), answer)
 		t, err := parseTarget(r)
 		if err := cmp.Or(err, checkFlags(r.URL.Query())); err != nil {
 			return wire.Errorf(http.StatusBadRequest, "%w", err)

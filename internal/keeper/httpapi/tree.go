@@ -149,7 +149,9 @@ func (a *API) runEntries(ctx context.Context, _ request.Target) (entries []entry
 
 func (a *API) passEntries(_ context.Context, t request.Target) (entries []entry, _ error) {
 	for _, pass := range a.db.PassesWithPrompt(t.Run) {
-		entries = append(entries, entry{name: pass.Name})
+		if !a.db.IsDiscarded(frame.Series{Run: t.Run, Pass: pass.Name}) {
+			entries = append(entries, entry{name: pass.Name})
+		}
 	}
 	return entries, nil
 }
@@ -163,16 +165,18 @@ func (a *API) copyEntries(ctx context.Context, t request.Target) (entries []entr
 		return nil, wire.Errorf(http.StatusGone, "the outputs of pass %s over run %d were discarded", t.Pass,
 			t.Run)
 	}
-	_, failed := a.db.Done(t.Series()) // what those have stored is a log
-	disowned := a.beyondEnd(t.Series()).Union(failed)
-	entries, remade, err := a.remadeEntries(ctx, t.Series(), disowned)
+	standIns, replaced, err := a.standIns(ctx, t.Series())
 	if err != nil {
 		return nil, err
 	}
-	disowned = disowned.Union(remade)
-	due, sites := a.Locator.DueInTree(t.Series()).Minus(disowned), []string{
-		a.Self.Location, a.Config.OtherSite(a.Self.Location),
+	for _, s := range standIns {
+		e := a.fileEntry(s.Output())
+		e.name = s.name
+		entries = append(entries, e)
 	}
+	_, failed := a.db.Done(t.Series()) // what those have stored is a log
+	disowned := a.beyondEnd(t.Series()).Union(failed).Union(replaced)
+	due, sites := a.due(t.Series()).Minus(disowned), []string{a.Self.Location, a.Config.OtherSite(a.Self.Location)}
 	err = a.Locator.EachCopy(ctx, t.Series(), sites, due, entryMemory, func(c frame.Copy) error {
 		c, err := a.db.AsServed(ctx, c)
 		if !disowned.Has(c.Key.N) {
@@ -181,6 +185,21 @@ func (a *API) copyEntries(ctx context.Context, t request.Target) (entries []entr
 		return unreadable(c.Key, err)
 	})
 	return entries, err
+}
+
+// due is what a collection must list. Its readers have no catalog to hold it to, so that is every frame of a run that
+// has ended, unless it is lost, and every committed output, unless it is lost together with its frame.
+func (a *API) due(name frame.Series) frame.Set {
+	due, _ := a.db.Done(name)
+	if name.Raw() {
+		due = a.Locator.Stored(name)
+	}
+	a.watch.Lock()
+	defer a.watch.Unlock()
+	if run, _ := a.watch.View.Run(name.Run); run.Ended && name.Raw() {
+		due = due.Union(a.watch.View.Summary(name).Expected())
+	}
+	return due.Minus(a.Lineage.LostForGood(name))
 }
 
 // beyondEnd is the tasks that a forced end has left out of a pass. Raw frames are listed even there, since they cannot

@@ -42,24 +42,6 @@ func (l *Locator) Stored(name frame.Series) (stored frame.Set) {
 	return stored.Minus(s.InBuffer).Union(s.Saved).Union(record.Saved.Minus(record.Forfeited())).Minus(s.Lost)
 }
 
-// DueInTree is what a collection of the WebDAV tree must list. Its readers have no catalog to hold it to, so that is
-// every committed output, and every frame of a run that has ended, unless it is lost.
-func (l *Locator) DueInTree(name frame.Series) frame.Set {
-	var due frame.Set
-	if name.Raw() {
-		due = l.Stored(name)
-	} else {
-		done, failed := l.db.Done(name)
-		due = done.Minus(failed)
-	}
-	l.watch.Lock()
-	defer l.watch.Unlock()
-	if run, _ := l.watch.View.Run(name.Run); run.Ended && name.Raw() {
-		due = due.Union(l.watch.View.Summary(name).Expected())
-	}
-	return due.Minus(l.watch.View.Summary(name).Lost)
-}
-
 // A holding is what one store has of a series.
 type holding struct {
 	store  *cluster.Node

@@ -94,10 +94,11 @@ func (m *Manager) changeEnd(
 		return record, err
 	case r.Context().Err() != nil:
 		return record, wire.Errorf(http.StatusServiceUnavailable, "the client has hung up")
-	case changes && p.Implied && m.repeatsAMistake(run, record, next):
-		return record, request.DemandVersion(w, record.EndVersion)
 	case p.Asks, changes && !holds:
 		return record, p.Refuse(w, record.EndVersion)
+	case changes && p.Implied && next.Ended && record.Lengths[next.Frames] > 0:
+		// That length was given and withdrawn, so this may be the very request, held up by a proxy.
+		return record, request.DemandVersion(w, record.EndVersion)
 	case !holds:
 		return record, nil
 	case m.lossesWouldReturn(run, next):
@@ -105,14 +106,6 @@ func (m *Manager) changeEnd(
 			"as lost, and new frames of those numbers would pass for lost too: take them under a new run's number", run)
 	}
 	return next, nil
-}
-
-// repeatsAMistake reports whether an end leaves frames out of its run, with a length that was withdrawn before.
-// Without a version, it may be the late twin of the very request that was corrected.
-func (m *Manager) repeatsAMistake(run uint64, record, next inventory.RunRecord) bool {
-	m.watch.Lock()
-	defer m.watch.Unlock()
-	return next.Ended && record.Lengths[next.Frames] > 0 && next.Frames < m.watch.View.Longest(run)
 }
 
 func (m *Manager) lossesWouldReturn(run uint64, next inventory.RunRecord) bool {

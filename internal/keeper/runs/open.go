@@ -55,13 +55,18 @@ func (m *Manager) OpenRun(w http.ResponseWriter, r *http.Request, t request.Targ
 	if err != nil {
 		return err
 	}
-	// The other site begins the pass bare, unless the ledger or the queued request tells it otherwise.
-	run.Unheard = queued != nil && !heardElsewhere &&
-		!tasks.SameSpec(o.prompt, m.tasks.PromptOf(t.Run, inventory.RunRecord{}))
+	run.Unheard = queued != nil && !heardElsewhere && !m.isAssumed(o)
 	if run.Unheard && !request.HeedsDoubt(r) {
 		return wire.Errorf(http.StatusServiceUnavailable, "%v", client.ErrUnheard)
 	}
 	return wire.WriteJSON(w, status, run)
+}
+
+// isAssumed reports whether an opening asks only for what a site assumes of a run that it never saw opened.
+func (m *Manager) isAssumed(o opening) bool {
+	bare := m.watch.Begin(inventory.RunRecord{})
+	return o.Period == time.Second && slices.Equal(o.Streams, bare.Streams) &&
+		tasks.SameSpec(o.prompt, m.tasks.PromptOf(o.prompt.Run, inventory.RunRecord{}))
 }
 
 // openInLedger begins the prompt pass, and then records the opening.

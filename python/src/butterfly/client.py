@@ -381,7 +381,7 @@ class Client:
 
     def _warn_unless_it_stands(self, path: str) -> None:
         """A path always gives the same bytes, so all that can be done for an output that is incomplete is to say so."""
-        task = re.fullmatch(r"(runs/\d+/passes/[^/]+/streams/[^/]+)/(?:frames/(\d+)|files/(\d+)(?:/[^/]+)?)", path)
+        task = re.fullmatch(r"(runs/\d+/passes/[^/]+/streams/[^/]+)/(?:frames/(\d[^/]*)|files/(\d[^/]*)(?:/[^/]+)?)", path)
         if not task:
             return
         if (result := self.outcome(f"{task[1]}/frames/{task[2] or task[3]}")).doubt:

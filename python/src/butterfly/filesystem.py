@@ -27,8 +27,9 @@ from .types import Result, Run
 
 Entry = dict[str, Any]
 
-TASK_FILES = re.compile(rf"runs/(\d+)/passes/({NAME})/streams/({NAME})/files/(\d+)")
-FILE = re.compile(rf"{TASK_FILES.pattern}/[^/]+|runs/\d+(/passes/{NAME})?/streams/{NAME}/frames/\d+|files/[0-9a-f]{{32}}")
+TASK_FILES = re.compile(rf"runs/(\d+)/passes/({NAME})/streams/({NAME})/files/(\d+)(?:\.({NAME}))?")
+OUTPUT = rf"runs/\d+/passes/{NAME}/streams/{NAME}/frames/\d+(\.{NAME})?"
+FILE = re.compile(rf"{TASK_FILES.pattern}/[^/]+|{OUTPUT}|runs/\d+/streams/{NAME}/frames/\d+|files/[0-9a-f]{{32}}")
 
 
 def _file(path: str, size: int, checksum: str | None) -> Entry:
@@ -135,7 +136,7 @@ class ButterflyFileSystem(AbstractFileSystem):
         if frames := re.fullmatch(rf"runs/(\d+)/streams/({NAME})/frames", path):
             return [_file(f"{path}/{f.frame}", f.size, f.checksum) for f in self.client.frames(int(frames[1]), frames[2])]
         if task := TASK_FILES.fullmatch(path):
-            files = self.client._own_files(int(task[1]), task[3], int(task[4]), task[2])
+            files = self.client._own_files(int(task[1]), task[3], int(task[4]), task[5] or task[2])
             self.client._warn_unless_it_stands(path)
             return [_file(f"{path}/{f.name}", f.size, f.checksum) for f in files]
         if not self._is_directory(path):
@@ -151,7 +152,7 @@ class ButterflyFileSystem(AbstractFileSystem):
             case ["runs", run, "streams"]:
                 names = [part.stream for part in self.client.catalog(int(run)).streams]
             case ["runs", run, "passes"]:
-                names = [state.name for state in self.client.passes(int(run))]
+                names = [state.name for state in self.client.passes(int(run)) if not state.discarded]
             case ["runs", _, "passes", _]:
                 names = ["streams"]
             case ["runs", run, "passes", name, "streams"]:
@@ -161,15 +162,23 @@ class ButterflyFileSystem(AbstractFileSystem):
                 if partial := [r.frame for r in results if r.missing or r.incomplete or r.replaced_in]:
                     message = f"{len(partial)} outputs in {path} lack inputs or were replaced: see the result of frame {partial[0]}"
                     warnings.warn(message, GapWarning, stacklevel=2)
+                shown = [self._shown(int(run), result) for result in results]
                 if kind == "frames":
-                    return [_file(f"{path}/{r.frame}", r.size, r.checksum) for r in results if r.status == "ok"]
-                names = [str(r.frame) for r in results if r.output_files]
+                    return [_file(f"{path}/{label}", r.size, r.checksum) for label, r in shown if r.status == "ok"]
+                names = [label for label, r in shown if r.output_files]
             case ["runs", run, "passes", name, "streams", stream]:
                 by_stream = self._results_by_stream(int(run), name, self._version(self.client.run(int(run)), name))
-                names = ["files", "frames"] if any(r.output_files for r in by_stream.get(stream, [])) else ["frames"]
+                filed = any(self._shown(int(run), result)[1].output_files for result in by_stream.get(stream, []))
+                names = ["files", "frames"] if filed else ["frames"]
             case _:
                 names = ["frames"]  # all that is left is a stream
         return [_directory(f"{path}/{name}".lstrip("/")) for name in names]
+
+    def _shown(self, run: int, result: Result) -> tuple[str, Result]:
+        """A task's name in its directory, and the result that is served there: its own as N, or its replacement as N.REDO."""
+        if not result.replaced_in or result.provisional or (result.status == "ok" and not result.incomplete and not result.output_lost):
+            return str(result.frame), result
+        return f"{result.frame}.{result.replaced_in}", self.client.result(run, result.stream, result.frame, result.replaced_in)
 
     def _results(self, run: int, name: str) -> dict[str, list[Result]]:
         state = self.client.get_pass(run, name)
@@ -177,7 +186,7 @@ class ButterflyFileSystem(AbstractFileSystem):
             warnings.warn(_unfinished(state), GapWarning, stacklevel=2)
         if state.doubt:
             warnings.warn(_in_doubt(run, name, state.doubt), GapWarning, stacklevel=2)
-        failed = state.failed + state.suspect + state.recovered  # a recovered output is in the redo's directory
+        failed = state.failed + state.suspect
         if failed or state.lost:
             message = f"pass {name} of run {run} lacks {failed} failed and {state.lost} lost frames"
             warnings.warn(message, GapWarning, stacklevel=2)
