@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -279,7 +280,17 @@ func (d *delivery) sendAgain(ctx context.Context, silent string, silence time.Du
 	if silent != "" {
 		d.route.shun(silent)
 	}
+	var declining []string
 	for _, buffer := range without(d.route.plan().order, silent) {
+		if taken, err = d.offer(ctx, buffer, silence); err == nil || isFinal(err) {
+			return taken, err
+		} else if StatusOf(err) == http.StatusInsufficientStorage {
+			declining = append(declining, buffer)
+		}
+	}
+	d.query.Set("declined", "true")
+	defer d.query.Del("declined")
+	for _, buffer := range declining { // one that is draining, or without its disk, now takes it
 		if taken, err = d.offer(ctx, buffer, silence); err == nil || isFinal(err) {
 			return taken, err
 		}

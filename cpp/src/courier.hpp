@@ -78,7 +78,7 @@ class Courier {
     Verdict own;
     for (const std::string& buffer : plan.order) {
       const bool hasty = buffer != plan.own || (plan.has_choice && !own_is_full);
-      const Verdict verdict = offer(buffer, frame, hasty, hasty ? silence : longest);
+      const Verdict verdict = offer(buffer, frame, hasty ? "&elsewhere=true" : "", hasty ? silence : longest);
       if (verdict.is_final()) return verdict;
       if (buffer == plan.own) own = verdict;
     }
@@ -89,8 +89,14 @@ class Courier {
   // Offers a frame to each buffer but one. It never waits for room, and so never causes a loss record.
   Verdict send_again(const Frame& frame, const std::string& except, Clock::duration silence) {
     Verdict verdict{"", 0, std::nullopt, "no other buffer takes the stream"};
+    std::vector<std::string> declining;
     for (const std::string& buffer : cluster_.route.plan().order) {
-      if (buffer != except && !verdict.is_final()) verdict = offer(buffer, frame, true, silence);
+      if (buffer == except || verdict.is_final()) continue;
+      verdict = offer(buffer, frame, "&elsewhere=true", silence);
+      if (verdict.status == 507) declining.push_back(buffer);
+    }
+    for (const std::string& buffer : declining) {  // one that is draining, or without its disk, now takes it
+      if (!verdict.is_final()) verdict = offer(buffer, frame, "&elsewhere=true&declined=true", silence);
     }
     if (!verdict.outcome) ask_the_way(frame.run);
     return verdict;
@@ -113,11 +119,11 @@ class Courier {
     if (const auto other = cluster_.route.any_other()) ask_copies(*other, run, "[]", turn_after);
   }
 
-  // A full buffer neither waits nor records a loss for a hasty offer.
-  Verdict offer(const std::string& buffer, const Frame& frame, bool hasty, Clock::duration silence) {
+  // A full buffer neither waits nor records a loss if the terms have `elsewhere`.
+  Verdict offer(const std::string& buffer, const Frame& frame, const char* terms, Clock::duration silence) {
     const std::string address = url(buffer, frame.run) + "/frames/" + std::to_string(frame.number) +
                                 "?wait=" + std::to_string(cluster_.options.wait_for_room.count()) +
-                                "s&progress=true&until=copied&async=true" + (hasty ? "&elsewhere=true" : "");
+                                "s&progress=true&until=copied&async=true" + terms;
     Verdict verdict;
     for (const bool on_new_socket : {false, true}) {  // the first may be older than the buffer's new certificate
       const Answer answer = to(buffer).put(address, frame, silence, on_new_socket);

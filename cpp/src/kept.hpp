@@ -33,7 +33,7 @@ struct KeptFrame {
 
   Frame frame;
   Holder* holder = nullptr;
-  Clock::time_point taken;
+  Clock::time_point added = Clock::now(), taken;
   Moment vouched;           // when its buffer last said that it has it, and no site is taking it
   Moment stranded;          // since when its buffer has been silent or without it
   bool expendable = false;  // its bytes may be forgotten
@@ -115,10 +115,11 @@ class Kept {
     return bytes_ <= size;
   }
 
-  // Waits until a buffer has vouched anew for every frame that is not done with.
+  // Waits until a buffer has vouched anew for every frame that is here by now, and is not done with.
   void settle(std::unique_lock<std::mutex>& lock) {
     const auto is_settled = [began = Clock::now()](const Batch& batch) {
-      return std::all_of(batch.begin(), batch.end(), [&](const auto& kept) { return kept->done || kept->vouched >= began; });
+      const auto needs_no_wait = [&](const auto& kept) { return kept->done || kept->vouched >= began || kept->added > began; };
+      return std::all_of(batch.begin(), batch.end(), needs_no_wait);
     };
     const auto has_settled = [&](const auto& holder) { return is_settled(holder.second.forgotten); };
     ++flushes_;

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <iostream>
+#include <set>
 #include <thread>
 
 #include "kept.hpp"
@@ -110,7 +111,10 @@ class Sender::State {
 
   void flush() {
     std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return owed_frames_ == 0; });
+    const std::uint64_t sent = next_turn_ + queue_.size();
+    ++held_back_;
+    changed_.wait(lock, [&] { return (under_way_.empty() ? next_turn_ : *under_way_.begin()) >= sent; });
+    --held_back_;
     kept_.settle(lock);
     if (lost_.empty() && forgotten_.empty()) return;
     const std::string what = std::to_string(lost_.size() + forgotten_.size()) + " frames may be lost. The first is " + first_loss_;
@@ -124,18 +128,20 @@ class Sender::State {
     return (needed <= options_.memory || owed_frames_ == 0) && kept_.shrink_to(options_.memory - std::min(needed, options_.memory));
   }
 
-  // Gives the oldest frame that waits, or nothing once the Sender is stopping and none is left.
-  std::optional<Frame> next() {
+  // Gives the oldest frame that waits, and its turn, or nothing once the Sender is stopping and none is left.
+  std::optional<Frame> next(std::uint64_t& turn) {
     std::unique_lock lock(mutex_);
     queued_.wait(lock, [&] { return cluster_.stopping || !queue_.empty(); });
     if (queue_.empty()) return std::nullopt;
     std::optional<Frame> frame = std::move(queue_.front());
     queue_.pop_front();
+    under_way_.insert(turn = next_turn_++);
     return frame;
   }
 
   void work(Courier& courier) {
-    while (std::optional<Frame> frame = next()) {
+    std::uint64_t turn = 0;
+    while (std::optional<Frame> frame = next(turn)) {
       const std::size_t size = frame->data.size();
       const Verdict verdict = deliver(courier, *frame);
       // The readout gets its memory back at once, since it may have no other.
@@ -148,7 +154,8 @@ class Sender::State {
       if (copy) kept_.add(std::move(*copy), verdict.buffer);
       owed_bytes_ -= size;
       --owed_frames_;
-      if (owed_frames_ == 0 || held_back_ > 0 || kept_.size() == 1) changed_.notify_all();  // flush, send, or the watcher
+      under_way_.erase(turn);
+      if (held_back_ > 0 || kept_.size() == 1) changed_.notify_all();  // flush, send, or the watcher
     }
   }
 
@@ -200,7 +207,9 @@ class Sender::State {
   std::condition_variable queued_, changed_;
   std::deque<Frame> queue_;
   std::size_t owed_frames_ = 0, owed_bytes_ = 0;  // in the queue or on their way
-  unsigned held_back_ = 0;                        // calls of send that wait for memory
+  unsigned held_back_ = 0;                        // calls of send or flush that wait for frames
+  std::uint64_t next_turn_ = 0;                   // that of the first frame in the queue
+  std::set<std::uint64_t> under_way_;             // the turns of the frames on their way
   std::vector<Frame> lost_;                       // these three are for the next flush
   std::vector<UnsentError::Name> forgotten_;
   std::string first_loss_;

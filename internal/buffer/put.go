@@ -42,7 +42,8 @@ type upload struct {
 	// untilCopied holds the answer back until a store has the frame too. With async, the answer does not wait for that.
 	untilCopied, async bool
 	// elsewhere says that the sender has another buffer to try. This one then declines what it cannot take well.
-	elsewhere bool
+	// With declined, every buffer has done so. This one then takes the frame if it can at all.
+	elsewhere, declined bool
 
 	// progress=true has the buffer say that it is working, so that the sender does not take it for stalled. It is off
 	// because some HTTP clients take the status 102 for the answer. Turn it on if yours does not.
@@ -56,6 +57,8 @@ type upload struct {
 	bodyErr error // the sender's failure, as opposed to the disk's
 	adler   hash.Hash32
 }
+
+func (u *upload) hasChoice() bool { return u.elsewhere && !u.declined }
 
 // put answers the detector.
 func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
@@ -120,7 +123,7 @@ func (b *buffer) take(ctx context.Context, u *upload) (status int, sum frame.Sum
 	if err := b.storage.Foreign(); err != nil {
 		return 0, sum, decline(u, err)
 	}
-	if u.elsewhere && (b.Self.Now().Draining || b.storage.Disk.Problem() != nil) {
+	if u.hasChoice() && (b.Self.Now().Draining || b.storage.Disk.Problem() != nil) {
 		return 0, sum, decline(u, errors.New("the buffer is draining, or its disk is out of service"))
 	}
 	if u.size > int64(b.Self.Capacity) { // see frameLimit
@@ -233,6 +236,8 @@ func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum
 	defer read.free()
 	sum, err = b.write(ctx, u, &read, earlier)
 	switch full := errors.Is(err, disk.ErrFull); {
+	case full && u.hasChoice():
+		return sum, err // it is declined
 	case !read.dropped && (full || errors.Is(err, disk.ErrOutOfService)):
 		return b.relay(ctx, u, &read, earlier)
 	case full: // which must not pass for a refusal
@@ -382,6 +387,7 @@ func parseUpload(r *http.Request) (*upload, error) {
 
 	query := r.URL.Query()
 	u.spare, u.elsewhere = query.Get("spare") == "true", query.Get("elsewhere") == "true"
+	u.declined = query.Get("declined") == "true"
 	u.reports, u.async = query.Get("progress") == "true", query.Get("async") == "true"
 	if u.untilCopied = query.Has("until"); u.untilCopied && query.Get("until") != "copied" {
 		return malformed(fmt.Errorf("until=%.40s is unknown: it can only be copied", query.Get("until")))

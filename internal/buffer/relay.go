@@ -53,7 +53,11 @@ func (b *buffer) relay(ctx context.Context, u *upload, head *head, earlier []fra
 	})
 
 	var released bool
-	u.await(func() { released = b.awaitRelease(ctx, r, u.wait) })
+	wait := u.wait
+	if u.elsewhere {
+		wait = 0
+	}
+	u.await(func() { released = b.awaitRelease(ctx, r, wait) })
 	if released {
 		b.rememberSeen(u.key.Series(), frame.SetOf(u.key.N))
 		if !r.onDisk {

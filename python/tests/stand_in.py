@@ -26,6 +26,7 @@ class Buffer(ThreadingTCPServer):
     hung      it reads and answers nothing, until its mood changes
     full      it has no room
     crowded   it has room only for a frame that may wait
+    diskless  it takes only a frame that has no other buffer to go to
     moved     it does not take the stream
     draining  it asks for a retry
     a number  it answers with that status
@@ -104,6 +105,8 @@ class _Handler(BaseHTTPRequestHandler):
         if frame in buffer.refused:
             return self.answer(410, {"detail": "it was refused before"})
         if mood in ("full", "crowded") and "elsewhere" in query:
+            return self.answer(507, {"detail": "send it to another buffer"})
+        if mood == "diskless" and "elsewhere" in query and "declined" not in query:
             return self.answer(507, {"detail": "send it to another buffer"})
         if mood == "full":
             buffer.refused.add(frame)

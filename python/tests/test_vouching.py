@@ -122,6 +122,17 @@ def test_a_rescue_that_moves_is_not_broken_off(buffers: Buffers, readout: Readou
     assert buffers.standby.frames == readout.sent
 
 
+@keeping_senders
+def test_a_buffer_without_its_disk_is_given_the_frames_that_it_has_lost(buffers: Buffers, readout: Readout) -> None:
+    """Bug 3321."""
+    buffers.own.mood, buffers.standby.mood = "alone", "dead"
+    readout.send_to(buffers.own)
+    until(lambda: {0} in buffers.own.questions)
+    vars(buffers.own).update(frames={}, mood="diskless")
+    readout.ends()
+    assert buffers.own.frames == readout.sent
+
+
 @every_sender
 def test_a_proxys_503_is_no_refusal(buffers: Buffers, readout: Readout) -> None:
     """Bug 2210."""

@@ -97,7 +97,7 @@ class Sender {
 
   // Takes a frame, and returns at once unless Options::memory is used up.
   void send(Frame frame);
-  // Returns when every frame has had its outcome, and is on two machines, or its buffer still has it after two seconds
+  // Returns when every frame that was sent before has had its outcome, and is on two machines, or its buffer still has it after two seconds
   // in which no site has taken any. Throws UnsentError, once for each frame, for losses that on_loss has not had.
   void flush();
 

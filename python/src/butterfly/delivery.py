@@ -46,6 +46,7 @@ class Delivery:
         self.run, self.frame, self.data, self.checksum = run, frame, data, xxhash.xxh3_128_hexdigest(data)
         self._connection, self._stream, self._route, self._wait = connection, stream, connection.route(stream), wait
         self._series, self._query = f"v1/runs/{run:d}/streams/{stream}", f"wait={wait:f}s&progress=true{query}"
+        self._declining: set[str] = set()  # the buffers that have answered 507
 
     def deliver(self, backoff: Backoff) -> Receipt:
         """Goes round the buffers until the frame has a final answer."""
@@ -80,17 +81,19 @@ class Delivery:
                     raise
                 backoff.wait(UnreachableError(f"no answer: {error}"))
 
-    def _round(self, own: str, order: list[str], silence: float, hasty: bool) -> Receipt:
+    def _round(self, own: str, order: list[str], silence: float, hasty: bool, terms: str = "") -> Receipt:
         """Offers the frame to each buffer once. Unless it is `hasty`, it first waits for room at the stream's own."""
         verdict: Error = Transient("no other buffer takes the stream")
         for buffer in order if hasty else sorted(order, key=lambda buffer: buffer != own):
             try:
-                return self._offer(buffer, silence if hasty or buffer != own else None)
+                return self._offer(buffer, silence if hasty or buffer != own else None, terms)
             except Error as error:
                 if is_final(error):
                     self._route.trust(buffer)
                     raise
                 self._route.shun(buffer)
+                if _answer_in(error).status == 507:
+                    self._declining.add(buffer)
                 if buffer == own or own not in order:
                     verdict = error
         try:
@@ -103,26 +106,33 @@ class Delivery:
         if silent:
             self._route.shun(silent)
         own, order, _ = self._route.plan()
+        self._declining.clear()
         try:
-            return self._round(own, [buffer for buffer in order if buffer != silent], silence, hasty=True)
+            try:
+                return self._round(own, [buffer for buffer in order if buffer != silent], silence, hasty=True)
+            except Error as error:
+                if is_final(error) or not self._declining:
+                    raise
+            # One that is draining, or without its disk, now takes it.
+            return self._round(own, [buffer for buffer in order if buffer in self._declining], silence, True, "&declined=true")
         except Transient:
             self._ask_the_way()
             raise
 
-    def _offer(self, buffer: str, silence: float | None) -> Receipt:
+    def _offer(self, buffer: str, silence: float | None, terms: str) -> Receipt:
         """Gives one buffer its chance. With a limit on silence, a full buffer neither waits nor records a loss."""
-        status, certificate = self._put(buffer, silence)
+        status, certificate = self._put(buffer, silence, terms)
         if self._connection.is_revoked(certificate):
             self._connection.close()  # the socket may be older than the buffer's new certificate
-            status, certificate = self._put(buffer, silence)
+            status, certificate = self._put(buffer, silence, terms)
             if self._connection.is_revoked(certificate):
                 name = f"frame {self.frame} of {self._stream} in run {self.run}"
                 raise RevokedError(f"{name} was acknowledged with a revoked key, perhaps by a thief: keep it until it is saved")
         self._route.trust(buffer)
         return Receipt(buffer, status != 202)
 
-    def _put(self, buffer: str, silence: float | None) -> tuple[int, str | None]:
-        url = f"{buffer}/{self._series}/frames/{self.frame:d}?{self._query}{'&elsewhere=true' if silence else ''}"
+    def _put(self, buffer: str, silence: float | None, terms: str) -> tuple[int, str | None]:
+        url = f"{buffer}/{self._series}/frames/{self.frame:d}?{self._query}{'&elsewhere=true' if silence else ''}{terms}"
         stream_exists = False
 
         def heard(headers: Mapping[str, str]) -> None:

@@ -6,6 +6,7 @@ import multiprocessing
 import multiprocessing.util
 import os
 import sys
+import threading
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
@@ -21,15 +22,20 @@ class Ending:
 
     def __init__(self, finish: Callable[[bool], None]) -> None:
         self._finish, self._process = finish, os.getpid()
+        self._at_childs_exit: multiprocessing.util.Finalize[None] | None = None
         _open.append(self)
-        atexit.register(self.run)
-        self._at_childs_exit = multiprocessing.util.Finalize(None, self.run, exitpriority=0)  # its children skip atexit
-        if multiprocessing.parent_process():  # SIGTERM is the ordinary end of a Pool's children, and of daemonic ones
-            reprieve.arm()
+        if not multiprocessing.parent_process():
+            atexit.register(self._at_exit)
+            return
+        reprieve.arm()  # SIGTERM is the ordinary end of a Pool's children, and of daemonic ones
+        self._at_childs_exit = multiprocessing.util.Finalize(None, _end_child, exitpriority=0)  # a child skips atexit
+        if multiprocessing.util.is_exiting() and _ordinary_threads():
+            _Closer.ensure()
 
     def cancel(self) -> None:
-        atexit.unregister(self.run)
-        self._at_childs_exit.cancel()
+        atexit.unregister(self._at_exit)
+        if self._at_childs_exit:
+            self._at_childs_exit.cancel()
         with suppress(ValueError):
             _open.remove(self)
         if not _open:
@@ -37,31 +43,60 @@ class Ending:
             if _open and multiprocessing.parent_process():  # another thread has made a sender meanwhile
                 reprieve.arm()
 
-    def run(self, terminated: bool = False) -> None:
-        if os.getpid() != self._process:
-            return
+    def run(self, terminated: bool = False) -> bool:
+        """Says whether it succeeded."""
         try:
-            self._finish(terminated)
+            if os.getpid() == self._process:
+                self._finish(terminated)
         except Error:
             traceback.print_exc()
-            _fail_at_the_very_end()
+            return False
+        return True
+
+    def _at_exit(self) -> None:
+        """Python has settled on a status by now. To exit at once would skip other exit handlers, and leave open files unwritten."""
+        if not self.run():
+            libc = ctypes.CDLL(None)
+            libc["__cxa_atexit"](libc["_exit"], ctypes.c_void_p(1), None)
 
 
-def _finish_all() -> None:
-    for ending in _open.copy():
-        ending.run(terminated=True)
+def _finish_all(terminated: bool = False) -> bool:
+    outcomes = [ending.run(terminated) for ending in _open.copy()]
+    return all(outcomes)
 
 
-reprieve = Reprieve(_finish_all)
+reprieve = Reprieve(lambda: _finish_all(terminated=True))
 
 
-def _fail_at_the_very_end() -> None:
-    """Python has settled on a status by now. To exit at once would skip other exit handlers, and leave open files unwritten."""
-    if multiprocessing.parent_process():
+def _end_child() -> None:
+    """A child runs its finalizers before it waits for its threads, which may still be sending."""
+    if _ordinary_threads():
+        _Closer.ensure()
+    elif not _finish_all():
         multiprocessing.util.Finalize(None, _fail_child, exitpriority=-sys.maxsize)
-    else:
-        libc = ctypes.CDLL(None)
-        libc["__cxa_atexit"](libc["_exit"], ctypes.c_void_p(1), None)
+
+
+def _ordinary_threads() -> list[threading.Thread]:
+    """Those that Python waits for, but for the main one and closers."""
+    others = (thread for thread in threading.enumerate() if thread is not threading.main_thread() and not isinstance(thread, _Closer))
+    return [thread for thread in others if not thread.daemon]
+
+
+class _Closer(threading.Thread):
+    """Finishes a child's senders once all its ordinary threads have ended."""
+
+    @classmethod
+    def ensure(cls) -> None:
+        if not any(isinstance(thread, cls) for thread in threading.enumerate()):
+            cls(daemon=False).start()
+
+    def run(self) -> None:
+        threading.main_thread().join()
+        while threads := _ordinary_threads():
+            with suppress(RuntimeError):  # it is only just being started
+                threads[0].join()
+        if not _finish_all():
+            _fail_child()
 
 
 def _fail_child() -> None:

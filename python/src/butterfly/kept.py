@@ -30,6 +30,7 @@ class _Frame:
     checksum: str
     delivery: Delivery | None  # has the bytes, until they are let go
     holder: "_Holder" = field(init=False)
+    added: float = field(default_factory=time.monotonic)
     taken: float = 0
     vouched: float = -math.inf  # when its buffer last said that it has it, and no site is taking it
     stranded: float | None = None  # since when its buffer has been silent or without it
@@ -136,9 +137,9 @@ class Kept:
         frame.done = True
 
     def is_settled(self, since: float) -> bool:
-        """Whether a buffer has vouched, since the given time, for every frame that is not done with."""
+        """Whether a buffer has vouched, since the given time, for every earlier frame that is not done with."""
         frames = itertools.chain(self._frames, *(holder.forgotten for holder in self._holders.values()))
-        return all(frame.done or frame.vouched >= since for frame in frames)
+        return all(frame.done or frame.vouched >= since or frame.added > since for frame in frames)
 
     def has_questions(self) -> bool:
         return bool(self._frames or self._forgotten_to_ask_about())

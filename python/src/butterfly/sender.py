@@ -6,6 +6,7 @@ import os
 import queue
 import threading
 import time
+from collections import OrderedDict
 from collections.abc import Callable
 
 from .connection import Backoff, Connection
@@ -43,11 +44,12 @@ class Sender:
         if memory <= 0 or connections <= 0 or wait < 0:
             raise ValueError("a sender needs some memory, at least one connection, and a wait that is not negative")
         self._connection, self._stream, self._memory, self._wait, self._on_unsent = connection, stream, memory, wait, on_unsent
-        self._queue: queue.SimpleQueue[tuple[int, int, bytes] | None] = queue.SimpleQueue()  # None ends a worker
+        self._queue: queue.SimpleQueue[tuple[int, tuple[int, int, bytes]] | None] = queue.SimpleQueue()  # None ends a worker
         self._closed = threading.Event()
         self._calling = threading.Lock()  # held during on_unsent
         self._changed = threading.Condition()  # guards the rest
-        self._owed_frames = self._owed_bytes = 0  # in the queue or on their way
+        self._owed: OrderedDict[int, None] = OrderedDict()  # the turns of the frames that are in the queue or on their way
+        self._turns = self._owed_bytes = 0
         self._unsent: list[Unsent] = []
         self._unsent_bytes = 0
         self._patience = float("inf")  # until it is closed, or its process is terminated
@@ -85,8 +87,8 @@ class Sender:
         size = len(data)
         with self._changed:
             while not self._closed.is_set() and not self._make_room(size, block):
-                if not block or not (self._owed_frames or self._kept.bytes):
-                    waiting = f"{self._owed_frames} frames wait for a buffer, {self._kept.bytes} bytes for a second machine"
+                if not block or not (self._owed or self._kept.bytes):
+                    waiting = f"{len(self._owed)} frames wait for a buffer, {self._kept.bytes} bytes for a second machine"
                     failed = f"{len(self._unsent)} frames that have failed wait for flush"
                     raise QueueFullError(f"frame {frame} was not queued, so keep it: {waiting}, and {failed}")
                 self._changed.wait()
@@ -94,9 +96,10 @@ class Sender:
                 raise Error(_CLOSED)
             if reprieve.has_begun:  # or its flush could go on for ever
                 raise Error(f"frame {frame} was not queued, since the process is being terminated")
-            self._owed_frames += 1
+            self._turns += 1
+            self._owed[self._turns] = None
             self._owed_bytes += size
-            self._queue.put((run, frame, data))
+            self._queue.put((self._turns, (run, frame, data)))
 
     def _make_room(self, size: int, block: bool) -> bool:
         """A frame that is larger than all the memory fits once it is alone."""
@@ -111,9 +114,11 @@ class Sender:
 
         Raises UnsentError with the frames that failed, unless `on_unsent` has had them. Among them are those whose buffer
         has lost them or is silent, and which none has taken again within the client's patience.
+        It does not wait for frames that other threads send meanwhile.
         """
         with self._changed:
-            self._changed.wait_for(lambda: not self._owed_frames)
+            last = self._turns
+            self._changed.wait_for(lambda: next(iter(self._owed), last + 1) > last)
             began, kept = time.monotonic(), self._kept
             kept.flushes += 1
             try:
@@ -144,7 +149,7 @@ class Sender:
         self._kept.abandon(Error(_CLOSED))
 
     def _work(self) -> None:
-        while queued := self._queue.get():
+        for turn, queued in iter(self._queue.get, None):
             only_copy = None
             try:
                 only_copy = self._deliver(*queued)
@@ -155,7 +160,7 @@ class Sender:
             with self._changed:
                 if only_copy:
                     self._kept.add(*only_copy)
-                self._owed_frames -= 1
+                del self._owed[turn]
                 self._owed_bytes -= len(queued[2])
                 self._changed.notify_all()
 

@@ -10,7 +10,7 @@ from collections.abc import Callable
 class Reprieve:
     """While it is armed, SIGTERM calls `last_work`, and only then ends the process. Any thread may arm it."""
 
-    def __init__(self, last_work: Callable[[], None]) -> None:
+    def __init__(self, last_work: Callable[[], object]) -> None:
         self._last_work = last_work
         self.has_begun = False
         self._bell: int | None = None
