@@ -112,8 +112,11 @@ func (p Plan) FallsShort(task frame.Key, scope work.Scope, length Length) bool {
 	if !p.Gathers() || scope.Length == p.width {
 		return false
 	}
-	reached := task.N*p.width + scope.Length
-	return slices.ContainsFunc(p.sources(task.Stream, strings.Fields(scope.Joined)), func(source frame.Series) bool { return p.expected(source, length).End() > reached })
+	from := task.N * p.width
+	rest := frame.Span(from+scope.Length, from+min(p.width, wholeRun-from))
+	return slices.ContainsFunc(p.sources(task.Stream, strings.Fields(scope.Joined)), func(source frame.Series) bool {
+		return !p.expected(source, length).Intersect(rest).Empty()
+	})
 }
 
 // Overruns reports whether a task's result was made with an input that lies beyond the run's end, which has been moved since.

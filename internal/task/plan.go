@@ -45,8 +45,11 @@ type Pass struct {
 	Members map[string][]string `cbor:",omitempty"`
 	// LeftOut is the streams that they did not match then, in order. It spares keepers matching those over and over.
 	LeftOut []string `cbor:",omitempty"`
+	// Omits is the frames that were not chosen, though they share a task with some that were. They all lay beyond the
+	// run's end when the pass began, and no task reads them if that end is moved.
+	Omits frame.Set `cbor:",omitempty"`
 	// Instead is the inputs that had a replacement when the pass began, by their group and the redo's name.
-	// The pass reads those from the redo. Only a redo has any. See also InsteadOfFile.
+	// The pass reads those from the redo. See also InsteadOfFile.
 	Instead map[string]map[string]frame.Set `cbor:",omitempty"`
 	// Owner is the identity that began the pass, or the pass that it redoes. Those that every run gets have none.
 	Owner string `cbor:",omitempty"`
@@ -270,7 +273,7 @@ func (p Plan) Reads(stream string, frames frame.Set) (_ frame.Set, group string)
 	if p.input != nil {
 		frames, stream = p.input.Reads(stream, frames)
 	}
-	if frames.Empty() {
+	if frames = frames.Minus(p.Omits); frames.Empty() {
 		return nil, ""
 	}
 	if group = p.GroupOf(stream); group == "" {
@@ -281,6 +284,9 @@ func (p Plan) Reads(stream string, frames frame.Set) (_ frame.Set, group string)
 
 // Reader finds the task that a raw frame goes into, directly or through other passes.
 func (p Plan) Reader(raw frame.Key) (task frame.Key, ok bool) {
+	if p.Omits.Has(raw.N) {
+		return task, false
+	}
 	input, ok := raw, true
 	if p.input != nil {
 		input, ok = p.input.Reader(raw)
@@ -389,9 +395,9 @@ func (p Plan) InWholeSpans(length Length) Length {
 // expected is the inputs that a source should have.
 func (p Plan) expected(source frame.Series, length Length) frame.Set {
 	if p.input != nil {
-		return p.input.Tasks(source.Stream, length)
+		return p.input.Tasks(source.Stream, length).Minus(p.input.Beginning(p.Omits))
 	}
-	return frame.Span(0, length(source.Stream))
+	return frame.Span(0, length(source.Stream)).Minus(p.Omits)
 }
 
 // An Input is a raw frame or an output that a task reads.

@@ -56,6 +56,31 @@ func (p Plan) OnlyOutputs() (outputs frame.Series, ok bool) {
 	return outputs, false
 }
 
+// Calibrates reports whether a calibration waits for one of a run's later passes. Any of the cluster file's passes with
+// one group may be named as a calibration. It waits for itself, for the passes that it reads, and for their redos.
+func Calibrates(passes []Pass, name string) bool {
+	first := PlanIn(passes, name)
+	if name == frame.Prompt || first.Owner != "" {
+		return false
+	}
+	for first.Redoes != "" {
+		first = PlanIn(passes, first.Redoes)
+	}
+	return slices.ContainsFunc(passes, func(p Pass) bool {
+		if p.Owner != "" || p.Redoes != "" || p.Name == frame.Prompt {
+			return false
+		}
+		plan := PlanIn(passes, p.Name)
+		_, oneGroup := plan.OnlyOutputs()
+		return oneGroup && plan.restsOn(first.Name)
+	})
+}
+
+// restsOn reports whether a pass is this one, or is further up its chain.
+func (p Plan) restsOn(pass string) bool {
+	return p.Name == pass || p.input != nil && p.input.restsOn(pass)
+}
+
 // OverWholeRun reports whether each group has only one task.
 func (p Plan) OverWholeRun() bool { return p.span == wholeRun }
 

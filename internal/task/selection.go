@@ -11,6 +11,18 @@ import (
 // CheckUndivided refuses a choice of frames that cuts through a task, in a run of some length, since the task would
 // read the rest too. A redo's choice only names tasks, which must read what they read before.
 func (p Plan) CheckUndivided(length uint32) error {
+	if rest := p.unchosen(length); !rest.Empty() {
+		return fmt.Errorf("its tasks would also read the frames %.80s, since a span is never divided: choose whole "+
+			"spans, or choose the frames in a pass with no span, and take that as the input", rest)
+	}
+	return nil
+}
+
+// Unchosen is the Omits of a pass that is about to begin.
+func (p Plan) Unchosen() frame.Set { return p.Omits.Union(p.unchosen(wholeRun)) }
+
+// unchosen is the frames that whole tasks would read beside the chosen ones, in a run of some length.
+func (p Plan) unchosen(length uint32) frame.Set {
 	if p.Frames.Empty() || p.Redoes != "" {
 		return nil
 	}
@@ -18,11 +30,7 @@ func (p Plan) CheckUndivided(length uint32) error {
 	if p.input != nil { // an output is known by its first frame
 		chosen = p.input.Spans(p.input.Beginning(chosen))
 	}
-	if rest := p.covered(frame.Span(0, length)).Minus(chosen.Union(p.Frames)); !rest.Empty() {
-		return fmt.Errorf("its tasks would also read the frames %.80s, since a span is never divided: choose whole "+
-			"spans, or choose the frames in a pass with no span, and take that as the input", rest)
-	}
-	return nil
+	return p.covered(frame.Span(0, length)).Minus(chosen.Union(p.Frames))
 }
 
 // covered is those of some frames that go into the pass, in any stream.
@@ -30,7 +38,7 @@ func (p Plan) covered(frames frame.Set) frame.Set {
 	if p.input != nil {
 		frames = p.input.covered(frames)
 	}
-	if frames.Empty() {
+	if frames = frames.Minus(p.Omits); frames.Empty() {
 		return nil
 	}
 	return p.within(frames, p.Frames)

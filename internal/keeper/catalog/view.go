@@ -58,11 +58,13 @@ type View struct {
 	unopened     int    // see maxUnopened
 	lastSequence uint64 // the highest of any run
 
-	changed   []*series // since the last call of Changed
-	corrected []uint64  // since the last call of Corrected
-	toConfirm []*series // see Conclude
-	queue     []*run    // see review
-	movements int       // of sources that have come or gone since the last
+	changed   []*series           // since the last call of Changed
+	corrected []uint64            // since the last call of Corrected
+	touched   map[uint64]struct{} // the runs since the last call of Touched
+	touchedAt uint64              // the epoch and upheavals at that call
+	toConfirm []*series           // see Conclude
+	queue     []*run              // see review
+	movements int                 // of sources that have come or gone since the last
 	// epoch rises when a source's coming or going may have changed every summary.
 	epoch        uint64
 	outputLosses []uint64 // see OutputLosses
@@ -174,7 +176,7 @@ type series struct {
 
 // NewView makes the view of a keeper at the given site, which has heard nothing yet.
 func NewView(config *cluster.Config, site string) *View {
-	v := &View{site: site, runs: map[uint64]*run{}}
+	v := &View{site: site, runs: map[uint64]*run{}, touched: map[uint64]struct{}{}}
 	v.SetMap(time.Time{}, config)
 	return v
 }
@@ -255,6 +257,7 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	r.latest, r.record, v.lastSequence = latest, merged, max(v.lastSequence, merged.Sequence)
 	r.recordVersion++
 	r.version++
+	v.touched[id] = struct{}{}
 	v.beginRollCall(id, r, endChanged)
 	if merged.Settled {
 		v.enqueue(r)
@@ -388,6 +391,7 @@ func (v *View) touch(name frame.Series) *series {
 	}
 	v.noteChange(s)
 	r.version++
+	v.touched[name.Run] = struct{}{}
 	s.summary = nil
 	if !r.queued {
 		v.announce(s)

@@ -70,7 +70,7 @@ type Vote struct {
 }
 
 // A BuildHistory is the builds of a program that could not be outvoted. It tells a stale build from a new one, when
-// most workers are down. Keepers keep it on their disks, and learn it from each other.
+// most workers are down. Keepers keep it in the ledger and on their disks, and learn it from each other.
 type BuildHistory struct {
 	// Wins counts the times that the winner has changed.
 	Wins    uint64

@@ -22,6 +22,7 @@ type pass struct {
 	fixedBuild string   // see Facts.ProgramID
 	streams    []string // today's, and any other in which it has had work
 	priority   priority
+	calibrates bool // see Config.Calibrates
 	owner      *owner
 	began      time.Time // when this keeper first had work in it
 	touched    time.Time // when its facts last changed
@@ -106,6 +107,7 @@ func (t *Table) pass(s *series) *pass {
 		p := &pass{id: id, program: s.facts.Program, streams: slices.Clip(t.config.Streams), began: t.now, touched: t.now, moved: t.now, canaryWanted: t.now}
 		p.build, p.fixedBuild = s.facts.ProgramID, s.facts.ProgramID
 		p.retries, p.owner = s.facts.Retries, t.ownerNamed(s.facts.Owner)
+		p.calibrates = t.config.Calibrates != nil && t.config.Calibrates(id)
 		p.width, p.longestOf = max(t.config.Widths[p.program], 1), map[shape]time.Duration{}
 		t.passes = slices.Insert(t.passes, i, p)
 	}
@@ -157,6 +159,8 @@ type priority uint8
 const (
 	// urgent is the prompt passes of the runs that Urgent picks. The older goes first, because its frames are due first.
 	urgent priority = iota
+	// calibrating is the passes that make those runs' calibrations, for which the next frames wait.
+	calibrating
 	// older is the prompt passes of older runs, the oldest first.
 	older
 	// background is later passes, and prompt passes that hang. They share what is left; see shares.go.
@@ -195,6 +199,8 @@ func (t *Table) prioritize() {
 	for _, p := range t.passes {
 		p.yields = p.hung && working
 		switch {
+		case p.calibrates && !p.hung && slices.Contains(t.self.Urgent, p.id.Run):
+			p.priority = calibrating
 		case !p.prompt() || p.hung:
 			p.priority = background
 		case slices.Contains(t.self.Urgent, p.id.Run):

@@ -23,6 +23,8 @@ const (
 // A Report is what a keeper tells the others of failures.
 type Report struct {
 	Site int
+	// Unheard stands in for the report of a keeper that does not answer, yet reaches the ledger. It may have any workers.
+	Unheard bool
 	// Builds has "program build" for each that its workers offer. It is empty if the keeper cannot claim frames.
 	Builds map[string]bool
 	// Unfit is the passes for which none of its workers will do all the same.
@@ -113,7 +115,8 @@ func (t *Table) hearReports() {
 			builds[p.id] = p.build
 		}
 		p.staffedThere = slices.ContainsFunc(t.self.Reports, func(r Report) bool {
-			return r.Site != t.self.Site && r.Builds[p.program+" "+p.build] && !slices.Contains(r.Unfit, p.id)
+			staffed := r.Unheard || r.Builds[p.program+" "+p.build] && !slices.Contains(r.Unfit, p.id)
+			return r.Site != t.self.Site && staffed
 		})
 	}
 	strikes := map[frame.Key]int{} // of all keepers so far

@@ -89,6 +89,8 @@ type Config struct {
 	Deadline time.Duration
 	// Facts must answer from memory.
 	Facts func(frame.Series) Facts
+	// Calibrates reports whether a later pass goes into a calibration. It is asked once for each.
+	Calibrates func(PassID) bool
 	// Machines names the hosts that have a raw frame. It too must answer from memory.
 	Machines func(frame.Key) []string
 }
@@ -263,6 +265,9 @@ func (b *budget) next(t *Table, p *pass) {
 	}
 	if p.priority > b.first.priority {
 		b.reserve = (t.counts.Slots + headroom/2) / headroom
+	}
+	if p.priority == calibrating { // the frames that the headroom is for may be waiting for it
+		b.reserve /= 2
 	}
 }
 

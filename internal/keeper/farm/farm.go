@@ -107,8 +107,11 @@ func (c *Counter) Run(ctx context.Context) {
 			all.add(answer.Value)
 		}
 		cancel()
-		c.tasks.SetReports(c.reportsOf(answers))
-		c.vote(all, last)
+		c.tasks.SetReports(append(c.reportsOf(answers), unheard(c.Config.Now(), silent, c.db.Live)...))
+		if c.db.Loaded() { // the ledger knows which builds have been replaced
+			all.add(Farm{Builds: c.recordedBuilds()})
+			c.vote(all, last)
+		}
 		all.quick, all.sitting = all.Conduct.Named()
 		c.latest.Store(all)
 		c.tasks.SetVotes(all.votes)
@@ -150,6 +153,16 @@ func (c *Counter) reportsOf(others []watch.Answer[Farm]) []dispatch.Report {
 		reports = append(reports, answer.Value.Report)
 	}
 	return reports
+}
+
+// unheard stands in for those silent keepers that still reach the ledger. They are cut off, and their workers go on.
+func unheard(config *cluster.Config, silent []*cluster.Node, live func(keeper string) bool) (all []dispatch.Report) {
+	for _, n := range silent {
+		if live(n.Name) {
+			all = append(all, dispatch.Report{Site: config.SiteNumber(n.Location), Unheard: true})
+		}
+	}
+	return all
 }
 
 // Stalled is some keeper's reason why a pass cannot go on, or empty.

@@ -5,13 +5,17 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/statefile"
 )
@@ -63,4 +67,30 @@ func write(dir, text string) error {
 	}
 	defer root.Close()
 	return statefile.Write(root, memoryFile, text)
+}
+
+func buildsMemo(program string) string { return "builds/" + program }
+
+// recordedBuilds is the ledger's history of each program's builds.
+func (c *Counter) recordedBuilds() map[string]dispatch.BuildHistory {
+	builds := map[string]dispatch.BuildHistory{}
+	for program := range c.Config.Now().Programs {
+		if history, found := resultdb.Memo[dispatch.BuildHistory](c.db, buildsMemo(program)); found {
+			builds[program] = history
+		}
+	}
+	return builds
+}
+
+// RecordBuilds keeps the history of builds in the ledger too, so that it outlasts the keepers' disks.
+func (c *Counter) RecordBuilds(ctx context.Context) {
+	for clock.Tick(ctx, watch.ChoreEvery) {
+		known, recorded := c.latest.Load().Builds, c.recordedBuilds()
+		for _, program := range slices.Sorted(maps.Keys(c.Config.Now().Programs)) {
+			history := recorded[program].Merge(known[program])
+			if history.Wins > 0 && !reflect.DeepEqual(history, recorded[program]) && c.db.Problem() == nil {
+				_ = c.db.SetMemo(ctx, buildsMemo(program), history) // it is tried again while they differ
+			}
+		}
+	}
 }

@@ -33,7 +33,10 @@ func (d *Dispatcher) beginPrompt(ctx context.Context, run uint64) {
 		defer d.mu.Unlock()
 		delete(d.beginning, run)
 	}()
-	for first := time.Now(); ; {
+	for first, opening := time.Now(), uint64(0); ; {
+		if now := d.resultDB.Control(run, frame.Prompt).Opening; now != opening {
+			first, opening = time.Now(), now
+		}
 		if _, begun := d.resultDB.Pass(run, frame.Prompt); begun {
 			return
 		}

@@ -449,9 +449,9 @@ func (q *Inquiry) nextRedo(ctx context.Context, next FrameSets) (string, error) 
 	return RedoCommand(s.Run, redoes, s.Stream, firsts), err
 }
 
-// RedoneInputs finds the Instead of a redo that is about to begin.
+// RedoneInputs finds the Instead of a pass that is about to begin.
 func (j *Judge) RedoneInputs(ctx context.Context, p results.Pass) (map[string]map[string]frame.Set, error) {
-	if p.Input == "" && !p.Rolls() {
+	if p.Input == "" && (p.Redoes == "" || !p.Rolls()) {
 		return nil, nil
 	}
 	if err := j.db.CatchUp(ctx); err != nil { // the input's redo may have just ended at another keeper
@@ -459,11 +459,11 @@ func (j *Judge) RedoneInputs(ctx context.Context, p results.Pass) (map[string]ma
 	}
 	q := j.Inquire(p.Run)
 	if p.Input != "" {
-		return q.redone(ctx, p.Input)
+		return q.redone(ctx, p.Input, p.Redoes != "")
 	}
 	instead, rolling := map[string]map[string]frame.Set{}, j.db.Rolling(p)
 	for _, name := range slices.Sorted(maps.Keys(rolling)) {
-		redone, err := q.redone(ctx, rolling[name].Source.Name)
+		redone, err := q.redone(ctx, rolling[name].Source.Name, true)
 		if err != nil {
 			return nil, err
 		}
@@ -472,8 +472,9 @@ func (j *Judge) RedoneInputs(ctx context.Context, p results.Pass) (map[string]ma
 	return instead, nil
 }
 
-// redone lists the tasks of a pass that have been replaced, by their group and the redo's name.
-func (q *Inquiry) redone(ctx context.Context, pass string) (map[string]map[string]frame.Set, error) {
+// redone lists the tasks of a pass that have been replaced, by their group and the redo's name. Sound outputs
+// that only cannot be read are among them if that is asked for. Otherwise each attempt gets whichever can be read then.
+func (q *Inquiry) redone(ctx context.Context, pass string, unreadable bool) (map[string]map[string]frame.Set, error) {
 	instead := map[string]map[string]frame.Set{}
 	for _, redo := range familyOf(pass, q.passes) {
 		if redo.Name == pass {
@@ -485,7 +486,7 @@ func (q *Inquiry) redone(ctx context.Context, pass string) (map[string]map[strin
 				return err
 			}
 			w, err := q.wholenessOf(ctx, input)
-			if group := r.Key.Stream; w.replacedIn == redo.Name {
+			if group := r.Key.Stream; w.replacedIn == redo.Name && (unreadable || w.incomplete || input.Failed) {
 				if instead[group] == nil {
 					instead[group] = map[string]frame.Set{}
 				}

@@ -1,8 +1,6 @@
 package lineage
 
 import (
-	"cmp"
-	"context"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -14,7 +12,6 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
@@ -25,58 +22,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/lab/resultstest"
 )
-
-// A soundLedger is a results.Ledger in memory, which never fails.
-type soundLedger struct {
-	mu     sync.Mutex
-	ledger resultstest.Ledger
-}
-
-func (l *soundLedger) Write(_ context.Context, t results.Txn) (bool, int64, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	made := l.ledger.Write(t)
-	return made, l.ledger.Revision(), nil
-}
-
-func (l *soundLedger) Follow(ctx context.Context, f results.Follower) error {
-	l.mu.Lock()
-	seen, records := l.ledger.Snapshot()
-	l.mu.Unlock()
-	err := f.Load(seen, records)
-	for err == nil && clock.Sleep(ctx, 10*time.Millisecond) {
-		l.mu.Lock()
-		latest := l.ledger.Revision()
-		records = l.ledger.Changes(seen, latest)
-		l.mu.Unlock()
-		if latest > seen {
-			seen, err = latest, f.Apply(records)
-		}
-	}
-	return cmp.Or(err, ctx.Err())
-}
-
-func (l *soundLedger) Latest(context.Context) (int64, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.ledger.Revision(), nil
-}
-
-func (l *soundLedger) Read(ctx context.Context, key string) ([]byte, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.ledger.Read(ctx, key)
-}
-
-func (l *soundLedger) Grant(context.Context) (int64, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.ledger.Grant(), nil
-}
-
-func (*soundLedger) Renew(context.Context, int64) error { return nil }
-
-func (*soundLedger) Revoke(context.Context, int64) error { return nil }
 
 // persist repeats a step until it succeeds, since the results have time limits that a busy machine can miss.
 func persist(t *testing.T, step func() error) {
@@ -101,7 +46,7 @@ func keeperWithResults(t *testing.T) *Judge {
 		Metrics: prometheus.NewRegistry(),
 	}
 	db := assert.Must(
-		resultdb.New(n, &soundLedger{}, &resultstest.Archive{}, func(frame.Series) {}, results.ProductionLimits),
+		resultdb.New(n, &resultstest.SoundLedger{}, &resultstest.Archive{}, func(frame.Series) {}, results.ProductionLimits),
 	)
 	j := New(watch.New(t.Context(), n), db, nil)
 	j.watch.Connect(db, watch.Listeners{})

@@ -35,7 +35,8 @@ func (j *Judge) replacementsOf(ctx context.Context, in task.Input, redos []resul
 		if done, failed := j.db.Done(again.Key.Series()); !done.Has(in.Key.N) || failed.Has(in.Key.N) {
 			continue
 		}
-		if sum := j.ChecksumOf(ctx, in.Key); sum == "" || sum != j.ChecksumOf(ctx, again.Key) {
+		first, known, _ := j.db.Lookup(ctx, in.Key)
+		if second, found, _ := j.db.Lookup(ctx, again.Key); !known || !found || !first.SameButForLog(second) {
 			paths = append(paths, again.Key.Series().At(in.Frame).String())
 		}
 		paths = append(paths, j.replacementsOf(ctx, again, redos)...)

@@ -14,36 +14,53 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // A Putter is protocol.Put or protocol.PutWithinShare.
 type Putter func(context.Context, *wire.Client, *cluster.Node, frame.Copy, io.Reader) error
 
-// Secure returns once some bytes are a file at both sites, or else on two machines of the one that can take it.
+// A securing is the making of a file's first copies. It is known for as long as any of them is under way.
+type securing struct {
+	over chan struct{} // closed once the file is safe, or cannot be made so
+	err  error
+}
+
+// Secure returns once some bytes are a file at both sites, or else on two machines of one, if the other is dark or slow.
 // A large file may take longer than a client waits, so the copying goes on, and the client's next try joins it.
 func (l *Locator) Secure(ctx context.Context, source Copy, put Putter) error {
-	done := l.securing.DoChan(source.Served().Sum.String(), func() (any, error) {
-		if err := l.copyFile(l.watch.Life, source, put); err != nil {
-			return nil, err
-		}
-		// Until the view shows a copy, a pass with this file would say that it is stalled. The file is safe either way.
-		_ = watch.Await(l.watch.Life, func() error { return l.Reachable(frame.FileKey(source.Served().Sum)) })
-		return nil, nil
-	})
+	sum := source.Served().Sum
+	known, joined := l.securing.LoadOrStore(sum, &securing{over: make(chan struct{})})
+	s := known.(*securing)
+	if !joined {
+		go func() {
+			var copies sync.WaitGroup
+			if s.err = l.copyFile(l.watch.Life, source, put, &copies); s.err != nil {
+				l.securing.Delete(sum) // the next try begins afresh
+				close(s.over)
+				return
+			}
+			// Until the view shows a copy, a pass with this file would say that it is stalled.
+			_ = watch.Await(l.watch.Life, func() error { return l.Reachable(frame.FileKey(sum)) })
+			close(s.over)
+			copies.Wait()
+			l.securing.Delete(sum)
+		}()
+	}
 	select {
-	case result := <-done:
-		if result.Err != nil && wire.Status(result.Err) != http.StatusConflict { // asking again makes no room for files
-			return wire.Errorf(http.StatusServiceUnavailable, "it cannot be copied to two machines: %v", result.Err)
+	case <-s.over:
+		if s.err != nil && wire.Status(s.err) != http.StatusConflict { // asking again makes no room for files
+			return wire.Errorf(http.StatusServiceUnavailable, "it cannot be copied to two machines: %v", s.err)
 		}
-		return result.Err
+		return s.err
 	case <-time.After(fileWait):
 	case <-ctx.Done():
 	}
 	return wire.Errorf(http.StatusServiceUnavailable, "it is still being copied to both sites: ask again")
 }
 
-func (l *Locator) copyFile(ctx context.Context, source Copy, put Putter) (err error) {
+func (l *Locator) copyFile(ctx context.Context, source Copy, put Putter, copies *sync.WaitGroup) (err error) {
 	key, first := frame.FileKey(source.Served().Sum), source.Store
 	if source.Key != key {
 		if first, err = l.CopyAs(ctx, source, key, frame.Primary, filePatience, put); err != nil {
@@ -75,13 +92,36 @@ func (l *Locator) copyFile(ctx context.Context, source Copy, put Putter) (err er
 		)
 		return err
 	}
-	far := secondAt(l.Config.OtherSite(first.Location), frame.Primary)
-	if far == nil {
+	patience := timing.PeerSilence + time.Duration(source.Served().Size/SlowCopyRate)*time.Second
+	return farOrElseNear(copies, patience,
+		func() error { return secondAt(l.Config.OtherSite(first.Location), frame.Primary) },
+		func(why error) error {
+			l.Log.Warn("a file is at one site only for now", "file", key.String(), "error", why)
+			return secondAt(first.Location, frame.Extra)
+		})
+}
+
+var errSlowSite = errors.New("the other site is slow to take it")
+
+// farOrElseNear makes a second copy: at the other site, or at the same if that fails or takes too long. A slow copy
+// goes on, among the copies.
+func farOrElseNear(copies *sync.WaitGroup, patience time.Duration, far func() error, near func(why error) error) error {
+	ended := make(chan error, 1)
+	copies.Go(func() { ended <- far() })
+	var err error
+	select {
+	case err = <-ended:
+	case <-time.After(patience):
+		if near(errSlowSite) == nil {
+			return nil
+		}
+		err = <-ended
+	}
+	if err == nil {
 		return nil
 	}
-	l.Log.Warn("a file is at one site only, until repair has copied it", "file", key.String(), "error", far)
-	if near := secondAt(first.Location, frame.Extra); near != nil {
-		return errors.Join(far, near)
+	if also := near(err); also != nil {
+		return errors.Join(err, also)
 	}
 	return nil
 }
@@ -113,6 +153,8 @@ const (
 	// filePatience is how long a store has to take a file before another is asked too. A second gigabyte would only
 	// slow the first.
 	filePatience = time.Minute
+	// SlowCopyRate is the bytes a second below which a copy is no longer waited for alone.
+	SlowCopyRate = 20 * frame.MiB
 )
 
 // A Taker has a store take a copy.

@@ -3,8 +3,7 @@ package locate
 
 import (
 	"context"
-
-	"golang.org/x/sync/singleflight"
+	"sync"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
@@ -25,7 +24,7 @@ type Locator struct {
 	watch *watch.Watcher
 	db    *resultdb.DB
 
-	securing singleflight.Group // by checksum; see Secure
+	securing sync.Map // a *securing, by checksum
 }
 
 // New makes a keeper's Locator.

@@ -66,6 +66,11 @@ func (m *Manager) BeginPass(w http.ResponseWriter, r *http.Request, t request.Ta
 	if err := m.checkPassLimit(wire.Bearer(r), wanted); err != nil {
 		return err
 	}
+	if _, begun := m.db.Pass(t.Run, t.Pass); !begun {
+		if wanted.Instead, err = m.lineage.RedoneInputs(r.Context(), wanted); err != nil {
+			return wire.Errorf(http.StatusServiceUnavailable, "cannot tell which inputs have been redone: %v", err)
+		}
+	}
 	if wanted.Redoes == "" {
 		if err := m.fixFiles(r, &wanted); err != nil {
 			return err
@@ -76,6 +81,7 @@ func (m *Manager) BeginPass(w http.ResponseWriter, r *http.Request, t request.Ta
 	if err := m.checkAgainstRun(wanted); err != nil {
 		return err
 	}
+	wanted.Omits = m.db.PlanOf(wanted).Unchosen()
 	begun, fresh, err := m.beginFor(r.Context(), wire.Bearer(r), wanted)
 	if err != nil {
 		return err
@@ -124,11 +130,8 @@ func (m *Manager) readPass(w http.ResponseWriter, r *http.Request, t request.Tar
 	return pass, err
 }
 
-// takeReplacements has a new redo read the replacements of its inputs and files.
-func (m *Manager) takeReplacements(r *http.Request, redo *results.Pass) (err error) {
-	if redo.Instead, err = m.lineage.RedoneInputs(r.Context(), *redo); err != nil {
-		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell which inputs have been redone: %v", err)
-	}
+// takeReplacements has a new redo read the replacements of its files.
+func (m *Manager) takeReplacements(r *http.Request, redo *results.Pass) error {
 	first, _ := m.db.Pass(redo.Run, redo.Redoes)
 	files, err := m.lineage.RedoneFiles(r.Context(), lineage.RedoOf(first, redo.Name))
 	incurable, unknown := m.lineage.Inquire(redo.Run).IncurableFiles(r.Context(), first)

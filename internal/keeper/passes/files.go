@@ -1,6 +1,7 @@
 package passes
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/digest"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -93,6 +95,11 @@ func (m *Manager) fixFiles(r *http.Request, spec *results.Pass) error {
 	if err := cluster.CheckFileNames(spec.AsAsked()); err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
+	if spec.Name == frame.Prompt && !begun && len(spec.Files) > 0 {
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		go m.announceOpening(ctx, spec.Run)
+	}
 	spec.FileChecksums = nil
 	sums := map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(spec.Files)) {
@@ -103,6 +110,13 @@ func (m *Manager) fixFiles(r *http.Request, spec *results.Pass) error {
 		sums[name], spec.FileChecksums = sum, sums
 	}
 	return nil
+}
+
+// announceOpening keeps all keepers from beginning a run's prompt pass with the defaults, until ctx ends.
+func (m *Manager) announceOpening(ctx context.Context, run uint64) {
+	for clock.Sleep(ctx, watch.ChoreEvery) {
+		_ = m.db.ChangeControl(ctx, run, frame.Prompt, func(c *results.Control) { c.Opening++ }) // it is repeated
+	}
 }
 
 // secureFile makes a file of the bytes at a path, for a pass, and returns its checksum.

@@ -29,15 +29,20 @@ var errUnfinished = errors.New("the last run's calibration is unfinished")
 
 // BeginCalibrated begins such passes, until ctx ends. Each keeper counts the wait on its own clock.
 func (m *Manager) BeginCalibrated(ctx context.Context) {
-	for since := (map[uint64]time.Time{}); clock.Sleep(ctx, watch.ChoreEvery); {
+	type wait struct{ run, opening uint64 } // see results.Control
+	for since := (map[wait]time.Time{}); clock.Sleep(ctx, watch.ChoreEvery); {
 		before := since
-		since = map[uint64]time.Time{}
+		since = map[wait]time.Time{}
 		for _, run := range slices.Backward(m.newestFirst()) {
 			if run.place != 0 || run.Deleted() {
 				continue
 			}
-			since[run.id] = cmp.Or(before[run.id], time.Now())
-			waited, config := time.Since(since[run.id]), m.Config.Now()
+			w := wait{run: run.id}
+			if run.Opened == 0 {
+				w.opening = m.db.Control(run.id, frame.Prompt).Opening
+			}
+			since[w] = cmp.Or(before[w], time.Now())
+			waited, config := time.Since(since[w]), m.Config.Now()
 			if run.Opened != 0 || waited >= timing.OpenWait(config.Deadline) {
 				m.BeginIfCalibrated(ctx, run.id, waited < config.WaitForCalibration())
 			}

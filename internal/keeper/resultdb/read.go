@@ -34,6 +34,11 @@ func (db *DB) Claimant(key frame.Key) string {
 // OtherSiteLive reports whether a keeper of the other site reaches the ledger. While cut off, it is what was last heard.
 func (db *DB) OtherSiteLive() bool { return read(db, (*results.Core).OtherSiteLive) }
 
+// Live is OtherSiteLive for one keeper, of either site.
+func (db *DB) Live(keeper string) bool {
+	return read(db, func(c *results.Core) bool { return c.Live(keeper) })
+}
+
 // CatchUp returns nil once the mirror has all that the ledger had at the call. What the mirror has is final,
 // but what it lacks another keeper may have shown. So this comes before telling a client that something does not exist.
 func (db *DB) CatchUp(ctx context.Context) error {

@@ -76,7 +76,9 @@ func newBackupLog(revision int64, records []Record) *backupLog {
 
 // lasting reports whether a key belongs in a restored ledger. Those that tell of keepers do not.
 func lasting(key string) bool {
-	return !slices.ContainsFunc([]string{kindHead, kindLive, kindClaim}, func(kind string) bool { return strings.HasPrefix(key, nodeKey(kind, "")) })
+	return !slices.ContainsFunc([]string{kindHead, kindLive, kindClaim, kindMemo}, func(kind string) bool {
+		return strings.HasPrefix(key, nodeKey(kind, ""))
+	})
 }
 
 // add takes in a change that the mirror has made, and the results that it brought.

@@ -42,6 +42,9 @@ type Control struct {
 	Overruled bool `cbor:"9,keyasint,omitempty"`
 	// AcceptedDoubts has the DoubtIDs that a person has accepted for the pass, each followed by a space.
 	AcceptedDoubts string `cbor:"15,keyasint,omitempty"`
+	// Opening rises while a request that would begin this prompt pass waits for its files. The run is then being
+	// opened, so the wait for that starts again.
+	Opening uint64 `cbor:"16,keyasint,omitempty"`
 }
 
 // A DoubtID names one reason why results may be wrong. All are of one length.

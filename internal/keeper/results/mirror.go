@@ -25,6 +25,7 @@ type mirror struct {
 	guardians  Guardians
 	clusterMap Record
 	distrusts  map[string]Distrust // by key
+	memos      map[string][]byte   // likewise
 }
 
 // An effect is what one record did to a mirror.
@@ -40,6 +41,7 @@ func newMirror() *mirror {
 		marks: Marks{}, live: map[string]Record{}, claims: newClaimTable(), guardians: Guardians{},
 		runs:       map[uint64]StoredRun{},
 		distrusts:  map[string]Distrust{},
+		memos:      map[string][]byte{},
 		passStates: map[passID]*passState{}, begun: map[uint64][]Pass{}, controls: map[passID]storedControl{}, gone: map[uint64]bool{},
 	}
 }
@@ -117,6 +119,8 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 		m.guardians[p.keeper] = decodeGuardian(r.Value)
 	case kindDistrust:
 		return m.putDistrust(r)
+	case kindMemo:
+		m.memos[r.Key] = r.Value
 	case kindMap:
 		m.clusterMap = r
 	case kindGone:

@@ -51,11 +51,12 @@ func (c *Core) SetNeighbours(keepers ...string) {
 func (c *Core) parties() []*party { return append([]*party{&c.other}, c.neighbours...) }
 
 // OtherSiteLive reports whether a keeper of the other site has a session in the ledger.
-func (c *Core) OtherSiteLive() bool {
-	return slices.ContainsFunc(c.other.keepers, func(keeper string) bool {
-		_, live := c.live[keeper]
-		return live
-	})
+func (c *Core) OtherSiteLive() bool { return slices.ContainsFunc(c.other.keepers, c.Live) }
+
+// Live reports whether a keeper has a session in the ledger.
+func (c *Core) Live(keeper string) bool {
+	_, live := c.live[keeper]
+	return live
 }
 
 // listen brings each party's silence up to date.

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// slowCopyRate, in bytes a second, gives a store longer for a large output before another is asked to write it too.
-	slowCopyRate = 20 * frame.MiB
 	// farCopyTimeout is how long a keeper asks the other site to take an output before it leaves that to repair.
 	farCopyTimeout = 2 * time.Second
 	// welcomeLife is how long a store's word holds that small outputs may be brought to it. So they are brought only
@@ -49,7 +47,7 @@ func (s site) CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Nod
 			_, _ = s.take(ctx, far[0], request) // if it fails, repair makes the copy
 		})
 	}
-	patience := watch.Promptly + time.Duration(float64(output.Size)/slowCopyRate*float64(time.Second))
+	patience := watch.Promptly + time.Duration(float64(output.Size)/locate.SlowCopyRate*float64(time.Second))
 	return locate.TakeAtOne(ctx, slices.Concat(near, far), patience, request, s.take)
 }
 

@@ -1,0 +1,53 @@
+package task
+
+import (
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
+
+// Bug 3255. The run had 3 frames when the pass began, and has 8 now.
+func TestALaterEndAddsNoFrameThatWasNotChosen(t *testing.T) {
+	for _, c := range []struct {
+		specs []client.PassSpec
+		want  string
+	}{
+		{[]client.PassSpec{{Span: span(0), Frames: set("0-2")}}, "0: a0/0 a0/1 a0/2"},
+		{[]client.PassSpec{{}, {Span: span(0), Frames: set("0-2")}}, "0: a0/0 a0/1 a0/2"},
+		{[]client.PassSpec{{Span: span(4), Frames: set("0-2,5")}}, "0: a0/0 a0/1 a0/2 4: a0/5"},
+	} {
+		plan := last(t, streams, c.specs...)
+		if err := plan.CheckUndivided(3); err != nil {
+			t.Fatal(err)
+		}
+		plan.Omits = plan.Unchosen()
+		if got := listed(plan, "a0", ended(8), map[string]Supply{"a0": {Here: set("0-7")}}); got != c.want {
+			t.Errorf("the frames %s give the tasks %s", plan.Frames, got)
+		}
+		key, scope := frame.Key{Stream: "a0"}, work.Scope{Length: 3}
+		exists := func(frame.Series) frame.Set { return set("0-7") }
+		if plan.FallsShort(key, scope, ended(8)) || plan.Lacks(key, scope, ended(8), exists) {
+			t.Errorf("the result of the frames %s has become incomplete", plan.Frames)
+		}
+	}
+}
+
+// Bug 2306.
+func TestWhichPassesACalibrationWaitsFor(t *testing.T) {
+	all := groups{"all": streams}
+	passes := []Pass{
+		{Name: frame.Prompt},
+		{Name: "minutes", PassSpec: client.PassSpec{Input: frame.Prompt}},
+		{Name: "fit", PassSpec: client.PassSpec{Input: "minutes"}, Members: all},
+		{Name: "again", PassSpec: client.PassSpec{Redoes: frame.Prompt}},
+		{Name: "skim"},
+		{Name: "study", Owner: "somebody", PassSpec: client.PassSpec{Input: "skim"}, Members: all},
+	}
+	for i, want := range []bool{false, true, true, true, false, false} {
+		if Calibrates(passes, passes[i].Name) != want {
+			t.Errorf("for pass %s, the answer should be %t", passes[i].Name, want)
+		}
+	}
+}
