@@ -107,6 +107,9 @@ func (p Plan) Lacks(task frame.Key, scope work.Scope, length Length, exists func
 	return false
 }
 
+// Full reports whether an attempt's inputs reached the end of its task's span.
+func (p Plan) Full(scope work.Scope) bool { return scope.Length == p.width }
+
 // FallsShort reports whether a task's result was cut short by an earlier end than that which its run has now.
 func (p Plan) FallsShort(task frame.Key, scope work.Scope, length Length) bool {
 	if !p.Gathers() || scope.Length == p.width {

@@ -10,7 +10,8 @@ import (
 
 // A prompt pass's file may follow another pass of its own run, such as a calibration of each minute. The frames of one
 // span then read the output of the last span before it that was taken. The ledger says which were, once and for all, so
-// every attempt at either site gets the same file.
+// every attempt at either site gets the same file. Only an output that can no longer be read is withdrawn. An attempt's
+// Scope says which of those it has skipped, so each result goes on naming the file that it was made with.
 
 // A Validity says which of a pass's outputs serve the later frames of their run.
 type Validity struct {
@@ -102,17 +103,44 @@ func InsteadOfFile(name string) string { return "file:" + name }
 
 // A Rolling is a file that follows a pass, as one reader of it finds it now.
 type Rolling struct {
-	Source  Plan
-	Outputs frame.Series
-	Decided uint32
-	taken   frame.Set
-	instead map[string]frame.Set
+	Source    Plan
+	Outputs   frame.Series
+	Decided   uint32
+	taken     frame.Set // but for the withdrawn
+	withdrawn frame.Set
+	instead   map[string]frame.Set
 }
 
 // NewRolling is the named file of a pass, which follows source.
 func NewRolling(reader Pass, name string, source Plan, v Validity) Rolling {
 	outputs, _ := source.OnlyOutputs()
-	return Rolling{source, outputs, v.Decided, v.taken(), reader.Instead[InsteadOfFile(name)]}
+	return Rolling{source, outputs, v.Decided, v.taken(), nil, reader.Instead[InsteadOfFile(name)]}
+}
+
+// Without is the file after some outputs have been withdrawn. A reader that has an output's replacement keeps that.
+func (r Rolling) Without(withdrawn frame.Set) Rolling {
+	for _, redone := range r.instead {
+		withdrawn = withdrawn.Minus(redone)
+	}
+	r.taken, r.withdrawn = r.taken.Union(r.withdrawn).Minus(withdrawn), withdrawn
+	return r
+}
+
+// Withdrawn is the frames of the source's tasks whose outputs were withdrawn.
+func (r Rolling) Withdrawn() frame.Set { return r.Source.Spans(r.withdrawn) }
+
+// Skipped is the withdrawn outputs that a task which begins at a frame would otherwise read.
+func (r Rolling) Skipped(n uint32) frame.Set {
+	output, _ := r.At(n)
+	return r.withdrawn.Intersect(frame.Span(output.N, n/r.Source.span))
+}
+
+// GivenTo has the output, if there is one, that was read by an attempt which began at a frame and skipped some.
+func (r Rolling) GivenTo(n uint32, skipped frame.Set) []frame.Key {
+	if output, ok := r.Without(skipped).At(n); ok {
+		return []frame.Key{output}
+	}
+	return nil
 }
 
 // At is the output that a task which begins at a frame reads. If there is none, it reads the pass's first file.
@@ -123,10 +151,10 @@ func (r Rolling) At(n uint32) (output frame.Key, ok bool) {
 	return output, false
 }
 
-// Over lists the outputs that some frames read.
+// Over lists the outputs that some frames read, or may have read before a withdrawal.
 func (r Rolling) Over(frames frame.Range) (outputs []frame.Key) {
 	first, _ := r.At(frames.From)
-	for n := range r.taken.Intersect(frame.Span(first.N, (frames.To-1)/r.Source.span)).All() {
+	for n := range r.taken.Union(r.withdrawn).Intersect(frame.Span(first.N, (frames.To-1)/r.Source.span)).All() {
 		outputs = append(outputs, r.output(n))
 	}
 	return outputs

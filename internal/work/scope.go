@@ -20,6 +20,9 @@ type Scope struct {
 	Without, Instead string
 	// Joined is the task's streams that came to the run after the pass began, with spaces between them.
 	Joined string
+	// Skipped is the withdrawn outputs of each rolling file, in whose place the attempt reads an earlier one.
+	// It is written as Instead is, and is the only field that a task of one frame can have.
+	Skipped string
 }
 
 // Missing is the inputs that the attempt does without. They are numbered from 0, stream after stream.
@@ -29,16 +32,21 @@ func (s Scope) Missing() frame.Set {
 }
 
 // Replaced is the inputs, numbered likewise, in whose place the attempt reads a redo's output, by the redo's name.
-func (s Scope) Replaced() map[string]frame.Set {
-	replaced := map[string]frame.Set{}
-	for entry := range strings.FieldsSeq(s.Instead) {
-		redo, places, _ := strings.Cut(entry, "=")
-		replaced[redo], _ = frame.ParseSet(places) // a keeper wrote it
+func (s Scope) Replaced() map[string]frame.Set { return namedSets(s.Instead) }
+
+// SkippedOf is what Skipped says of one file.
+func (s Scope) SkippedOf(file string) frame.Set { return namedSets(s.Skipped)[file] }
+
+func namedSets(text string) map[string]frame.Set {
+	sets := map[string]frame.Set{}
+	for entry := range strings.FieldsSeq(text) {
+		name, numbers, _ := strings.Cut(entry, "=")
+		sets[name], _ = frame.ParseSet(numbers) // a keeper wrote it
 	}
-	return replaced
+	return sets
 }
 
-// FormatReplaced makes a Scope's Instead.
+// FormatReplaced makes a Scope's Instead or Skipped.
 func FormatReplaced(replaced map[string]frame.Set) string {
 	var entries []string
 	for _, redo := range slices.Sorted(maps.Keys(replaced)) {
@@ -49,28 +57,31 @@ func FormatReplaced(replaced map[string]frame.Set) string {
 	return strings.Join(entries, " ")
 }
 
-// IsZero reports whether the task is one frame, and so needs no Scope.
-func (s Scope) IsZero() bool { return s.Length == 0 }
+// OneFrame reports whether the task is one frame, and so has no list of inputs.
+func (s Scope) OneFrame() bool { return s.Length == 0 }
 
-// MarshalCBOR writes an array. It has the last two fields only if one is set, since earlier builds know just the first two.
+// MarshalCBOR writes an array. It leaves out the later fields while they are empty.
 func (s Scope) MarshalCBOR() ([]byte, error) {
+	if s.Skipped != "" {
+		return cbor.Marshal([]any{s.Length, s.Without, s.Instead, s.Joined, s.Skipped})
+	}
 	if s.Instead == "" && s.Joined == "" {
 		return cbor.Marshal([]any{s.Length, s.Without})
 	}
 	return cbor.Marshal([]any{s.Length, s.Without, s.Instead, s.Joined})
 }
 
-// UnmarshalCBOR reads either form.
+// UnmarshalCBOR reads each form.
 func (s *Scope) UnmarshalCBOR(data []byte) error {
 	var values []cbor.RawMessage
 	if err := cbor.Unmarshal(data, &values); err != nil {
 		return err
 	}
-	if len(values) != 2 && len(values) != 4 {
-		return errors.New("a scope has two fields or four")
+	if len(values) != 2 && len(values) != 4 && len(values) != 5 {
+		return errors.New("a scope has two, four or five fields")
 	}
 	*s = Scope{}
-	for i, field := range []any{&s.Length, &s.Without, &s.Instead, &s.Joined}[:len(values)] {
+	for i, field := range []any{&s.Length, &s.Without, &s.Instead, &s.Joined, &s.Skipped}[:len(values)] {
 		if err := cbor.Unmarshal(values[i], field); err != nil {
 			return err
 		}

@@ -9,11 +9,16 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
 
 // newCalibrated is a cluster whose prompt program copies its calibration. That says of which run and span it was made,
 // and of how many inputs.
 func newCalibrated(t *testing.T, calibration cluster.Pass, wait time.Duration) *shift {
+	return newOperator(t, calibratedShape(calibration, wait))
+}
+
+func calibratedShape(calibration cluster.Pass, wait time.Duration) local.Shape {
 	shape := leanShape()
 	shape.Buffers, shape.Sites[0].Stores = 2, 2
 	shape.Programs = map[string]cluster.Program{
@@ -28,7 +33,7 @@ func newCalibrated(t *testing.T, calibration cluster.Pass, wait time.Duration) *
 			client.Prompt: {Files: map[string]string{"gains": "newest:cal"}}, "cal": calibration,
 		}
 	}
-	return newOperator(t, shape)
+	return shape
 }
 
 // expectCalibrations checks what each frame was given, and that its result names those very bytes at both sites.

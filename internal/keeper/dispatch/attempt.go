@@ -376,7 +376,7 @@ type shape struct {
 
 // shape also reports whether the pass's tasks may differ. Those of a prompt pass have one deadline, whatever their size.
 func (a *attempt) shape() (_ shape, differs bool) {
-	return shape{a.Key.Stream, a.Scope.Length}, !a.pass.prompt() && !a.Scope.IsZero()
+	return shape{a.Key.Stream, a.Scope.Length}, !a.pass.prompt() && !a.Scope.OneFrame()
 }
 
 // hungAfter is how long a pass with overdue attempts may go without a result before it counts as hung.

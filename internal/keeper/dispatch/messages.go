@@ -35,6 +35,9 @@ func macOf(l work.Lease, key []byte, to WorkerID) uint64 {
 	if l.Scope.Joined != "" || l.Scope.Instead != "" {
 		fmt.Fprintf(mac, " %q %q", l.Scope.Joined, l.Scope.Instead)
 	}
+	if l.Scope.Skipped != "" {
+		fmt.Fprintf(mac, " %q", l.Scope.Skipped)
+	}
 	return binary.BigEndian.Uint64(mac.Sum(nil))
 }
 
@@ -60,6 +63,8 @@ type Facts struct {
 	Due frame.Set
 	// Scope is set if the pass's tasks gather inputs. It fixes those of an attempt at a task that is Due.
 	Scope func(n uint32) work.Scope
+	// Skipped is set if the pass has rolling files. It gives that part of an attempt's Scope.
+	Skipped func(n uint32) string
 	// Coming is the frames that the pass selects, and that this site expects to have before the other does.
 	Coming frame.Set
 	// Done is the frames with a result, of which the Failed are a part.
@@ -76,10 +81,14 @@ func (f Facts) active() bool { return f.Program != "" && f.Halted == "" }
 
 // lease is the lease of a task, before it is named and signed.
 func (f Facts) lease(key frame.Key) work.Lease {
-	if f.Scope == nil {
-		return work.Lease{Key: key}
+	lease := work.Lease{Key: key}
+	if f.Scope != nil {
+		lease.Scope = f.Scope(key.N)
 	}
-	return work.Lease{Key: key, Scope: f.Scope(key.N)}
+	if f.Skipped != nil {
+		lease.Scope.Skipped = f.Skipped(key.N)
+	}
+	return lease
 }
 
 // canary is the lease of a canary on one of some tasks, if any is Due. Each turn picks another.

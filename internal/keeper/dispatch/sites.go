@@ -23,7 +23,7 @@ const (
 // A Report is what a keeper tells the others of failures.
 type Report struct {
 	Site int
-	// Unheard stands in for the report of a keeper that does not answer, yet reaches the ledger. It may have any workers.
+	// Unheard stands in for the report of a keeper that is silent, yet reaches the ledger. It may have any workers.
 	Unheard bool
 	// Builds has "program build" for each that its workers offer. It is empty if the keeper cannot claim frames.
 	Builds map[string]bool

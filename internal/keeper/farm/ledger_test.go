@@ -26,13 +26,14 @@ func TestKeepersWithoutDisksLearnReplacedBuildsFromTheLedger(t *testing.T) {
 		Sites: [2]string{"ridgeway", "corbel"}, Programs: map[string]cluster.Program{"prompt": {}},
 		Nodes: []*cluster.Node{{Name: "keeper", Location: "corbel", Role: cluster.Keeper}},
 	})
-	ledger, history := &resultstest.SoundLedger{}, vote(vote(dispatch.BuildHistory{}, "aaaaaa").History, "aabbbb").History
+	ledger, archive := &resultstest.SoundLedger{}, &resultstest.Archive{}
+	history := vote(vote(dispatch.BuildHistory{}, "aaaaaa").History, "aabbbb").History
 	for _, known := range []map[string]dispatch.BuildHistory{{"prompt": history}, nil} {
 		n := &node.Node{
 			Config: config, Self: config.Node("keeper"), Log: slog.New(slog.DiscardHandler),
 			Metrics: prometheus.NewRegistry(),
 		}
-		db := assert.Must(resultdb.New(n, ledger, &resultstest.Archive{}, func(frame.Series) {}, results.ProductionLimits))
+		db := assert.Must(resultdb.New(n, ledger, archive, func(frame.Series) {}, results.ProductionLimits))
 		c := &Counter{Node: n, db: db}
 		c.latest.Store(&Farm{Builds: known})
 		life, stop := context.WithTimeout(t.Context(), time.Minute)

@@ -10,6 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // keepToFiles leaves out the tasks whose files this site cannot read. The caller holds mu.
@@ -19,7 +20,17 @@ func (d *Dispatcher) keepToFiles(p results.Pass, f *dispatch.Facts) {
 	} else if p.Rolls() {
 		served := d.site.Served(p.Run, p.Name)
 		f.Due, f.Coming = f.Due.Intersect(served), f.Coming.Intersect(served)
+		f.Skipped = func(n uint32) string { return d.skipped(p.Run, p.Name, n) }
 	}
+}
+
+// skipped is the withdrawn outputs that an attempt at a task does without, as its Scope has them.
+func (d *Dispatcher) skipped(run uint64, pass string, n uint32) string {
+	plan, skipped := d.plan(run, pass), map[string]frame.Set{}
+	for name, file := range d.resultDB.Rolling(plan.Pass) {
+		skipped[name] = file.Skipped(plan.First(n))
+	}
+	return work.FormatReplaced(skipped)
 }
 
 // lacksFile reports whether this site cannot read one of a pass's files. If so, it notes the run, to look again when the file is here. The caller holds mu.
@@ -34,7 +45,9 @@ func (d *Dispatcher) lacksFile(p results.Pass) bool {
 }
 
 // files says where a worker finds each file of the task that begins at a frame.
-func (d *Dispatcher) files(ctx context.Context, p results.Pass, first uint32) map[string]protocol.Input {
+func (d *Dispatcher) files(
+	ctx context.Context, p results.Pass, first uint32, scope work.Scope,
+) map[string]protocol.Input {
 	files := map[string]protocol.Input{}
 	for name := range p.Files {
 		key := p.File(name)
@@ -43,7 +56,7 @@ func (d *Dispatcher) files(ctx context.Context, p results.Pass, first uint32) ma
 	}
 	rolling := d.resultDB.Rolling(p)
 	for _, name := range slices.Sorted(maps.Keys(rolling)) {
-		if output, ok := rolling[name].At(first); ok {
+		for _, output := range rolling[name].GivenTo(first, scope.SkippedOf(name)) {
 			files[name] = d.site.Output(ctx, output)
 		}
 	}

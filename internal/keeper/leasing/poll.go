@@ -87,7 +87,7 @@ func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.Poll
 // countInputs counts the inputs that an answer about some leases lists, which are at most those of two of the largest tasks.
 func (d *Dispatcher) countInputs(leases []work.Lease) (count int64) {
 	for _, lease := range leases {
-		if lease.Scope.IsZero() || count > task.MaxInputs {
+		if lease.Scope.OneFrame() || count > task.MaxInputs {
 			continue
 		}
 		for range d.plan(lease.Key.Run, lease.Key.Pass).Inputs(lease.Key, lease.Scope) {
@@ -171,7 +171,7 @@ func (d *Dispatcher) job(ctx context.Context, to wire.Peer, lease work.Lease) pr
 		Lease: lease, Pass: d.firstPass(plan.Pass), First: plan.First(lease.Key.N), Program: plan.Program, Parameters: plan.Parameters,
 		ProgramID: d.resultDB.Control(plan.Run, plan.Name).ProgramID,
 		Homes:     cluster.Names(homes[:min(len(homes), homesOffered)]),
-		Files:     d.files(ctx, plan.Pass, plan.First(lease.Key.N)),
+		Files:     d.files(ctx, plan.Pass, plan.First(lease.Key.N), lease.Scope),
 	}
 	if plan.Gathers() {
 		job.Inputs = d.site.Inputs(ctx, plan, lease)

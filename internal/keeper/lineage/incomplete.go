@@ -12,7 +12,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/task"
 )
 
@@ -59,12 +58,10 @@ type Inquiry struct {
 		results []results.Result
 	}
 
-	Files   map[FileSource]fileVerdict
-	restsOn map[uint64]watch.RunVersion // what all those verdicts do
-	// Shared with the inquiries that are made for this one, so that each file is judged once, even while its run
-	// changes.
-	allFiles map[FileSource]fileVerdict
-	askedFor []FileSource // the files, of later runs, for whose sake this inquiry is made
+	Files map[FileSource]fileVerdict
+	// These are set in an inquiry that is made to judge a file.
+	walk     *walk
+	premises premises
 }
 
 // A soundness has, if the result is not sound, the tasks further up its chain that must be redone before it is.
@@ -86,8 +83,7 @@ func (j *Judge) Inquire(run uint64) *Inquiry {
 		Judge: j, run: run, record: sync.OnceValue(func() inventory.RunRecord { return j.watch.RunRecord(run) }),
 		conflicts: sync.OnceValue(func() map[string]frame.Set { return j.conflictsIn(run) }),
 		passes:    j.db.Passes(run), plans: map[string]task.Plan{}, Judged: map[frame.Key]soundness{},
-		Files: map[FileSource]fileVerdict{}, allFiles: map[FileSource]fileVerdict{},
-		restsOn: map[uint64]watch.RunVersion{}, doubted: map[doubtedAlike][]Doubt{},
+		Files: map[FileSource]fileVerdict{}, doubted: map[doubtedAlike][]Doubt{},
 		families: map[string][]results.Pass{}, distrusts: map[string]distrust{},
 	}
 }
@@ -176,20 +172,16 @@ func (q *Inquiry) soundnessOf(ctx context.Context, r results.Result) (s soundnes
 		return s, nil
 	}
 	plan := q.planNow(r.Key.Pass)
-	first := plan.First(r.Key.N)
-	if s, err = q.soundnessOver(ctx, plan.Pass, frame.Range{From: first, To: first + 1}); err != nil {
+	if s, err = q.soundnessWith(ctx, plan.Pass, func(name string, file task.Rolling) []frame.Key {
+		return file.GivenTo(plan.First(r.Key.N), r.Scope.SkippedOf(name))
+	}); err != nil {
 		return s, err
 	}
 	trusted, err := q.trusted(ctx, r)
 	if s.Sound = s.Sound && trusted && !q.suspect(r); err != nil || !plan.Gathers() {
 		return s, err
 	}
-	record := q.record()
-	length := LengthOf(record)
-	if plan.Lacks(r.Key, r.Scope, length, q.existing) || plan.Overruns(r.Key, r.Scope, length, record.LongestEnd()) ||
-		record.Ended && plan.FallsShort(r.Key, r.Scope, length) {
-		s.Sound = false
-	}
+	s.Sound = q.hadAllInputs(plan, r) && s.Sound
 	if s, err = q.withInputs(ctx, s, plan, r); err != nil {
 		return s, err
 	}
@@ -227,7 +219,9 @@ func (q *Inquiry) doubtfulInputs(
 	if plan.Input == "" {
 		return nil, nil
 	}
-	files, err := q.soundnessOver(ctx, q.planNow(plan.Input).Pass, plan.Spans(frame.SetOf(r.Key.N))[0])
+	files, err := q.soundnessWith(ctx, q.planNow(plan.Input).Pass, func(_ string, file task.Rolling) []frame.Key {
+		return file.Over(plan.Spans(frame.SetOf(r.Key.N))[0])
+	})
 	family := q.family(plan.Input)
 	distrusted := len(q.distrustOf(FirstOf(plan.Input, q.passes)).records) > 0
 	all := q.planNow(plan.Input).Gathers() || !files.Sound || distrusted
@@ -333,6 +327,9 @@ func (q *Inquiry) family(pass string) []results.Pass {
 
 func (q *Inquiry) lookUp(ctx context.Context, key frame.Key) (_ results.Result, found bool, _ error) {
 	r, found, err := q.db.Lookup(ctx, key)
+	if !found {
+		q.relyOnSet(withResult, key.Series(), nil, frame.SetOf(key.N))
+	}
 	return r, found, cmp.Or(err, ctx.Err())
 }
 
@@ -340,6 +337,7 @@ func (q *Inquiry) lookUp(ctx context.Context, key frame.Key) (_ results.Result, 
 func (q *Inquiry) planNow(pass string) task.Plan {
 	plan, known := q.plans[pass]
 	if !known {
+		q.relyOn(question{Topic: aboutFamily, Pass: FirstOf(pass, q.passes)})
 		if plan = q.db.Plan(q.run, pass); plan.Members != nil {
 			plan = plan.WithStreams(q.watch.StreamsOf(q.run))
 		}
@@ -350,12 +348,7 @@ func (q *Inquiry) planNow(pass string) task.Plan {
 
 // canRead reports whether an output can serve as a replacement. A purge takes that from none.
 func (q *Inquiry) canRead(output frame.Key) bool {
-	if q.purged() {
-		return true
-	}
-	q.watch.Lock()
-	defer q.watch.Unlock()
-	return q.watch.View.Unreadable(output.Series(), frame.SetOf(output.N)).Empty()
+	return q.purged() || q.is(readable, output)
 }
 
 func (q *Inquiry) purged() bool { return q.record().Purged() }

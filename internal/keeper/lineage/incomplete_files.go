@@ -10,12 +10,17 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // A FileSource is an output as a pass has taken it. The path alone may name other bytes after a restore.
 type FileSource struct{ Path, Checksum string }
+
+// output is the public key of a file that was an output, and not an upload.
+func (f FileSource) output() (_ frame.Key, isOutput bool) {
+	key, err := frame.ParsePath(f.Path)
+	return key, err == nil && !key.Series().File()
+}
 
 // A fileVerdict is the soundness of a fileSource. It is never changed.
 type fileVerdict struct {
@@ -24,7 +29,23 @@ type fileVerdict struct {
 	replacement string // the path of the output that has taken its place, if it is not sound and one has
 	incurable   bool   // it is not sound, and its run is purged, so it will get no replacement that can be read
 	doubts      []Doubt
-	restsOn     map[uint64]watch.RunVersion
+
+	foreign map[FileSource]string // see foreignFiles
+	memory  *runMemory            // it is nil for a file that is no output
+}
+
+var soundFile = fileVerdict{soundness: soundness{Sound: true}}
+
+// stands reports whether the file is known to be sound, and is in no doubt.
+func (v fileVerdict) stands() bool { return v.Sound && !v.Gone && len(v.doubts) == 0 }
+
+// gist is all of a verdict that decides whether what is made with the file stands.
+func (v fileVerdict) gist() string {
+	facts := []any{v.Sound, v.Gone}
+	for _, d := range v.doubts {
+		facts = append(facts, d.ID)
+	}
+	return fmt.Sprint(facts)
 }
 
 // SoundnessOfFiles is that of all of a pass's files together.
@@ -73,63 +94,29 @@ func (q *Inquiry) VerdictOn(ctx context.Context, file FileSource) (v fileVerdict
 	if v, known := q.Files[file]; known {
 		return v, nil
 	}
-	v, known := q.allFiles[file]
-	if !known {
-		if v, err = q.lastVerdictOn(ctx, file); err != nil {
-			return v, err
-		}
+	if _, isOutput := file.output(); !isOutput {
+		return soundFile, nil
 	}
-	q.Files[file], q.allFiles[file] = v, v
-	for run, version := range v.restsOn {
-		if other, seen := q.restsOn[run]; seen && other != version {
-			version = watch.RunVersion{} // the run has changed meanwhile, so what rests on both is never current
-		}
-		q.restsOn[run] = version
+	v, known := q.recall(file)
+	switch {
+	case known:
+	case q.walk != nil:
+		v, err = q.walk.judge(ctx, file)
+	default:
+		v, err = q.walkFrom(ctx, file)
 	}
-	return v, nil
-}
-
-// lastVerdictOn is the verdict that the keeper remembers, or else a new one.
-func (q *Inquiry) lastVerdictOn(ctx context.Context, file FileSource) (fileVerdict, error) {
-	key, err := frame.ParsePath(file.Path)
-	if err != nil || key.Series().File() || slices.Contains(q.askedFor, file) { // restored runs could form a circle
-		//nolint:nilerr // the path was checked when its pass began
-		return fileVerdict{soundness: soundness{Sound: true}}, nil
-	}
-	q.mu.Lock()
-	v, current := q.fileVerdicts[file]
-	q.mu.Unlock()
-	q.watch.Lock()
-	q.watch.HearResults()
-	for run, version := range v.restsOn {
-		current = current && version == q.watch.VersionOf(run)
-	}
-	version := q.watch.VersionOf(key.Run)
-	q.watch.Unlock()
-	if current {
-		return v, nil
-	}
-
-	source := q.Inquire(key.Run)
-	source.askedFor, source.allFiles = append(slices.Clip(q.askedFor), file), q.allFiles
-	source.restsOn[key.Run] = version
-	if v, err = source.judgeFile(ctx, key, file.Checksum); err != nil {
+	if err != nil {
 		return v, err
 	}
-	if !v.Sound && source.purged() {
-		if _, kept := q.db.FileMadeOf(v.replacement); !kept {
-			v.above, v.replacement, v.incurable = nil, "", true
-		}
+	if q.Files[file] = v; v.stands() {
+		q.wantProof(file, q.run)
 	}
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.fileVerdicts[file] = v
 	return v, nil
 }
 
 // judgeFile judges an output of the inquiry's run.
 func (q *Inquiry) judgeFile(ctx context.Context, public frame.Key, checksum string) (fileVerdict, error) {
-	v := fileVerdict{soundness: soundness{Sound: true}, Gone: true, restsOn: q.restsOn}
+	v := fileVerdict{soundness: soundness{Sound: true}, Gone: true}
 	n, isTask := q.planNow(public.Pass).Task(public.N)
 	if !isTask {
 		return v, nil

@@ -46,7 +46,8 @@ func keeperWithResults(t *testing.T) *Judge {
 		Metrics: prometheus.NewRegistry(),
 	}
 	db := assert.Must(
-		resultdb.New(n, &resultstest.SoundLedger{}, &resultstest.Archive{}, func(frame.Series) {}, results.ProductionLimits),
+		resultdb.New(n, &resultstest.SoundLedger{}, &resultstest.Archive{}, func(frame.Series) {},
+			results.ProductionLimits),
 	)
 	j := New(watch.New(t.Context(), n), db, nil)
 	j.watch.Connect(db, watch.Listeners{})

@@ -23,6 +23,10 @@ type Judge struct {
 
 	mu           sync.Mutex
 	fileVerdicts map[FileSource]fileVerdict
+	memories     map[uint64]*runMemory
+	unproven     map[string]FileSource // by proofName
+
+	changedRuns map[uint64]struct{} // guarded by the view's lock, which is taken after mu
 }
 
 // New makes a keeper's Judge.
@@ -31,6 +35,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB, locator *locate.Locator) *Judg
 		Node: watcher.Node, watch: watcher, db: db,
 		locator:      locator,
 		fileVerdicts: map[FileSource]fileVerdict{},
+		memories:     map[uint64]*runMemory{}, unproven: map[string]FileSource{}, changedRuns: map[uint64]struct{}{},
 	}
 	j.replacements.Store(&replacements{})
 	return j

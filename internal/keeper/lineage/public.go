@@ -41,7 +41,7 @@ func (q *Inquiry) Public(ctx context.Context, r results.Result) (client.Result, 
 		result.Redo, err = q.nextRedo(ctx, w.next)
 	}
 	if err == nil {
-		result.Files, err = q.newestFiles(ctx, plan, r.Key.N)
+		result.Files, err = q.newestFiles(ctx, plan, r)
 	}
 	if result.Conflict = q.restsOnConflict(plan, r.Key); err == nil {
 		err = q.noteDoubts(ctx, r.Key.Pass, &result)

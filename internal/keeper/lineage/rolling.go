@@ -22,15 +22,17 @@ func (q *Inquiry) sourceOf(ctx context.Context, output frame.Key) (FileSource, e
 	return FileSource{path, r.Output().Sum.String()}, err
 }
 
-// soundnessOver is that of all the files that a pass's tasks read, if they begin at some frames.
-func (q *Inquiry) soundnessOver(ctx context.Context, p results.Pass, frames frame.Range) (soundness, error) {
+// soundnessWith is that of a pass's files, together with some outputs of each rolling one.
+func (q *Inquiry) soundnessWith(
+	ctx context.Context, p results.Pass, outputs func(name string, file task.Rolling) []frame.Key,
+) (soundness, error) {
 	all, err := q.SoundnessOfFiles(ctx, p)
 	if err != nil || !p.Rolls() {
 		return all, err
 	}
 	rolling := q.db.Rolling(p)
 	for _, name := range slices.Sorted(maps.Keys(rolling)) {
-		for _, output := range rolling[name].Over(frames) {
+		for _, output := range outputs(name, rolling[name]) {
 			file, err := q.sourceOf(ctx, output)
 			if err != nil {
 				return all, err
@@ -46,7 +48,7 @@ func (q *Inquiry) soundnessOver(ctx context.Context, p results.Pass, frames fram
 }
 
 // newestFiles names the outputs that a task was given for its pass's Newest.
-func (q *Inquiry) newestFiles(ctx context.Context, plan task.Plan, n uint32) (map[string]client.Input, error) {
+func (q *Inquiry) newestFiles(ctx context.Context, plan task.Plan, r results.Result) (map[string]client.Input, error) {
 	if len(plan.Newest) == 0 {
 		return nil, nil
 	}
@@ -58,7 +60,7 @@ func (q *Inquiry) newestFiles(ctx context.Context, plan task.Plan, n uint32) (ma
 	}
 	rolling := q.db.Rolling(plan.Pass)
 	for _, name := range slices.Sorted(maps.Keys(rolling)) {
-		if output, ok := rolling[name].At(plan.First(n)); ok {
+		for _, output := range rolling[name].GivenTo(plan.First(r.Key.N), r.Scope.SkippedOf(name)) {
 			file, err := q.sourceOf(ctx, output)
 			if err != nil {
 				return nil, err
@@ -110,5 +112,5 @@ func (q *Inquiry) restsOnAFrame(ctx context.Context, output frame.Key) (bool, er
 // Stands reports whether a file is known to be sound, and is in no doubt.
 func (q *Inquiry) Stands(ctx context.Context, file FileSource) (bool, error) {
 	v, err := q.VerdictOn(ctx, file)
-	return err == nil && v.Sound && !v.Gone && len(v.doubts) == 0, err
+	return err == nil && v.stands(), err
 }

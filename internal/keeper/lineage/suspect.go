@@ -9,7 +9,7 @@ import (
 
 // suspect reports whether a result is a failure that is still in doubt.
 func (q *Inquiry) suspect(r results.Result) bool {
-	return r.Suspect && q.db.Suspects(r.Key.Series()).Open.Has(r.Key.N)
+	return r.Suspect && q.is(stillSuspect, r.Key)
 }
 
 // belowRecovered is the tasks of a series that have, anywhere up their chain, a suspect failure that was recovered.

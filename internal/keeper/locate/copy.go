@@ -27,7 +27,7 @@ type securing struct {
 	err  error
 }
 
-// Secure returns once some bytes are a file at both sites, or else on two machines of one, if the other is dark or slow.
+// Secure returns once some bytes are a file at both sites, or on two machines of one if the other is dark or slow.
 // A large file may take longer than a client waits, so the copying goes on, and the client's next try joins it.
 func (l *Locator) Secure(ctx context.Context, source Copy, put Putter) error {
 	sum := source.Served().Sum

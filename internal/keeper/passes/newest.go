@@ -59,10 +59,10 @@ func (m *Manager) BeginIfCalibrated(ctx context.Context, run uint64, mayWait boo
 	if m.watch.RunCopy(run).Awaits(inventory.Open) {
 		return // the ledger has yet to give the run its place
 	}
-	ctx, cancel := context.WithTimeout(ctx, controlWithin) // a large file goes on being copied
-	defer cancel()
-	err := m.chooseNewest(ctx, &prompt, mayWait)
+	err := m.chooseNewest(ctx, &prompt, mayWait) // with no time limit, since another try would have the same work
 	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, controlWithin)
+		defer cancel()
 		_, _, err = m.beginChain(ctx, prompt, m.watch.StreamsOf(run))
 	}
 	if err != nil && !errors.Is(err, errUnfinished) {

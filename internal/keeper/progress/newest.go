@@ -26,6 +26,10 @@ func (tr *Tracker) notes(p results.Pass) (notes []string) {
 			notes = append(notes, fmt.Sprintf("it kept an older file %s after the frames %.200s, "+
 				"since pass %s had no whole output of those in time", name, r.PassedOver(), r.Source.Name))
 		}
+		if r, rolls := rolling[name]; rolls && !r.Withdrawn().Empty() {
+			notes = append(notes, fmt.Sprintf("it went back to an older file %s after the frames %.200s, "+
+				"since pass %s's output of those could no longer be read", name, r.Withdrawn(), r.Source.Name))
+		}
 	}
 	return notes
 }

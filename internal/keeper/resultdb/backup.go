@@ -83,7 +83,7 @@ func (db *DB) storedByNow(ctx context.Context) (marks results.Marks) {
 	if db.Problem() != nil {
 		return nil
 	}
-	identity := db.identity()
+	identity := db.Identity()
 	isOurs, latest, _ := db.ledger.Write(ctx, results.CheckIdentity(identity))
 	if !isOurs {
 		return nil
@@ -211,7 +211,7 @@ func (db *DB) awaitBackup(ctx context.Context, identity string, backedUp func(*r
 			return fmt.Errorf("%w: %w", errNotBackedUp, err)
 		}
 	}
-	if identity != "" && db.identity() != identity {
+	if identity != "" && db.Identity() != identity {
 		return fmt.Errorf("%w: the ledger has just been restored", errNotBackedUp)
 	}
 	return nil
@@ -222,7 +222,8 @@ func (db *DB) awaitShowable(ctx context.Context, identity string, key frame.Key)
 	return db.awaitBackup(ctx, identity, func(c *results.Core) bool { return c.ResultBackedUp(key) })
 }
 
-func (db *DB) identity() string { return read(db, (*results.Core).Identity) }
+// Identity tells the ledger from any that it has replaced, or that replaces it.
+func (db *DB) Identity() string { return read(db, (*results.Core).Identity) }
 
 // BackupProblem says why the last backup failed, or is nil.
 func (db *DB) BackupProblem() error {

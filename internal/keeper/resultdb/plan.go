@@ -89,7 +89,8 @@ func (db *DB) Rolling(p results.Pass) map[string]task.Rolling {
 	files := map[string]task.Rolling{}
 	for name, n := range p.Newest {
 		if n.Rolling {
-			files[name] = task.NewRolling(p, name, db.Plan(p.Run, n.Pass), db.Control(p.Run, n.Pass).Validity)
+			c := db.Control(p.Run, n.Pass)
+			files[name] = task.NewRolling(p, name, db.Plan(p.Run, n.Pass), c.Validity).Without(c.WithdrawnOutputs())
 		}
 	}
 	return files

@@ -73,7 +73,7 @@ func (db *DB) LookupInLedger(ctx context.Context, key frame.Key) (results.Result
 
 // Lookup returns a frame's result, if the mirror has one. Only an old one needs I/O.
 func (db *DB) Lookup(ctx context.Context, key frame.Key) (r results.Result, ok bool, err error) {
-	identity := db.identity()
+	identity := db.Identity()
 	if r, ok, err = db.find(ctx, key); ok {
 		err = db.awaitShowable(ctx, identity, key)
 	}
@@ -112,7 +112,7 @@ func (db *DB) List(ctx context.Context, run uint64, pass, after string, follow b
 	_, _, end := db.core.From(run, pass, position)
 	db.mu.RUnlock()
 	for {
-		identity := db.identity()
+		identity := db.Identity()
 		page, news, err := db.from(ctx, run, pass, position)
 		if err == nil && len(page) > 0 {
 			err = db.awaitShowable(ctx, identity, page[len(page)-1].Key)

@@ -116,7 +116,7 @@ func encodeResults(results []*Result) []byte {
 		serials, places = append(serials, r.Serial), append(places, r.Place-previous.Place)
 		annexes, previous = append(annexes, r.Annex), r
 	}
-	if slices.ContainsFunc(scopes, func(s work.Scope) bool { return !s.IsZero() }) {
+	if slices.ContainsFunc(scopes, func(s work.Scope) bool { return s != work.Scope{} }) {
 		t.Scopes = deflate(scopes)
 	}
 	t.Columns, t.Serials, t.Places = deflate(c), deflateColumn(serials), deflateColumn(places)

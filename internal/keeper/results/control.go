@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/task"
 )
 
@@ -34,6 +35,8 @@ type Control struct {
 	Discarded bool `cbor:"6,keyasint,omitempty"`
 	// Validity is set if a file of the prompt pass follows this pass.
 	Validity task.Validity `cbor:"30,keyasint,omitzero"`
+	// Withdrawn is the set, as text, of the outputs that Validity took and that were then waited for in vain.
+	Withdrawn string `cbor:"31,keyasint,omitempty"`
 	// Commands counts the commands that were carried out, so that one which arrives late can be told from a new one.
 	Commands uint64 `cbor:"7,keyasint,omitempty"`
 	// Switched says that a command has chosen the build.
@@ -46,6 +49,15 @@ type Control struct {
 	// opened, so the wait for that starts again.
 	Opening uint64 `cbor:"16,keyasint,omitempty"`
 }
+
+// WithdrawnOutputs is Withdrawn as a set.
+func (c Control) WithdrawnOutputs() frame.Set {
+	outputs, _ := frame.ParseSet(c.Withdrawn) // a keeper wrote it
+	return outputs
+}
+
+// Withdraw has an output serve no more tasks as their rolling file.
+func (c *Control) Withdraw(output uint32) { c.Withdrawn = c.WithdrawnOutputs().With(output).String() }
 
 // A DoubtID names one reason why results may be wrong. All are of one length.
 type DoubtID string

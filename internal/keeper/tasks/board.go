@@ -75,7 +75,10 @@ func (b *Board) SetReports(reports []dispatch.Report) { b.reports.Store(&reports
 func (b *Board) Reports() []dispatch.Report { return *b.reports.Load() }
 
 // RunChanged has a run's tasks worked out again. The caller holds the view's lock.
-func (b *Board) RunChanged(run uint64) { b.changedRuns[run] = struct{}{} }
+func (b *Board) RunChanged(run uint64) {
+	b.changedRuns[run] = struct{}{}
+	b.lineage.RunChanged(run)
+}
 
 // ViewChanged takes in a change of some series. The caller holds the view's lock, and calls announce without it.
 func (b *Board) ViewChanged(names []frame.Series) (announce func()) {

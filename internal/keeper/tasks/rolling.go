@@ -6,9 +6,11 @@ import (
 	"math"
 	"slices"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/task"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
@@ -22,6 +24,7 @@ func (b *Board) postRolling(p results.Pass) {
 		if served = served.Intersect(rolling[name].Served(here)); p.Name == frame.Prompt {
 			b.decideNext(b.db.PlanOf(p), rolling[name])
 		}
+		b.withdrawLost(b.db.PlanOf(p), rolling[name])
 	}
 	if pass := (frame.Series{Run: p.Run, Pass: p.Name}); b.mailbox.postServed(pass, b.db.PlanOf(p).Beginning(served)) {
 		b.Dispatcher.Changed(pass)
@@ -48,7 +51,7 @@ func (b *Board) decideNext(prompt task.Plan, r task.Rolling) {
 		ready = here.Intersect(summary.There.Union(overdue))
 	}
 	if decidable := ready.Union(failed).Union(overdue).Intersect(awaited); decidable.Has(r.Decided) {
-		b.decide(r.Outputs, decidable[0], ready.Minus(failed))
+		b.decide(r.Outputs, decidable[0], ready.Minus(failed), overdue)
 	}
 }
 
@@ -60,12 +63,12 @@ func (b *Board) otherSiteAnswers() bool {
 
 // decide has the ledger take those of some outputs that are ready and whole, and pass over the rest. Every keeper
 // tries, and the first wins. The caller holds the view's lock.
-func (b *Board) decide(outputs frame.Series, tasks frame.Range, ready frame.Set) {
+func (b *Board) decide(outputs frame.Series, tasks frame.Range, ready, overdue frame.Set) {
 	const atOnce = 256
 	tasks.To = min(tasks.To, tasks.From+atOnce)
 	b.deciding[outputs] = true
 	b.watch.Background.Go(func() {
-		ctx, cancel := context.WithTimeout(b.watch.Life, timing.LedgerSession)
+		ctx, cancel := context.WithTimeout(b.watch.Life, max(timing.LedgerSession, b.Config.Now().WaitForCalibration()))
 		defer cancel()
 		var take frame.Set
 		q := b.lineage.Inquire(outputs.Run)
@@ -73,7 +76,9 @@ func (b *Board) decide(outputs frame.Series, tasks frame.Range, ready frame.Set)
 			offered, whole, err := q.Calibration(ctx, outputs.At(n))
 			if err != nil {
 				b.Log.Warn("cannot tell whether a calibration is whole", "outputs", outputs.String(), "error", err)
-				tasks.To = n + 1
+				if tasks.To = n; n == tasks.From && overdue.Has(n) { // until then it is judged again
+					tasks.To++
+				}
 				break
 			}
 			if whole && offered.Pass == outputs.Pass {
@@ -83,7 +88,11 @@ func (b *Board) decide(outputs frame.Series, tasks frame.Range, ready frame.Set)
 		ctx, cancel = context.WithTimeout(b.watch.Life, timing.LedgerSession)
 		defer cancel()
 		change := func(c *results.Control) { c.Validity = c.Validity.With(tasks, take) }
-		_ = b.db.ChangeControl(ctx, outputs.Run, outputs.Pass, change) // it is tried again while frames wait
+		if tasks.To > tasks.From {
+			_ = b.db.ChangeControl(ctx, outputs.Run, outputs.Pass, change) // it is tried again while frames wait
+		} else {
+			clock.Sleep(ctx, watch.ChoreEvery)
+		}
 		b.watch.Lock()
 		defer b.watch.Unlock()
 		delete(b.deciding, outputs)

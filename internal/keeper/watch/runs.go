@@ -99,10 +99,6 @@ func (w *Watcher) UnheardOf(run uint64) error {
 	return wire.Errorf(http.StatusNotFound, "%s %w %d", w.Self.Location, ErrNoRun, run)
 }
 
-// A file that was an output is an input of each task of its pass, so no result of that pass is sounder than the file.
-// Each run's calibration may rest on the last run's, and have thousands of inputs. So a keeper remembers what it has
-// found of a file, for as long as none of the runs that it rests on has changed.
-
 // A RunVersion changes with a run's record, frames, passes and results.
 type RunVersion struct{ view, results uint64 }
 

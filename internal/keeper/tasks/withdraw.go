@@ -1,0 +1,64 @@
+package tasks
+
+import (
+	"context"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+)
+
+// withdrawLost has the ledger withdraw those outputs of a rolling file that tasks wait for in vain. They then read the
+// output before. A prompt task waits for as long as it would for a frame. A redo has no deadline, and waits until the
+// output is lost. The caller holds the view's lock.
+func (b *Board) withdrawLost(plan task.Plan, r task.Rolling) {
+	all := frame.Span(0, r.Decided)
+	gone := b.watch.View.Unreadable(r.Outputs, all)
+	if plan.Name != frame.Prompt {
+		gone = gone.Intersect(b.watch.View.Summary(r.Outputs).Lost)
+	}
+	waiting := b.withoutResults(plan, plan.Beginning(r.Lacking(func(s frame.Series) frame.Set {
+		if s == r.Outputs {
+			return all.Minus(gone)
+		}
+		return all
+	})))
+	name := frame.Series{Run: plan.Run, Pass: r.Outputs.Pass}
+	if plan.Name == frame.Prompt {
+		waiting = b.waitFor(name, waiting, b.unknownWait())
+	}
+	// A keeper that was cut off may find the ledger again before it hears the stores.
+	if waiting.Empty() || b.deciding[name] || time.Since(b.ledgerMissed) < timing.PeerSilence {
+		return
+	}
+	output, _ := r.At(plan.First(waiting[0].From))
+	b.deciding[name] = true
+	b.watch.Background.Go(func() {
+		ctx, cancel := context.WithTimeout(b.watch.Life, timing.LedgerSession)
+		defer cancel()
+		err := b.db.ChangeControl(ctx, name.Run, name.Pass, func(c *results.Control) { c.Withdraw(output.N) })
+		b.Log.Warn("withdrawing a calibration that cannot be read", "output", output.String(), "error", err)
+		b.watch.Lock()
+		defer b.watch.Unlock()
+		delete(b.deciding, name)
+		b.RunChanged(name.Run)
+	})
+}
+
+// withoutResults is those of some tasks that the detector has reached, and that some group has yet to get a result
+// for. The caller holds the view's lock.
+func (b *Board) withoutResults(plan task.Plan, tasks frame.Set) (waiting frame.Set) {
+	if tasks.Empty() || b.db.Control(plan.Run, plan.Name).Halted() != nil {
+		return nil
+	}
+	tasks = tasks.Intersect(plan.TasksOf(b.reached(plan)))
+	for _, group := range plan.GroupNames(b.watch.Streams(plan.Run)) {
+		outputs := frame.Series{Run: plan.Run, Pass: plan.Name, Stream: group}
+		done, _ := b.db.Done(outputs)
+		needless := done.Union(b.lineage.FramesLost(outputs)).Union(b.lineage.Absent(outputs))
+		waiting = waiting.Union(plan.Select(group, tasks).Minus(needless))
+	}
+	return waiting
+}

@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// Bug 2309.
+func TestFramesGoOnWhenTheirCalibrationIsDestroyed(t *testing.T) {
+	shape := calibratedShape(cluster.Pass{Span: new(uint32(2))}, 5*time.Minute)
+	shape.Sites[1].Stores = 2
+	s := newOperator(t, shape)
+	stores := func(site string) []*cluster.Node { return s.Config.Select(site, cluster.Store) }
+	process := func(frame int, calibration string) {
+		t.Helper()
+		for _, stream := range []string{"s000", "s001"} {
+			s.send(1, stream, frame, 1)
+			s.eventually(0, fmt.Sprint("get 1 ", stream, " ", frame, " --pass prompt"), calibration)
+		}
+	}
+	s.expect(0, "run start 1")
+	for frame, calibration := range []string{"none", "none", "1/0:4"} {
+		process(frame, calibration)
+	}
+	s.kill(stores("corbel")...)
+	process(3, "1/0:4")
+	process(4, "1/2:4")
+	s.apply(func(c *cluster.Config) { c.Deadline, c.CalibrationWait = 20*time.Second, nil })
+	s.kill(stores("ridgeway")...)
+	s.start(stores("corbel")...)
+	process(5, "1/0:4")
+	for frame, first := range map[uint32]string{4: "2", 5: "0"} {
+		name := client.Name{Run: 1, Pass: client.Prompt, Stream: "s000", Frame: frame}
+		if file := must(s.client.Outcome(t.Context(), name)).Files["gains"]; !strings.HasSuffix(file.Path, "/"+first) {
+			t.Errorf("the result of frame %d names %s", frame, file.Path)
+		}
+	}
+}
