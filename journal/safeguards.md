@@ -25,25 +25,6 @@ A map that an earlier release saved is trusted as it is. A keeper with an empty 
 | etcd's own permissions | Keepers must write the map, and they also hand it out directly |
 | The admin token as the authority | Every keeper is shown it |
 
-## What a keeper's key can still do
+## What a keeper's key could still do
 
-Stores and buffers believe a keeper about a run's record.
-
-| It can | Effect |
-|---|---|
-| Write a purge into a run's record, or tell it to the stores | Every copy of that run goes. This is open bug 3161 |
-| Write an eviction, and order it | The stores drop frames that no archive has. This is open bug 3162 |
-| Have outputs discarded | They can be made again |
-| Order a copy dropped | Nothing, since the store asks a store at each site itself |
-| Take machines out of the map, or revoke them | Data taking stops, and their disks keep what they have |
-
-`TestAKeepersWordAloneDestroysNoFrame` shows both open bugs. These mends were weighed, and none is built:
-
-| For | Mend | What stands in its way |
-|---|---|---|
-| 3161 | The authority signs the run and the named copies, and a store checks that before it purges | `run delete` and HTTP's `DELETE` need only the token today. An undeleted run's signature could be played again. Purges of earlier releases have none |
-| 3161 | The keeper shows the admin's token to each store | Any store's machine would then give a thief that token, and a store that was away never sees it |
-| 3161 | The keeper signs with a key that it derives from the token, and that `init` certifies | Every machine needs new secrets. The last two faults of the first row stay |
-| 3162 | A store reads the manifest from its own map's archive before it evicts | Stores must then judge the safeguards too, and have the archive's authority and credential |
-
-The third keeps today's commands. A store would also have to count the grace itself, and remember an undeletion.
+Stores and buffers believed a keeper about a run's record, so the key could have a run purged or evicted. [Warrants](warrants.md) have ended that, and stores now judge the safeguards too.

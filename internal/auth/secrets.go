@@ -222,17 +222,22 @@ func (s *secrets) writeIssuedIn(dir string) error {
 func (s *secrets) keep(c Credential) { s.issued[c.Name] = max(s.issued[c.Name], c.Serial) }
 
 // issueToken writes a static token, unless the one that is there is sound and is not to be renewed.
+// An admin's token from an earlier release keeps its serial, and gains a key.
 func (s *secrets) issueToken(name string, renew bool) error {
 	old, err := os.ReadFile(tokenPath(s.config, name))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	credential, err := verifyToken(strings.TrimSpace(string(old)), s.authority.Leaf)
+	token := strings.TrimSpace(string(old))
+	credential, err := verifyToken(token, s.authority.Leaf)
 	if !renew && err == nil && credential.Name == TokenPrefix+name {
 		s.keep(credential)
-		return nil
+	} else {
+		token, err = signToken(name, s.nextSerial(TokenPrefix+name), &s.authority)
 	}
-	token, err := signToken(name, s.nextSerial(TokenPrefix+name), &s.authority)
+	if err == nil && name == AdminToken && !strings.Contains(token, keyMark) {
+		token, err = withAdminKey(token, &s.authority)
+	}
 	if err != nil {
 		return err
 	}

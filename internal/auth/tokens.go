@@ -78,6 +78,11 @@ func tokenMessage(name string, serial int64) []byte {
 var errForeignToken = errors.New("the token is not one of this cluster's")
 
 func verifyToken(token string, authority *x509.Certificate) (Credential, error) {
+	key, isKey := adminKeyIn(token)
+	token, _, marked := strings.Cut(token, keyMark)
+	if marked && (!isKey || !certifies(authority, key.public(), key.certificate)) {
+		return Credential{}, errForeignToken
+	}
 	parts := strings.SplitN(token, "-", 3)
 	if len(parts) != 3 || staticScopes[parts[0]] == nil {
 		return Credential{}, errForeignToken

@@ -89,7 +89,7 @@ func (b *buffer) sitesAreTaking() bool {
 
 // noteIfDeleted reports whether a deletion removes a frame. If so, its sender will be told to forget it.
 func (b *buffer) noteIfDeleted(c frame.Copy) bool {
-	deleted := b.storage.Run(c.Key.Run).Deletion.Removes(c)
+	deleted := b.storage.Destroys(c)
 	if deleted {
 		b.deletedSums.Add(c.Key, c.Sum)
 	}

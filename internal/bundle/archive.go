@@ -40,6 +40,7 @@ type Archive struct {
 	ca      []byte
 	http    *http.Client
 	staging *staging
+	loan    *Loan // set in a store, which has no credential
 }
 
 // OpenArchive checks that the files which the settings name can be read.
@@ -87,7 +88,9 @@ func (a *Archive) Reopen(config cluster.Archive) (*Archive, error) {
 
 // credential is read for each request, since a check can outlast several tokens.
 func (a *Archive) credential() (string, error) {
-	if a.config.Credential == "" {
+	if a.loan != nil {
+		return a.loan.Token, nil
+	} else if a.config.Credential == "" {
 		return "", nil
 	}
 	secret, err := os.ReadFile(a.config.Credential)
@@ -150,6 +153,8 @@ func (a *Archive) access(ctx context.Context, method, path string, query url.Val
 	x = Access{URL: a.address(File{Path: path}), CA: a.ca}
 	if x.Token, err = a.credential(); err != nil || a.config.S3Region == "" {
 		return x, err
+	} else if a.loan != nil {
+		return Access{URL: x.URL + "?" + a.loan.Query}, nil
 	}
 	id, key, ok := strings.Cut(x.Token, ":")
 	if !ok {

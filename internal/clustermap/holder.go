@@ -29,8 +29,9 @@ type Holder struct {
 	clusterHasNone atomic.Bool
 	started        atomic.Bool
 
-	taking sync.Mutex
-	state  atomic.Pointer[state]
+	taking   sync.Mutex
+	restored bool // a saved Memory has been taken up
+	state    atomic.Pointer[state]
 }
 
 type state struct {
@@ -110,10 +111,14 @@ func (h *Holder) Restore(m *Map, memory *Memory) error {
 	if memory == nil {
 		memory = &Memory{Trusted: m.File}
 	}
+	first := !h.restored
+	h.restored = true
 	switch old := h.state.Load(); {
 	case m.Serial > old.Serial:
 		return h.goBy(m, *memory)
-	case old.edited && memory.Spent == h.OwnDigest(): // a store or a buffer asks others before it opens its disks
+	// A store or a buffer asks others before it opens its disks, and so has judged their map with no memory.
+	case old.edited && memory.Spent == h.OwnDigest(), memory.Number > old.Number,
+		memory.Number == old.Number && (first || old.unwarranted != ""):
 		return h.goBy(old.Map, *memory)
 	}
 	return nil
@@ -128,7 +133,7 @@ func (h *Holder) goBy(m *Map, memory Memory) error {
 	origin := cluster.Origin{Serial: m.Serial, EverTook: m.EverTook, BufferLeft: m.BufferLeft}
 	origin.Takes = h.streams(m, shared)
 	config := h.Own.Under(shared, origin, h.self)
-	if h.self.Role == cluster.Keeper {
+	if h.self.Role == cluster.Keeper || h.self.Role == cluster.Store {
 		config.TakeSafeguards(h.judge(next))
 	}
 	if slices.Contains(m.Digests, h.OwnDigest()) {

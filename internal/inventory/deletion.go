@@ -33,6 +33,11 @@ type Deletion struct {
 	Grace time.Duration `cbor:"9,keyasint,omitempty"`
 	// Conflicts has, by stream, the frames that had two contents. Other runs' results may rest on them.
 	Conflicts map[string]frame.Set `cbor:"20,keyasint,omitempty"`
+	// HiddenBy is the warrant for the present grace, and RemovedBy that of the last purge.
+	HiddenBy  Warrant `cbor:"30,keyasint,omitzero"`
+	RemovedBy Warrant `cbor:"31,keyasint,omitzero"`
+	// Withdrawn has the IDs of the warrants whose graces were undone or replaced, in order.
+	Withdrawn []uint64 `cbor:"32,keyasint,omitempty"`
 }
 
 // Waived is the Met of a deletion that was told to skip the archive's check. It stands for any demand.
@@ -145,10 +150,18 @@ func named(extents []Extent, c frame.Copy) bool {
 }
 
 // Delete begins a grace for the frames that were seen.
-func (d *Deletion) Delete(at int64, seen []Extent) { d.At, d.InGrace, d.Hidden = at, true, seen }
+func (d *Deletion) Delete(at int64, seen []Extent) {
+	d.Undelete()
+	d.At, d.InGrace, d.Hidden = at, true, seen
+}
 
 // Undelete withdraws a deletion that is in its grace.
-func (d *Deletion) Undelete() { d.InGrace, d.Hidden = false, nil }
+func (d *Deletion) Undelete() {
+	if d.InGrace {
+		d.Withdrawn = Union(d.Withdrawn, []uint64{d.HiddenBy.ID()})
+	}
+	d.InGrace, d.Hidden, d.HiddenBy = false, nil, Warrant{}
+}
 
 // UndoneWithinGrace reports whether the last deletion was withdrawn, and its grace would still be running.
 func (d Deletion) UndoneWithinGrace(now time.Time) bool {
@@ -158,8 +171,8 @@ func (d Deletion) UndoneWithinGrace(now time.Time) bool {
 // Purge makes final a deletion that is in its grace.
 func (d *Deletion) Purge() {
 	if d.InGrace {
-		d.Purged, d.Removed = true, slices.Concat(d.Removed, d.Hidden)
-		d.Undelete()
+		d.Purged, d.Removed, d.RemovedBy = true, slices.Concat(d.Removed, d.Hidden), d.HiddenBy
+		d.InGrace, d.Hidden, d.HiddenBy = false, nil, Warrant{}
 	}
 }
 

@@ -53,12 +53,13 @@ func TestAPurgedRunsHoldingsArePublishedOnlyOnceChecked(t *testing.T) {
 	for _, d := range []Deletion{first, second} {
 		inv.Merge(Records{Runs: map[uint64]RunRecord{1: {Deletion: d}}})
 	}
-	if inv.Publish(deleted, holding, first); !inv.Entry(deleted).Holding.All().Empty() {
+	if inv.Publish(deleted, holding, holding, first); !inv.Entry(deleted).Holding.All().Empty() {
 		t.Error("a holding was published that the last deletion names")
 	}
 	holding.Marked[frame.Primary] = frame.Span(1, 3)
 	inv.Hold(deleted, holding)
-	if inv.Publish(deleted, inv.Withheld()[deleted], second); !inv.Entry(deleted).Holding.Equal(holding) {
+	withheld := inv.Withheld()[deleted]
+	if inv.Publish(deleted, withheld, withheld, second); !inv.Entry(deleted).Holding.Equal(holding) {
 		t.Error("the late frames were not published")
 	}
 }

@@ -189,11 +189,12 @@ func (inv *Inventory) Hold(s frame.Series, h frame.Holding) {
 // Withheld is the holdings that are kept from keepers until the caller has removed all deleted copies from them.
 func (inv *Inventory) Withheld() map[frame.Series]frame.Holding { return maps.Clone(inv.withheld) }
 
-// Publish shows keepers a holding that was withheld, and has been checked against a deletion, unless either has changed since.
-func (inv *Inventory) Publish(s frame.Series, h frame.Holding, checked Deletion) {
+// Publish shows keepers the late part of a holding that was withheld, and has been checked against a deletion,
+// unless either has changed since.
+func (inv *Inventory) Publish(s frame.Series, h, late frame.Holding, checked Deletion) {
 	if now, ok := inv.withheld[s]; ok && now.Equal(h) && inv.Run(s.Run).Deletion.compare(checked) == 0 {
 		delete(inv.withheld, s)
-		inv.touchSeries(s).Holding = h
+		inv.touchSeries(s).Holding = late
 	}
 }
 

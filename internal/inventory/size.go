@@ -19,6 +19,7 @@ func (r RunRecord) Size() int {
 	size := fixedBytes + r.OpeningRequest().size() + len(r.EndTag) + len(r.Deletion.Archive) + len(r.Deletion.Met)
 	size += numberBytes*(len(r.Layouts)+len(r.Overruled)+2*len(r.Lengths)+2*len(r.Dequeued)) + sizeOfNames(r.Unheard)
 	size += r.Retention.size() + r.Tags.size()
+	size += r.Deletion.HiddenBy.size() + r.Deletion.RemovedBy.size() + 2*numberBytes*len(r.Deletion.Withdrawn)
 	for _, q := range r.Queued {
 		size += q.size()
 	}

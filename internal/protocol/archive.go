@@ -11,10 +11,17 @@ var (
 	// Upload sends a bundle there, and answers with its ETag.
 	Upload = method[UploadRequest, string]("upload", cluster.Keeper)
 	// Evict deletes copies that the archive has just been proven to have.
-	Evict = method[[]frame.Copy, Done]("evict", cluster.Keeper)
+	Evict = method[EvictRequest, Done]("evict", cluster.Keeper)
 	// Retrieve takes frames back.
 	Retrieve = method[bundle.Retrieval, Done]("retrieve", cluster.Keeper)
 )
+
+// An EvictRequest names some frames of one bundle, and lets the store ask the archive for that.
+type EvictRequest struct {
+	Bundle bundle.Contents
+	Frames frame.Set
+	Loan   bundle.Loan
+}
 
 // An UploadRequest says what a bundle holds, and where which part of it is to go.
 type UploadRequest struct {

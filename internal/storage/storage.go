@@ -4,7 +4,8 @@
 // Package disk keeps the bytes. A Host adds all that keepers need to know of them. It publishes
 // every change in its inventory, which keepers watch, and makes durable the records that keepers
 // send (storage.go). It tells them when a disk leaves service (service.go), keeps out a disk that is
-// from another incarnation of the cluster (incarnation.go), and removes deleted copies (deletion.go).
+// from another incarnation of the cluster (incarnation.go), and removes deleted copies (deletion.go) if an
+// admin has asked for that (consent.go).
 package storage
 
 import (
@@ -60,6 +61,9 @@ type Host struct {
 
 	membership membership
 	parities   parityIndex
+	consents   consents
+	// spared has the runs with purged copies that are still here, and the leaves that did not cover those.
+	spared map[uint64]*leaves
 
 	noting sync.Mutex // held from reading the records to publishing them, across the sync
 
@@ -78,7 +82,7 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 		service: service{boot: protocol.NewBoot(), disks: len(dirs), changed: make(chan struct{})},
 	}
 	h.membership.news, h.membership.unvouched = make(chan struct{}, 1), map[frame.Series]frame.Set{}
-	h.node = n
+	h.node, h.consents.byRun, h.spared = n, map[uint64]consent{}, map[uint64]*leaves{}
 	h.parities.news, h.parities.unlisted = make(chan struct{}, 1), map[frame.Series]unlisted{}
 	h.parities.listed = map[frame.Series]map[frame.Sum]parity.Listing{}
 	var err error
@@ -114,15 +118,16 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 // ReadRecords publishes the records on the disks in service. They only grow, so old ones do no harm.
 func (h *Host) ReadRecords() {
 	runs := map[uint64]inventory.RunRecord{} // merged first, since one disk's alone may look purged
-	for name, note := range h.Disk.Notes() {
-		var records inventory.Records
+	for name, text := range h.Disk.Notes() {
+		var records note
 		if !strings.HasPrefix(name, notePrefix) {
 			continue
 		}
-		if err := cbor.Unmarshal(note, &records); err != nil {
+		if err := cbor.Unmarshal(text, &records); err != nil {
 			h.log.Warn("unreadable record; keepers will write it again", "note", name, "error", err)
 			continue
 		}
+		h.consents.read(records)
 		for run, record := range records.Runs {
 			runs[run] = runs[run].Merge(record)
 		}
@@ -262,14 +267,15 @@ func (h *Host) write(records inventory.Records) error {
 		return ErrForeign
 	}
 	notes := map[string][]byte{}
-	put := func(name string, one inventory.Records) {
-		notes[notePrefix+name] = assert.Must(cbor.Marshal(one))
+	put := func(name string, one inventory.Records, c *consent) {
+		notes[notePrefix+name] = assert.Must(cbor.Marshal(note{one, c}))
 	}
 	for run, record := range records.Runs {
-		put(fmt.Sprint("runs/", run), inventory.Records{Runs: map[uint64]inventory.RunRecord{run: record}})
+		c := h.consents.hear(run, record.Deletion, consent{})
+		put(fmt.Sprint("runs/", run), inventory.Records{Runs: map[uint64]inventory.RunRecord{run: record}}, &c)
 	}
 	for _, s := range records.Series {
-		put(s.Series.String(), inventory.Records{Series: []inventory.SeriesRecord{s}})
+		put(s.Series.String(), inventory.Records{Series: []inventory.SeriesRecord{s}}, nil)
 	}
 
 	return h.Disk.PutNotes(notes)

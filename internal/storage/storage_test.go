@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -21,8 +22,12 @@ import (
 // Something else has filled the disk, and records have used up the log's reserve.
 func TestADiskWithNoRoomForADeletionsRecordIsFreedAllTheSame(t *testing.T) {
 	fs := memfs.New()
+	self := &cluster.Node{Name: "store", Location: "a", Role: cluster.Store, Dir: "disk"}
+	config := &cluster.Config{Name: "test", Secrets: t.TempDir(), Nodes: []*cluster.Node{self}}
+	assert.Must(auth.Init(config, false))
 	h := assert.Must(Open(t.Context(), &node.Node{
-		Self: &cluster.Node{Role: cluster.Store, Dir: "disk"}, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Config: cluster.NewLive(config), Identity: assert.Must(auth.LoadIdentity(config, self)),
+		Self: self, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		Env: node.Env{OpenDisk: func(dir string, opt disk.Options) (*disk.Disk, error) {
 			opt.FS = fs
 			return disk.Open(dir, opt)
@@ -41,6 +46,7 @@ func TestADiskWithNoRoomForADeletionsRecordIsFreedAllTheSame(t *testing.T) {
 		}
 	}
 	purged := inventory.RunRecord{Deletion: inventory.Deletion{Step: 2, Purged: true, Removed: assert.Must(h.survey(1))}}
+	purged.Deletion.Sign("test", 1, assert.Must(auth.SignerOf(assert.Must(auth.ReadToken(config, auth.AdminToken)))))
 	if err := h.Note(inventory.Records{Runs: map[uint64]inventory.RunRecord{1: purged}}); !errors.Is(err, disk.ErrFull) {
 		t.Fatalf("the record was written: %v", err)
 	}

@@ -34,23 +34,6 @@ func (s *store) upload(ctx context.Context, _ wire.Peer, req protocol.UploadRequ
 	return etag, nil
 }
 
-// evict deletes copies, if the store's own copy of the run's record says that its site has evicted them.
-func (s *store) evict(_ context.Context, _ wire.Peer, copies []frame.Copy) (protocol.Done, error) {
-	var own []frame.Copy
-	for _, c := range copies {
-		if c.Sum == (frame.Sum{}) || !s.evictedAt(s.Self.Location, c.Key) {
-			return protocol.Done{}, wire.Errorf(http.StatusConflict, "%s is not on record as evicted", c.Key)
-		}
-		if kept, err := s.storage.Find(c.Key, c.Sum); err == nil {
-			own = append(own, kept)
-		}
-	}
-	if err := s.storage.Foreign(); err != nil { // the record may be from one disk, and the copies on another
-		return protocol.Done{}, err
-	}
-	return protocol.Done{}, s.storage.Disk.Delete(own...)
-}
-
 // evictedAt reports whether a site has evicted a frame to the archive that it has now.
 func (s *store) evictedAt(site string, key frame.Key) bool {
 	archived := s.storage.Run(key.Run).Retention.Archived[site][key.Stream]

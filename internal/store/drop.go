@@ -42,6 +42,7 @@ func (s *store) drop(ctx context.Context, _ wire.Peer, req protocol.DropRequest)
 // dropProven deletes those of some copies that the witnesses vouch for.
 func (s *store) dropProven(ctx context.Context, req protocol.DropRequest, own []frame.Copy) error {
 	// A primary copy first ceases to be a witness, so that two drops cannot rest on each other.
+	config := s.Config.Now()
 	if !s.Self.Now().Draining {
 		if err := s.storage.Disk.Demote(own...); err != nil {
 			return err
@@ -58,7 +59,8 @@ func (s *store) dropProven(ctx context.Context, req protocol.DropRequest, own []
 	if own, err = s.storage.Disk.Select(req.Series, req.Frames); err != nil {
 		return err
 	}
-	draining := s.Self.Now().Draining
+	// Under a map in between, this store may have been a witness itself.
+	draining := s.Self.Now().Draining && s.Config.Now() == config
 	needless := retention.Needless(own, here, there, draining)
 	assert.That(draining || all(needless, frame.Extra), "a store drops only extra copies", req.Series)
 	return s.storage.Disk.Delete(needless...)

@@ -19,6 +19,7 @@ import (
 type shipment struct {
 	finding
 	runs.Gathered
+	manifest bundle.Manifest
 	// parcels is all that the archive is to have of it, but for lost bundles that the stores cannot make again.
 	parcels []parcel
 	failure error // of what was to follow its delivery
@@ -84,7 +85,7 @@ func (v *visit) shipStream(ctx context.Context, sh *shipment) (err error) {
 	if err != nil {
 		return v.auditIfLost(ctx, sh.stream, err)
 	}
-	sh.next = describe(was, sh.name, manifest)
+	sh.next, sh.manifest = describe(was, sh.name, manifest), manifest
 	sh.next.Place, sh.next.Identity, sh.next.Described = v.archive.Place(), v.identity, sh.described
 	sh.next.Lacks, sh.next.Read = nil, true
 	fresh := sh.sort(v.parcels(sh.name, manifest, sh.Holders), v.parcels(sh.name, last, nil))

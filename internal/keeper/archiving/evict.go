@@ -107,19 +107,27 @@ func (s *Service) secure(ctx context.Context, run uint64) error {
 
 // deleteCopies leaves conflicts alone, since only their copies show which content came first.
 func (s *Service) deleteCopies(ctx context.Context, sh *shipment) error {
-	byStore := map[string][]frame.Copy{}
+	archive, err := s.archive()
+	if err != nil {
+		return err
+	}
+	byStore := map[string][]frame.Range{}
 	for _, c := range sh.Copies {
 		for _, store := range sh.Holders[c.Key.N] {
-			if !sh.conflicts.Has(c.Key.N) && !sh.next.Lacks.Has(c.Key.N) {
-				byStore[store] = append(byStore[store], c)
-			}
+			byStore[store] = append(byStore[store], frame.Range{From: c.Key.N, To: c.Key.N + 1})
 		}
 	}
 	return inParallel(s.Config.Select(s.Self.Location, cluster.Store), func(store *cluster.Node) error {
-		for copies := range slices.Chunk(byStore[store.Name], protocol.MaxSelection) {
+		frames := frame.Join(byStore[store.Name]).Minus(sh.conflicts).Minus(sh.next.Lacks)
+		for _, b := range sh.manifest.Having(frames).Bundles {
+			loan, err := archive.Lend(ctx, b.File())
+			if err != nil {
+				return err
+			}
+			req := protocol.EvictRequest{Bundle: b, Frames: frames.Intersect(b.Frames()), Loan: loan}
 			// The store may hear of the record a moment after this.
 			if err := watch.Await(ctx, func() error {
-				_, err := protocol.Evict.Call(ctx, s.Client, store, copies)
+				_, err := protocol.Evict.Call(ctx, s.Client, store, req)
 				return err
 			}); err != nil {
 				return err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
@@ -29,6 +30,11 @@ func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Ta
 	if err != nil {
 		return err
 	}
+	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	sign, err := auth.SignerOf(strings.TrimSpace(token))
+	if err != nil {
+		return wire.Errorf(http.StatusForbidden, "%w", err)
+	}
 	p, err := m.deletionPremise(w, r, t.Run)
 	if err != nil {
 		return err
@@ -43,13 +49,13 @@ func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Ta
 		// It takes two requests, so that no single mistyped number destroys a run.
 		var twins []inventory.Extent
 		request.ShowingLife(w, func() { twins = m.purger.Twins(r.Context(), t.Run, inLedger) })
-		step = m.endGrace(t.Run, inLedger, twins)
+		step = m.signed(t.Run, sign, m.endGrace(t.Run, inLedger, twins))
 	case !deleted || force && run.Late > 0:
 		checked, err := m.prepareDeletion(w, r, run, force)
 		if err != nil {
 			return err
 		}
-		step = m.beginGrace(t.Run, before, checked)
+		step = m.signed(t.Run, sign, m.beginGrace(t.Run, before, checked))
 	}
 	if err := m.commandDeletion(w, r, t.Run, p, step); err != nil {
 		return err
@@ -59,6 +65,17 @@ func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Ta
 			t.Run)
 	}
 	return m.GetRun(w, r, t)
+}
+
+// signed is a step that leaves the deletion with an admin's warrant, without which no machine removes anything.
+func (m *Manager) signed(run uint64, sign auth.AdminSigner, step deletion.Step) deletion.Step {
+	return func(record *inventory.RunRecord, guardians results.Guardians) error {
+		err := step(record, guardians)
+		if err == nil && record.Deleted() {
+			record.Deletion.Sign(m.Config.Name, run, sign)
+		}
+		return err
+	}
 }
 
 // A life is what the ledger says of a run that a deletion's checks rest on.
