@@ -13,4 +13,13 @@ It is open. [The measurements of parity](parity.md) found it.
 | A buffer's extra copies | 21 s; 75% | 51 s; 62% |
 
 As now, the buffers reach 55 to 60%. The second rank gains little. The third goes by age, and so comes before every new frame: a minute's frames already fill the buffers further, and we expect two hours' to have new ones refused. So we kept neither.
-A mend needs a rank that gives way as the buffers fill.
+
+We then tried the third rank with a limit: the planner gave it only while every buffer had room.
+
+| It was given | Copies | One parity |
+|---|---|---|
+| To held frames, while the unpinned part of each buffer was under half full | over 62 s; 67% | over 62 s; 64% |
+| To held frames, while each buffer was under three quarters full | over 62 s; 66% | over 62 s; 64% |
+| To all extra copies and rebuilds, outputs too, with that limit | 20 s; 74% | over 62 s; 63% |
+
+No frame was refused. Only the last gains anything, and nothing for parity, where the bug matters most. It also moves the risk: a new frame that waits behind repair is on its buffer alone, and after a long outage the buffers would stay at the limit until repair had finished. So we kept none of these either.

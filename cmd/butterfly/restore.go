@@ -44,6 +44,9 @@ and gives way to one that starts meanwhile. After an interruption, run the same 
 		if err != nil {
 			return cli.UsageError(err)
 		}
+		if err := old.checkFits(s.client.Streams()); err != nil {
+			return err
+		}
 		runs, err := s.client.RunsWithoutPasses(ctx)
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +21,7 @@ type restorable struct {
 	bundle.Run
 	whole, joining []string // see bundle.Collection.Streams
 	count          int      // of its frames
+	filled         []string // the streams that have any
 	// later is the contents that some bundle marks as a conflict.
 	later map[content]bool
 }
@@ -39,6 +41,9 @@ func checkBundles(files []string, partial bool) (restorable, error) {
 		if err := withBundle(file, func(r *bundle.Reader) error {
 			if !all.Add(r.Index) {
 				return fmt.Errorf("it and %s are of different runs", files[0])
+			}
+			if len(r.Index.Members) > 0 && !slices.Contains(old.filled, r.Index.Stream) {
+				old.filled = append(old.filled, r.Index.Stream)
 			}
 			for _, m := range r.Index.Members {
 				c := content{r.Index.Stream, m.Frame, m.Checksum}
@@ -118,6 +123,17 @@ func (old restorable) checkWith(runs []client.Run) error {
 		if same && had > old.count {
 			return fmt.Errorf("run %d had %d frames, and these bundles have %d. Those of its late frames are "+
 				"missing: give them too, or give --partial", old.Number, had, old.count)
+		}
+	}
+	return nil
+}
+
+// checkFits refuses if a cluster has no buffer for some of the frames.
+func (old restorable) checkFits(streams []string) error {
+	for _, stream := range old.filled {
+		if !slices.Contains(streams, stream) {
+			return &client.Error{Status: http.StatusNotFound, Detail: fmt.Sprintf("the cluster has no stream %q: add "+
+				"it to the cluster file, or leave out its bundles and give --partial", stream)}
 		}
 	}
 	return nil

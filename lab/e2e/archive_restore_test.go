@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"maps"
 	"net/http"
 	"os"
 	"path"
@@ -8,7 +9,11 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/lab/archivetest"
 )
 
 // takesFiles has Corbel's archive take new files, or refuse them.
@@ -70,4 +75,51 @@ func TestVerifyFailsForOutputsThatAnArchiveWillNotTakeAgain(t *testing.T) {
 	c.eventually(exitUnfinished, "verify 1", "the outputs are not safe in corbel's archive")
 	c.takesFiles(true)
 	c.eventually(0, "verify 1")
+}
+
+// Bugs 3342 and 3343.
+func TestARepeatedDeletionChecksAMovedTapeAndTheOutputs(t *testing.T) {
+	moved := archivetest.Start(t, true)
+	c := newCurator(t, leanShape(), true, 0.99)
+	c.takeWhole(1)
+	c.atBothSites(0, "wait 1")
+	c.awaitArchived(1, 8)
+	c.eventually(0, "run delete 1")
+	c.corbel.Do(func() { moved.Do(func() { maps.Copy(moved.Files, c.corbel.Files) }); clear(c.corbel.Files) })
+	c.edit(func(config *cluster.Config) {
+		config.Retention.Archives[local.Corbel], config.Retention.Outputs = &moved.Archive, []string{client.Prompt}
+	})
+	c.expect(0, c.applying(""))
+	c.await("the deletion is repeated", func() bool {
+		c.pipe(nil, "run delete 1")
+		return c.pipe(nil, "run delete 1 --now").code == 0
+	})
+	for _, a := range []*archivetest.Archive{c.ridgeway, moved} {
+		if has := len(a.Glob("1/passes/*/*/*.tar")); has != 4 {
+			t.Errorf("the run is purged, and an archive has %d of its 4 bundles of outputs", has)
+		}
+	}
+}
+
+// Bugs 3344 and 3345.
+func TestARefusedDeletionOrRestoreChangesNothing(t *testing.T) {
+	named := archivetest.Start(t, false)
+	s := newOperator(t, leanShape())
+	s.expect(0, "run start 1")
+	s.send(1, "s000", 0, 1)
+	s.expect(0, "run end 1 --frames 1 --force")
+	s.eventually(0, "run delete 1")
+	s.send(1, "s001", 0, 1)
+	s.atBothSites(0, "run list --json", `"late":1`, `"saved":2`)
+	s.edit(func(config *cluster.Config) { config.Archive = &named.Archive })
+	s.expect(0, s.applying(""))
+	s.eventually(exitRefused, "run delete 1 --skip-archive-check", "1 late frames")
+
+	run := bundle.Run{Number: 7, Streams: []string{"retired"}, Frames: 1}
+	laid := bundle.Contents{Run: run, Stream: "retired", Range: frame.Range{To: 1}, Copies: []frame.Copy{{}}}.Lay()
+	must(0, os.WriteFile(filepath.Join(s.dir, laid.Name), laid.Parts[0].Text, 0o600))
+	s.expect(exitNotFound, "run restore 8 "+laid.Name, "no stream", "--partial")
+	if runs := must(s.client.RunsWithoutPasses(t.Context())); len(runs) != 1 {
+		t.Errorf("the restore has opened a run: %+v", runs)
+	}
 }

@@ -100,7 +100,8 @@ func (s *Service) cancelPointless() {
 	jobs := maps.Clone(s.jobs)
 	s.mu.Unlock()
 	for c, j := range jobs {
-		if j.place != s.place() || s.watch.RunRecord(c.run).Deleted() {
+		record := s.watch.RunRecord(c.run)
+		if j.place != s.place() || record.Purged() || record.Deleted() && c.verb != scrubbing {
 			s.mu.Lock()
 			if j.cancel != nil {
 				j.cancel()

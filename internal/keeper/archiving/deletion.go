@@ -2,7 +2,6 @@ package archiving
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -27,9 +26,7 @@ func (s *Service) forDeletion(ctx context.Context, name frame.Series) (*bundle.A
 	switch {
 	case settings.DiskOnly: // the deletion reads it all
 		return v.archive, nil
-	case s.moved(archived):
-		return nil, errors.New("it has another address or identity by now, and has yet to be checked")
-	case archived.Read:
+	case archived.Read && !s.moved(archived):
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.deleting[name.Run] = time.Now()
@@ -45,6 +42,9 @@ func (s *Service) forDeletion(ctx context.Context, name frame.Series) (*bundle.A
 // outputsForDeletion needs every bundle of a run's named passes on tape, and sends those that the archive lacks.
 func (s *Service) outputsForDeletion(ctx context.Context, run uint64) error {
 	summary, err := s.progress.Summary(run)
+	if !summary.Deleted.IsZero() {
+		summary.Passes = s.progress.PassesInGrace(run)
+	}
 	if err := s.checkNoneSuspect(summary); err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ type finding struct {
 }
 
 // record has the ledger say what was found of some streams in the archive at a place. It is one transaction with its
-// premises: the run is not deleted, the place is still the site's archive, each stream's record is as it was surveyed,
+// premises: the run is not purged, the place is still the site's archive, each stream's record is as it was surveyed,
 // and none that is to be freed has gained a reason to stay.
 func (s *Service) record(ctx context.Context, place uint32, id uint64, findings ...finding) error {
 	if len(findings) == 0 {
@@ -48,14 +48,14 @@ func (s *Service) record(ctx context.Context, place uint32, id uint64, findings 
 	})
 }
 
-// amend changes a run's Retention, unless the run is deleted or the ledger's map gives the site another archive.
+// amend changes a run's Retention, unless the run is purged or the ledger's map gives the site another archive.
 func (s *Service) amend(
 	ctx context.Context, place uint32, id uint64, change func(inventory.RunRecord) (inventory.Retention, error),
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, decideWithin)
 	defer cancel()
 	return s.watch.DecideRun(ctx, id, func(record inventory.RunRecord) (_ inventory.RunRecord, err error) {
-		if record.Deleted() || !s.hasLedgersMap() || s.place() != place {
+		if record.Purged() || !s.hasLedgersMap() || s.place() != place {
 			return record, errOvertaken
 		}
 		record.Retention, err = change(record)
@@ -75,7 +75,7 @@ func (s *Service) hasLedgersMap() bool {
 
 func (s *Service) asSurveyed(record inventory.RunRecord, st stream) bool {
 	now, was := record.Retention.Archived[s.Self.Location][st.name.Stream], st.archived
-	return !record.Deleted() && now.Manifest == was.Manifest && now.Evicted == was.Evicted && now.Read == was.Read &&
+	return !record.Purged() && now.Manifest == was.Manifest && now.Evicted == was.Evicted && now.Read == was.Read &&
 		now.Place == was.Place && now.Identity == was.Identity && now.Returning.Equal(was.Returning) &&
 		(now.Lacks.Equal(was.Lacks) || s.place() == 0) // one that is given up is surveyed as lacking all
 }
@@ -85,7 +85,7 @@ func (s *Service) mustStay(record inventory.RunRecord, was stream) bool {
 	streams := s.surveyRun(was.name.Run).streams
 	i := slices.IndexFunc(streams, func(st stream) bool { return st.name == was.name })
 	kept := record.Retention
-	if i < 0 || !record.Ended || kept.Pinned || kept.Recalled[was.name.Stream] != was.recalled {
+	if i < 0 || record.Deleted() || !record.Ended || kept.Pinned || kept.Recalled[was.name.Stream] != was.recalled {
 		return true
 	}
 	now := streams[i]

@@ -210,6 +210,9 @@ func checkFinished(run client.Run) error {
 	case !run.Settled:
 		return wire.Errorf(http.StatusConflict, "run %d is open, or has frames that are neither saved nor lost",
 			run.Run)
+	case run.Late > 0:
+		return wire.Errorf(http.StatusConflict, "run %d has %d late frames, which its deletion did not see: "+
+			"`butterfly run undelete %[1]d` makes them a part of it", run.Run, run.Late)
 	case run.BeyondEnd > 0:
 		return wire.Errorf(http.StatusConflict,
 			"run %d has %d frames beyond its end, which have not been processed or exported", run.Run, run.BeyondEnd)

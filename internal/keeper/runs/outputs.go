@@ -27,6 +27,11 @@ func (m *Manager) BundledStreams(ctx context.Context, id uint64, pass string) ([
 // bundledPass is the contents that all of a pass's bundles share, or says why it has none.
 func (m *Manager) bundledPass(ctx context.Context, id uint64, name string) (c bundle.Contents, _ error) {
 	pass, err := m.progress.Pass(ctx, request.Target{Run: id, Pass: name})
+	for _, hidden := range m.progress.PassesInGrace(id) { // for a deletion that is repeated
+		if hidden.Name == name {
+			pass, err = hidden, nil
+		}
+	}
 	if err != nil {
 		return c, err
 	}
