@@ -636,3 +636,7 @@ The simulated ledger took a revision for a transaction that changed nothing, whi
 | `TestAPythonProgramThatIsInterruptedFromOutsideIsHeld` has a successor that demands a hand-back. The tests that demanded bugs 2002, 2210 and 2304 demand their mends | As strict, or stricter |
 | A test that demanded bug 2222, and the upgrade's plain GET of an output in doubt (2219), demand their mends | None |
 | The demands that were put back, above | As strict, or stricter. But `expectLateRefusals` does not bound how late a refusal is, or in how many timings |
+| The senders' stand-in buffer answered `copied` if the test killed it in the middle of a question, which failed one test in CI. It now gives no answer. With that moment drawn out to 0.6 s, the test failed before and passes now | READ1 |
+| The simulation's judge of a removed store blamed it for a copy that it took after it had been added again (seed 13379335). It now leaves out a store that was still empty under a later map. At `cc2766bd` that seed passes with the same events, and fails if keepers are made to remove a store that is not drained | READ2 |
+| The act `redone-outputs` demanded the redo of outputs that had outlived the cut in a keeper's connection. It now restarts both ends of those connections before the cut ends. It then held, in one play | READ3 |
+| Three heavy scenarios play at once, where it was four. See [the time that CI takes](ci-time.md#drills-that-share-a-disk) | READ4 |

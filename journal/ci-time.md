@@ -83,3 +83,12 @@ It names a failed seed only when that seed's whole test has ended, which was in 
 
 At b53d9993 the whole took 56 minutes. With cheaper calls and fewer timers, the simulation took 23,900 CPU seconds, and the scenarios 12,900. Those now leave about half of their 28 cores idle, so the simulation could have more.
 Ten planted bugs failed to build, because we had trimmed Go's cache under them. They passed when they were built again.
+
+## Drills that share a disk
+
+At 93709a14, `steady`, `stranded`, `dead-disks` and `no-site` failed in the same two minutes. They were the four that were playing then, and each noted stalls of the machine's disk, of 1 to 1.8 s.
+The other twenty passed, and those four had passed an hour earlier, when `one-machine` failed with such stalls. We could not make the disk slow again, so the cause is inferred.
+
+A drill asks far more of the disk than its frames do, because its stores scrub all that they have in a quarter of `settle`. `steady` takes 1.4 GB of frames, writes 5.1 GB and reads 29.3 GB from the device. At cc2766bd it writes 5.1 and reads 28.8, so the mends have added little.
+
+We left every scenario as it is, with its scrubbing. Three heavy ones now play at once, in place of four, and the short ones play beside them. The simulation has the four cores that this frees. It lessens the risk and does not remove it.

@@ -31,6 +31,7 @@ type volume struct {
 	opened   *disk.Disk // by the machine's latest process
 	auditing bool       // the checkers are reading, which no fault may hinder
 	holdings map[frame.Series]frame.Holding
+	bytes    int64                      // in all of those
 	copies   map[frame.Key][]frame.Copy // those with bytes
 	rotten   map[frame.Key]bool         // corrupt, and not yet found to be
 }
@@ -50,7 +51,7 @@ func (d disks) afterPowerCut(chance float64) (after disks) {
 	for _, v := range d {
 		after = append(after, &volume{
 			machine: v.machine, slot: v.slot, fs: v.fs.PowerCut(chance, rand.New(rand.NewPCG(rand.Uint64(), 0))),
-			holdings: maps.Clone(v.holdings), copies: maps.Clone(v.copies), rotten: maps.Clone(v.rotten),
+			holdings: maps.Clone(v.holdings), copies: maps.Clone(v.copies), rotten: maps.Clone(v.rotten), bytes: v.bytes,
 		})
 	}
 	return after
@@ -64,6 +65,18 @@ func (d disks) marked(s frame.Series, marks ...frame.Mark) (frames frame.Set) {
 		}
 	}
 	return frames
+}
+
+// anyCopies gives a series of which the disks have bytes.
+func (d disks) anyCopies() (_ frame.Series, found bool) {
+	for _, v := range d {
+		for name, h := range v.holdings {
+			if h.Bytes > 0 {
+				return name, true
+			}
+		}
+	}
+	return frame.Series{}, false
 }
 
 // twice is the frames of a series that are on more than one of the disks.
@@ -126,7 +139,10 @@ func (v *volume) step(step, _ string) error {
 func (v *volume) changed(s frame.Series, now frame.Holding, atStart bool) {
 	w, before := v.world, v.holdings[s]
 	v.auditing = true
-	defer func() { v.auditing = false }()
+	defer func() { v.auditing, v.bytes = false, v.bytes+v.holdings[s].Bytes-before.Bytes }()
+	if v.savedMap != nil && !slices.ContainsFunc(v.disks, func(v *volume) bool { return v.bytes > 0 }) {
+		v.filledUnder = v.savedMap.Epoch
+	}
 	if s.Parity() {
 		v.paritiesChanged(s, now)
 		return

@@ -91,7 +91,7 @@ func (w *world) change(k *process, c Change) {
 	}
 	w.epochs[outcome.Epoch] = string(req.File)
 	if removes {
-		w.checkEmpty(store)
+		w.checkEmpty(store, outcome.Epoch)
 	}
 }
 
@@ -122,18 +122,15 @@ func (w *world) followMove(s *stream, old *process) (moved bool) {
 	return owner != old.machine
 }
 
-// checkEmpty is for a store that has just been removed. An old disk that has come back unheard does not count.
-func (w *world) checkEmpty(store *machine) {
+// checkEmpty is for a store that an epoch has just removed. An old disk that has come back unheard does not count.
+// Nor do the copies of a store that was still empty under a later map, which may have added it again.
+func (w *world) checkEmpty(store *machine, epoch uint64) {
 	w.figures.Removals++
 	if slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Kind == Rollback && f.hits(store) }) {
 		return
 	}
-	for _, v := range store.disks {
-		for name, h := range v.holdings {
-			if h.Bytes > 0 {
-				w.broken(2, "%s was removed with copies of %s", store.Name, name)
-			}
-		}
+	if name, has := store.disks.anyCopies(); has && store.filledUnder <= epoch {
+		w.broken(2, "%s was removed with copies of %s", store.Name, name)
 	}
 }
 

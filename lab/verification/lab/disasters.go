@@ -95,7 +95,9 @@ func loseOutputs(s *stage, a, b string) {
 		shown = s.results(s.keeper(b), "prompt")
 		return !slices.ContainsFunc(frames, func(f sample) bool { return shown[f.Key].Status == "" })
 	})
-	s.hold(2, s.wipe(s.at(b, "store")), heal)
+	revive := s.wipe(s.at(b, "store"))
+	// An output may still wait in a connection from a keeper to the dark site's stores, so both its ends are restarted.
+	s.hold(2, s.kill(slices.Concat(s.at(b, "keeper"), s.at(a, "store"))), revive, heal)
 	s.awaitAtBothSites(check, frames)
 	s.end(check)
 	s.awaitState(check, "prompt", "complete")
