@@ -40,6 +40,9 @@ func (c *cluster) expectAnswers(file string) {
 	text := func(a answer) string {
 		eachObject(a.Values, func(object map[string]any) {
 			maps.DeleteFunc(object, func(key string, _ any) bool { return !compared[key] })
+			if reason, given := object["doubt"]; given {
+				object["doubt"] = reason != "" // its wording may change
+			}
 		})
 		return string(must(json.Marshal(a)))
 	}
@@ -51,7 +54,8 @@ func (c *cluster) expectAnswers(file string) {
 					return errors.Join(err, fmt.Errorf("a plain GET of %s got %d", want.Path, plain.Status))
 				}
 			}
-			got, err := c.ask(want.Site, want.Path, incomplete[want.Path] || want.Path == doubtedOutput)
+			doubted := incomplete[want.Path] || want.Path == doubtedOutput
+			got, err := c.ask(want.Site, want.Path, doubted && want.Status == http.StatusOK)
 			if err == nil && text(got) != text(want) {
 				return fmt.Errorf("the answer was\n%s\nand is now\n%s", text(want), text(got))
 			}

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Makes the test's fixture with a release's binary: make-fixture.sh BUTTERFLY testdata/RELEASE.tar.gz
 # The archive has a `butterfly up` directory without its secrets, and that release's answers about it.
-# This takes eight minutes, and needs curl and jq.
+# This takes eight minutes, and needs curl and jq. The fixture of f8cda1f lacks run 10, the changed map and the bundles.
 set -euo pipefail
 butterfly=$(realpath "$1") archive=$(realpath "$2") work=$(mktemp -d)
 declare -A pids
@@ -183,8 +183,22 @@ for run in 6 7; do
   take $run 2
   finish $run 2
 done
+keeper=$(jq -r '.sites.ridgeway[0]' nodes.json)
+eventually get --fail -o bundles.json "$keeper/v1/runs/7/bundles"
+for path in $(jq -r '.[].path' bundles.json); do get --fail --create-dirs --output-dir bundles -O "$keeper/v1/$path"; done
 eventually b run delete 7
 b run delete 7 --now
+
+echo "== The map gets a program that writes files and a log. Run 10 has that program, one stream and tags."
+cat >program <<'END'
+  files: {command: [sh, -c, 'tee "$BUTTERFLY_OUTPUT_DIR/copy"; echo copied >&2'], unconfined: true}
+END
+sed '/^programs:/r program' cluster.yaml >changed.yaml
+b cluster apply changed.yaml
+eventually b run start 10 --program files --streams s000
+send 10 s000 0
+finish 10 1
+b run tag 10 physics,good
 
 echo "== Results are packed once their pass has been idle for five minutes. Then the ledger is lost and restored."
 sleep 310
@@ -204,7 +218,7 @@ eventually b run delete 6
 sleep 15 # until no copy counts as being on its way
 eventually says "Both sites are up to date" status
 
-for run in {1..8}; do record_run "$run"; done >answers.jsonl
+for run in {1..8} 10; do record_run "$run"; done >answers.jsonl
 record "$(b file put geometry)" >>answers.jsonl
 stop .
-tar --create --sparse --owner=0 --group=0 --numeric-owner cluster.yaml data ./*.jsonl | gzip -9 >"$archive"
+tar --create --sparse --owner=0 --group=0 --numeric-owner cluster.yaml changed.yaml bundles data ./*.jsonl | gzip -9 >"$archive"

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -31,10 +32,35 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 const hangLimit = 2 * time.Minute
 
 func TestWhatTheLastReleaseStoredGivesTheSameAnswers(t *testing.T) {
+	t.Parallel()
+	c := upgrade(t, "cc2766bd", func(string) {})
+
+	// Its map has the program, and its bundles bring a purged run back.
+	c.run("reprocess 10 again --program files", "wait 10 --pass again")
+	bundles := must(filepath.Glob(filepath.Join(c.dir, "bundles/*.tar")))
+	c.run("run restore 11 "+strings.Join(bundles, " "), "wait 11", "gaps 11")
+	for _, name := range []string{"s000/0", "s000/1", "s001/0", "s001/1"} {
+		until(t, func() error {
+			got, err := c.ask("corbel", "runs/11/streams/"+strings.Replace(name, "/", "/frames/", 1), false)
+			if got.SHA256 != checksum(fmt.Appendf(nil, "<frame 7/%s>%10s</frame>", name, "")) {
+				return errors.Join(err, fmt.Errorf("the restored frame %s is %+v", name, got))
+			}
+			return nil
+		})
+	}
+}
+
+func TestRunsFromBeforeTheLedgerHadThemGiveTheSameAnswers(t *testing.T) {
+	t.Parallel()
+	upgrade(t, "f8cda1f", func(dir string) { start(t, dir).killWhileMigrating() })
+}
+
+// upgrade opens a release's fixture after a first start that may be cut short, and goes on with its runs.
+func upgrade(t *testing.T, release string, firstStart func(dir string)) *cluster {
 	dir := t.TempDir()
-	unpack(t, dir)
+	unpack(t, release, dir)
 	before := framesOnDisks(dir)
-	start(t, dir).killWhileMigrating()
+	firstStart(dir)
 	c := up(t, dir)
 	c.expectAnswers("answers.jsonl")
 	c.awaitRunsInLedger(8)
@@ -57,15 +83,16 @@ func TestWhatTheLastReleaseStoredGivesTheSameAnswers(t *testing.T) {
 	for _, store := range stores {
 		must(0, os.RemoveAll(filepath.Join(dir, store)))
 	}
-	unpack(t, dir, stores...)
+	unpack(t, release, dir, stores...)
 	c = up(t, dir)
 	c.expectAnswers("undeleted.jsonl")
 	c.run("wait 8", "gaps 8", "gaps 9", "verify 2")
+	return c
 }
 
 // unpack takes the fixture, or some paths of it, out of its archive.
-func unpack(t *testing.T, dir string, paths ...string) {
-	args := append([]string{"-xzf", "testdata/f8cda1f.tar.gz", "-C", dir}, paths...)
+func unpack(t *testing.T, release, dir string, paths ...string) {
+	args := append([]string{"-xzf", "testdata/" + release + ".tar.gz", "-C", dir}, paths...)
 	if output, err := exec.Command("tar", args...).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
