@@ -51,7 +51,8 @@ func (d disks) afterPowerCut(chance float64) (after disks) {
 	for _, v := range d {
 		after = append(after, &volume{
 			machine: v.machine, slot: v.slot, fs: v.fs.PowerCut(chance, rand.New(rand.NewPCG(rand.Uint64(), 0))),
-			holdings: maps.Clone(v.holdings), copies: maps.Clone(v.copies), rotten: maps.Clone(v.rotten), bytes: v.bytes,
+			holdings: maps.Clone(v.holdings), copies: maps.Clone(v.copies), rotten: maps.Clone(v.rotten),
+			bytes: v.bytes,
 		})
 	}
 	return after

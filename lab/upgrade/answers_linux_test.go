@@ -40,8 +40,9 @@ func (c *cluster) expectAnswers(file string) {
 	text := func(a answer) string {
 		eachObject(a.Values, func(object map[string]any) {
 			maps.DeleteFunc(object, func(key string, _ any) bool { return !compared[key] })
-			if reason, given := object["doubt"]; given {
-				object["doubt"] = reason != "" // its wording may change
+			// A doubt's wording may change, and a conflict is always one.
+			if reason, given := object["doubt"]; given || object["conflict"] == true {
+				object["doubt"] = reason != "" && reason != false
 			}
 		})
 		return string(must(json.Marshal(a)))

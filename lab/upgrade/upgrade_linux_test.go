@@ -35,8 +35,10 @@ func TestWhatTheLastReleaseStoredGivesTheSameAnswers(t *testing.T) {
 	t.Parallel()
 	c := upgrade(t, "cc2766bd", func(string) {})
 
-	// Its map has the program, and its bundles bring a purged run back.
-	c.run("reprocess 10 again --program files", "wait 10 --pass again")
+	// Its map has the program. The fixture has no secrets, so workers need the new authority's signature.
+	c.run("reprocess 10 again --program files", "cluster apply changed.yaml", "wait 10 --pass again")
+
+	// Its bundles bring a purged run back.
 	bundles := must(filepath.Glob(filepath.Join(c.dir, "bundles/*.tar")))
 	c.run("run restore 11 "+strings.Join(bundles, " "), "wait 11", "gaps 11")
 	for _, name := range []string{"s000/0", "s000/1", "s001/0", "s001/1"} {
