@@ -43,3 +43,8 @@ longer grows shows none. Half the deadline still warns of both.
 
 Scripts and the documents' own procedures run `status` during trouble, and take its failure to mean that no keeper
 answers. So the codes are behind `--check`.
+
+## Bug 1652 again: a queue that has stopped growing
+
+A queue of seven minutes that neither grew nor shrank was "on time". Processing now also warns if, over a minute, the workers have not gained on a queue that adds more than a minute, and more than a tenth of the deadline, to each result.
+The queue counts only tasks that are due, so long spans and long tasks raise nothing. `TestAQueueOfSevenMinutesIsNotCalledFine` failed before.

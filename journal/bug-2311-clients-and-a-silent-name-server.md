@@ -10,4 +10,11 @@
 
 **Cost.** Go tries a name's addresses one after another, and no longer two families at once.
 
-**Left.** Nodes still count the lookup in their time for connecting. One play since had no results, and one had them all, so the bug stays open.
+## The nodes
+
+Nodes also counted the lookup in their two seconds for connecting, so no new connection was made, and 8 saved frames had no result after four deadlines.
+
+A longer limit would not do, since most callers give up sooner than 5 s, and every connection would still pay that. So a lookup now outlasts its caller, and after 100 ms a node uses the name's last addresses (`wire/names.go`).
+An old address does no harm, since the peer must show the right certificate. A name that is denied is dropped. The ledger's connections go the same way.
+
+In the same play all 8 frames now get their results. `TestASilentNameServerHoldsUpOnlyTheFirstConnection` tests it. A node's first connection to each name still waits for the lookup.

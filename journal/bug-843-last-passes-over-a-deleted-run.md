@@ -11,3 +11,13 @@
 **Cost.** After a false start has been deleted, the next run must name its calibration by number.
 
 **An independent tester.** The script that first showed it passes. A purged run is refused too, and an older one that was purged is no hindrance. Just after a deletion at the other site, a keeper can still name the deleted run, and just after an undeletion it can still refuse. It named no older run.
+
+## Just after a deletion at the other site
+
+**Cause.** The keeper caught up with the ledger, but took only one run's record from there into its view. The others followed at its next tick, and the search reads them all.
+
+**Mend.** An answer that rests on all runs now takes in all their records first (`readNewRuns`). The list of runs gains the same.
+
+**Test.** `TestTheRunBeforeFollowsADeletionAtTheOtherSiteAtOnce` had 2 old answers of 10 without it.
+
+**Cost.** One comparison for each run, in each such answer.

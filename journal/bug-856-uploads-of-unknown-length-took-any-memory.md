@@ -21,5 +21,4 @@ One at a time may go beyond the limit, or all could wait, each half read. Reserv
 **A cost that a tester found (bug 1102).** Eight uploads of 50 MB and unknown length came at once, twice, to a buffer of 120 MB whose disk held 30 MB. Before, all 16 got 201, and the buffer's memory peaked at 1,027 MB.
 Now it peaks at 635 MB, and two get 500 with "send the frame again": the relayed uploads hold the budget, so those two had dropped their heads when the disk filled. That is one play of each.
 
-Bug 1102 stays open (`TestAnUploadOfUnknownLengthCanBeRelayedWhileOthersHoldAllMemory`). To have every such upload wait for memory is one line, but a stalled sender could then hold up live frames at a buffer whose disk is sound.
-The mend is to read back from a full disk what it has taken, which package `disk` does not offer yet.
+That has [an entry of its own](bug-1102-a-full-disk-under-unsized-uploads.md).

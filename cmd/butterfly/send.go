@@ -18,6 +18,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/bytesize"
 	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -111,7 +112,7 @@ type sendReport struct {
 func (s *session) send(ctx context.Context, to client.Name, total int64, wait time.Duration, frames func(context.Context) iter.Seq2[numbered, error]) error {
 	progress := cli.NewBar(s.notes, "sending", total, decor.Current(decor.SizeB1000(0), "% .1f"))
 	var mu sync.Mutex
-	var sent, refused, revoked frame.Set
+	var sent, refused, revoked, unsent frame.Set
 	var bytes int64
 	sender := s.client.NewSender(to.Stream, sendMemory)
 	defer sender.Close()
@@ -132,31 +133,20 @@ func (s *session) send(ctx context.Context, to client.Name, total int64, wait ti
 			}
 			revoked = revoked.With(name.Frame)
 		default:
+			unsent = unsent.With(name.Frame)
 			return fmt.Errorf("frame %d: %w", name.Frame, err)
 		}
 		return nil
 	}
 
-	group, sending := errgroup.WithContext(ctx)
-	group.SetLimit(sendWindow)
-	first := true
-	var stopped error
-	for f, err := range frames(sending) {
-		name, data := client.Name{Run: to.Run, Stream: to.Stream, Frame: f.n}, f.data
-		switch stopped = cmp.Or(err, sending.Err()); {
-		case stopped != nil:
-		case first:
-			// It goes alone. If its name has other bytes, the run, stream or frame size is
-			// wrong, and the frames after it must not take names, which they would keep for good.
-			first, stopped = false, sendOne(sending, name, data)
-		default:
-			group.Go(func() error { return sendOne(sending, name, data) })
-		}
-		if stopped != nil {
-			break
-		}
+	grace := s.client.Patience
+	if total > 0 { // files can be read again
+		grace = 0
 	}
-	err := cmp.Or(group.Wait(), stopped)
+	err := sendEach(ctx, to, grace, frames, sendOne)
+	if unsent.Len() > 1 { // the error names one
+		err = errors.Join(err, fmt.Errorf("frames %s were read, but no buffer has acknowledged them", unsent))
+	}
 	err = errors.Join(err, sender.Flush(context.WithoutCancel(ctx))) // an interruption is how --follow ends
 	progress.Close()
 	unvouched := unvouchedIn(err)
@@ -180,6 +170,44 @@ func (s *session) send(ctx context.Context, to client.Name, total int64, wait ti
 			fmt.Fprintf(w, "Frames %s of %s (%s) are durable in its buffer.\n", sent, to.Stream, cli.Size(bytes))
 		}
 	}))
+}
+
+// sendEach sends frames as they are read. An interruption or a failure stops the reading. A pipe cannot be read again,
+// so the frames that have been read still have some time of grace,
+// unless no buffer answers or they would take wrong names.
+func sendEach(
+	ctx context.Context, to client.Name, grace time.Duration, frames func(context.Context) iter.Seq2[numbered, error],
+	sendOne func(context.Context, client.Name, []byte) error,
+) error {
+	group, reading := errgroup.WithContext(ctx)
+	group.SetLimit(sendWindow)
+	sending, giveUp := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer giveUp(nil)
+	misnamed := func() bool { return client.StatusOf(context.Cause(reading)) == http.StatusConflict }
+	context.AfterFunc(reading, func() {
+		cause := context.Cause(reading)
+		if misnamed() || errors.Is(cause, client.ErrUnreachable) || clock.Sleep(sending, grace) {
+			giveUp(cause)
+		}
+	})
+	first := true
+	var stopped error
+	for f, err := range frames(reading) {
+		name, data := client.Name{Run: to.Run, Stream: to.Stream, Frame: f.n}, f.data
+		switch stopped = err; {
+		case stopped != nil, misnamed():
+		case first:
+			// It goes alone. If its name has other bytes, the run, stream or frame size is
+			// wrong, and the frames after it must not take names, which they would keep for good.
+			first, stopped = false, sendOne(sending, name, data)
+		default:
+			group.Go(func() error { return sendOne(sending, name, data) })
+		}
+		if stopped = cmp.Or(stopped, reading.Err()); stopped != nil {
+			break
+		}
+	}
+	return cmp.Or(group.Wait(), stopped)
 }
 
 // unvouchedIn gives the frames that a flush has reported.

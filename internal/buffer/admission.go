@@ -42,7 +42,15 @@ type waiter struct {
 	upload  *upload
 	size    int64
 	wait    *custody.Wait
+	since   time.Time
 	granted chan struct{}
+}
+
+func (a *admission) longestWait() time.Duration {
+	if a.queue.Len() == 0 {
+		return 0
+	}
+	return time.Since(a.queue.Front().Value.(*waiter).since)
 }
 
 // admit lets an upload in, with room for the length that it has declared. The caller must then dismiss it.
@@ -77,7 +85,7 @@ func (b *buffer) reserve(ctx context.Context, u *upload, size int64) error {
 	if u.spare {
 		return b.reserveSpare(ctx, u, size)
 	}
-	w := &waiter{upload: u, size: size, granted: make(chan struct{})}
+	w := &waiter{upload: u, size: size, since: time.Now(), granted: make(chan struct{})}
 	var queued *list.Element
 	var patience time.Duration
 	b.asNewcomer(func() {

@@ -100,10 +100,11 @@ func Run(ctx context.Context, n *node.Node) error {
 	b := &buffer{
 		Node: n, storage: h, custody: custody.New(n.Config.Now(), n.Self),
 		turns: make(turns, maxTurns), wake: make(chan struct{}, 1), recalled: make(chan struct{}),
-		unsized: newHeadBudget(int64(n.Self.Capacity)), refusals: leisure.NewTurnstile(refusalBatch),
-		orders: map[*cluster.Node]*orderConn{}, followed: map[*cluster.Node]context.CancelFunc{},
+		refusals: leisure.NewTurnstile(refusalBatch),
+		orders:   map[*cluster.Node]*orderConn{}, followed: map[*cluster.Node]context.CancelFunc{},
 		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{}, takings: takings{},
 	}
+	b.unsized = newHeadBudget(int64(n.Self.Capacity), b.diskHolds)
 	b.relayedSums = assert.Must(lru.New[frame.Key, frame.Copy](relaysRemembered))
 	b.deletedSums = assert.Must(lru.New[frame.Key, frame.Sum](relaysRemembered))
 	b.firstCopies.waiting = map[frame.Key][]chan struct{}{}
@@ -328,6 +329,6 @@ func (b *buffer) gauges() inventory.Gauges {
 	defer b.mu.Unlock()
 	gauges.Used, gauges.Pinned = b.custody.Usage()
 	gauges.Capacity, gauges.Live = b.custody.Limit(), b.taken
-	gauges.StandingIn = b.standingIn()
+	gauges.StandingIn, gauges.RoomWait = b.standingIn(), b.admission.longestWait()
 	return gauges
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -24,10 +25,15 @@ type headBudget struct {
 	blocks chan struct{} // has an item for each block in use
 	// overdraft has an item while one upload goes beyond the budget. Otherwise all might wait, each half read.
 	overdraft chan struct{}
+
+	// diskHolds reports whether the disk has room for so many uploads, however long they turn out to be.
+	diskHolds func(uploads int64) bool
+	headless  atomic.Int64 // the uploads that count on that room
 }
 
-func newHeadBudget(size int64) *headBudget {
-	return &headBudget{make(chan struct{}, (size+headBlock-1)/headBlock), make(chan struct{}, 1)}
+func newHeadBudget(size int64, diskHolds func(uploads int64) bool) *headBudget {
+	blocks := make(chan struct{}, (size+headBlock-1)/headBlock)
+	return &headBudget{blocks: blocks, overdraft: make(chan struct{}, 1), diskHolds: diskHolds}
 }
 
 // A head is all that has been read of an upload. A disk can fail, hang or fill at any
@@ -42,9 +48,9 @@ type head struct {
 	charged   int
 	overdrawn bool
 	// Beyond the budget, a head is dropped, and the upload goes on to the disk alone.
-	// But once it is the only copy, it waits for memory, for as long as onlyCopy lasts.
-	dropped  bool
-	onlyCopy context.Context
+	// But if it is the only copy, or the disk may fill, it waits for memory, for as long as its request lasts.
+	dropped, countsOnDisk, onlyCopy bool
+	request                         context.Context
 }
 
 // A tee reads an upload for the disk, and adds it to a head.
@@ -113,18 +119,21 @@ func (h *head) charge() error {
 		return nil
 	default:
 	}
-	if h.onlyCopy == nil {
-		h.free()
-		h.dropped = true
-		return nil
+	if !h.onlyCopy {
+		if h.budget.diskHolds(h.budget.headless.Add(1)) {
+			h.free()
+			h.dropped, h.countsOnDisk = true, true
+			return nil
+		}
+		h.budget.headless.Add(-1)
 	}
 	select {
 	case h.budget.blocks <- struct{}{}:
 		h.charged++
 	case h.budget.overdraft <- struct{}{}:
 		h.overdrawn = true
-	case <-h.onlyCopy.Done():
-		return h.onlyCopy.Err()
+	case <-h.request.Done():
+		return h.request.Err()
 	}
 	return nil
 }
@@ -155,6 +164,10 @@ func (h *head) free() {
 	h.recycle()
 	for ; h.charged > 0; h.charged-- {
 		<-h.budget.blocks
+	}
+	if h.countsOnDisk {
+		h.budget.headless.Add(-1)
+		h.countsOnDisk = false
 	}
 	if h.overdrawn {
 		<-h.budget.overdraft

@@ -12,9 +12,11 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
+func roomyDisk(int64) bool { return true }
+
 func TestUploadsOfUnknownLengthShareALimitOfMemory(t *testing.T) {
 	const limit = 4 * headBlock
-	budget := newHeadBudget(limit)
+	budget := newHeadBudget(limit, roomyDisk)
 	first, second := head{budget: budget}, head{budget: budget}
 	_, _ = first.Write(make([]byte, limit-headBlock))
 	for range 2 {
@@ -39,7 +41,7 @@ func TestRelayedUploadsOfUnknownLengthWaitForMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit = 10 * headBlock
 		data := bytes.Repeat([]byte("0123456"), headBlock)
-		budget, sources := newHeadBudget(limit), make([]*bytes.Reader, 12)
+		budget, sources := newHeadBudget(limit, roomyDisk), make([]*bytes.Reader, 12)
 		end, ending := io.Pipe()
 		for i := range sources {
 			sources[i] = bytes.NewReader(data)
@@ -65,17 +67,18 @@ func TestRelayedUploadsOfUnknownLengthWaitForMemory(t *testing.T) {
 	})
 }
 
-// Bug 1102. It is expected to fail: see journal/bug-856-uploads-of-unknown-length-took-any-memory.md.
+// Bug 1102.
 func TestAnUploadOfUnknownLengthCanBeRelayedWhileOthersHoldAllMemory(t *testing.T) {
-	budget := newHeadBudget(headBlock)
-	relayed, onItsWayToDisk := head{budget: budget, onlyCopy: t.Context()}, head{budget: budget}
+	budget := newHeadBudget(headBlock, func(int64) bool { return false })
+	relayed := head{budget: budget, onlyCopy: true, request: t.Context()}
+	onItsWayToDisk := head{budget: budget, request: t.Context()}
 	for _, h := range []*head{&relayed, &onItsWayToDisk} {
 		if _, err := h.Write(make([]byte, headBlock)); err != nil {
 			t.Fatal(err)
 		}
 	}
 	if onItsWayToDisk.dropped {
-		t.Skip("expected to fail: only the disk has its start, so it gets 500 if that fills")
+		t.Error("only the disk has its start, so it gets 500 if that fills")
 	}
 }
 

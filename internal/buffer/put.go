@@ -231,7 +231,7 @@ func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum
 	defer b.dismiss(u)
 	var read head
 	if u.size < 0 {
-		read.budget = b.unsized
+		read.budget, read.request = b.unsized, ctx
 	}
 	defer read.free()
 	sum, err = b.write(ctx, u, &read, earlier)
@@ -244,6 +244,13 @@ func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum
 		return sum, fmt.Errorf("the buffer's disk filled up during the upload of %s; send the frame again", u.key)
 	}
 	return sum, err
+}
+
+// diskHolds reports whether the disk could take so many frames of the largest size, beside a full buffer.
+func (b *buffer) diskHolds(uploads int64) bool {
+	used, free := b.storage.Disk.Usage()
+	capacity := int64(b.Self.Capacity)
+	return free-max(capacity-used, 0) >= uploads*min(int64(b.Config.Now().MaxFrame), capacity)
 }
 
 // write puts a frame on the disk, and adds what it reads to head.

@@ -88,7 +88,7 @@ func (b *buffer) relay(ctx context.Context, u *upload, head *head, earlier []fra
 // readWhole reads the rest of an upload into memory, and returns all of it.
 func (u *upload) readWhole(ctx context.Context, head *head) ([]byte, error) {
 	if u.size < 0 {
-		head.onlyCopy = ctx
+		head.onlyCopy, head.request = true, ctx
 		if _, err := io.Copy(head, u); err != nil {
 			return nil, err
 		}

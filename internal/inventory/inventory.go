@@ -97,6 +97,8 @@ type Gauges struct {
 	// TurnedAway counts the frames that a buffer has not answered with 200 or 201. LastRefusal is the latest such answer.
 	TurnedAway  int64
 	LastRefusal string
+	// RoomWait is for how long the first frame in a buffer's queue has waited for room.
+	RoomWait time.Duration
 	// Witness is a buffer's, and StandingIn is the streams of which it has lately taken frames as a standby.
 	Witness    Witness
 	StandingIn []string

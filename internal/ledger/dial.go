@@ -19,6 +19,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/ledger/guard"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 const (
@@ -186,7 +187,7 @@ func (r *router) dial(ctx context.Context, _ string) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(chosen, cancel)
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", r.members[member].EtcdClient)
+	conn, err := wire.Dial(ctx, new(net.Dialer), r.members[member].EtcdClient)
 	if err == nil {
 		conn, err = r.node.Identity.Connect(ctx, conn, r.members[member])
 	}

@@ -45,12 +45,12 @@ func listen(ctx context.Context, n *node.Node, addr, protocol string, roles ...c
 // used. Its members would notice the end of a long cut only at TCP's next keep-alive.
 func peerTransport(n *node.Node, streams bool) *http.Transport {
 	members := n.Config.Select("", cluster.Ledger)
-	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
+	dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
 		i := slices.IndexFunc(members, func(m *cluster.Node) bool { return m.EtcdPeer == addr })
 		if i < 0 {
 			return nil, fmt.Errorf("no member has the peer address %s", addr)
 		}
-		raw, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, addr)
+		raw, err := wire.Dial(ctx, &net.Dialer{Timeout: dialTimeout}, addr)
 		if err != nil {
 			return nil, err
 		}

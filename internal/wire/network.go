@@ -17,9 +17,8 @@ type Network interface {
 type TCP struct{}
 
 // DialContext opens a connection.
-func (TCP) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
-	dialer := net.Dialer{Control: controlSocket}
-	return suitDistance(dialer.DialContext(ctx, network, addr))
+func (TCP) DialContext(ctx context.Context, _, addr string) (net.Conn, error) {
+	return suitDistance(Dial(ctx, &net.Dialer{Control: controlSocket}, addr))
 }
 
 // Listen opens the port of a node's address.

@@ -161,7 +161,7 @@ func (v *View) exposed(s *series, saved frame.Set) (alone, unreachable frame.Set
 			there = there.Union(good)
 		}
 	}
-	here, there = here.Union(v.Presumed(s.name, v.site)), there.Union(v.Presumed(s.name, v.OtherSite()))
+	here, there = here.Union(v.credited(s.name, v.site)), there.Union(v.credited(s.name, v.OtherSite()))
 	inTwo := here.Intersect(there).Union(buffered.Intersect(here.Union(there)))
 	return saved.Minus(inTwo).Minus(unreachable), unreachable
 }

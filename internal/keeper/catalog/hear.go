@@ -59,6 +59,9 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 		}
 		v.recorded, from.relisting = false, true
 		v.upheaval()
+		if from.Role == cluster.Store { // it may have lost them
+			clear(v.passedOn)
+		}
 		from.boot, from.stale, from.recordVersions = u.Boot, from.held, map[uint64]uint64{}
 	}
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(u.Runs))) { // the newest is reviewed first
@@ -144,6 +147,7 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 		s = v.touch(entry.Series)
 	}
 	seen, late := s.record.Seen, r.late(entry.Series, s)
+	released := h.Marked[frame.Released]
 	if i := s.holder(from); i < 0 {
 		i, _ = slices.BinarySearchFunc(s.holders, h, func(a, b Holder) int { return cmp.Compare(a.Name, b.Name) })
 		s.holders = slices.Insert(s.holders, i, h)
@@ -151,7 +155,7 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 		v.groups.touchFrames(s, h.kept)
 	} else {
 		old := s.holders[i]
-		s.holders[i] = h
+		s.holders[i], released = h, released.Minus(old.Marked[frame.Released])
 		v.groups.touchFrames(s, func() frame.Set { return h.differs(old) })
 		if old.said != h.said {
 			from.stale--
@@ -167,6 +171,9 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 	length := s.record.Offered().End()
 	v.mergeRecord(s, *h.record)
 	v.notePaired(s, from)
+	if !from.relisting { // or they may have been released long ago
+		v.notePassedOn(s, released)
+	}
 	s.record.Seen = s.record.Seen.Union(h.Good()).Union(h.Marked[frame.Released])
 	if entry.Series.Raw() { // an offline output may be a pending one
 		s.record.Seen = s.record.Seen.Union(h.Offline)

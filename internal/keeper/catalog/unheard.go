@@ -116,5 +116,5 @@ func (v *View) Presumed(name frame.Series, site string) frame.Set {
 
 // NotOwedThere is what the other site had when it was last heard, by this keeper or by an earlier one.
 func (v *View) NotOwedThere(name frame.Series) frame.Set {
-	return v.Summary(name).KeptThere().Union(v.Presumed(name, v.OtherSite()))
+	return v.Summary(name).KeptThere().Union(v.credited(name, v.OtherSite()))
 }

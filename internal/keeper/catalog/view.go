@@ -71,7 +71,8 @@ type View struct {
 
 	groups groups
 
-	left map[siteSeries]frame.Set // see noteLeft
+	left     map[siteSeries]frame.Set   // see noteLeft
+	passedOn map[frame.Series]frame.Set // see passed_on.go
 
 	moments   []moment // the last few, oldest first; see arrived
 	upheavals uint64

@@ -8,6 +8,7 @@ var (
 	cannotTell    = advice{"SiteSilent", "Open the other site's dashboard, and believe the one that hears the buffers."}
 	notSaved      = advice{"FramesNotSaved", "Get either site back: one is enough. Look at the readout's uplink first."}
 	unaccounted   = advice{"FramesUnaccountedFor", "Bring back the machines that are silent, with their disks."}
+	skipped       = advice{"FramesUnaccountedFor", "Every machine answers, so ask whether the detector sent them."}
 	atOneSite     = advice{"FramesAtOneSite", "Put off any work on the site that has them, and restore the other site or its link."}
 	inOneLocation = advice{"FramesAtOneSite", "Take no disk or machine away until repair has copied them, and bring back any that is silent."}
 	oldDisk       = advice{"DiskFromBeforeAWipe", "Keep the disk until you know it was a wipe."}
@@ -25,6 +26,7 @@ var (
 	noBackup      = advice{"LedgerBackupFailing", "See that the stores answer and have room. Replace no ledger member's disk meanwhile."}
 
 	throttled     = advice{"ReadoutThrottled", "Data is being lost. Tell the shift leader, and get either site back."}
+	heldUp        = advice{"ReadoutThrottled", "Data may soon be lost. Tell the shift leader, and look at the sites."}
 	turnedAway    = advice{"FramesTurnedAway", "Call those who look after the detector's sender, and have them send those frames again."}
 	bufferFilling = advice{"BufferFilling", "Warn the shift leader, and look at the readout's uplink and both sites' stores."}
 	bufferDown    = advice{"BufferDown", "Start it again at once, with its disk."}

@@ -37,6 +37,14 @@ func (f facts) orRoom(otherwise advice) advice {
 	return f.orRoomAt(otherwise, f.Sites...)
 }
 
+// orSilence is the advice for a trouble that follows if a machine is silent, or has a disk out of service.
+func (f facts) orSilence(otherwise advice) advice {
+	if slices.ContainsFunc(f.status.Nodes, func(n client.NodeStatus) bool { return !n.Up || len(n.DisksOut) > 0 }) {
+		return unaccounted
+	}
+	return otherwise
+}
+
 // orStoppage is the advice for a backlog of frames without results.
 func (f facts) orStoppage(otherwise advice) advice {
 	switch {

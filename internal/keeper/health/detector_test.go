@@ -34,6 +34,7 @@ func (d *detector) sends(seconds int, streams ...int) {
 		}
 		sample := d.sample()
 		sample.Status.Runs, sample.Streams = []client.Run{d.run}, d.streams
+		sample.Runs = sample.Status.Runs
 		d.health = d.monitor.Observe(d.now, sample)
 	}
 }

@@ -30,6 +30,9 @@ const (
 	// lossAlarm is how long a loss keeps the verdict at alarm: enough to be seen.
 	lossAlarm = time.Minute
 
+	// holdUp is the wait for room from which a sender counts as throttled. A burst waits less.
+	holdUp = 2 * time.Second
+
 	// crowded is the fill at which a buffer lets go of all that it may. One that
 	// goes on filling beyond it is on its way to refusing frames.
 	crowded = 0.5
@@ -46,6 +49,8 @@ type Sample struct {
 	Waits []time.Duration
 	// LossAges are those of the runs' latest loss records. Only the first sample needs them.
 	LossAges []time.Duration
+	// RoomWait is for how long a frame has been waiting for room in a buffer, at the most.
+	RoomWait time.Duration
 	// OnStandby and NoBuffer are as in client.Health.
 	OnStandby map[string]string
 	NoBuffer  []string
@@ -79,12 +84,12 @@ type Monitor struct {
 	growth   [2]growth // by site
 	next     time.Time // until then a sample takes the place of the last
 
-	overdue   overdue        // in the latest sample
-	lost      map[uint64]int // by run, in the latest sample
-	newLosses []client.Run
+	overdue        overdue // in the latest sample
+	lost, afterEnd tally
+	newLosses      []client.Run
 
-	lastLoss, lastRefusal, lastOverrun time.Time
-	streaks                            map[string]streak // by topic
+	lastLoss, lastRefusal, lastHoldUp, lastOverrun time.Time
+	streaks                                        map[string]streak // by topic
 }
 
 // overdue describes the frames that have been exposed throughout the grace.
@@ -95,13 +100,13 @@ type overdue struct {
 
 // A reading is the part of a Sample that trends are drawn from.
 type reading struct {
-	at        time.Time
-	nodes     []client.NodeStatus
-	debt      catalog.Debt
-	total     Totals
-	throttled int
-	workers   client.Workers // of both sites
-	queued    int
+	at      time.Time
+	nodes   []client.NodeStatus
+	debt    catalog.Debt
+	total   Totals
+	workers client.Workers // of both sites
+	queued  int
+	taking  bool // a run is live, and has not ended
 }
 
 // A memory is what earlier samples said of a stream.
@@ -109,11 +114,13 @@ type memory struct {
 	// A stray number must not date the frames that come below it, so those that are in step have their own record.
 	known, inStep arrivals
 
-	exposed []frame.Set // in the samples of the last grace
-	unheard time.Time   // when its buffer last did not answer
+	throttled int
+	exposed   []frame.Set // in the samples of the last grace
+	unheard   time.Time   // when its buffer last did not answer
 }
 
 func (m *memory) note(now time.Time, s Stream) {
+	m.throttled = s.Throttled
 	m.known.note(now, s.Known)
 	m.inStep.note(now, s.Known-s.Ahead)
 }
@@ -174,7 +181,7 @@ func Total(runs []client.Run) Totals {
 		t.Buffered, t.Lost = t.Buffered+r.Buffered, t.Lost+r.Lost
 		t.OverruledEnds += len(r.OverruledEnds)
 		t.Vanished += r.Vanished
-		t.AfterEnd += r.BeyondEnd + r.LostBeyondEnd + r.Rejected
+		t.AfterEnd += sentAfterEnd(r)
 		for site, owed := range r.Owed {
 			t.owed[site] += owed
 			t.owedBytes[site] += r.OwedBytes[site]
@@ -188,26 +195,6 @@ func Total(runs []client.Run) Totals {
 	}
 	t.Unknown = t.Known - t.Saved - t.Held - t.Buffered - t.Lost
 	return t
-}
-
-// NewLosses is the runs that have lost frames since the sample before the latest.
-func (m *Monitor) NewLosses() []client.Run { return m.newLosses }
-
-// findNewLosses compares each run's losses with the last sample's. Those in the first sample go
-// by their LossAges. Nor is it news to see those of a run that is older than the newest in the last sample, and has only now been heard of.
-func (m *Monitor) findNewLosses(runs []client.Run) {
-	before := m.lost
-	var newest uint64
-	for run := range before {
-		newest = max(newest, run)
-	}
-	m.lost, m.newLosses = make(map[uint64]int, len(runs)), nil
-	for _, r := range runs {
-		m.lost[r.Run] = r.Lost + r.LostBeyondEnd
-		if lost, known := before[r.Run]; before != nil && m.lost[r.Run] > lost && (known || r.Run > newest) {
-			m.newLosses = append(m.newLosses, r)
-		}
-	}
 }
 
 // New makes a Monitor that has seen nothing.
@@ -246,6 +233,8 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 		Health: h, status: s.Status, total: m.latest().total, uncompared: s.Debt.Uncompared,
 		losing: now.Sub(m.lastLoss) < lossAlarm, refusing: now.Sub(m.lastRefusal) < rateWindow,
 		overrunning: now.Sub(m.lastOverrun) < lossAlarm, overdue: m.overdue,
+		holdingUp: now.Sub(m.lastHoldUp) < rateWindow, standingWait: m.standingWait(),
+		debtIsNew: [2]bool{len(m.indebted(0)) < minTrend, len(m.indebted(1)) < minTrend},
 	}
 	for i, n := range s.Status.Nodes {
 		if n.TurnedAway > m.last(rateWindow)[0].nodes[i].TurnedAway {
@@ -271,12 +260,20 @@ func (m *Monitor) read(now time.Time, s Sample, early bool) {
 	for _, w := range s.Status.Workers {
 		r.workers.Slots, r.workers.Busy = r.workers.Slots+w.Slots, r.workers.Busy+w.Busy
 	}
+	r.taking = slices.ContainsFunc(s.Status.Runs, func(run client.Run) bool { return run.Live && !run.Ended })
 	r.queued = queued(r, s.Streams)
-	for _, stream := range s.Streams {
-		r.throttled += stream.Throttled
-	}
-	if m.findNewLosses(s.Runs); len(m.newLosses) > 0 {
+	m.newLosses = m.lost.risen(s.Runs, func(r client.Run) int { return r.Lost + r.LostBeyondEnd })
+	if len(m.newLosses) > 0 {
 		m.lastLoss = now
+	}
+	if len(m.afterEnd.risen(s.Runs, sentAfterEnd)) > 0 {
+		m.lastOverrun = now
+	}
+	if slices.ContainsFunc(s.Streams, m.newlyRefused) {
+		m.lastRefusal = now
+	}
+	if s.RoomWait > holdUp {
+		m.lastHoldUp = now
 	}
 	for _, age := range s.LossAges { // one from the future has another machine's clock
 		if at := now.Add(-age.Abs()); at.After(m.lastLoss) {
@@ -286,12 +283,6 @@ func (m *Monitor) read(now time.Time, s Sample, early bool) {
 	if len(m.readings) > 0 {
 		for i, site := range m.config.Sites {
 			m.growth[i].note(site, m.latest(), r)
-		}
-		if r.throttled > m.latest().throttled {
-			m.lastRefusal = now
-		}
-		if r.total.AfterEnd > m.latest().total.AfterEnd {
-			m.lastOverrun = now
 		}
 	}
 	if early {
@@ -355,12 +346,24 @@ func (m *Monitor) site(index int, status client.Status) client.SiteHealth {
 		}
 	}
 
-	// How the debt grew while the site was away says nothing of how it shrinks now.
-	back := m.last(debtWindow).since(func(r reading) bool { return r.silent(name) })
-	if slope := back.slope(debtBytes); site.Behind && slope < 0 && !unkept(status, name) {
+	// The bytes include frames that are on their way, whose noise gives any debt a slope.
+	w := m.indebted(index)
+	if slope := w.slope(debtBytes); slope < 0 && w.keepsFalling(overdueAt(index)) && !unkept(status, name) {
 		site.RepaySeconds = float64(site.DebtBytes) / -slope
 	}
 	return site
+}
+
+func overdueAt(site int) func(reading) int {
+	return func(r reading) int { return r.debt.Sites[site].Frames + r.debt.Sites[site].Others }
+}
+
+// indebted is the latest readings in which a site has answered and been behind.
+// How its debt grew while it was away says nothing of how it shrinks now.
+func (m *Monitor) indebted(site int) window {
+	return m.last(debtWindow).since(func(r reading) bool {
+		return r.silent(m.config.Sites[site]) || overdueAt(site)(r) == 0
+	})
 }
 
 func (m *Monitor) buffers(h *client.Health) {

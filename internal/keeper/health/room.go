@@ -21,18 +21,19 @@ const (
 type growth struct{ bytes, seconds float64 }
 
 // note adds the step between two readings. Room that is freed takes nothing back, and what a store had gained while it
-// or a disk was away does not count.
+// or a disk was away does not count. Nor does idle time, since the room is wanted for the next run.
 func (g *growth) note(site string, before, now reading) {
 	step := now.at.Sub(before.at).Seconds()
 	fade := math.Exp(-step / fillMemory.Seconds())
 	g.bytes, g.seconds = g.bytes*fade, g.seconds*fade
+	var gained int64
 	for i, n := range now.nodes {
 		was := before.nodes[i]
 		if n.Location == site && n.Up && was.Up && n.Disks-len(n.DisksOut) == was.Disks-len(was.DisksOut) {
-			g.bytes += float64(max(n.UsedBytes-was.UsedBytes, 0))
+			gained += max(n.UsedBytes-was.UsedBytes, 0)
 		}
 	}
-	if !now.silent(site) {
+	if g.bytes += float64(gained); !now.silent(site) && (gained > 0 || now.taking) {
 		g.seconds += step
 	}
 }

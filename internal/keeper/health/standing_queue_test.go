@@ -1,10 +1,6 @@
 package health
 
-import (
-	"testing"
-
-	"github.com/halcyon-daq/butterfly/client"
-)
+import "testing"
 
 // Bug 1652.
 func TestAQueueOfSevenMinutesIsNotCalledFine(t *testing.T) {
@@ -13,7 +9,5 @@ func TestAQueueOfSevenMinutesIsNotCalledFine(t *testing.T) {
 	w.pass(420)
 	w.workPace = 1
 	w.pass(120)
-	if w.health.Verdicts[1].Level == client.Fine {
-		t.Skip("expected to fail: a queue that has stopped growing warns only at half the deadline")
-	}
+	w.troubles("warning: Processing is falling behind")
 }

@@ -30,6 +30,12 @@ func (w window) rise(count func(reading) int64) (rise int64) {
 	return rise
 }
 
+// keepsFalling reports whether a count has fallen in each half of the window, which must not be empty.
+func (w window) keepsFalling(count func(reading) int) bool {
+	middle := count(w[len(w)/2])
+	return count(w[0]) > middle && middle > count(w[len(w)-1])
+}
+
 // rate is the rise of one node's counter, in a second. What it counted while it was
 // silent is left out: that would be heard all at once, as a burst that never was.
 func (w window) rate(node int, counter func(client.NodeStatus) int64) float64 {

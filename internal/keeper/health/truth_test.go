@@ -98,7 +98,7 @@ func TestALongWaitWarnsThoughItNoLongerGrows(t *testing.T) {
 	w.pass(440)
 	w.workPace = 1
 	w.pass(60)
-	w.troubles()
+	w.says("the queue is not shrinking")
 	w.workPace = 0
 	w.pass(20)
 	w.workPace = 1

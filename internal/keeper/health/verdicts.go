@@ -23,6 +23,9 @@ type facts struct {
 	overdue                       overdue
 	uncompared                    int
 	losing, refusing, overrunning bool
+	holdingUp                     bool    // senders wait for room
+	debtIsNew                     [2]bool // by site: too new to have a trend
+	standingWait                  float64
 	turningAway                   client.NodeStatus // a buffer that has just done so, if any has
 }
 
@@ -76,7 +79,7 @@ func (f facts) data() client.Verdict {
 			count(f.total.Held, "frame"), span(f.OldestUnsavedSeconds))
 	}
 	if f.OldestExposedSeconds > 0 && !notBeingSaved { // after the held frames, since any gap is so while a site is away
-		d.raise(client.Warning, "Some frames are unaccounted for", unaccounted,
+		d.raise(client.Warning, "Some frames are unaccounted for", f.orSilence(skipped),
 			"Nothing shows %s to be safe. The oldest closed %s ago.",
 			count(f.overdue.frames, "frame"), span(f.OldestExposedSeconds))
 	}
@@ -194,7 +197,8 @@ func (f facts) workers(d *draft) {
 	}
 	for _, site := range f.Sites {
 		if w := f.status.Workers[site.Name]; w.Quarantined > 0 {
-			d.say("%s quarantined at %s, for failing on frames that others process.", count(w.Quarantined, "worker"), title(site.Name))
+			d.say("%s quarantined at %s, after repeated failures. The fault may be the machine's or the program's.",
+				count(w.Quarantined, "worker"), title(site.Name))
 		} else if w.Slots == 0 {
 			d.say("No workers are heard from at %s.", title(site.Name))
 		}
@@ -215,6 +219,10 @@ func (f facts) readout() client.Verdict {
 		d.raise(client.Alarm, "The readout is throttled", f.orRoom(throttled),
 			"Buffers are refusing frames, each with a loss record.")
 	}
+	if f.holdingUp {
+		d.raise(client.Alarm, "The readout is throttled", f.orRoom(heldUp),
+			"Senders are waiting for room in the buffers. A frame is refused when its wait is over.")
+	}
 	if b := f.turningAway; b.Name != "" {
 		d.raise(client.Warning, "Frames are being turned away", turnedAway, "A frame was turned away when %s answered: %s.", b.Name, clause(b.LastRefusal))
 	}
@@ -230,7 +238,7 @@ func (f facts) readout() client.Verdict {
 			fullest = b
 		}
 	}
-	if soonest.Name != "" && !f.refusing {
+	if soonest.Name != "" && !f.refusing && !f.holdingUp {
 		d.raise(client.Alarm, "Buffers are filling up", f.orRoom(bufferFilling),
 			"At this rate %s will refuse frames in %s.", soonest.Name, span(soonest.ThrottleSeconds))
 	}
@@ -265,9 +273,12 @@ func (f facts) sites() client.Verdict {
 			d.raise(client.Warning, "A store is silent", nodeDown, "%s", silence(silent))
 		}
 	}
-	for _, site := range f.Sites {
-		f.debt(d, site)
+	worse := 0
+	if f.Sites[1].DebtBytes > f.Sites[0].DebtBytes {
+		worse = 1
 	}
+	f.debt(d, worse)
+	f.debt(d, 1-worse)
 	for _, m := range first(f.status.LedgerMembers, func(m client.LedgerMember) bool { return m.OutSeconds > timing.UnsavedAlarm.Seconds() }) {
 		d.raise(client.Warning, "A ledger member is out of service", memberOut, "%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
 	}
@@ -286,7 +297,8 @@ func (f facts) sites() client.Verdict {
 }
 
 // debt says what a site lacks, and whether it is getting it.
-func (f facts) debt(d *draft, site client.SiteHealth) {
+func (f facts) debt(d *draft, index int) {
+	site := f.Sites[index]
 	name, frameBytes := title(site.Name), f.total.owedBytes[site.Name]
 	debt := fmt.Sprintf("%s is owed %s (%s)", name, count(site.DebtFrames, "frame"), size(frameBytes))
 	if site.DebtOthers > 0 {
@@ -301,12 +313,14 @@ func (f facts) debt(d *draft, site client.SiteHealth) {
 	case site.RepaySeconds > 0:
 		d.raise(client.Warning, name+" is catching up", catchingUp,
 			"%s, and will have them in about %s.", debt, span(site.RepaySeconds))
+	case !site.Silent && f.debtIsNew[index]:
+		d.raise(client.Warning, name+" is behind", f.orRoomAt(catchingUp, site), "%s.", debt)
 	default:
 		d.raise(client.Warning, name+" is behind", f.orRoomAt(behind, site), "%s, and the debt is not shrinking.", debt)
 	}
 }
 
-func (f facts) refuses() bool { return f.refusing || f.turningAway.Name != "" }
+func (f facts) refuses() bool { return f.refusing || f.holdingUp || f.turningAway.Name != "" }
 
 func (f facts) cutOff() bool { return len(f.Buffers) == 0 }
 
@@ -331,5 +345,13 @@ func silence(nodes []client.NodeStatus) string {
 // clause fits an error, which may be a whole stack trace, into a sentence.
 func clause(text string) string {
 	line, _, _ := strings.Cut(text, "\n")
-	return fmt.Sprintf("%.200s", strings.TrimRight(line, ". "))
+	line = strings.TrimRight(line, ". ")
+	short := fmt.Sprintf("%.200s", line)
+	if short == line {
+		return line
+	}
+	if space := strings.LastIndexByte(short, ' '); space > 0 {
+		short = short[:space]
+	}
+	return short + "…"
 }

@@ -94,6 +94,8 @@ func (a *API) state(key frame.Key) (state, why string) {
 			"different bytes were sent under this name: all are kept, and the earliest are served, if known"
 	case s.ArchivedHere.Union(s.ArchivedThere).Has(key.N):
 		return client.Saved, fmt.Sprintf("evicted to an archive; `butterfly run recall %d` brings it back", key.Run)
+	case s.Saved.Has(key.N) && !a.watch.View.Unreadable(key.Series(), frame.SetOf(key.N)).Empty():
+		return client.Saved, "no machine that answers has it"
 	case s.Saved.Has(key.N):
 		return client.Saved, a.whySaved(owed, s.KeptThere().Has(key.N))
 	case s.Held.Has(key.N):

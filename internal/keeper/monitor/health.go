@@ -74,6 +74,11 @@ func (mo *Monitor) sample() health.Sample {
 	s := health.Sample{Status: mo.statusOf(runs, debt), Debt: debt, Runs: append(runs, mo.progress.DeletedRuns()...)}
 	mo.watch.Lock()
 	s.OnStandby, s.NoBuffer = mo.watch.View.OnStandby(), mo.watch.View.NoBuffer()
+	for _, source := range mo.watch.View.Sources() {
+		if source.Up {
+			s.RoomWait = max(s.RoomWait, source.Gauges.RoomWait)
+		}
+	}
 	mo.watch.Unlock()
 	for i, run := range s.Status.Runs {
 		// With a store away, every run that it has a part of is in the status, for its debt alone.

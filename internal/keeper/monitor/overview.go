@@ -72,10 +72,11 @@ func (mo *Monitor) GetFailures(w http.ResponseWriter, r *http.Request, t request
 
 func (mo *Monitor) mapOf(run uint64, view frame.Range) *web.Map {
 	var streams []web.Stream
+	cancelled := mo.db.Control(run, frame.Prompt).Cancelled
 	mo.watch.Lock()
 	record, _ := mo.watch.View.Run(run)
 	for _, name := range mo.watch.RawSeries(run) {
-		s := web.Stream{Name: name.Stream, Summary: mo.watch.View.Summary(name)}
+		s := web.Stream{Name: name.Stream, Summary: mo.watch.View.Summary(name), Cancelled: cancelled}
 		s.AtSite = [2]frame.Set{s.KeptHere(), mo.watch.View.NotOwedThere(name)}
 		if mo.Self.Location != mo.Config.Sites[0] {
 			s.AtSite = [2]frame.Set{mo.watch.View.NotOwedThere(name), s.KeptHere()}

@@ -37,8 +37,8 @@ components:
       schema: {type: string, pattern: "^(ask|[0-9]{1,19})$"}
       description: >-
         Send `ask` first. Unless there is nothing to change, the answer is 409 with a number in the same header. Send that number with every attempt at the command.
-        An attempt that comes after a later command then changes nothing, and is 409 if it would have. Without the header, a request gets 503 if a command came since its connection was last answered. Otherwise it is carried out,
-        Two such requests always get 428: deleting an undeleted run before its old grace would have ended, and revoking the successor of a revoked credential.
+        An attempt that comes after a later command then changes nothing, and is 409 if it would have. Without the header, a request gets 503 if a command came since its connection was last answered. Otherwise it is carried out.
+        Some such requests get 428, such as ending a run with a length that was withdrawn, deleting an undeleted run before its old grace would have ended, and revoking the successor of a revoked credential.
     range: {name: Range, in: header, schema: {type: string}, example: bytes=0-3, description: One byte range or several}
 
   headers:
@@ -810,6 +810,7 @@ paths:
         - {name: until, in: query, schema: {type: string, enum: [copied]}, description: "Answer 200 or 201 only once a second machine has the frame, and otherwise 202"}
         - {name: async, in: query, schema: {type: string}, description: "With `true`, `until` does not wait for that machine"}
         - {name: elsewhere, in: query, schema: {type: string}, description: "With `true`, the sender has another buffer to try. One that is full, draining or without its disk answers 507"}
+        - {name: declined, in: query, schema: {type: string}, description: "With `true` and `elsewhere`, every buffer has declined the frame, so this one takes it if it can at all"}
         - {name: spare, in: query, schema: {type: string}, description: "With `true`, the frame gives way to the detector's, and waits until the buffer is nearly idle"}
         - {name: Butterfly-Checksum, in: header, schema: {type: string, pattern: "^([0-9a-fA-F]{32})?$"}, description: The XXH3-128. Other bytes get 400}
         - {name: Digest, in: header, schema: {type: string}, description: "Checksums by adler32, crc32, crc32c, md5, sha, sha-256 or sha-512. Other bytes, or another algorithm, get 400. `Content-Digest`, `Repr-Digest`, `Content-MD5` and trailers are checked too"}

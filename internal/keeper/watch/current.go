@@ -118,9 +118,10 @@ func (w *Watcher) checkInTouch(b Basis) error {
 	return nil
 }
 
-// readNewRuns reads the records of the runs that the ledger names, and that may have been opened a moment ago.
+// readNewRuns takes in the ledger's record of every run, and reads those that may have been opened a moment ago.
 func (w *Watcher) readNewRuns(ctx context.Context) error {
 	for _, run := range w.db.Runs() {
+		w.hearLedger(run)
 		record := w.RunRecord(run)
 		if record.Opened == 0 && !record.Ended && !record.Deleted() && w.ReadRun(ctx, run) < 2 {
 			return ErrCutOff

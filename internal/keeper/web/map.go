@@ -62,6 +62,7 @@ type Stream struct {
 	// AtSite is what each site has.
 	AtSite       [2]frame.Set
 	Done, Failed frame.Set
+	Cancelled    bool         // the prompt pass
 	Unsaved      []client.Gap // needed only if some are lost
 }
 
@@ -97,11 +98,15 @@ func (s Stream) at(site int) map[string]frame.Set {
 }
 
 func (s Stream) results() map[string]frame.Set {
+	rest := "waiting"
+	if s.Cancelled {
+		rest = client.Cancelled
+	}
 	return map[string]frame.Set{
 		"done":        s.Done.Minus(s.Failed),
 		client.Failed: s.Failed,
 		client.Lost:   s.Lost.Minus(s.Done),
-		"waiting":     s.Expected().Minus(s.Done).Minus(s.Lost),
+		rest:          s.Expected().Minus(s.Done).Minus(s.Lost),
 	}
 }
 

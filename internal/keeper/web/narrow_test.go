@@ -25,10 +25,7 @@ func TestAPageOnAPhone(t *testing.T) {
 	})
 	b.sees("body.stale #stale", "Try another")
 	b.enter("#run", "1")
-	differ := b.shows("#lists", "OF RUN 10") && evaluate[string](b, `document.querySelector('#run').value`) == "1"
-	t.Run("2616", func(t *testing.T) {
-		if differ {
-			t.Skip("expected to fail: a grey page shows run 10 while its picker says 1")
-		}
+	b.await("a grey page's picker should name the run that it shows", func() bool { // bug 2616
+		return b.shows("#lists", "OF RUN 10") && evaluate[string](b, `document.querySelector('#run').value`) == ""
 	})
 }

@@ -52,6 +52,7 @@ export function roundStep(x) {
 
 export const SIGNS = {fine: '✔', warning: '▲', alarm: '✖'};
 
+export const isRun = text => /^\d{1,19}$/.test(text);
 export const number = n => n.toLocaleString('en');
 export const percent = share => Math.round(100 * share) + '%';
 export const title = name => name[0].toUpperCase() + name.slice(1);

@@ -1,6 +1,6 @@
 // Asks the keeper for an overview every second, and has it drawn.
 
-import {$, el, moment, show, span, title, SIGNS} from './dom.js';
+import {$, el, isRun, moment, show, span, title, SIGNS} from './dom.js';
 import {drawCharts} from './charts.js';
 import {drawMachines} from './machines.js';
 import {FrameMap} from './map.js';
@@ -31,7 +31,7 @@ function explainStuck(overview) {
 function query() {
   const known = overview?.map?.known ?? 0;
   const range = choice.last ? {from: Math.max(known + 2 - choice.last, 0), to: Math.max(known + 2, choice.last)} : choice.range;
-  return new URLSearchParams({history: choice.history, ...(choice.run && {run: choice.run}), ...range});
+  return new URLSearchParams({history: choice.history, ...(isRun(choice.run) && {run: choice.run}), ...range});
 }
 
 async function refresh() {
@@ -75,6 +75,7 @@ function warnStale(why) {
   $('stale-why').textContent = `${SIGNS.alarm} ${why}${age}`;
   show($('others'), ...others.flatMap((k, i) => [i ? ', ' : ' Try another: ', el('a', {href: `${k.url}/${location.search}`}, k.name)]));
   document.title = `${SIGNS.alarm} No answer · Butterfly`;
+  $('run').value = drawn; // the choice takes effect once the keeper answers
   markStale(true);
 }
 
@@ -105,7 +106,7 @@ function draw() {
   drawMachines(status);
 }
 
-let offered;
+let offered, drawn = '';
 function drawChoices() {
   const {runs} = overview, all = [...new Set([...runs, choice.run])].filter(Boolean);
   if (offered !== all.join()) { // there may be thousands, and the reader may be scrolling through them
@@ -113,6 +114,7 @@ function drawChoices() {
     $('run').replaceChildren(new Option(runs.length ? `the newest run (${runs[0]})` : 'the newest run', ''));
     for (const run of all) $('run').add(new Option('run ' + run, run));
   }
+  drawn = choice.run;
   if ($('run').value !== choice.run) $('run').value = choice.run;
   for (const b of $('views').children) b.ariaPressed = !choice.range && Number(b.dataset.last) === choice.last;
   for (const b of $('histories').children) b.ariaPressed = b.dataset.history === choice.history;

@@ -1,6 +1,6 @@
 // The parts of the page that are text: verdicts, workers, passes and loss records.
 
-import {$, el, moment, note, number, percent, show, span, table, title, SIGNS} from './dom.js';
+import {$, el, isRun, moment, note, number, percent, show, span, table, title, SIGNS} from './dom.js';
 
 export function drawVerdicts(verdicts) {
   // Each card is shown by itself, and the time apart from the rest, which changes less often.
@@ -24,7 +24,8 @@ function action(verdict) {
 }
 
 export function drawRun({run}, chosen) {
-  $('run-state').textContent = run ? runText(run) : chosen && `${SIGNS.warning} This keeper has not heard of run ${chosen}.`;
+  if (chosen && !isRun(chosen)) $('run-state').textContent = `${SIGNS.warning} ${chosen} is not a run's number, so this is the newest run.`;
+  else $('run-state').textContent = run ? runText(run) : chosen && `${SIGNS.warning} This keeper has not heard of run ${chosen}.`;
 }
 
 const runText = r => [

@@ -4,6 +4,7 @@ import {$, el, moment, note, number, size, span, table, title, SIGNS} from './do
 import {ask, askText} from './session.js';
 
 const LEVELS = {saved: 'fine', lost: 'alarm'};
+const UTC_TIME = /\d{4}-\d\d-\d\dT[\d:]{8}Z/g;
 let asked = 0;
 
 const excuse = error => el('p', {}, error.status ? `The keeper says: ${error.message}.` : `The keeper could not tell: ${error.message}.`);
@@ -36,10 +37,11 @@ export const tell = (run, stream, frame, pass) => open(`Run ${run}, stream ${str
 const command = text => [el('h2', {}, 'From a terminal'), el('code', {}, text)];
 
 function custody(story) {
-  const level = LEVELS[story.state] ?? 'warning', copy = story.copies.find(c => c.closed);
+  const outOfReach = story.copies.length > 0 && story.copies.every(c => c.unreachable);
+  const level = !outOfReach && LEVELS[story.state] || 'warning', copy = story.copies.find(c => c.closed);
   return [
-    el('h3', {className: level}, `${SIGNS[level]} ${title(story.state)}`),
-    el('p', {}, title(story.why ?? 'at both sites') + '.'),
+    el('h3', {className: level}, `${SIGNS[level]} ${title(story.state)}${outOfReach ? ', but cannot be read now' : ''}`),
+    el('p', {}, title(story.why ?? 'at both sites').replace(UTC_TIME, moment) + '.'),
     copy && note(`${size(copy.size ?? 0)}, closed ${moment(copy.closed)}.`),
     el('h2', {}, 'Copies'),
     story.copies.length ? table(['Machine', 'Mark', 'Checksum'], story.copies.map(c =>

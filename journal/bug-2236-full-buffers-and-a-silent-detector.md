@@ -1,0 +1,14 @@
+# Bug 2236: with full buffers, the detector was called silent
+
+**Who found it.** An independent test of the status.
+
+**How it showed.** With all stores dead, `send` waited for room. For 21 s the verdict advised ending the run.
+
+**Cause.** Keepers knew only of refusals that were over.
+
+**Mend.** A buffer reports how long the first frame in its queue has waited. Over two seconds raises "The readout is throttled", and no stream is then called silent.
+Going by the buffer's fill was rejected, since a detector can really fall silent beside a full buffer.
+
+**Test.** `TestASenderThatWaitsForRoomIsThrottledAndNotSilent`.
+
+**Cost.** One number in each inventory's gauges.
