@@ -143,6 +143,30 @@ func TestEverySeekInTheOutputIsNoticed(t *testing.T) {
 	}
 }
 
+// Bug 3341.
+func TestASecondOpeningOfTheOutputLosesNothing(t *testing.T) {
+	t.Parallel()
+	inEachView(t, func(t *testing.T, _ string, run func(string) string) {
+		if got := run("echo head; echo body | sort -o /dev/stdout"); got != "head\nbody\n" {
+			t.Errorf("it gave %q", got)
+		}
+	})
+	const both = `perl -e 'print "????body"; seek STDOUT, 0, 0; print "head"'; echo trailer >/dev/stdout`
+	if output, err := runLine(t, evaluating(t, t.TempDir()), both, 0); !errors.Is(err, errSeeksAndReopens) {
+		t.Errorf("with a seek too, it gave %q: %v", output, err)
+	}
+}
+
+// Bug 3346.
+func TestAFrameHasOneTime(t *testing.T) {
+	t.Parallel()
+	p := evaluating(t, t.TempDir())
+	const line = "stat -L -c %y /dev/stdin; sleep 0.02"
+	if first, second := outputOf(t, p, line), outputOf(t, p, line); first != second {
+		t.Errorf("it had %q, and then %q", first, second)
+	}
+}
+
 func TestAnOutputInAFileHasNoBannerAndIsBounded(t *testing.T) {
 	t.Parallel()
 	p := allowing(t, served(t, `print("Welcome", flush=True)`, `lambda task: task.data`))

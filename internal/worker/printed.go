@@ -2,10 +2,12 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"sync/atomic"
 
+	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
@@ -20,19 +22,19 @@ type outputHabits struct{ seeksOutput, seeksMuch, reopensOutput atomic.Bool }
 // A printFile is the standard output of a process for one task. It is nil if that is a pipe.
 type printFile struct {
 	ours, theirs *os.File
-	openings     func() int // nil if the program needs a file anyway
+	openings     func() int
 }
 
 func (p *programs) newPrintFile(b *build, path string) (_ *printFile, err error) {
-	needed, unseen := b.seeksOutput.Load(), !p.sandbox.CanWatch || !b.watchable() || b.seeksMuch.Load()
-	if !needed && (!unseen || b.reopensOutput.Load()) {
+	unseen := !p.sandbox.CanWatch || !b.watchable() || b.seeksMuch.Load()
+	if b.reopensOutput.Load() || !unseen && !b.seeksOutput.Load() {
 		return nil, nil
 	}
 	f := &printFile{}
 	if f.theirs, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
 		f.ours, err = os.Open(path)
 	}
-	if err == nil && !needed {
+	if err == nil {
 		f.openings, err = workdir.CountOpenings(path)
 	}
 	if err != nil {
@@ -48,15 +50,22 @@ func (f *printFile) close() {
 	}
 }
 
+var errSeeksAndReopens = errors.New("the program seeks in its standard output, which a pipe refuses, " +
+	"and also opens it anew, which would write over a file: have it write to $BUTTERFLY_OUTPUT")
+
 // noteSeek is told of each that a process is about to make while its output is a pipe.
-func (p *process) noteSeek(path string) {
+func (p *process) noteSeek(e watch.Event) {
 	if p.seeks++; p.seeks == maxSeeks {
 		p.build.seeksMuch.Store(true)
 	}
 	ours, _ := p.stdout.Stat()
-	if theirs, err := os.Stat(path); err == nil && os.SameFile(ours, theirs) {
+	switch theirs, err := os.Stat(e.Path); {
+	case err != nil || !os.SameFile(ours, theirs):
+	case !p.build.reopensOutput.Load():
 		p.build.seeksOutput.Store(true)
 		p.abandon(disturbed("it seeks in its standard output, which is a file from now on"), 0)
+	case e.Kind == watch.Seeks: // to truncate it is only part of opening it
+		p.abandon(errSeeksAndReopens, 0)
 	}
 }
 

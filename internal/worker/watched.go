@@ -41,8 +41,8 @@ func (p *process) note(e watch.Event) {
 			p.noteRoom(false)
 		}
 		p.prepareFor(e)
-	case watch.Seeks:
-		p.noteSeek(e.Path)
+	case watch.Seeks, watch.Truncates:
+		p.noteSeek(e)
 	case watch.Forwards:
 		p.forwards.Store(true)
 	case watch.Wakes:

@@ -18,5 +18,9 @@ func File(frame []byte) (*os.File, error) {
 	if _, err := file.Write(frame); err != nil {
 		return nil, err
 	}
+	// gzip puts the time into its output, and refuses zero.
+	if err := unix.Futimes(fd, []unix.Timeval{{Sec: 1e9}, {Sec: 1e9}}); err != nil {
+		return nil, err
+	}
 	return os.Open("/proc/self/fd/" + strconv.Itoa(fd))
 }

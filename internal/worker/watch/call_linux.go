@@ -73,8 +73,10 @@ func (n *call) explain(e Event) Event {
 		e.Kind, err = n.awaited(n.arguments[0])
 	case unix.SYS_SIGNALFD4:
 		e.Kind, err = n.awaited(n.arguments[1])
-	case unix.SYS_LSEEK, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE:
+	case unix.SYS_LSEEK, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
 		e.Kind, e.Path = Seeks, n.descriptor()
+	case unix.SYS_FTRUNCATE:
+		e.Kind, e.Path = Truncates, n.descriptor()
 	}
 	if hidesACall(err) {
 		e.Kind = Unobservable

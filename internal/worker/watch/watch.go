@@ -29,6 +29,7 @@ const (
 	Connects                     // it connects to another process, and not only to look up a user or to log
 	Uses                         // it is about to make some Use of Path
 	Seeks                        // it moves about in the open file at Path
+	Truncates                    // it sets the size of the open file at Path
 	Unobservable                 // it hides its memory, has 32-bit calls, or is a debugger itself
 )
 
