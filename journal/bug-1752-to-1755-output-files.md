@@ -8,8 +8,13 @@ and took a sleeping process for a daemon, so the task was `ok` with that half.
 Now a task that has left files fails if any of its processes lives on after a short wait. To wait without limit would hold
 a slot for ever behind a daemon. To fail every task that leaves a process would break programs that leave a daemon and no files.
 
-So two cases stay open. A job that has made no file yet cannot be told from a daemon, and a resident or shared program may
-keep helpers between tasks. `TestEveryForgottenJobIsNoticed` is expected to fail.
+**Resident and shared programs, mended later.** They may keep helpers between tasks, so the rule had left them out. But a pool's processes have a parent, and a shell's background job has none once that shell has gone.
+The tracer sees a process lose its parent, and knows during which task. If that task has files, the job gets the same short wait, and then fails it. A wrapper's daemon is older than any task.
+`TestAJobInTheBackgroundCutsNoFileShort` shows it. A task that leaves no such process pays nothing.
+
+**Why no rule mends the rest.** Two cases stay: a job that has made no file yet, and a thread or a child that the program itself keeps. `TestEveryForgottenJobIsNoticed` is expected to fail.
+Take `(sleep T; write a file) &` and the daemon `(sleep T) &`, which the manual allows and `TestASecondProcessThatFailsGivesNoOutput` demands. Until T they do the same, and T may exceed the deadline by which the second must have its result.
+So a rule that passes the second passes the first. A forgotten thread and a pool's idle thread are alike in the same way. In each case the worker commits the files that a trial by hand has when the program says that it is done.
 
 ## 1752: `get --dir` panicked (mended)
 

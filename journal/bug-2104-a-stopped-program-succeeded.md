@@ -23,3 +23,7 @@ The test of a Python program that is interrupted from outside used to demand tha
 
 **Left: bug 3182.** The worker sees nothing of a program that it may not trace, of a signal that is read from a `signalfd`, or of work that a relay such as `docker` has done elsewhere.
 Those still rest on the worker's own signal coming within 1.1 s, and a stage that they lose needs `pipefail`. `TestEveryStopAndLossIsNoticed` is expected to fail.
+
+**Why no rule mends 3182.** Linux tells of a signal only to its receiver and to a tracer, and of a process's end only to its parent and to a tracer. Its other channels, such as auditing and accounting, need root.
+Behind a relay the work may even be on another machine. So a program that was stopped unseen gives the worker some bytes and status 0, exactly as a sound program with a shorter output does.
+The only rule that commits none of the first refuses all of the second: every relay, and every program on a machine that forbids tracing.

@@ -24,3 +24,7 @@ To replace every process that has a second thread at its answer would end reside
 
 **Left: bug 3183.** A lasting thread, or any in a program that cannot be watched, may write by the fixed path while the next task runs. Nothing tells that from the next task's own work, until it once happens between tasks.
 `TestNoLateFileIsTheNextFrames` is expected to fail. A late file can also still be absent from its own task, which is bug 1755.
+
+**Why no rule mends 3183.** Take two resident programs, each with a lasting thread that writes `hits` by the fixed path during the second task. In one the bytes are of the second frame, and in the other of the first.
+They make the same calls in the same order, and differ only in bytes that the worker cannot interpret. The first is sound, and is every Go program and every pool that uses `$BUTTERFLY_OUTPUT_DIR`.
+To repeat each such task in a fresh process would make both right, but that is to have no resident programs. To do so once and compare fails too: outputs need not be the same each time, and a thread may be late only under load.

@@ -25,3 +25,6 @@ It goes by today's cluster file, so an old pass loses the mark once its program 
 
 **Why observing is no mend.** A pass chooses its build before any task has run, and all workers must arrive at the same ID. What a program opens is known only afterwards, and differs by frame.
 Nor does an open say whether the file is code, a calibration that is meant to change, or a library that rightly differs between the sites. Only the author knows, and `build` is how we ask. So the rest is a limit.
+
+**The proof.** Take `sh reco.sh`, where the script has the line `. ./fit.sh`, and let `fit.sh` be replaced during a pass. If that file is code, the pass must stall. If it holds the day's constants, the pass must go on and use them, as the manual promises of `dir`.
+The command, the files and every call are the same in both cases, so no rule of the worker's gives both answers.

@@ -140,6 +140,26 @@ func TestATaskWithFilesFailsIfAJobOutlivesIt(t *testing.T) {
 	}
 }
 
+// Bug 1755.
+func TestAJobInTheBackgroundCutsNoFileShort(t *testing.T) {
+	t.Parallel()
+	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
+		if spec.Resident || spec.Shared {
+			spec.Command = append([]string{"sh", "-c", `setsid -f sleep 999 >&2; exec "$@"`, "sh"}, spec.Command...)
+		}
+		b := newBench(t, spec, t.TempDir())
+		if h := b.harvest(t, "echo whole >a"); h.State != work.Finished {
+			t.Errorf("beside its wrapper's daemon, the task is %s: %s", h.State, h.Error)
+		}
+		for range 2 {
+			h := b.harvest(t, `echo half >a; (sleep 999; echo rest >>a) >/dev/null 2>&1 &`)
+			if h.State != work.Failed || !strings.Contains(h.Error, "still running") {
+				t.Errorf("%s with %q: %s", h.State, h.files, h.Error)
+			}
+		}
+	})
+}
+
 // TestEveryForgottenJobIsNoticed is expected to fail: see journal/bug-1752-to-1755-output-files.md.
 func TestEveryForgottenJobIsNoticed(t *testing.T) {
 	t.Parallel()

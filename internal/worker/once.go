@@ -108,6 +108,9 @@ func (p *process) finish(ctx context.Context, t *task, output []byte, maxOutput 
 	return err
 }
 
+var errLeftJob = errors.New("a process for which the program did not wait is still running, " +
+	"so the files may not be whole: wait for it before the task ends")
+
 // checkAlone fails unless all the program's processes end soon, and well. One that lives on may have more to write.
 func (p *process) checkAlone(ctx context.Context) error {
 	soon, cancel := context.WithTimeout(ctx, exitWithin)
@@ -118,8 +121,7 @@ func (p *process) checkAlone(ctx context.Context) error {
 		return left == 0
 	})
 	if left > 0 {
-		return p.explain(errors.New("a process for which the program did not wait is still running, " +
-			"so the files may not be whole: wait for it before the task ends"))
+		return p.explain(errLeftJob)
 	}
 	return p.waitForOrphans(ctx)
 }

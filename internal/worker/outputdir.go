@@ -56,6 +56,23 @@ func (d outputDir) awaitWriters(ctx context.Context, isWritten writeTest) (used 
 	return used
 }
 
+// awaitLeftJobs is for a task that has been answered. If that has files, its jobs must end in a moment.
+func (d outputDir) awaitLeftJobs(ctx context.Context, leftJobs func() bool) error {
+	if !leftJobs() {
+		return nil
+	}
+	dir, names, _ := d.open() // read says what is wrong
+	if closeAll(dir); len(names) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, exitWithin)
+	defer cancel()
+	if await(ctx, func() bool { return !leftJobs() }); leftJobs() {
+		return errLeftJob
+	}
+	return nil
+}
+
 // read gives all its files, or fails. They may have so many bytes together.
 func (d outputDir) read(
 	ctx context.Context, isWritten writeTest, room int64,

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -62,7 +63,9 @@ func (r *resident) feed(ctx context.Context, t *task, maxOutput int64) ([]byte, 
 	}
 	spared := context.AfterFunc(ctx, r.stop)
 	defer r.keepFresh()()
-	delivery := t.send(r.stdin)
+	send := sync.OnceValue(func() *handover.Delivery { return t.send(r.stdin) })
+	r.family.TaskBegins(func() bool { return send().Ended() && unread(r.stdin) == 0 })
+	delivery := send()
 	used := r.tasks > 0
 	r.tasks++
 

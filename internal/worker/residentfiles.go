@@ -39,6 +39,9 @@ func (r *resident) dirIsVacant() bool {
 // takeFiles moves the files of a task that has been answered out of the process's directory.
 // It also reports whether that is fit for the next task.
 func (r *resident) takeFiles(ctx context.Context, t *task, room int64) (clean bool, err error) {
+	if err := outputDir(r.space.out()).awaitLeftJobs(ctx, r.family.LeftJobs); err != nil {
+		return false, err
+	}
 	r.awaitJobs(ctx)
 	r.verdict.Lock() // or the workspace could be removed meanwhile
 	defer r.verdict.Unlock()

@@ -99,12 +99,19 @@ func (p *programs) feedShared(ctx context.Context, h *sharedProcess, t *task, se
 		return nil, err
 	}
 	socket, _ := theirs.Stat() // it cannot fail on a new socket
-	printed, losses := h.stderr.listen(), h.family.LossesBehind(socket)
+	printed := h.stderr.listen()
+	leftJobs, losses := h.family.LossesBehind(socket)
 	output, err := h.feed(ctx, t, line, theirs, p.maxOutput(name), func(line *os.File) {
 		seeOff(line)
 		remove()
 	})
 	hasDir, hasLog := false, false
+	if err == nil {
+		if err = outputDir(dir).awaitLeftJobs(ctx, leftJobs); err != nil { // it may be a neighbour's
+			err = fmt.Errorf("%w: %w", errLostProcess, err)
+		}
+		line.Close()
+	}
 	if err == nil {
 		t.made, hasDir, err = outputDir(dir).read(ctx, h.isWritten, p.maxOutput(name)-int64(len(output)))
 	}
@@ -200,6 +207,7 @@ func (p *programs) startShared(in *installation) (*sharedProcess, error) {
 }
 
 // feed has the process work on one frame. If ctx ends first, seeOff is called in the background, before the frame's socket is closed.
+// After a success the caller closes that, since the program may then kill what the task has left running.
 func (h *sharedProcess) feed(
 	ctx context.Context, t *task, line, theirs *os.File, maxOutput int64, seeOff func(*os.File),
 ) ([]byte, error) {
@@ -217,15 +225,14 @@ func (h *sharedProcess) feed(
 		}()
 		return nil, errors.New("it had not answered")
 	}
-	defer line.Close()
 	if err == nil {
-		h.tookFrame(delivery)
+		if h.tookFrame(delivery); !hasSurplus(answers, line) {
+			return output, nil
+		}
 	}
-	if err == nil && hasSurplus(answers, line) {
-		return nil, errSurplus
-	}
+	defer line.Close()
 	if _, refused := errors.AsType[refusal](err); err == nil || refused || ctx.Err() != nil {
-		return output, err
+		return nil, cmp.Or(err, errSurplus)
 	}
 	if h.exitsSoon() {
 		return nil, fmt.Errorf("%w: %w", errSharedDied, cmp.Or(h.wait(), err))

@@ -25,7 +25,7 @@ func (f *Family) Note(e watch.Event) {
 	case watch.Starts:
 		f.noteOutput(e.Thread)
 	case watch.Ends:
-		f.reap()
+		f.noteOrphans(e.Thread, f.reap())
 		f.earlierEnded = f.earlierEnded || f.earlier[e.Thread]
 		delete(f.aside, e.Thread)
 		delete(f.earlier, e.Thread)

@@ -13,6 +13,8 @@ type mishaps struct {
 	all       Losses
 	tasks     []*Losses
 	doomed    bool
+	orphans   map[int][]*Losses // those that live, with the tasks that have left them
+	began     func() bool       // see TaskBegins
 }
 
 // Losses are the deaths among some processes, of a crash or from outside.
@@ -54,15 +56,41 @@ func (f *Family) TakeLosses() (l Losses) {
 }
 
 // LossesBehind counts those of one of a shared program's tasks, until end is called. It is given the task's socket.
-func (f *Family) LossesBehind(socket os.FileInfo) (end func() Losses) {
+// It also gives that task's LeftJobs.
+func (f *Family) LossesBehind(socket os.FileInfo) (leftJobs func() bool, end func() Losses) {
 	own := &Losses{socket: socket}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.tasks = append(f.tasks, own)
-	return func() Losses {
+	return func() bool { return f.hasOrphans(own) }, func() Losses {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.tasks = slices.DeleteFunc(f.tasks, func(other *Losses) bool { return other == own })
 		return *own
 	}
+}
+
+// TaskBegins says how to tell whether a resident program has read its next task.
+func (f *Family) TaskBegins(began func() bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.began = began
+	for pid := range f.orphans {
+		f.orphans[pid] = nil
+	}
+}
+
+// LeftJobs reports whether a process still runs whose parent has ended during a resident program's present task.
+// Nothing can wait for that one, so it is no pool's.
+func (f *Family) LeftJobs() bool { return f.hasOrphans(&f.all) }
+
+func (f *Family) hasOrphans(task *Losses) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, tasks := range f.orphans {
+		if slices.Contains(tasks, task) {
+			return true
+		}
+	}
+	return false
 }

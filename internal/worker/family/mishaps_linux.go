@@ -3,6 +3,7 @@ package family
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -45,4 +46,21 @@ func (f *Family) tasksOf(pid int) (tasks []*Losses) {
 		}
 	}
 	return tasks
+}
+
+// noteOrphans is told of all that live when a process has ended. The new ones were its children. The caller holds mu.
+func (f *Family) noteOrphans(ended int, living []int) {
+	for _, pid := range living {
+		if _, known := f.orphans[pid]; known {
+			continue
+		}
+		tasks, wasOrphan := f.orphans[ended]
+		if !wasOrphan {
+			if tasks = f.tasksOf(ended); f.began != nil && f.began() {
+				tasks = append(tasks, &f.all)
+			}
+		}
+		f.orphans[pid] = tasks
+	}
+	maps.DeleteFunc(f.orphans, func(pid int, _ []*Losses) bool { return pid == ended || !slices.Contains(living, pid) })
 }

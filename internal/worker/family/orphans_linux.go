@@ -40,6 +40,7 @@ func New() *Family {
 	return &Family{
 		Tag: tag, handlers: map[handler]bool{}, jobs: jobs{present: map[int]bool{}, earlier: map[int]bool{}},
 		outlived: map[int]bool{}, aside: map[int]bool{}, reaped: make(chan struct{}),
+		mishaps: mishaps{orphans: map[int][]*Losses{}},
 	}
 }
 
