@@ -91,3 +91,11 @@ We found nothing short of tracing that tells of an `lstat`. `TestAProgramThatCan
 Of a directory that the worker may pass through but not list, any program finds only the entries that its texts name.
 
 Under `strace`, a real cluster repeated its first task at each site, and then gave outputs of the right size for two frames of 50 MB.
+
+## Since the program's view
+
+[That](the-programs-view.md) shows a traced program no stand-in at all. For an untraced one, the search of its texts now also takes a word such as `/calib` for the end of a computed path, and copies a small directory of that name above `dir`.
+So `find "$(dirname "$PWD")/calib"` is right, and its test demands that.
+
+A large directory, or a name that is in no text, is still a link to `lstat`, and the test's second case is expected to fail. An `lstat` changes nothing that the worker could read afterwards, and inotify has no notice for it.
+So the only exact views are a copy of the whole machine, or the real directories, where a write through `..` is shared (bug 942).

@@ -33,6 +33,7 @@ func TestAProgramThatCannotBeWatchedFindsWhatLiesAboveItsDir(t *testing.T) {
 		"find ../calib -type f | wc -l":                                 "1\n",
 		"x=lib; find ../ca$x -type f | wc -l":                           "1\n",
 		"cd ..; find calib -type f | wc -l":                             "1\n",
+		"find ${PWD%/*}/calib -type f | wc -l":                          "1\n",
 		"sh search":                                                     "1\n",
 		"c=${PWD%/*}/calib; cp -r $c .; rm -r calib/*; ls $c":           "gains\n",
 		"cat ../calib/gains/1 >&2; ls ${PWD%/*}/calib":                  "gains\n",
@@ -104,6 +105,10 @@ func TestAProgramReadsWhatLiesAboveItsDirAsThatChanges(t *testing.T) {
 func TestAProgramThatCannotBeWatchedMaySearchAPathThatItComputes(t *testing.T) {
 	t.Parallel()
 	spec := above(t, script(`find "$(dirname "$PWD")/calib" -type f | wc -l`))
+	if got := unwatched(t, spec, t.TempDir()).shell(t, ""); got != "1\n" {
+		t.Errorf("by a name in its text, it found %q", got)
+	}
+	spec.Command = script(`find "$(dirname "$PWD")/$(echo CALIB | tr A-Z a-z)" -type f | wc -l`).Command
 	if got := unwatched(t, spec, t.TempDir()).shell(t, ""); got != "1\n" {
 		t.Skipf("expected to fail: it found %q; see journal/bug-1080-links-are-not-files.md", got)
 	}

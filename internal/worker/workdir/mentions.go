@@ -15,11 +15,8 @@ import (
 var pathWord = regexp.MustCompile("([\\pL\\pN_./+@~-]+)([$%{`]|\"\\$)?")
 
 // mentionsIn gives the beginnings of the relative paths by which a text may lead above dir.
-// One that ends in a slash is a whole name.
+// One that ends in a slash is a whole name. One that begins with it may end a computed path, as in $top/calib.
 func mentionsIn(text string) (mentions []string) {
-	if !strings.Contains(text, "..") {
-		return nil
-	}
 	var ups, locals []string
 	for _, found := range pathWord.FindAllStringSubmatch(text, -1) {
 		word := found[1]
@@ -27,6 +24,8 @@ func mentionsIn(text string) (mentions []string) {
 			word = word[i:] // what comes before may stand for dir, as $PWD does
 		}
 		switch path := filepath.Clean(word); {
+		case path != "/" && filepath.Dir(path) == "/":
+			mentions = append(mentions, path)
 		case filepath.IsAbs(path), path == ".":
 		case filepath.IsLocal(path):
 			locals = append(locals, path)

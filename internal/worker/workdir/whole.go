@@ -84,8 +84,12 @@ func (w *wholeCopy) reach(path string) error {
 
 // pathsAbove gives those outside dir that some mentions may mean.
 func (w *wholeCopy) pathsAbove(mentions []string) (paths []string) {
-	for _, mention := range mentions {
+	for _, mention := range sortedOnce(mentions) {
 		dir, start := filepath.Split(mention)
+		if dir == "/" {
+			paths = append(paths, w.smallAbove(start)...)
+			continue
+		}
 		if dir = filepath.Join(w.home, dir); start == "" {
 			paths = append(paths, dir)
 			continue
@@ -98,6 +102,18 @@ func (w *wholeCopy) pathsAbove(mentions []string) (paths []string) {
 		}
 	}
 	return slices.DeleteFunc(paths, func(path string) bool { return within(w.home, path) || stampOf(path) == stamp{} })
+}
+
+// smallAbove gives the directories of a name in those above dir. It is a guess, so none is large or a mount.
+func (w *wholeCopy) smallAbove(name string) (paths []string) {
+	for dir := filepath.Dir(w.home); dir != "/" && !w.source.HasMounts(dir); dir = filepath.Dir(dir) {
+		path := filepath.Join(dir, name)
+		if info, err := os.Lstat(path); err == nil && info.IsDir() && !within(path, w.home) &&
+			w.fits(path, maxSmallPaths, maxSmallBytes) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
 }
 
 // makeGaps adds one for each name that is new.
