@@ -64,6 +64,15 @@ These are milliseconds for one task in a process of its own, by `BenchmarkView`.
 
 With scratch on a busy ext4, one run of that listing of 4,000 took 646 ms. A large file that a program opens by a relative path is copied for each process, where the mirror kept its copy. That was not timed.
 
+The drills' program is resident, and names no `dir`. Each build played each scenario once, on four cores that other tests shared.
+
+| Scenario | Workers' CPU, mirror | View | Worst added wait, mirror | View |
+|---|---|---|---|---|
+| steady | 47 s | 37 s | 2.2 s | 2.3 s |
+| poison-burst, which keeps restarting its program | 10 s | 8 s | 22.4 s | 22.9 s |
+
+The other roles took 5 to 16% less in the second plays too, so this shows no more than that the view costs no more.
+
 ## What it leaves
 
 - **Bug 3403** is the rest of [bug 3184](bug-3184-a-copy-had-another-time-of-change.md).

@@ -127,7 +127,10 @@ def stop_at(gate):
 def load(settings):
     path = pathlib.Path(settings.parameters.get('into', 'calib'), 'gains')
     path.parent.mkdir(exist_ok=True)
-    path.write_text(settings.parameters['gains'])
+    if settings.parameters.get('by') == 'a tool':
+        os.system(f"printf {settings.parameters['gains']} >{path}")
+    else:
+        path.write_text(settings.parameters['gains'])
     stop_at(settings.parameters.get('loading'))
     return path
 def process(task):
@@ -151,19 +154,21 @@ def test_setups_that_replace_nothing_are_not_repeated(tmp_path: Path) -> None:
     assert len((tmp_path / "notes").read_text().split()) == 4
 
 
+@pytest.mark.parametrize("by", ["Python", "a tool"])
 @pytest.mark.parametrize("stage", ["loading", "working"])
-def test_a_setup_beside_another_pass_spoils_no_output(stage: str, tmp_path: Path) -> None:
+def test_a_setup_beside_another_pass_spoils_no_output(stage: str, by: str, tmp_path: Path) -> None:
     with started("shared", UNPACKING, tmp_path) as give:
         try:
-            first = give(None, gains="A", **{stage: "gate"})
+            first = give(None, gains="A", by=by, **{stage: "gate"})
             until(lambda: (tmp_path / "notes").exists() and "gate" in (tmp_path / "notes").read_text())
-            second = give(gains="B")
+            second = give(gains="B", by=by)
             until(lambda: (tmp_path / "calib/gains").read_text() == "B")
         finally:
             (tmp_path / "gate").touch()
-        if (answer := first()) == "B" and stage == "loading":
-            pytest.xfail("bug 3104: setups that run at the same time are not told apart")
-        assert re.search("^A$|mkdtemp", answer) and re.search("^B$|mkdtemp", second())
+        are_right = re.search("^A$|mkdtemp", first()) and re.search("^B$|mkdtemp", second())
+        if not are_right and (stage, by) == ("loading", "a tool"):
+            pytest.xfail("bug 3104: the tools of setups that run at the same time are not told apart")
+        assert are_right
 
 
 def test_setups_with_one_log_are_called_once_each(tmp_path: Path) -> None:

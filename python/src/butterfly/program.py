@@ -155,6 +155,60 @@ class _Load:
     checked: int  # after how many beginnings and ends of setups those were last found whole
 
 
+def _common_file() -> int:
+    with tempfile.NamedTemporaryFile() as file:
+        _common.add(descriptor := os.open(file.name, os.O_RDWR | os.O_APPEND))
+    return descriptor
+
+
+class _Names:
+    """The files that Python has made anew for the last setup of a shared program's fork.
+
+    Each has a byte of a common file, which is locked while the setup runs. Another that finds it locked adds its number there.
+    """
+
+    def __init__(self) -> None:
+        self._file, self._since, self._is_noting = _common_file(), 0, False
+        self._own: set[int] = set()
+        self._is_hooked = os.environ.get("BUTTERFLY_SHARED") != "1"  # no other program's setups overlap
+
+    @contextlib.contextmanager
+    def noting(self) -> Iterator[None]:
+        if not self._is_hooked:
+            sys.addaudithook(self._hear)
+        self._own, self._since, self._is_noting, self._is_hooked = set(), os.fstat(self._file).st_size, True, True
+        try:
+            yield
+        finally:
+            self._is_noting = False
+            fcntl.lockf(self._file, fcntl.LOCK_UN)
+
+    def _hear(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if not self._is_noting:
+            return
+        if event == "open" and arguments[2] & (os.O_TRUNC | os.O_EXCL) and not isinstance(arguments[0], int):
+            self._claim(self._number(arguments[0]))
+        elif event in ("os.rename", "os.link", "os.symlink"):
+            self._claim(self._number(arguments[1]))
+
+    def _claim(self, number: int) -> None:
+        self._own.add(number)
+        if not _try_lock(self._file, 1, number):
+            os.write(self._file, b"%d " % number)
+
+    @staticmethod
+    def _number(path: str) -> int:
+        directory, name = os.path.split(os.fsdecode(path))
+        return hash((os.path.realpath(directory), name)) % (1 << 62)  # forks have the same hashes
+
+    def has(self, path: str) -> bool:
+        return self._number(path) in self._own
+
+    def any_contested(self, paths: Iterable[str]) -> bool:
+        contested = map(int, os.pread(self._file, os.fstat(self._file).st_size, self._since).split())
+        return not self._own.intersection(contested).isdisjoint(map(self._number, paths))
+
+
 class _Setups:
     """Keeps what `setup` has returned. The rules are those of program/setup.go.
 
@@ -168,9 +222,7 @@ class _Setups:
         self._tally: int | None = None
         lasts = "1" in (os.environ.get("BUTTERFLY_RESIDENT"), os.environ.get("BUTTERFLY_SHARED"))
         if lasts and os.environ.get("BUTTERFLY_WORKER"):  # only a worker gives it directories of its own
-            with tempfile.NamedTemporaryFile() as file:
-                self._tally = os.open(file.name, os.O_RDWR | os.O_APPEND)
-            _common.add(self._tally)
+            self._tally, self._names = _common_file(), _Names()
 
     def serve(self, process: Process, task: Task) -> bytes:
         settings = Settings(dict(task.parameters), dict(task.files))
@@ -191,21 +243,26 @@ class _Setups:
             del self._loads[next(iter(self._loads))]
         return load
 
-    def _run(self, settings: Settings) -> _Load:
-        """Files that were written beside another setup may be either's, and are not noted."""
+    def _run(self, settings: Settings, lock: int = fcntl.LOCK_SH) -> _Load:
+        """Files that were written beside another setup are noted only if Python has said whose they are."""
         if (tally := self._tally) is None:
             return _Load(self._setup(settings), {}, 0)
-        fcntl.lockf(tally, fcntl.LOCK_SH)
+        fcntl.lockf(tally, lock)
         try:
             begun = os.fstat(tally).st_size + os.write(tally, b".")
             time.sleep(2 * _TICK)
-            since, value, logs = time.time() - _TICK, self._setup(settings), _open_logs()
-            written = {path: _content(path) for top in (os.getcwd(), tempfile.gettempdir()) for path in _written_in(top, since, logs)}
+            with self._names.noting():
+                since, value, logs = time.time() - _TICK, self._setup(settings), _open_logs()
+                written = {path: _content(path) for top in (os.getcwd(), tempfile.gettempdir()) for path in _written_in(top, since, logs)}
             is_alone = _try_lock(tally) and os.fstat(tally).st_size == begun
         finally:
             os.write(tally, b".")
             fcntl.lockf(tally, fcntl.LOCK_UN)
-        return _Load(value, written if is_alone else {}, begun + 1)
+        if is_alone:
+            return _Load(value, written, begun + 1)
+        if self._names.any_contested(written):
+            return self._run(settings, fcntl.LOCK_EX)
+        return _Load(value, {path: content for path, content in written.items() if self._names.has(path)}, 0)
 
     def _replaced(self, load: _Load) -> str | None:
         """A file that has other bytes now. In a shared program, one that is gone was some task's."""
@@ -221,9 +278,9 @@ class _Setups:
         return None
 
 
-def _try_lock(descriptor: int) -> bool:
+def _try_lock(descriptor: int, length: int = 0, start: int = 0) -> bool:
     try:
-        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, length, start)
     except (BlockingIOError, PermissionError):
         return False
     return True
