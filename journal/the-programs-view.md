@@ -49,6 +49,8 @@ The scripts of 2101, 2106, 2110, 2114, 2116, 2316, 2318, 2322, 2323, 2331 and 25
 **Another.** At first only a write's own path was asked whether it was absolute. A review found that `cd /abs/dir/results; echo >x` was then lost in silence. So were `cp x /abs/dir/results/` and `tar -C`, which open the directory and write relative to that.
 A process that could not be traced got an overlay too, and lost all such writes ([bug 3185](bug-3185-an-overlay-lost-a-lasting-write.md)).
 
+**A third.** We left a file's bytes uncopied if a call was about to remove or empty it. But such a call can fail, as in `rmdir *`, and the program then read zeros. A trial of 48 more shell lines in each view found that.
+
 ## Cost
 
 These are milliseconds for one task in a process of its own, by `BenchmarkView`. The files have 10 kB each, and scratch is in memory. The two builds took three turns, on three cores of a very busy machine.

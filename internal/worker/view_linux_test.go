@@ -78,6 +78,25 @@ func TestViewKeepsNoWriteForTheNextTask(t *testing.T) {
 	})
 }
 
+func TestViewLosesNothingToAWriteThatFails(t *testing.T) {
+	t.Parallel()
+	const line = "rmdir tables/*; (: >calib); cat tables/* calib/cuts"
+	inEachView(t, func(t *testing.T, _ string, run func(string) string) {
+		if got, want := run(line), byHand(t, line, ""); got != string(want) {
+			t.Errorf("it gave %q, and by hand %q", got, want)
+		}
+	})
+}
+
+func TestViewListsADirectoryAlikeForEachTask(t *testing.T) {
+	t.Parallel()
+	inEachView(t, func(t *testing.T, _ string, run func(string) string) {
+		if first, second := run("find ."), run("find ."); first != second {
+			t.Errorf("it gave %q, and then %q", first, second)
+		}
+	})
+}
+
 const renames = `perl -e 'rename "tables", "moved" or print "not renamed"'; cat moved/a; ls`
 
 // Bug 3185.

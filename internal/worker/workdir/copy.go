@@ -117,7 +117,7 @@ func (t *tree) use(path string, use watch.Use) (err error) {
 	case use == watch.Moves:
 		err = t.fillAll(path)
 		t.forgetBelow(path)
-	case use == watch.Reads, use == watch.Changes, use == watch.Removes && e.kind.IsDir():
+	case use == watch.Reads, use >= watch.Changes: // a call that would empty or remove it may fail
 		err = t.fill(path)
 	}
 	if use >= watch.Changes && !e.own {

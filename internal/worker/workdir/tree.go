@@ -232,9 +232,9 @@ func (t *tree) list(dir *os.File) error {
 			err = errors.Join(err, t.drop(path))
 		}
 	}
-	for path, kind := range kinds {
+	for _, path := range slices.Sorted(maps.Keys(kinds)) { // some filesystems list them as they were made
 		if err == nil {
-			err = t.name(path, kind)
+			err = t.name(path, kinds[path])
 		}
 	}
 	return err
