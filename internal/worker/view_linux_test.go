@@ -13,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
+	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
@@ -95,6 +96,39 @@ func TestViewListsADirectoryAlikeForEachTask(t *testing.T) {
 			t.Errorf("it gave %q, and then %q", first, second)
 		}
 	})
+}
+
+func TestViewLetsAProgramMoveAFileToTmpdirAndBack(t *testing.T) {
+	t.Parallel()
+	for name, line := range map[string]string{
+		"rename": `echo own >x; perl -e 'rename "x", "$ENV{TMPDIR}/x"'; cat $TMPDIR/x`,
+		"link":   `echo own >$TMPDIR/x; ln $TMPDIR/x x; cat x`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inEachView(t, func(t *testing.T, _ string, run func(string) string) {
+				if got := run(line); got != "own\n" {
+					t.Errorf("it gave %q", got)
+				}
+			})
+		})
+	}
+}
+
+// Another of the program's processes may be on its way to open the file, past the tracer.
+func TestACopyThatWasReadNeverLosesItsBytes(t *testing.T) {
+	t.Parallel()
+	dir := installOrdinary(t)
+	source := evaluating(t, dir).allowed()["p"].source
+	source.CanOverlay = func(string) bool { return false }
+	view := assert.Must(source.NewView(t.TempDir()+"/view", true))
+	path := view.Path() + "/tables/a"
+	assert.Must(0, view.Note(watch.Event{Path: path, Use: watch.Reads}))
+	write(t, dir+"/tables/a", "new", 0o644)
+	assert.Must(0, view.Note(watch.Event{Path: path, Use: watch.Looks}))
+	if got := assert.Must(os.ReadFile(path)); string(got) != "new" {
+		t.Errorf("it has %q", got)
+	}
 }
 
 const renames = `perl -e 'rename "tables", "moved" or print "not renamed"'; cat moved/a; ls`

@@ -77,10 +77,11 @@ func (t *tracer) notePaths(n *call) bool {
 		t.note(Event{Kind: Uses, Thread: n.thread, Use: Escapes})
 	}
 	arguments := pathCalls[uint32(n.number)]
-	for _, a := range arguments {
+	for i, a := range arguments {
 		if e, err := n.aboutPath(a); hidesACall(err) {
 			t.note(Event{Kind: Unobservable, Thread: n.thread})
 		} else if e.Path != "" {
+			e.Second = i > 0
 			t.noteUse(n, a, e)
 		}
 	}

@@ -73,6 +73,8 @@ type Event struct {
 	From Start
 	// Follows says that a link at the end of Path is followed.
 	Follows bool
+	// Second says that the call is to rename or link the last event's Path to this one.
+	Second bool
 	// Runs says that the thread runs Path, or asks whether it may.
 	Runs bool
 	// Changed is set if the thread asks for Path's status. It is given any time of change that is stored here.

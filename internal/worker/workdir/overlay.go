@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -31,20 +32,28 @@ type Overlay struct {
 	began      int64  // by fileClock
 	emptyUpper stamp  // that of the upper layer, when it was last found empty
 
-	mu      sync.Mutex
-	routes  map[watch.Start]route // see writes.go
-	escaped bool
+	mu     sync.Mutex
+	routes map[watch.Start]route // see writes.go
+
+	lastShown, isLarge atomic.Bool
 }
 
 // ShunOverlay has the program's next processes get copies. It returns why the last one's task does not count.
-func (s *Source) ShunOverlay(why string) error {
-	s.shunned.Store(new(time.Now()))
+func (s *Source) ShunOverlay(why string) error { return s.shun(shunnedFor, why) }
+
+func (s *Source) shun(long time.Duration, why string) error {
+	s.shunned.Store(new(time.Now().Add(long)))
 	return fmt.Errorf("%w: %s", ErrInexact, why)
+}
+
+// shun lasts so long that a program with long tasks loses at most a hundredth of its time to further trials.
+func (o *Overlay) shun(why string) error {
+	return o.source.shun(max(shunnedFor, 100*min(time.Duration(fileClock()-o.began), 24*time.Hour)), why)
 }
 
 // suitsOverlay is never so for a program that names no dir. That may be a home directory, or the root.
 func (s *Source) suitsOverlay(home, root string) bool {
-	if at := s.shunned.Load(); s.Dir == "" || at != nil && time.Since(*at) < shunnedFor || !s.CanOverlay(home) {
+	if end := s.shunned.Load(); s.Dir == "" || end != nil && time.Now().Before(*end) || !s.CanOverlay(home) {
 		return false
 	}
 	// Without these attributes Linux mounts it all the same, but cannot replace a directory.

@@ -119,8 +119,13 @@ func isAbsent(err error) bool {
 
 func (t *tree) reshape(path string, source fs.FileInfo, now stamp) (err error) {
 	kind := t.kindFor(path, source.Mode().Type())
-	if e := t.entries[path]; e != nil && (e.kind != kind || kind == fs.ModeSymlink || kind.IsRegular() && e.filled) {
-		err = t.drop(path) // whoever has it open keeps the old one
+	switch e := t.entries[path]; {
+	case e == nil:
+	case e.kind != kind, kind == fs.ModeSymlink && linkText(path) != linkText(t.place(path)):
+		err = t.drop(path)
+	case kind.IsRegular() && e.filled:
+		e.shaped = now
+		return t.renew(path)
 	}
 	if err = errors.Join(err, t.name(path, kind)); err != nil || t.entries[path].own {
 		return err
@@ -133,6 +138,27 @@ func (t *tree) reshape(path string, source fs.FileInfo, now stamp) (err error) {
 		t.copied.LoadOrStore(path, now)
 	}
 	return errors.Join(err, resemble(t.place(path), source))
+}
+
+// renew replaces a file that has been filled in one step, since a process may be just about to open it.
+func (t *tree) renew(path string) error {
+	spare := t.root + ".new"
+	file, err := os.OpenFile(spare, os.O_RDONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if file.Close(); err != nil {
+		return err
+	}
+	if err := t.fillAt(spare, path); err != nil {
+		return err
+	}
+	return t.keepingTime(path, func(place string) error { return os.Rename(spare, place) })
+}
+
+// linkText is that of the link which stands for a path.
+func linkText(path string) string {
+	if text, err := os.Readlink(path); err == nil {
+		return text
+	}
+	return path
 }
 
 // resemble gives a copy its source's mode and time. The process owns it, and so gets what the owner would need.
@@ -162,10 +188,7 @@ func (t *tree) name(path string, kind fs.FileMode) error {
 		case fs.ModeDir:
 			return os.Mkdir(place, 0o700)
 		case fs.ModeSymlink:
-			if text, err := os.Readlink(path); err == nil {
-				return os.Symlink(text, place)
-			}
-			return os.Symlink(path, place)
+			return os.Symlink(linkText(path), place)
 		}
 		file, err := os.OpenFile(place, os.O_RDONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		file.Close()
@@ -201,20 +224,25 @@ func (t *tree) fill(path string) error {
 		return nil
 	}
 	e.filled = true
+	return t.fillAt(t.place(path), path)
+}
+
+func (t *tree) fillAt(place, path string) error {
+	e := t.entries[path]
 	from, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK|syscall.O_NOFOLLOW, 0)
 	defer from.Close() //nolint:staticcheck // it may be nil
 	switch forbidden := isAbsent(err) || err == nil && t.source.Secret(from); {
 	case forbidden && e.kind.IsDir():
 		return nil
 	case forbidden:
-		return errors.Join(os.Chmod(t.place(path), 0o600), os.Truncate(t.place(path), 0), os.Chmod(t.place(path), 0))
+		return errors.Join(os.Chmod(place, 0o600), os.Truncate(place, 0), os.Chmod(place, 0))
 	case err != nil:
 		return err
 	case e.kind.IsDir():
 		return t.list(from)
 	}
 	t.copied.LoadOrStore(path, e.shaped)
-	return t.copy(from)
+	return t.copy(place, from)
 }
 
 // list asks nothing of the entries themselves, since one may be a mount that hangs.
@@ -241,7 +269,7 @@ func (t *tree) list(dir *os.File) error {
 }
 
 // copy writes in place, since cp and tar refuse a file that is replaced between their look and their read.
-func (t *tree) copy(from *os.File) error {
+func (t *tree) copy(place string, from *os.File) error {
 	source, err := from.Stat()
 	if err != nil {
 		return err
@@ -254,7 +282,6 @@ func (t *tree) copy(from *os.File) error {
 		syscall.ForkLock.RLock()
 		defer syscall.ForkLock.RUnlock()
 	}
-	place := t.place(from.Name())
 	_ = os.Chmod(place, 0o600) // opening it says what is wrong
 	to, err := os.OpenFile(place, os.O_WRONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
 	if err != nil {

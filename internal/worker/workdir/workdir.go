@@ -62,7 +62,7 @@ type Source struct {
 	// Secret reports whether an open file or directory must not be copied.
 	Secret func(*os.File) bool
 
-	shunned  atomic.Pointer[time.Time] // see ShunOverlay
+	shunned  atomic.Pointer[time.Time] // until when: see ShunOverlay
 	searched sync.Map                  // see mentionedInFile
 	reached  sync.Map                  // has as keys the paths above dir that an unwatched process has missed
 }

@@ -26,13 +26,16 @@ func (*Overlay) Heeds(e watch.Event) bool { return !e.Runs }
 // Note stops the process before a write that an overlay would refuse, lose or share.
 func (o *Overlay) Note(e watch.Event) error {
 	if e.Use == watch.Escapes {
-		return o.prepareForOthers()
+		return o.preferCopy("it may give its working directory to a daemon such as Docker's, which sees no overlay")
 	}
 	path, by := o.resolve(e)
 	if e.Use < watch.Creates {
 		o.noteRoute(watch.Start{Dir: path, Open: e.Use != watch.Enters}, by)
 	} else if why := o.obstacle(e, path, by); why != "" {
-		return o.source.ShunOverlay("it writes to " + path + ", " + why)
+		return o.shun("it writes to " + path + ", " + why)
+	}
+	if shown := o.shows(path); o.lastShown.Swap(shown) != shown && e.Second {
+		return o.preferCopy("it moves or links a file across the overlay's edge")
 	}
 	return nil
 }
@@ -109,13 +112,11 @@ func (o *Overlay) ownersObstacle(path string) string {
 	return ""
 }
 
-// prepareForOthers prefers a copy of a small dir, since a daemon such as Docker's would take $PWD for the real one.
-func (o *Overlay) prepareForOthers() error {
-	o.mu.Lock()
-	known := o.escaped
-	o.escaped = true
-	if o.mu.Unlock(); known || !(&tree{source: o.source, home: o.home}).fits(o.home, maxSmallPaths, maxSmallBytes) {
+// preferCopy is for what most programs bear in an overlay, and some do not. It gives that up only for a small dir.
+func (o *Overlay) preferCopy(why string) error {
+	if o.isLarge.Load() || !(&tree{source: o.source, home: o.home}).fits(o.home, maxSmallPaths, maxSmallBytes) {
+		o.isLarge.Store(true)
 		return nil
 	}
-	return o.source.ShunOverlay("it may give its working directory to another process, which would see no overlay")
+	return o.shun(why)
 }
