@@ -6,7 +6,7 @@
 
 **Cause.** Each run could give up the whole excess, so that a stuck one would hold up no other. Nothing looked at the room again when the archive answered.
 
-**Mend.** The runs share the excess, and the next stands in only for one that is held up. Once their proofs are done, evictions take turns. Each looks at the room again, and keeps the streams in one location that need no longer go.
+**Mend.** The runs share the excess, and the next stands in only for one that is held up. Once their proofs are done, such evictions take turns. Each looks at the room again, and keeps the streams in one location that need no longer go.
 
 **Test.** `TestEvictionsThatOverlapShareTheMargin`. On real processes, with the archive silent for 70 s, three streams went before and one goes now.
 

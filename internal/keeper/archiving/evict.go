@@ -32,10 +32,12 @@ func (s *Service) evictStreams(ctx context.Context, j *job, r run) error {
 		sh.frees, sh.next.Evicted, sh.next.Spent, sh.next.Returning = true, true, sh.recalled, nil
 		return nil
 	})
-	s.freeing.Lock()
-	defer s.freeing.Unlock()
 	if slices.ContainsFunc(shipped, (*shipment).freesLastCopies) {
-		clock.Sleep(ctx, timing.Heartbeat-time.Since(s.freed)) // until the stores have told of their new room
+		s.freeing.Lock()
+		defer s.freeing.Unlock()
+		if freed := s.freed.Load(); freed != nil {
+			clock.Sleep(ctx, timing.Heartbeat-time.Since(*freed)) // until the stores have told of their new room
+		}
 		shipped = withinExcess(shipped, s.survey().excess())
 	}
 	if err := s.recordShipped(ctx, j, r.id, shipped); err != nil {
@@ -49,7 +51,7 @@ func (s *Service) evictStreams(ctx context.Context, j *job, r run) error {
 		return err
 	}
 	err := inParallel(proven, func(sh *shipment) error { return s.deleteCopies(ctx, sh) })
-	s.freed = time.Now()
+	s.freed.Store(new(time.Now()))
 	s.Log.Info("evicted frames", "run", r.id, "streams", len(proven))
 	return cmp.Or(failure, err)
 }
@@ -120,13 +122,15 @@ func (s *Service) deleteCopies(ctx context.Context, sh *shipment) error {
 	return inParallel(s.Config.Select(s.Self.Location, cluster.Store), func(store *cluster.Node) error {
 		frames := frame.Join(byStore[store.Name]).Minus(sh.conflicts).Minus(sh.next.Lacks)
 		for _, b := range sh.manifest.Having(frames).Bundles {
-			loan, err := archive.Lend(ctx, b.File())
+			file := b.File()
+			loan, err := archive.Lend(ctx, file)
 			if err != nil {
 				return err
 			}
 			req := protocol.EvictRequest{Bundle: b, Frames: frames.Intersect(b.Frames()), Loan: loan}
 			// The store may hear of the record a moment after this.
 			if err := watch.Await(ctx, func() error {
+				defer bundle.Await(ctx, store.Name+"'s question about "+file.Path, 0)()
 				_, err := protocol.Evict.Call(ctx, s.Client, store, req)
 				return err
 			}); err != nil {

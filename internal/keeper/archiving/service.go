@@ -12,6 +12,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/bundle"
@@ -36,8 +37,9 @@ type Service struct {
 	checking transfers           // see CheckArchive
 	surveyed map[uint64]surveyed // guarded by the view's lock
 
-	freeing sync.Mutex // evictions take turns, from their last look at the room until their copies have gone
-	freed   time.Time  // when the last of them ended
+	// Evictions of streams in one location take turns, from their last look at the room until their copies have gone.
+	freeing sync.Mutex
+	freed   atomic.Pointer[time.Time] // when any eviction last ended
 
 	mu         sync.Mutex
 	opened     *bundle.Archive
