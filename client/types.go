@@ -271,8 +271,10 @@ type Pass struct {
 	// UnknownFiles are those of its Files whose results are no longer known, so that nothing shows whether they were
 	// incomplete. BuildUnverified says that the cluster file lists no `build` for its program, so that two versions may
 	// share a ProgramID. Only Client.Pass says either.
-	UnknownFiles    []string `json:"unknown_files,omitempty"`
-	BuildUnverified bool     `json:"build_unverified,omitempty"`
+	UnknownFiles []string `json:"unknown_files,omitempty"`
+	// Abridged says that a run's list has left out the Frames and Parameters, which are long. Client.Pass has them.
+	Abridged        bool `json:"abridged,omitempty"`
+	BuildUnverified bool `json:"build_unverified,omitempty"`
 	// Doubt, if set, says why its results may be wrong, and how to accept that. Only Client.Pass says it.
 	Doubt string `json:"doubt,omitempty"`
 	// Notes say where a prompt pass has had to do without the newest calibration.

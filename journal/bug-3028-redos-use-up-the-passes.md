@@ -1,4 +1,4 @@
-# Bug 3028: the printed redos use up a run's passes (open)
+# Bug 3028: the printed redos use up a run's passes
 
 **Who found it.** An independent test of the reading clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** By reading: each printed command covers one group, and redos count against the run's limit.
 
-**What to try.** Let one command redo all of a pass's incomplete tasks.
+**Fix.** The command names every group in which that span awaits a redo. Exempting redos from the limit was rejected, since a physicist can make incomplete results at will.
 
-**Test.** `scripts/known-bugs 3028` is expected to fail.
+**Test.** `TestOneRedoMendsASpanInAllGroups`.
+
+**Cost.** Showing an incomplete result judges its span in the other groups too, once for each listing.

@@ -1,4 +1,4 @@
-# Bug 3035: broken streams keep a sound one from its results (open)
+# Bug 3035: broken streams keep a sound one from its results
 
 **Who found it.** An independent test of the reading clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** By reading: canaries come from frames that once succeeded. Those now fail, which seems to quarantine every worker.
 
-**What to try.** Count a canary against a worker only if another can do it now.
+**Fix.** A canary comes from the stream that last succeeded at this keeper. If it fails, the next ones go round the streams as before.
 
-**Test.** `scripts/known-bugs 3035` is expected to fail.
+**Test.** `TestBrokenStreamsDoNotHoldUpASoundOne`.
+
+**Cost.** None.

@@ -38,3 +38,7 @@ A fixed quota was rejected, since no figure suits both a site with one pass and 
 Somebody who uses many names can still come near 85%.
 
 `TestOnePassLeavesRoomForOtherLaterPasses` and `TestALaterPassLeavesRoomForFramesOnEachDisk` were expected to fail, and now pass.
+
+## A run's passes
+
+One token could begin all 100 of a run's passes. Unless `passes` is set, `own_passes` is now 80. Half was rejected, since many people may share the physicist's token. `TestByDefaultOneTokenLeavesPassesToOthers` shows it.

@@ -7,6 +7,6 @@ So a redo belongs to the first pass's owner, whoever began it, and nobody else m
 
 One place in the routes logs each request that changed something or may have, with its sender's identity. A line in each handler had left most of them out.
 
-**Passes of an earlier release** have no owner, and stay open to the process scope. Giving them to admins alone would lock people out of their own running passes at the upgrade.
+**Passes of an earlier release** have no owner. At first they stayed open to the process scope, so that nobody was locked out of a running pass. But a cancellation is final, so they are now for admins alone, by the rule of bug 2504.
 
 **The test.** `TestOnlyItsOwnerOrAnAdminChangesAPass` failed before.

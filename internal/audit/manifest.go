@@ -104,6 +104,13 @@ func allRows(ctx context.Context, c *client.Client, run client.Run, list func(st
 		}
 	}
 	for _, pass := range run.Passes {
+		if pass.Abridged {
+			whole, err := c.Pass(ctx, run.Run, pass.Name)
+			if err != nil {
+				return err
+			}
+			pass.PassSpec = whole.PassSpec
+		}
 		parametersText := object(pass.Parameters)
 		listed := 0
 		for result, err := range c.ResultsWithInputs(ctx, run.Run, pass.Name, "") {

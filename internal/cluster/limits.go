@@ -14,6 +14,7 @@ type Limit struct {
 	// Passes is no rate: the identity can begin a pass only in a run that has fewer.
 	Passes int `yaml:"passes,omitempty"`
 	// OwnPasses bounds those of a run's passes that the identity owns. If it is 0, only Passes does.
+	// While neither is set, one identity leaves a fifth of a run's passes to the others.
 	OwnPasses int `yaml:"own_passes,omitempty"`
 	// OutputBytes bounds the outputs of the passes that it owns, in all runs together. If it is 0, only the stores'
 	// reserves do, since no figure suits every cluster. See journal/fair-shares.md.
@@ -29,6 +30,9 @@ const everybodyElse = "default"
 // as unlimited unless it is named: it is what `verify` and the drills read everything with.
 func (c *Config) Limit(identity string) Limit {
 	fallback := c.Limits[everybodyElse].or(Limit{Requests: 1000, Bytes: 250e6, Passes: 100, Weight: 1})
+	if c.Limits[identity].or(c.Limits[everybodyElse]).Passes == 0 {
+		fallback = fallback.or(Limit{OwnPasses: 80})
+	}
 	if identity == "token:admin" {
 		fallback = Limit{Requests: 1e6, Bytes: 1e12, Passes: 1e6, Weight: fallback.Weight}
 	}

@@ -51,3 +51,17 @@ func TestWhichPassesACalibrationWaitsFor(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2607.
+func TestAMergeOfASampleCountsOnlyTheSample(t *testing.T) {
+	sample := client.PassSpec{Frames: set("0,1000,50000,99000")}
+	for _, frames := range []uint32{0, 50_000} {
+		merge := last(t, streams, sample, client.PassSpec{Span: span(frames), Groups: groups{"all": {"*"}}})
+		if err := merge.TooLarge(100_000); err != nil {
+			t.Error(err)
+		}
+	}
+	if most := mostInATask(set("0-1,8-12,14-17,25"), 10); most != 7 {
+		t.Errorf("the fullest task has 7 inputs, not %d", most)
+	}
+}

@@ -39,7 +39,7 @@ func (p Plan) Group(group string, length Length, supply func(frame.Series) Suppl
 	var inputs int64                          // of the largest task, at most
 	for _, source := range p.Sources(group) {
 		expected, s := p.expected(source, length), supply(source)
-		inputs += min(int64(p.width), int64(expected.Len()))
+		inputs += mostInATask(expected, p.width)
 		missing := s.Missing.Union(s.Unknown).Minus(s.Here).Intersect(expected)
 		g.end, g.missing = max(g.end, expected.End()), append(g.missing, missing)
 		g.replaced = append(g.replaced, s.Replaced)

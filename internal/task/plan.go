@@ -55,6 +55,8 @@ type Pass struct {
 	Owner string `cbor:",omitempty"`
 	// Retry marks a redo that a keeper began for suspect failures, or for tasks that did without them.
 	Retry bool `cbor:",omitempty"`
+	// Optional marks a redo that its owner began for more than the tasks that awaited one.
+	Optional bool `cbor:",omitempty"`
 }
 
 // Follows names the passes of its run whose outputs the pass reads as it goes on: its input, and its rolling files.
@@ -203,7 +205,7 @@ func (p Plan) checkSize(members []string) error {
 	if p.span == wholeRun {
 		return nil
 	}
-	return tooLarge(int64(len(members)) * int64(p.width))
+	return tooLarge(int64(len(members)) * p.mostInputs(wholeRun))
 }
 
 func tooLarge(inputs int64) error {
@@ -219,11 +221,32 @@ func (p Plan) TooLarge(frames uint32) error {
 	for group, m := range p.Members {
 		members = max(members, len(m)+len(p.joined[group]))
 	}
-	inputs := frame.Span(0, frames)
+	return tooLarge(int64(members) * p.mostInputs(frames))
+}
+
+// mostInputs bounds the inputs that a task has of each member, in a run of some length.
+func (p Plan) mostInputs(frames uint32) int64 {
+	inputs := frame.Span(0, frames).Minus(p.Omits)
 	if p.input != nil {
-		inputs = touching(inputs, p.input.span)
+		inputs = p.input.TasksOf(p.input.covered(inputs))
 	}
-	return tooLarge(int64(members) * int64(min(p.width, inputs.End())))
+	return mostInATask(inputs, p.width)
+}
+
+// mostInATask counts those of some inputs that the fullest task has.
+func mostInATask(inputs frame.Set, width uint32) int64 {
+	var most, count, task uint32
+	for _, r := range inputs {
+		for from := r.From; from < r.To && most < width; {
+			if from/width != task {
+				count, task = 0, from/width
+			}
+			more := min(r.To-from, width-from%width)
+			from, count = from+more, count+more
+			most = max(most, count)
+		}
+	}
+	return int64(most)
 }
 
 // GroupNames lists the pass's groups, in order, given its run's streams.

@@ -59,7 +59,8 @@ func TestNamingAFileNeedsTheRightToReadIt(t *testing.T) {
 	guest := iam.token("storage.read:/runs/12 storage.read:/runs/14 compute.create butterfly.control:/runs/14", time.Hour)
 	o.put(guest, "runs/12/passes/peek", client.PassSpec{Files: files}, http.StatusForbidden)
 	o.put(guest, "runs/14", client.RunSpec{Period: "1s", Files: files}, http.StatusForbidden)
-	o.eventually(0, "reprocess 12 fit --file gains="+output+" --token "+iam.token("storage.read:/runs/13 compute.create", time.Hour))
+	both := iam.token("storage.read:/runs/12 storage.read:/runs/13 compute.create", time.Hour)
+	o.eventually(0, "reprocess 12 fit --file gains="+output+" --token "+both)
 
 	// The output is now a file too, which is no way round.
 	fit := decode[client.Pass](t, o.eventually(0, "pass show 12 fit --json"))[0]

@@ -93,7 +93,9 @@ func TestTokensOfAnIssuer(t *testing.T) {
 	as(writer, exitDenied, "send 12 s000 --short-last")
 	as(writer, exitDenied, "get 1 s000 0")
 	u.eventually(0, "verify 1", "2 frames and 2 outputs")
-	as(analyst, 0, "reprocess 1 analysis")
+	as(analyst, exitDenied, "reprocess 1 analysis")
+	as([]string{"BEARER_TOKEN=" + iam.token("compute.create storage.read:/runs/1/streams", time.Hour)}, 0,
+		"reprocess 1 analysis")
 
 	readerFile := filepath.Join(t.TempDir(), "token")
 	must(0, os.WriteFile(readerFile, []byte(iam.token("openid storage.read:/runs/1", time.Hour)), 0o600))

@@ -101,6 +101,11 @@ func (h BuildHistory) with(build string, backers []string) BuildHistory {
 	return h
 }
 
+// unrivalled reports whether the last winner is the only build on offer.
+func (h BuildHistory) unrivalled(offered []string) bool {
+	return slices.Equal(offered, h.Winners[max(len(h.Winners)-1, 0):])
+}
+
 func (h BuildHistory) backedBy(worker string) bool {
 	_, found := slices.BinarySearch(h.Backers, worker)
 	return found
@@ -144,7 +149,9 @@ func (c Census) Vote(now time.Time, program string, last Vote, workers []string)
 	enough := current || 2*voters.Len() >= listed && !v.Replaced
 	// A site may stay dark for days, and a cluster file may have just one name for each.
 	// But those that are there without the program must be too few to turn the vote.
-	seconded := votes > rival && (votes > 1 || listed <= 2) && votes >= rival+c.Present.Minus(voters).Len()
+	// The last winner needs no second voice while it has no rival.
+	reigns := current && v.History.unrivalled(ranked)
+	seconded := votes > rival && (votes >= min(2, (listed+1)/2) || reigns) && votes >= rival+c.Present.Minus(voters).Len()
 	v.Firm = enough && seconded && now.Sub(v.since) >= timing.BuildLead
 	return v
 }

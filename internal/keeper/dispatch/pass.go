@@ -63,10 +63,11 @@ type pass struct {
 	onTrust    bool      // its failures need no proof; see accept.go
 	trusted    []failure // those of them that may yet turn out to be preemption
 	// proven and unprovable are kept up to date only while workers die in it; see outbreak.go.
-	proven     bool // it has a good frame to try workers on
-	unprovable bool // it has none, and deaths count all the same
-	canaries   uint64
-	starved    time.Time // since when frames have wanted a slot, if they do
+	proven      bool // it has a good frame to try workers on
+	unprovable  bool // it has none, and deaths count all the same
+	canaries    uint64
+	soundStream string    // that of its last success here, unless a canary has since failed on it
+	starved     time.Time // since when frames have wanted a slot, if they do
 	// canaryWanted is since when no worker has suited it, and it has had no canary; see evictForCanary.
 	canaryWanted time.Time
 	stalled      string

@@ -72,6 +72,9 @@ func (t *Table) recordFailure(a *attempt) {
 	if a.check {
 		return
 	}
+	if a.Canary && a.Key.Stream == a.pass.soundStream {
+		a.pass.soundStream = ""
+	}
 	if a.pass.onTrust && !a.Canary {
 		t.takeOnTrust(a)
 		return
@@ -101,6 +104,7 @@ func (t *Table) recordFailure(a *attempt) {
 // began. If the attempt began after its last failure, its probation ends.
 func (t *Table) recordSuccess(a *attempt) {
 	w, p := a.worker, a.pass
+	p.soundStream = a.Key.Stream
 	d := w.probations[p]
 	if d == nil || a.adopted {
 		return
@@ -164,6 +168,12 @@ func (t *Table) sendCanaries(p *pass, slots *budget) {
 // any frame will do that has not just failed, since to succeed on it proves as much.
 func (t *Table) sample(p *pass) (lease work.Lease, found bool) {
 	p.canaries++
+	// The program may have broken for most streams, and a canary of those would put a sound worker in quarantine.
+	if p.soundStream != "" {
+		if good, found := t.goodFrame(p, p.soundStream); found {
+			return good, true
+		}
+	}
 	streams := p.streams
 	for i := range streams {
 		id := p.series(streams[(p.canaries+uint64(i))%uint64(len(streams))])

@@ -43,21 +43,50 @@ func (t *Table) stopExcess(w *worker) (stopped []string) {
 
 // saveUp gives each background pass that waits for several slots the worker that has the most free.
 // Slots come free one at a time, so a pass that takes them singly would otherwise get them all.
+// Nothing is saved for a task that could not start even if all later passes stood back.
 func (t *Table) saveUp() {
 	t.savers = t.savers[:0]
 	for _, p := range t.passes {
 		if p.width == 1 || p.priority != background || p.restrained() || len(p.backlog) == 0 && !slices.ContainsFunc(p.waiting, (*item).needsAttempt) {
 			continue
 		}
-		p.saving = nil
+		if p.saving = nil; p.width > t.leftToLaterPasses() {
+			continue
+		}
 		for e := t.ready.Front(); e != nil; e = e.Next() {
-			if w := e.Value.(*worker); t.available(w) && w.suits(p) && (p.saving == nil || w.slots-w.busy > p.saving.slots-p.saving.busy) {
+			w := e.Value.(*worker)
+			fits := t.available(w) && w.suits(p) && w.leftToLaterPasses() >= p.width
+			if fits && (p.saving == nil || w.slots-w.busy > p.saving.slots-p.saving.busy) {
 				p.saving = w
 			}
 		}
 		t.savers = append(t.savers, p)
 	}
 }
+
+// leftToLaterPasses is the slots that more urgent passes neither fill nor keep free.
+func (t *Table) leftToLaterPasses() int {
+	left, reserve := t.counts.Slots, 0
+	for _, p := range t.passes {
+		if p.priority < background {
+			left, reserve = left-p.slots, t.reserve()
+		}
+	}
+	return left - reserve
+}
+
+func (w *worker) leftToLaterPasses() int {
+	left := w.slots
+	for _, a := range w.attempts {
+		if a.occupying() && a.pass.priority < background {
+			left -= a.pass.width
+		}
+	}
+	return left
+}
+
+// reserve is the slots of the headroom.
+func (t *Table) reserve() int { return (t.counts.Slots + headroom/2) / headroom }
 
 // savedFrom reports whether a worker is being saved up by a pass whose turn comes before this one's.
 func (t *Table) savedFrom(w *worker, p *pass) bool {

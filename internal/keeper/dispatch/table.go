@@ -264,7 +264,7 @@ func (b *budget) next(t *Table, p *pass) {
 		b.first = p
 	}
 	if p.priority > b.first.priority {
-		b.reserve = (t.counts.Slots + headroom/2) / headroom
+		b.reserve = t.reserve()
 	}
 	if p.priority == calibrating { // the frames that the headroom is for may be waiting for it
 		b.reserve /= 2

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -52,6 +53,7 @@ type Inquiry struct {
 
 	families  map[string][]results.Pass // by the name of each member
 	distrusts map[string]distrust       // by pass
+	dueGroups map[frame.Key][]string    // see groupsToRedo
 	// lastTask has the results of the task that resultsOf was last asked about.
 	lastTask struct {
 		key     frame.Key
@@ -84,7 +86,7 @@ func (j *Judge) Inquire(run uint64) *Inquiry {
 		conflicts: sync.OnceValue(func() map[string]frame.Set { return j.conflictsIn(run) }),
 		passes:    j.db.Passes(run), plans: map[string]task.Plan{}, Judged: map[frame.Key]soundness{},
 		Files: map[FileSource]fileVerdict{}, doubted: map[doubtedAlike][]Doubt{},
-		families: map[string][]results.Pass{}, distrusts: map[string]distrust{},
+		families: map[string][]results.Pass{}, distrusts: map[string]distrust{}, dueGroups: map[frame.Key][]string{},
 	}
 }
 
@@ -112,7 +114,7 @@ func (q *Inquiry) wholenessOf(ctx context.Context, r results.Result) (wholeness,
 	switch {
 	case r.Failed && s.Sound:
 		return wholeness{}, nil
-	case r.Failed && found.soundFailure != "": // it fails whatever it is given
+	case !s.Sound && found.soundFailure != "": // given all that it should have, the task fails
 		return wholeness{incomplete: true, replacedIn: found.soundFailure}, nil
 	case len(s.above) == 0:
 		s.above, err = q.redoFor(ctx, r.Key, len(others) > 0)
@@ -439,7 +441,11 @@ func (q *Inquiry) nextRedo(ctx context.Context, next FrameSets) (string, error) 
 	for _, r := range next[s] {
 		firsts = append(firsts, frame.Range{From: plan.First(r.From), To: plan.First(r.To-1) + 1})
 	}
-	return RedoCommand(s.Run, redoes, s.Stream, firsts), err
+	groups := []string{s.Stream}
+	if err == nil && s.Run == q.run && plan.Gathers() {
+		groups, err = q.groupsToRedo(ctx, s.At(next[s][0].From))
+	}
+	return RedoCommand(s.Run, redoes, strings.Join(groups, ","), firsts), err
 }
 
 // RedoneInputs finds the Instead of a pass that is about to begin.
@@ -475,7 +481,7 @@ func (q *Inquiry) redone(ctx context.Context, pass string, unreadable bool) (map
 		}
 		err := q.db.List(ctx, q.run, redo.Name, "", false, func(r results.Result, _ string) error {
 			input, found, err := q.lookUp(ctx, r.Key.InPass(pass))
-			if !found || r.Failed {
+			if !found || r.Failed && input.Failed {
 				return err
 			}
 			w, err := q.wholenessOf(ctx, input)

@@ -81,7 +81,7 @@ func (j *Judge) Serving(ctx context.Context, r results.Result) results.Result {
 
 // RedoOf is a pass that does all that another does again.
 func RedoOf(first results.Pass, name string) results.Pass {
-	first.Name, first.Redoes, first.Distrusts, first.Retry = name, first.Name, "", false
+	first.Name, first.Redoes, first.Distrusts, first.Retry, first.Optional = name, first.Name, "", false, false
 	return first
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
@@ -28,6 +29,11 @@ func (m *Manager) GetPass(w http.ResponseWriter, r *http.Request, t request.Targ
 		return err
 	}
 	begun, _ := m.db.Pass(t.Run, t.Pass)
+	if pass.Abridged {
+		m.watch.Lock()
+		pass.PassSpec, pass.Abridged = m.progress.Count(begun).PassSpec, false
+		m.watch.Unlock()
+	}
 	pass.Only = begun.Only // too long for a list of passes
 	inquiry := m.lineage.Inquire(t.Run)
 	files, err := inquiry.SoundnessOfFiles(r.Context(), begun)
@@ -53,7 +59,7 @@ func (m *Manager) BeginPass(w http.ResponseWriter, r *http.Request, t request.Ta
 	if err != nil {
 		return err
 	}
-	if err := m.mayBegin(r, t, wanted.PassSpec); err != nil {
+	if err := cmp.Or(m.mayBegin(r, t, wanted.PassSpec), m.mayReadInputs(r, wanted)); err != nil {
 		return err
 	}
 	// The run's first frame may have had its 201 only a moment ago.
@@ -66,10 +72,8 @@ func (m *Manager) BeginPass(w http.ResponseWriter, r *http.Request, t request.Ta
 	if err := m.checkPassLimit(wire.Bearer(r), wanted); err != nil {
 		return err
 	}
-	if _, begun := m.db.Pass(t.Run, t.Pass); !begun {
-		if wanted.Instead, err = m.lineage.RedoneInputs(r.Context(), wanted); err != nil {
-			return wire.Errorf(http.StatusServiceUnavailable, "cannot tell which inputs have been redone: %v", err)
-		}
+	if err := m.noteRedone(r, &wanted); err != nil {
+		return err
 	}
 	if wanted.Redoes == "" {
 		if err := m.fixFiles(r, &wanted); err != nil {
@@ -130,6 +134,20 @@ func (m *Manager) readPass(w http.ResponseWriter, r *http.Request, t request.Tar
 	return pass, err
 }
 
+// noteRedone has a new pass read the replacements of its inputs, and marks an owner's redo that need not be.
+func (m *Manager) noteRedone(r *http.Request, p *results.Pass) (err error) {
+	if _, begun := m.db.Pass(p.Run, p.Name); begun {
+		return nil
+	}
+	if p.Instead, err = m.lineage.RedoneInputs(r.Context(), *p); err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell which inputs have been redone: %v", err)
+	}
+	if p.Redoes != "" && p.Owner == wire.Bearer(r) && m.Server.Allows(r, auth.Admin, r.URL.Path) != nil {
+		p.Optional = !m.lineage.Inquire(p.Run).OnlyMends(r.Context(), *p)
+	}
+	return nil
+}
+
 // takeReplacements has a new redo read the replacements of its files.
 func (m *Manager) takeReplacements(r *http.Request, redo *results.Pass) error {
 	first, _ := m.db.Pass(redo.Run, redo.Redoes)
@@ -144,7 +162,8 @@ func (m *Manager) takeReplacements(r *http.Request, redo *results.Pass) error {
 		}
 		if !slices.Contains(incurable, name) {
 			return wire.Errorf(http.StatusBadRequest,
-				"a redo takes a file only in place of an incomplete output of a purged run, which %.80q is not", name)
+				"a redo takes a file only in place of an incomplete output of a purged run or a failed redo,"+
+					" which %.80q is not", name)
 		}
 		files[name] = redo.Files[name]
 	}

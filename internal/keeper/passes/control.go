@@ -133,13 +133,13 @@ func (m *Manager) ControlPass(name string) request.Handler {
 			m.watch.AnnounceCommand(r.Context(), watch.ControlOf(t.Run, t.Pass))
 			m.Log.Info("a pass was changed", "run", t.Run, "pass", t.Pass, "action", name, "client", r.RemoteAddr)
 		}
-		return m.GetPass(w, r, t)
+		return m.answerChange(w, r, t)
 	}
 }
 
 // commandControl is changeControl for a client's request. One that is out of date changes nothing.
 func (m *Manager) commandControl(
-	w http.ResponseWriter, r *http.Request, t request.Target, change func(*results.Control),
+	w http.ResponseWriter, r *http.Request, t request.Target, change func(*results.Control), among ...results.Pass,
 ) error {
 	version := func() uint64 { return m.db.Control(t.Run, t.Pass).Commands }
 	p, err := request.LedgerPremise(w, r, m.watch, watch.ControlOf(t.Run, t.Pass), m.db, version)
@@ -156,7 +156,7 @@ func (m *Manager) commandControl(
 			*c = next
 			c.Commands++
 		}
-	})
+	}, among...)
 	switch {
 	case err != nil || !overtaken:
 		return err
@@ -172,10 +172,12 @@ func mayBeLateTwin(now, next results.Control) bool {
 	return now.Overruled && (next.ProgramID != now.ProgramID || next.AcceptFailures != now.AcceptFailures)
 }
 
-func (m *Manager) changeControl(ctx context.Context, t request.Target, change func(*results.Control)) error {
+func (m *Manager) changeControl(
+	ctx context.Context, t request.Target, change func(*results.Control), among ...results.Pass,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, controlWithin)
 	defer cancel()
-	switch err := m.db.ChangeControl(ctx, t.Run, t.Pass, change); {
+	switch err := m.db.ChangeControl(ctx, t.Run, t.Pass, change, among...); {
 	case errors.Is(err, results.ErrCancelled):
 		return wire.Errorf(http.StatusConflict, "pass %s over run %d was cancelled, which is final: begin a new one",
 			t.Pass, t.Run)

@@ -22,13 +22,13 @@ func (m *Manager) DiscardPass(w http.ResponseWriter, r *http.Request, t request.
 	if err := m.db.CatchUp(r.Context()); err != nil {
 		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell which passes run %d has: %v", t.Run, err)
 	}
+	passes := m.db.Passes(t.Run) // the discard is made only if these are still all
 	if err := m.mayDiscard(r, t); err != nil {
 		return err
 	}
 	if _, err := m.progress.Pass(r.Context(), t); err != nil {
 		return err
 	}
-	passes := m.db.Passes(t.Run)
 	first := lineage.FirstOf(t.Pass, passes)
 	if first == frame.Prompt {
 		return wire.Errorf(http.StatusConflict,
@@ -54,12 +54,13 @@ func (m *Manager) DiscardPass(w http.ResponseWriter, r *http.Request, t request.
 		r,
 		t,
 		func(c *results.Control) { c.Cancelled, c.Discarded = true, true },
+		passes...,
 	); err != nil {
 		return err
 	}
 	m.Log.Warn("a pass's outputs were discarded", "run", t.Run, "pass", t.Pass, "by", wire.Bearer(r), "client",
 		r.RemoteAddr)
-	return m.GetPass(w, r, t)
+	return m.answerChange(w, r, t)
 }
 
 // mayDiscard keeps all but admins to their own passes, and to those on which nobody else's work rests.

@@ -2,6 +2,7 @@ package passes
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -42,10 +44,14 @@ func (m *Manager) mayChange(r *http.Request, t request.Target, redoes string) er
 	return m.checkOwner(r, t.Run, first)
 }
 
-// checkOwner keeps a pass and its redos to whoever began it, and to admins.
+// checkOwner keeps a pass and its redos to whoever began it, and to admins. One with no owner is data taking's,
+// whatever the cluster file calls its passes by now, or is from before passes had owners.
 func (m *Manager) checkOwner(r *http.Request, run uint64, name string) error {
-	pass, _ := m.db.Pass(run, name)
-	if pass.Owner == "" || pass.Owner == wire.Bearer(r) || m.Server.Allows(r, auth.Admin, r.URL.Path) == nil {
+	pass, begun := m.db.Pass(run, name)
+	if begun && pass.Owner == "" {
+		return m.Server.Allows(r, auth.Control, r.URL.Path)
+	}
+	if !begun || pass.Owner == wire.Bearer(r) || m.Server.Allows(r, auth.Admin, r.URL.Path) == nil {
 		return nil
 	}
 	return wire.Errorf(http.StatusForbidden,
@@ -64,6 +70,44 @@ func (m *Manager) mayRead(r *http.Request, spec client.PassSpec) error {
 		}
 	}
 	return nil
+}
+
+// mayReadInputs is mayRead for the frames or outputs that somebody's own pass is to process.
+func (m *Manager) mayReadInputs(r *http.Request, p results.Pass) error {
+	if p.Owner == "" {
+		return nil
+	}
+	paths := []string{fmt.Sprintf("runs/%d/streams", p.Run)}
+	if p.Input != "" {
+		paths[0] = fmt.Sprintf("runs/%d/passes/%s/streams", p.Run, p.Input)
+	}
+	if len(p.Groups) == 0 && len(p.Streams) > 0 {
+		for _, stream := range p.Streams {
+			paths = append(paths, paths[0]+"/"+stream)
+		}
+		paths = paths[1:]
+	}
+	for _, path := range paths {
+		if err := m.mayReadPath(r, path); err != nil {
+			return wire.Errorf(wire.Status(err), "the pass would read %s: %v", path, err)
+		}
+	}
+	return nil
+}
+
+// answerChange answers with a pass that has been changed. A token that may not read it learns only its state.
+func (m *Manager) answerChange(w http.ResponseWriter, r *http.Request, t request.Target) error {
+	if m.mayReadPath(r, fmt.Sprintf("runs/%d/passes/%s", t.Run, t.Pass)) == nil {
+		return m.GetPass(w, r, t)
+	}
+	pass, err := m.progress.Pass(r.Context(), t)
+	if err != nil {
+		return err
+	}
+	return wire.WriteJSON(w, http.StatusOK, client.Pass{
+		Run: t.Run, Name: t.Pass, State: pass.State, Complete: pass.Complete, Due: pass.Due, Done: pass.Done,
+		Failed: pass.Failed, Suspect: pass.Suspect, Discarded: pass.Discarded,
+	})
 }
 
 // mayReadPath lets the detector's token through: it can read no output either, and must give each run its calibration.

@@ -168,7 +168,7 @@ func (tr *Tracker) sumUp(id uint64) *client.Run {
 	}
 	if !record.Deleted() {
 		for _, pass := range tr.db.PassesWithPrompt(id) {
-			run.Passes = append(run.Passes, tr.Count(pass))
+			run.Passes = append(run.Passes, abridged(tr.Count(pass)))
 		}
 	}
 	return run

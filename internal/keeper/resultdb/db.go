@@ -188,11 +188,18 @@ func (db *DB) Begin(ctx context.Context, p results.Pass, followers ...results.Pa
 // ChangeControl changes a pass's Control, and returns once the ledger and this DB show it.
 // It writes even if the mirror needs no change, because the mirror may be behind.
 // change may be called several times, and must not call the DB.
-func (db *DB) ChangeControl(ctx context.Context, run uint64, pass string, change func(*results.Control)) error {
+// If passes are given, the change is made only while the run has no others.
+func (db *DB) ChangeControl(
+	ctx context.Context, run uint64, pass string, change func(*results.Control), among ...results.Pass,
+) error {
 	_, err := db.change(ctx, func() (*results.Txn, error) {
 		next := db.core.Control(run, pass)
 		change(&next)
-		return db.core.SetControl(run, pass, next)
+		t, err := db.core.SetControl(run, pass, next)
+		if err != nil || len(among) == 0 {
+			return t, err
+		}
+		return db.core.WhilePassesAre(t, run, len(among))
 	})
 	return err
 }

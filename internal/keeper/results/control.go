@@ -131,3 +131,12 @@ func (c *Core) SetControl(run uint64, pass string, next Control) (*Txn, error) {
 		Then: []Op{{Key: id.key(kindControl), Value: encode(next)}},
 	}), nil
 }
+
+// WhilePassesAre makes a transaction fail if a run has got more than so many passes.
+func (c *Core) WhilePassesAre(t *Txn, run uint64, count int) (*Txn, error) {
+	if len(c.begun[run]) != count {
+		return nil, errors.New("another pass of the run has just begun")
+	}
+	t.If = append(t.If, writtenAt(runKey(kindRecord, run), c.runs[run].revision)) // see Begin
+	return t, nil
+}

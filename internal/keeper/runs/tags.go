@@ -2,8 +2,10 @@ package runs
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
@@ -64,5 +66,8 @@ func (m *Manager) changeTag(
 		return err
 	}
 	m.watch.AnnounceCommand(r.Context(), watch.TagsOf(t.Run))
+	if m.Server.Allows(r, auth.Read, fmt.Sprint("/v1/runs/", t.Run)) != nil {
+		return wire.WriteJSON(w, http.StatusOK, client.Run{Run: t.Run, Passes: []client.Pass{}, PassesStale: true})
+	}
 	return m.GetRun(w, r, t)
 }

@@ -22,13 +22,13 @@ func (b *Board) SetAtQuota(owners map[string]bool) {
 	}
 }
 
-// HeldByQuota says why its owner's quota stops a pass, or is empty. It stops no redo, since those mend results.
+// HeldByQuota says why its owner's quota stops a pass, or is empty. It stops no redo that mends results.
 func (b *Board) HeldByQuota(run uint64, pass string) string {
 	owners := *b.atQuota.Load()
 	if len(owners) == 0 {
 		return ""
 	}
-	if p, _ := b.db.Pass(run, pass); owners[p.Owner] && p.Redoes == "" {
+	if p, _ := b.db.Pass(run, pass); owners[p.Owner] && (p.Redoes == "" || p.Optional) {
 		return QuotaReached(p.Owner)
 	}
 	return ""

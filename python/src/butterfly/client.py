@@ -504,7 +504,7 @@ class Client:
         return [self.begin_pass(run, name, streams=streams, frames=frames, every=every, **keys) for run in _numbers(runs)]
 
     def passes(self, run: int) -> list[Pass]:
-        return self.run(run).passes
+        return [self.get_pass(run, p.name) if p.abridged else p for p in self.run(run).passes]
 
     def owners(self, name: str = "") -> list[Owner]:
         """Those who own passes, with their weights and quotas. With a `name`, only that one, with its `largest` passes."""

@@ -193,6 +193,7 @@ class Pass(Struct, frozen=True):
     stalled: str | None = None
     waiting: str | None = None
     unknown_files: list[str] = []
+    abridged: bool = False
     build_unverified: bool = False
     doubt: str | None = None
     newest: dict[str, Newest] = {}

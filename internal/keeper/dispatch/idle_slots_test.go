@@ -1,0 +1,54 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
+
+// Bug 2315.
+func TestAPassThatCannotStartBesideTheLiveRunReservesNoWorker(t *testing.T) {
+	w := newWorld(t, 1, 1, 0)
+	for _, k := range w.keepers {
+		k.config.Widths = map[string]int{"wide": 8}
+		w.hire(k, 8).programs["wide"] = "v1"
+	}
+	w.detect(10)
+	w.programs["wide"] = "wide"
+	w.detect(2)
+	w.programs["plain"] = "prompt"
+	if w.detect(20); w.resultsOf("plain") < 25 {
+		t.Errorf("the ordinary pass has %d of 32 results", w.resultsOf("plain"))
+	}
+}
+
+// Bug 3035.
+func TestBrokenStreamsDoNotHoldUpASoundOne(t *testing.T) {
+	w := newWorld(t, 8, 1, 0)
+	for _, k := range w.keepers {
+		w.hire(k, 2)
+	}
+	w.program = func(*process, work.Lease) (time.Duration, work.State) { return moment, work.Finished }
+	w.detect(5)
+	w.failWhen(work.Failed, func(_ *process, key frame.Key) bool { return key.Stream != "s000" })
+	w.emit(15)
+	w.wait(time.Minute)
+	for n := range uint32(20) {
+		if w.results[prompt("s000", n)].State != work.Finished {
+			t.Fatalf("frame %d of the sound stream has no result by its deadline", n)
+		}
+	}
+}
+
+// Bug 2610.
+func TestTheLastWinnerNeedsNoSecondVoter(t *testing.T) {
+	var all, one Census
+	all.Add("prompt", "v1", frame.Span(0, 6), 6)
+	one.Add("prompt", "v1", frame.SetOf(0), 1)
+	now := time.Unix(1e9, 0)
+	if v := one.Vote(now.Add(time.Minute), "prompt", all.Vote(now, "prompt", Vote{}, listed(6)), listed(6)); !v.Firm {
+		t.Errorf("the vote is %+v", v)
+	}
+}

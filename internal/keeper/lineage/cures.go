@@ -1,0 +1,61 @@
+package lineage
+
+import (
+	"context"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+)
+
+// awaitsRedo reports whether a task of a first pass has a result, and is the next to be redone for that result's sake.
+func (q *Inquiry) awaitsRedo(ctx context.Context, key frame.Key) (bool, error) {
+	r, found, err := q.lookUp(ctx, key)
+	if err != nil || !found {
+		return false, err
+	}
+	w, err := q.wholenessOf(ctx, r)
+	_, whole := w.next[frame.Series{Run: key.Run, Pass: key.Pass}]
+	return err == nil && (whole || w.next[key.Series()].Has(key.N)), err
+}
+
+// OnlyMends reports whether a new redo is known to have only tasks that await one, and that no other has taken up.
+func (q *Inquiry) OnlyMends(ctx context.Context, redo results.Pass) bool {
+	ctx, cancel := context.WithTimeout(ctx, timing.LedgerSession) // its owner is waiting for an answer
+	defer cancel()
+	plan := q.db.PlanOf(redo)
+	for _, group := range plan.GroupNames(q.watch.StreamsOf(q.run)) {
+		outputs := frame.Series{Run: q.run, Pass: FirstOf(redo.Redoes, q.passes), Stream: group}
+		tasks := plan.Tasks(group, LengthOf(q.record()))
+		if !q.db.OwedByRedos(outputs, tasks).Empty() {
+			return false
+		}
+		for n := range tasks.All() {
+			if awaits, _ := q.awaitsRedo(ctx, outputs.At(n)); !awaits {
+				return false
+			}
+			q.Forget()
+		}
+	}
+	return true
+}
+
+// groupsToRedo lists the groups in which the same task awaits a redo as in the given one, which is among them. A late
+// buffer or a corrected end spoils a span in hundreds of streams, and a run has no room for a redo of each.
+func (q *Inquiry) groupsToRedo(ctx context.Context, key frame.Key) ([]string, error) {
+	own, span := key.Stream, frame.Key{Pass: key.Pass, N: key.N}
+	groups, known := q.dueGroups[span]
+	if !known {
+		for _, key.Stream = range q.planNow(key.Pass).GroupNames(q.watch.StreamsOf(q.run)) {
+			if awaits, err := q.awaitsRedo(ctx, key); err != nil {
+				return nil, err
+			} else if awaits {
+				groups = append(groups, key.Stream)
+			}
+			q.Forget()
+		}
+		q.dueGroups[span] = groups
+	}
+	return inventory.Union(groups, []string{own}), nil
+}

@@ -1,0 +1,59 @@
+package lineage
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
+
+// partialSums has a sum of each of two streams, which the run's end has since made too short.
+func partialSums(t *testing.T) (*Judge, results.Result) {
+	j := keeperWithResults(t)
+	sum := passOf("sum", client.PassSpec{Span: new(uint32(0))})
+	sum.Members = map[string][]string{"s": {"s"}, "t": {"t"}}
+	r := results.Result{Key: frame.Key{Run: 1, Pass: "sum", Stream: "t"}, Scope: work.Scope{Length: 1}}
+	record(t, j, sum, r)
+	persist(t, func() (err error) { _, err = j.db.Commit(t.Context(), r); return err })
+	r.Key.Stream = "s"
+	return j, r
+}
+
+func public(t *testing.T, j *Judge, r results.Result) (result client.Result) {
+	persist(t, func() (err error) { result, err = j.PublicResult(t.Context(), r); return err })
+	return result
+}
+
+// Bugs 3028 and 2507.
+func TestOneRedoMendsASpanInAllGroups(t *testing.T) {
+	j, r := partialSums(t)
+	if cure := public(t, j, r).Redo; !strings.HasSuffix(cure, "--streams s,t --frames 0") {
+		t.Errorf("the cure is %q", cure)
+	}
+	redo := RedoOf(j.db.Plan(1, "sum").Pass, "again")
+	if !j.Inquire(1).OnlyMends(t.Context(), redo) {
+		t.Error("a quota would stop that redo")
+	}
+	if record(t, j, redo); j.Inquire(1).OnlyMends(t.Context(), RedoOf(redo, "more")) {
+		t.Error("no quota would stop a second redo")
+	}
+}
+
+// Bug 3027.
+func TestASoundFailureReplacesAnIncompleteOutput(t *testing.T) {
+	j, r := partialSums(t)
+	record(t, j, RedoOf(j.db.Plan(1, "sum").Pass, "again"), results.Result{Failed: true, Scope: work.Scope{Length: 2}})
+	if result := public(t, j, r); result.Redo != "" || result.ReplacedIn != "again" || !result.Incomplete {
+		t.Errorf("the result is %+v", result)
+	}
+	fit := passOf("fit", client.PassSpec{Input: "sum"})
+	persist(t, func() (err error) { fit.Instead, err = j.RedoneInputs(t.Context(), fit); return err })
+	r = results.Result{Key: r.Key.InPass("fit"), Scope: work.Scope{Length: 1, Without: "0"}}
+	record(t, j, fit, r)
+	if result := public(t, j, r); result.Incomplete {
+		t.Errorf("a task that did without the failed input is %+v", result)
+	}
+}
