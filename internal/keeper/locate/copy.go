@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -25,6 +26,18 @@ type Putter func(context.Context, *wire.Client, *cluster.Node, frame.Copy, io.Re
 type securing struct {
 	over chan struct{} // closed once the file is safe, or cannot be made so
 	err  error
+
+	copies sync.WaitGroup
+	slow   atomic.Bool // the other site's copy is no longer waited for
+}
+
+// ErrStillCopying is Secure's answer while it has yet to succeed or fail.
+var ErrStillCopying = wire.Errorf(http.StatusServiceUnavailable, "it is still being copied to both sites: ask again")
+
+// Crawls reports whether a file that Secure has made safe is still on its way to a slow site.
+func (l *Locator) Crawls(sum frame.Sum) bool {
+	s, known := l.securing.Load(sum)
+	return known && s.(*securing).slow.Load()
 }
 
 // Secure returns once some bytes are a file at both sites, or on two machines of one if the other is dark or slow.
@@ -35,8 +48,7 @@ func (l *Locator) Secure(ctx context.Context, source Copy, put Putter) error {
 	s := known.(*securing)
 	if !joined {
 		go func() {
-			var copies sync.WaitGroup
-			if s.err = l.copyFile(l.watch.Life, source, put, &copies); s.err != nil {
+			if s.err = l.copyFile(l.watch.Life, source, put, s); s.err != nil {
 				l.securing.Delete(sum) // the next try begins afresh
 				close(s.over)
 				return
@@ -44,7 +56,7 @@ func (l *Locator) Secure(ctx context.Context, source Copy, put Putter) error {
 			// Until the view shows a copy, a pass with this file would say that it is stalled.
 			_ = watch.Await(l.watch.Life, func() error { return l.Reachable(frame.FileKey(sum)) })
 			close(s.over)
-			copies.Wait()
+			s.copies.Wait()
 			l.securing.Delete(sum)
 		}()
 	}
@@ -57,10 +69,10 @@ func (l *Locator) Secure(ctx context.Context, source Copy, put Putter) error {
 	case <-time.After(fileWait):
 	case <-ctx.Done():
 	}
-	return wire.Errorf(http.StatusServiceUnavailable, "it is still being copied to both sites: ask again")
+	return ErrStillCopying
 }
 
-func (l *Locator) copyFile(ctx context.Context, source Copy, put Putter, copies *sync.WaitGroup) (err error) {
+func (l *Locator) copyFile(ctx context.Context, source Copy, put Putter, s *securing) (err error) {
 	key, first := frame.FileKey(source.Served().Sum), source.Store
 	if source.Key != key {
 		if first, err = l.CopyAs(ctx, source, key, frame.Primary, filePatience, put); err != nil {
@@ -93,9 +105,10 @@ func (l *Locator) copyFile(ctx context.Context, source Copy, put Putter, copies 
 		return err
 	}
 	patience := timing.PeerSilence + time.Duration(source.Served().Size/SlowCopyRate)*time.Second
-	return farOrElseNear(copies, patience,
+	return farOrElseNear(&s.copies, patience,
 		func() error { return secondAt(l.Config.OtherSite(first.Location), frame.Primary) },
 		func(why error) error {
+			s.slow.Store(errors.Is(why, errSlowSite))
 			l.Log.Warn("a file is at one site only for now", "file", key.String(), "error", why)
 			return secondAt(first.Location, frame.Extra)
 		})

@@ -15,9 +15,11 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
+	"github.com/halcyon-daq/butterfly/internal/keeper/locate"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/task"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
@@ -25,7 +27,10 @@ import (
 // A prompt pass with a file of the form newest:PASS does not begin as its run is opened, since that must never wait.
 // It begins once the file has been chosen. Every keeper tries, and the ledger takes the first choice.
 
-var errUnfinished = errors.New("the last run's calibration is unfinished")
+var (
+	errUnfinished = errors.New("the last run's calibration is unfinished")
+	errFarAway    = errors.New("it has yet to come from the other site")
+)
 
 // BeginCalibrated begins such passes, until ctx ends. Each keeper counts the wait on its own clock.
 func (m *Manager) BeginCalibrated(ctx context.Context) {
@@ -84,13 +89,21 @@ func (m *Manager) chooseNewest(ctx context.Context, p *results.Pass, mayWait boo
 	for _, name := range slices.Sorted(maps.Keys(newest)) {
 		source := task.PlanIn(chain, newest[name].Pass)
 		path, note, err := m.findNewest(ctx, earlier, name, newest[name].Pass, mayWait)
-		if err == nil && path != "" {
-			files[name] = path
-			own, _ := http.NewRequestWithContext(ctx, http.MethodGet, "/", nil) // the keeper is its own reader here
-			sums[name], err = m.secureFile(own, p.Name, path)
+		var file lineage.FileSource
+		if err == nil {
+			file, err = m.secureNewest(ctx, p.Run, path)
+		}
+		if errors.Is(err, errFarAway) && !mayWait {
+			note = path + " was slow to come from the other site"
+			if path, err = m.lastUsed(ctx, earlier, name); err == nil {
+				file, err = m.secureNewest(ctx, p.Run, path)
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("file %s: %w", name, err)
+		}
+		if path != "" {
+			files[name], sums[name] = file.Path, file.Checksum
 		}
 		_, inChain := source.OnlyOutputs()
 		newest[name] = client.Newest{Pass: newest[name].Pass, Rolling: inChain && !source.OverWholeRun(), Note: note}
@@ -99,6 +112,42 @@ func (m *Manager) chooseNewest(ctx context.Context, p *results.Pass, mayWait boo
 	maps.Copy(sums, p.FileChecksums)
 	p.Files, p.FileChecksums, p.Newest = files, sums, newest
 	return nil
+}
+
+// secureNewest makes a file of a run's calibration, if it has one. While the link is slow, only the site that has the
+// file can use it, so the choice is left to a keeper whose site is getting the run's frames.
+func (m *Manager) secureNewest(ctx context.Context, run uint64, path string) (none lineage.FileSource, _ error) {
+	if path == "" {
+		return none, nil
+	}
+	own, _ := http.NewRequestWithContext(ctx, http.MethodGet, "/", nil) // the keeper is its own reader here
+	source, err := m.findFile(own, path)
+	if err != nil {
+		return none, err
+	}
+	sum := source.Served().Sum
+	err = m.locator.Secure(ctx, source, protocol.Put)
+	switch slow := errors.Is(err, locate.ErrStillCopying) && ctx.Err() == nil || m.locator.Crawls(sum); {
+	case slow && !m.keepsUpWith(run):
+		return none, errUnfinished
+	case slow && source.Store.Location != m.Self.Location:
+		return none, errFarAway
+	case err != nil:
+		return none, err
+	}
+	return lineage.FileSource{Path: path, Checksum: sum.String()}, nil
+}
+
+// keepsUpWith reports whether this site has at least half of the frames that the sites have of a run.
+func (m *Manager) keepsUpWith(run uint64) bool {
+	m.watch.Lock()
+	defer m.watch.Unlock()
+	here, lacking := 0, 0
+	for _, s := range m.watch.RawSeries(run) {
+		summary := m.watch.View.Summary(s)
+		here, lacking = here+summary.Here.Len(), lacking+summary.There.Minus(summary.Here).Len()
+	}
+	return here > 0 && here >= lacking
 }
 
 // newestFirst lists the runs that have begun, by their Sequence.
