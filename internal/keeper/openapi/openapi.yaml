@@ -350,6 +350,7 @@ components:
         incomplete: {type: string, description: Why it is not complete}
         distrusted: {type: boolean, description: "A worker was distrusted after the pass began, so even the result of one frame may be incomplete"}
         notes: {type: array, items: {type: string}, description: Where a prompt pass has had to do without the newest calibration}
+        abridged: {type: boolean, description: "A list has left out its frames and parameters, which are long. The answer about this one pass has them"}
         unknown_files: {type: array, items: {type: string}, description: "Those of its files whose results are no longer known, so that nothing shows whether they were incomplete. Only the answer about this one pass says it"}
         build_unverified: {type: boolean, description: "The cluster file lists no `build` for its program, so two versions may share a program_id. Only the answer about this one pass says it"}
         file_incomplete: {type: boolean, description: "One of its files is an incomplete output, and so all its results are incomplete. Only the answer about this one pass says it"}
