@@ -163,9 +163,14 @@ func TestARequestCannotCostFarMoreThanItsSenderPays(t *testing.T) {
 	flood.Wait()
 	_, answer := o.ask(http.MethodGet, o.keepers()[0]+"/v1/runs/1", nil)
 	passes := decode[client.Run](t, string(answer))[0].Passes
-	if len(passes) != 100 {
+	if len(passes) != 1+80 {
 		t.Fatalf("the run has %d passes", len(passes))
 	}
+	o.expect(exitRefused, "reprocess 1 more"+o.asPhysicist(), "owns 80 passes", "admin")
+	for i := range 19 {
+		flood.Go(func() { as(auth.AdminToken, http.MethodPut, fmt.Sprint("runs/1/passes/q", i), nothing, "") })
+	}
+	flood.Wait()
 	o.expect(exitRefused, "reprocess 1 more --token "+must(auth.ReadToken(o.Config, auth.PhysicistToken)), "100 passes", "admin")
 	if got := as(auth.PhysicistToken, http.MethodPut, "runs/1/passes/"+passes[1].Name, nothing, ""); got != http.StatusOK {
 		t.Errorf("a repeat of a pass that has begun got %d", got)

@@ -151,7 +151,8 @@ func (c Census) Vote(now time.Time, program string, last Vote, workers []string)
 	// But those that are there without the program must be too few to turn the vote.
 	// The last winner needs no second voice while it has no rival.
 	reigns := current && v.History.unrivalled(ranked)
-	seconded := votes > rival && (votes >= min(2, (listed+1)/2) || reigns) && votes >= rival+c.Present.Minus(voters).Len()
+	seconded := votes > rival && (votes >= min(2, (listed+1)/2) || reigns) &&
+		votes >= rival+c.Present.Minus(voters).Len()
 	v.Firm = enough && seconded && now.Sub(v.since) >= timing.BuildLead
 	return v
 }
