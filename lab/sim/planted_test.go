@@ -102,9 +102,9 @@ var operatedBugs = []plantedBug{{
 	edits: []lockstep.Edit{{File: "internal/keeper/monitor/status.go", Old: "TurnedAway: s.Gauges.TurnedAway,"}},
 }, {
 	name: "a pause is acknowledged and forgotten", promise: 4,
-	edits: []lockstep.Edit{{File: "internal/keeper/passes/control.go", Old: "return m.GetPass(w, r, t)",
+	edits: []lockstep.Edit{{File: "internal/keeper/passes/control.go", Old: "return m.answerChange(w, r, t)",
 		New: `defer m.changeControl(r.Context(), t, func(c *results.Control) { c.Paused = false })
-		return m.GetPass(w, r, t)`}},
+		return m.answerChange(w, r, t)`}},
 }, {
 	name: "the rarest build wins the vote", promise: 4,
 	edits: []lockstep.Edit{{File: "internal/keeper/dispatch/builds.go", Old: "Vote{Build: ranked[0],", New: "Vote{Build: ranked[len(ranked)-1],"}},
