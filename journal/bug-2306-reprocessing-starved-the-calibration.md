@@ -6,7 +6,7 @@
 
 **Cause.** The cluster file's passes ranked with all reprocessing, so they could neither use the headroom nor stop an attempt.
 
-**Fix.** An urgent run's calibrations rank just below its prompt pass. They may use half of the headroom, and stop lower attempts as a prompt pass does. A calibration is any of the cluster file's passes with one group, with all that it reads and their redos.
+**Fix.** An urgent run's calibrations rank just below its prompt pass. They may use half of the headroom, and stop lower attempts as a prompt pass does. A calibration includes all that it reads, and their redos. At first any of the cluster file's passes with one group counted as one, which was bug 3535.
 
 Going by `newest:` alone was rejected, since `last:` names a calibration only once it is needed. The prompt pass's own rank was rejected too: a heavy input of the calibration could then make live frames late.
 

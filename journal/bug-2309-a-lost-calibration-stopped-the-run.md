@@ -6,7 +6,7 @@
 
 **Cause.** The ledger's choice was final. Later calibrations needed the results that waited, and a redo gave other bytes.
 
-**Fix.** The ledger can withdraw an output that no answering store has. Prompt tasks wait for it as long as for an unknown frame, and redos until it is lost. They then read the output before. Each lease and result says which withdrawn outputs it skipped, so an attempt that was under way at the withdrawal still names the file that it read.
+**Fix.** The ledger can withdraw an output that no answering store has. Prompt tasks wait for it as long as for an unknown frame, and redos until it is lost. They then read the output before. Each lease and result says which withdrawn outputs it skipped, so an attempt that was under way at the withdrawal still names the file that it read. Bugs 3531 and 3532 narrowed this rule.
 
 Taking only what both sites have was rejected, since a cut would then stop the loop. So was recording at the withdrawal which tasks had results: every commit would need a fence against it.
 

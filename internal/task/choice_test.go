@@ -45,8 +45,15 @@ func TestWhichPassesACalibrationWaitsFor(t *testing.T) {
 		{Name: "skim"},
 		{Name: "study", Owner: "somebody", PassSpec: client.PassSpec{Input: "skim"}, Members: all},
 	}
+	if Calibrates(passes, client.PassSpec{}, "fit") { // bug 3535
+		t.Error("a summary that no file names counts as a calibration")
+	}
+	if !Calibrates(passes, client.PassSpec{Newest: map[string]client.Newest{"g": {Pass: "fit"}}}, "fit") {
+		t.Error("the next run's calibration does not count as one")
+	}
+	passes[0].Files = map[string]string{"g": "runs/7/passes/fit/streams/all/frames/0"}
 	for i, want := range []bool{false, true, true, true, false, false} {
-		if Calibrates(passes, passes[i].Name) != want {
+		if Calibrates(passes, client.PassSpec{}, passes[i].Name) != want {
 			t.Errorf("for pass %s, the answer should be %t", passes[i].Name, want)
 		}
 	}

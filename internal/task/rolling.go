@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -57,9 +58,10 @@ func (p Plan) OnlyOutputs() (outputs frame.Series, ok bool) {
 	return outputs, false
 }
 
-// Calibrates reports whether a calibration waits for one of a run's later passes. Any of the cluster file's passes with
-// one group may be named as a calibration. It waits for itself, for the passes that it reads, and for their redos.
-func Calibrates(passes []Pass, name string) bool {
+// Calibrates reports whether a calibration waits for one of a run's later passes. It waits for itself, for the passes
+// that it reads, and for their redos. A calibration is one of the cluster file's passes, from whose like this run's
+// prompt pass has a file, or the next is to have one.
+func Calibrates(passes []Pass, next client.PassSpec, name string) bool {
 	first := PlanIn(passes, name)
 	if name == frame.Prompt || first.Owner != "" {
 		return false
@@ -71,10 +73,24 @@ func Calibrates(passes []Pass, name string) bool {
 		if p.Owner != "" || p.Redoes != "" || p.Name == frame.Prompt {
 			return false
 		}
-		plan := PlanIn(passes, p.Name)
-		_, oneGroup := plan.OnlyOutputs()
-		return oneGroup && plan.restsOn(first.Name)
+		named := takesFileOf(next, p.Name) || takesFileOf(PlanIn(passes, frame.Prompt).PassSpec, p.Name)
+		return named && PlanIn(passes, p.Name).restsOn(first.Name)
 	})
+}
+
+// takesFileOf reports whether one of a pass's files is an output of a pass with that name, in any run.
+func takesFileOf(spec client.PassSpec, pass string) bool {
+	for _, file := range spec.Newest {
+		if file.Pass == pass {
+			return true
+		}
+	}
+	for _, path := range spec.Files {
+		if key, _ := frame.ParsePath(path); key.Pass == pass {
+			return true
+		}
+	}
+	return false
 }
 
 // restsOn reports whether a pass is this one, or is further up its chain.
@@ -103,18 +119,19 @@ func InsteadOfFile(name string) string { return "file:" + name }
 
 // A Rolling is a file that follows a pass, as one reader of it finds it now.
 type Rolling struct {
-	Source    Plan
-	Outputs   frame.Series
-	Decided   uint32
-	taken     frame.Set // but for the withdrawn
-	withdrawn frame.Set
-	instead   map[string]frame.Set
+	Source        Plan
+	Outputs       frame.Series
+	Decided       uint32
+	taken         frame.Set // but for the withdrawn
+	withdrawn     frame.Set
+	everWithdrawn frame.Set
+	instead       map[string]frame.Set
 }
 
 // NewRolling is the named file of a pass, which follows source.
 func NewRolling(reader Pass, name string, source Plan, v Validity) Rolling {
 	outputs, _ := source.OnlyOutputs()
-	return Rolling{source, outputs, v.Decided, v.taken(), nil, reader.Instead[InsteadOfFile(name)]}
+	return Rolling{source, outputs, v.Decided, v.taken(), nil, nil, reader.Instead[InsteadOfFile(name)]}
 }
 
 // Without is the file after some outputs have been withdrawn. A reader that has an output's replacement keeps that.
@@ -126,8 +143,14 @@ func (r Rolling) Without(withdrawn frame.Set) Rolling {
 	return r
 }
 
-// Withdrawn is the frames of the source's tasks whose outputs were withdrawn.
-func (r Rolling) Withdrawn() frame.Set { return r.Source.Spans(r.withdrawn) }
+// After is Without, and also knows of the outputs that were withdrawn for a while.
+func (r Rolling) After(ever, now frame.Set) Rolling {
+	r.everWithdrawn = ever
+	return r.Without(now)
+}
+
+// Withdrawn is the frames of the source's tasks whose outputs were ever withdrawn.
+func (r Rolling) Withdrawn() frame.Set { return r.Source.Spans(r.everWithdrawn) }
 
 // Skipped is the withdrawn outputs that a task which begins at a frame would otherwise read.
 func (r Rolling) Skipped(n uint32) frame.Set {
@@ -153,11 +176,24 @@ func (r Rolling) At(n uint32) (output frame.Key, ok bool) {
 
 // Over lists the outputs that some frames read, or may have read before a withdrawal.
 func (r Rolling) Over(frames frame.Range) (outputs []frame.Key) {
-	first, _ := r.At(frames.From)
+	first, _ := r.Without(r.everWithdrawn.Union(r.withdrawn)).At(frames.From)
 	for n := range r.taken.Union(r.withdrawn).Intersect(frame.Span(first.N, (frames.To-1)/r.Source.span)).All() {
 		outputs = append(outputs, r.output(n))
 	}
 	return outputs
+}
+
+// Carries reports whether one of some outputs has gone into the file of some frames. If the source reads the pass that
+// it serves, each output that was taken goes into all later ones.
+func (r Rolling) Carries(outputs frame.Set, frames frame.Range) bool {
+	outputs = outputs.Intersect(r.taken.Union(r.withdrawn))
+	if outputs.Empty() {
+		return false
+	}
+	if r.Source.restsOn(frame.Prompt) {
+		outputs = frame.Span(outputs[0].From, wholeRun)
+	}
+	return slices.ContainsFunc(r.Over(frames), func(read frame.Key) bool { return outputs.Has(read.N) })
 }
 
 func (r Rolling) output(task uint32) frame.Key {
@@ -171,7 +207,7 @@ func (r Rolling) output(task uint32) frame.Key {
 
 // PassedOver is the frames of the source's tasks that were not taken.
 func (r Rolling) PassedOver() frame.Set {
-	return r.Source.Spans(frame.Span(0, r.Decided).Minus(r.taken))
+	return r.Source.Spans(frame.Span(0, r.Decided).Minus(r.taken).Minus(r.withdrawn))
 }
 
 // Lacking is the frames whose output is decided, and is not among those that can be read.

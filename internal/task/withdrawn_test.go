@@ -27,3 +27,34 @@ func TestFramesGoBackBeforeAWithdrawnCalibrationAndResultsKeepTheirOwn(t *testin
 		t.Errorf("the fourth span may have read only %v", outputs)
 	}
 }
+
+// Bug 3532.
+func TestACalibrationThatIsBackServesItsFramesAgain(t *testing.T) {
+	source := last(t, streams, client.PassSpec{Span: span(10), Groups: groups{"all": {"*"}}})
+	r := NewRolling(Pass{}, "gains", source, Validity{Decided: 2, Taken: "0-1"})
+	if passed := r.After(set("1"), set("1")).PassedOver(); !passed.Empty() {
+		t.Errorf("the withdrawn frames %s are said to have had no calibration", passed)
+	}
+	r = r.After(set("1"), nil)
+	if output, _ := r.At(25); output.N != 1 || len(r.Over(frame.Range{From: 20, To: 30})) != 2 {
+		t.Errorf("frame 25 gets %s, and may have had %v", output, r.Over(frame.Range{From: 20, To: 30}))
+	}
+}
+
+// Bug 3533.
+func TestAnOutputGoesIntoAllLaterFilesOnlyThroughThePromptPass(t *testing.T) {
+	for input, want := range map[string]string{"": "2", frame.Prompt: "2-4"} {
+		cal := Pass{Name: "cal", PassSpec: client.PassSpec{Input: input, Span: span(10)}}
+		source := PlanIn([]Pass{{Name: frame.Prompt}, cal}, "cal")
+		r := NewRolling(Pass{}, "gains", source, Validity{Decided: 4, Taken: "0-3"})
+		var spans frame.Set
+		for n := range uint32(5) {
+			if r.Carries(set("1"), frame.Range{From: 10 * n, To: 10*n + 10}) {
+				spans = spans.With(n)
+			}
+		}
+		if !spans.Equal(set(want)) {
+			t.Errorf("with the input %q, the second output reaches the spans %s", input, spans)
+		}
+	}
+}

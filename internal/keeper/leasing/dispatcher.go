@@ -146,7 +146,10 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 	}
 	d.base = dispatch.Config{Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Facts: d.facts}
 	d.base.Machines = site.Machines
-	d.base.Calibrates = func(id dispatch.PassID) bool { return task.Calibrates(resultDB.Passes(id.Run), id.Name) }
+	d.base.Calibrates = func(id dispatch.PassID) bool {
+		next := n.Config.Now().Passes[frame.Prompt].Fill(client.PassSpec{})
+		return task.Calibrates(resultDB.Passes(id.Run), next, id.Name)
+	}
 	d.table = dispatch.New(d.base)
 	d.configure()
 	d.summary.Store(&summary{})

@@ -32,3 +32,28 @@ func (q *Inquiry) restsOnConflict(plan task.Plan, key frame.Key) bool {
 	}
 	return false
 }
+
+// calibratedByConflict reports whether such a frame has gone into a rolling file with which some frames were
+// processed, in a pass or further up its chain.
+func (q *Inquiry) calibratedByConflict(plan task.Plan, frames frame.Range) bool {
+	if len(q.conflicts()) == 0 {
+		return false
+	}
+	for plan.Input != "" {
+		plan = plan.InputPlan()
+	}
+	for _, file := range q.db.Rolling(plan.Pass) {
+		for stream, doubled := range q.conflicts() {
+			if read, _ := file.Source.Reads(stream, doubled); file.Carries(file.Source.TasksOf(read), frames) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// touchedByConflict reports whether such a frame goes into a task, as an input or through its own run's calibration.
+func (q *Inquiry) touchedByConflict(key frame.Key) bool {
+	plan := q.planNow(key.Pass)
+	return q.restsOnConflict(plan, key) || q.calibratedByConflict(plan, plan.Spans(frame.SetOf(key.N))[0])
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -38,7 +39,11 @@ func (d Doubt) String() string {
 
 // Doubts lists those that any of a pass's results has.
 func (q *Inquiry) Doubts(ctx context.Context, pass string) ([]Doubt, error) {
-	return q.doubts(ctx, pass, q.readsConflict(q.planNow(pass)))
+	plan, frames := q.planNow(pass), frame.Range{To: math.MaxUint32}
+	if !plan.Frames.Empty() {
+		frames.From, frames.To = plan.Frames[0].From, plan.Spans(plan.TasksOf(plan.Frames)).End()
+	}
+	return q.doubts(ctx, pass, q.readsConflict(plan) || q.calibratedByConflict(plan, frames))
 }
 
 // doubts lists those of some of a pass's results, given whether a frame with two contents has gone into them.
@@ -107,11 +112,11 @@ type doubtedAlike struct {
 }
 
 // noteDoubts gives a result its doubt, from those that its pass is judged by. Its own Conflict is set already.
-func (q *Inquiry) noteDoubts(ctx context.Context, pass string, result *client.Result) (err error) {
-	alike := doubtedAlike{pass, result.Conflict}
+func (q *Inquiry) noteDoubts(ctx context.Context, key frame.Key, result *client.Result) (err error) {
+	alike := doubtedAlike{key.Pass, q.touchedByConflict(key)}
 	doubts, known := q.doubted[alike]
 	if !known {
-		if doubts, err = q.doubts(ctx, pass, result.Conflict); err != nil {
+		if doubts, err = q.doubts(ctx, key.Pass, alike.conflict); err != nil {
 			return err
 		}
 		q.doubted[alike] = doubts

@@ -126,7 +126,7 @@ func (q *Inquiry) judgeFile(ctx context.Context, public frame.Key, checksum stri
 		return v, err
 	}
 	v.Gone = false
-	if v.doubts, err = q.doubts(ctx, r.Key.Pass, q.restsOnConflict(q.planNow(r.Key.Pass), r.Key)); err != nil {
+	if v.doubts, err = q.doubts(ctx, r.Key.Pass, q.touchedByConflict(r.Key)); err != nil {
 		return v, err
 	}
 	if s, err := q.soundnessOf(ctx, r); err != nil || s.Sound {

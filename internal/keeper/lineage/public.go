@@ -44,7 +44,7 @@ func (q *Inquiry) Public(ctx context.Context, r results.Result) (client.Result, 
 		result.Files, err = q.newestFiles(ctx, plan, r)
 	}
 	if result.Conflict = q.restsOnConflict(plan, r.Key); err == nil {
-		err = q.noteDoubts(ctx, r.Key.Pass, &result)
+		err = q.noteDoubts(ctx, r.Key, &result)
 	}
 	if err != nil {
 		return result, wire.Errorf(http.StatusServiceUnavailable,

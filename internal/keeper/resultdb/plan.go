@@ -90,7 +90,7 @@ func (db *DB) Rolling(p results.Pass) map[string]task.Rolling {
 	for name, n := range p.Newest {
 		if n.Rolling {
 			c := db.Control(p.Run, n.Pass)
-			files[name] = task.NewRolling(p, name, db.Plan(p.Run, n.Pass), c.Validity).Without(c.WithdrawnOutputs())
+			files[name] = task.NewRolling(p, name, db.Plan(p.Run, n.Pass), c.Validity).After(c.WithdrawnOutputs())
 		}
 	}
 	return files

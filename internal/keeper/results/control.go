@@ -36,7 +36,9 @@ type Control struct {
 	// Validity is set if a file of the prompt pass follows this pass.
 	Validity task.Validity `cbor:"30,keyasint,omitzero"`
 	// Withdrawn is the set, as text, of the outputs that Validity took and that were then waited for in vain.
-	Withdrawn string `cbor:"31,keyasint,omitempty"`
+	// Reinstated is those of them that have since come back.
+	Withdrawn  string `cbor:"31,keyasint,omitempty"`
+	Reinstated string `cbor:"32,keyasint,omitempty"`
 	// Commands counts the commands that were carried out, so that one which arrives late can be told from a new one.
 	Commands uint64 `cbor:"7,keyasint,omitempty"`
 	// Switched says that a command has chosen the build.
@@ -50,14 +52,24 @@ type Control struct {
 	Opening uint64 `cbor:"16,keyasint,omitempty"`
 }
 
-// WithdrawnOutputs is Withdrawn as a set.
-func (c Control) WithdrawnOutputs() frame.Set {
-	outputs, _ := frame.ParseSet(c.Withdrawn) // a keeper wrote it
-	return outputs
+// WithdrawnOutputs is those that have ever been withdrawn, and those that still are.
+func (c Control) WithdrawnOutputs() (ever, now frame.Set) {
+	ever, _ = frame.ParseSet(c.Withdrawn) // a keeper wrote both
+	back, _ := frame.ParseSet(c.Reinstated)
+	return ever, ever.Minus(back)
 }
 
 // Withdraw has an output serve no more tasks as their rolling file.
-func (c *Control) Withdraw(output uint32) { c.Withdrawn = c.WithdrawnOutputs().With(output).String() }
+func (c *Control) Withdraw(output uint32) {
+	ever, now := c.WithdrawnOutputs()
+	c.Withdrawn, c.Reinstated = ever.With(output).String(), ever.Minus(now).Without(output).String()
+}
+
+// Reinstate undoes Withdraw.
+func (c *Control) Reinstate(outputs frame.Set) {
+	ever, now := c.WithdrawnOutputs()
+	c.Reinstated = ever.Minus(now.Minus(outputs)).String()
+}
 
 // A DoubtID names one reason why results may be wrong. All are of one length.
 type DoubtID string

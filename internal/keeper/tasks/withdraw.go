@@ -12,12 +12,18 @@ import (
 
 // withdrawLost has the ledger withdraw those outputs of a rolling file that tasks wait for in vain. They then read the
 // output before. A prompt task waits for as long as it would for a frame. A redo has no deadline, and waits until the
-// output is lost. The caller holds the view's lock.
+// output is lost. So do all tasks while the sites are apart, since the other may be using it. An output that is back at
+// both sites is reinstated. The caller holds the view's lock.
 func (b *Board) withdrawLost(plan task.Plan, r task.Rolling) {
-	all := frame.Span(0, r.Decided)
+	all, summary := frame.Span(0, r.Decided), b.watch.View.Summary(r.Outputs)
+	name := frame.Series{Run: plan.Run, Pass: r.Outputs.Pass}
+	_, withdrawn := b.db.Control(name.Run, name.Pass).WithdrawnOutputs()
 	gone := b.watch.View.Unreadable(r.Outputs, all)
-	if plan.Name != frame.Prompt {
-		gone = gone.Intersect(b.watch.View.Summary(r.Outputs).Lost)
+	if back := withdrawn.Intersect(summary.Here).Intersect(summary.There).Minus(gone); !back.Empty() {
+		b.amend(name, "reinstating a calibration", func(c *results.Control) { c.Reinstate(back) })
+	}
+	if plan.Name != frame.Prompt || b.watch.Apart() {
+		gone = gone.Intersect(summary.Lost)
 	}
 	waiting := b.withoutResults(plan, plan.Beginning(r.Lacking(func(s frame.Series) frame.Set {
 		if s == r.Outputs {
@@ -25,21 +31,30 @@ func (b *Board) withdrawLost(plan task.Plan, r task.Rolling) {
 		}
 		return all
 	})))
-	name := frame.Series{Run: plan.Run, Pass: r.Outputs.Pass}
 	if plan.Name == frame.Prompt {
 		waiting = b.waitFor(name, waiting, b.unknownWait())
 	}
+	if !waiting.Empty() {
+		output, _ := r.At(plan.First(waiting[0].From))
+		b.amend(name, "withdrawing a calibration that cannot be read", func(c *results.Control) {
+			c.Withdraw(output.N)
+		})
+	}
+}
+
+// amend has a pass's Control changed, unless a change is under way. The caller holds the view's lock.
+func (b *Board) amend(name frame.Series, what string, change func(*results.Control)) {
 	// A keeper that was cut off may find the ledger again before it hears the stores.
-	if waiting.Empty() || b.deciding[name] || time.Since(b.ledgerMissed) < timing.PeerSilence {
+	if b.deciding[name] || time.Since(b.ledgerMissed) < timing.PeerSilence {
+		b.RunChanged(name.Run) // to look again
 		return
 	}
-	output, _ := r.At(plan.First(waiting[0].From))
 	b.deciding[name] = true
 	b.watch.Background.Go(func() {
 		ctx, cancel := context.WithTimeout(b.watch.Life, timing.LedgerSession)
 		defer cancel()
-		err := b.db.ChangeControl(ctx, name.Run, name.Pass, func(c *results.Control) { c.Withdraw(output.N) })
-		b.Log.Warn("withdrawing a calibration that cannot be read", "output", output.String(), "error", err)
+		err := b.db.ChangeControl(ctx, name.Run, name.Pass, change)
+		b.Log.Warn(what, "run", name.Run, "pass", name.Pass, "error", err)
 		b.watch.Lock()
 		defer b.watch.Unlock()
 		delete(b.deciding, name)
@@ -57,6 +72,8 @@ func (b *Board) withoutResults(plan task.Plan, tasks frame.Set) (waiting frame.S
 	for _, group := range plan.GroupNames(b.watch.Streams(plan.Run)) {
 		outputs := frame.Series{Run: plan.Run, Pass: plan.Name, Stream: group}
 		done, _ := b.db.Done(outputs)
+		mine, others := b.db.Claims(outputs) // whoever has one of those has the file
+		done = done.Union(mine).Union(others)
 		needless := done.Union(b.lineage.FramesLost(outputs)).Union(b.lineage.Absent(outputs))
 		waiting = waiting.Union(plan.Select(group, tasks).Minus(needless))
 	}
