@@ -640,3 +640,4 @@ The simulated ledger took a revision for a transaction that changed nothing, whi
 | The simulation's judge of a removed store blamed it for a copy that it took after it had been added again (seed 13379335). It now leaves out a store that was still empty under a later map. At `cc2766bd` that seed passes with the same events, and fails if keepers are made to remove a store that is not drained | READ2 |
 | The act `redone-outputs` demanded the redo of outputs that had outlived the cut in a keeper's connection. It now restarts both ends of those connections before the cut ends. It then held, in one play | READ3 |
 | Three heavy scenarios play at once, where it was four. See [the time that CI takes](ci-time.md#drills-that-share-a-disk) | READ4 |
+| `TestFramesOnHungDisksAreNotCalledLost` failed once under load. All three stores had noticed their hung disks at once, so the keeper heard only the readout, and rightly said that it might be behind. The test now takes that answer too, with the same demand on its frames | READ5 |

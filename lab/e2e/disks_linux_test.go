@@ -265,7 +265,15 @@ func TestFramesOnHungDisksAreNotCalledLost(t *testing.T) {
 	for _, fs := range disks {
 		fs.hang()
 	}
-	r.awaitCatalog(local.Ridgeway, all(client.Unknown, 10))
+	until(t, func() error {
+		// Once the last store has noticed, the keeper hears only the readout, and says that it may be behind.
+		c, err := r.client.At(local.Ridgeway).Catalog(t.Context(), 1)
+		answered := err == nil || errors.Is(err, client.ErrBehind)
+		if !answered || len(c.Streams) == 0 || !all(client.Unknown, 10)(c.Streams[0]) {
+			return fmt.Errorf("Ridgeway's catalog is %+v, %v", c, err)
+		}
+		return nil
+	})
 	r.each(local.Corbel, cluster.Store, r.StartNode)
 	time.Sleep(12 * time.Second)
 	r.expect(0, "status --site corbel", "0 of 10 recent frames saved")
