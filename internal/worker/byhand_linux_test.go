@@ -36,6 +36,7 @@ var ordinaryPrograms = map[string]string{
 	"a path through /proc":     `cat /proc/self/cwd/tables/b`,
 	"a resolved path above":    `cat "$(realpath ../common/geometry)"; find "$(dirname "$PWD")/common" -type f | wc -l`,
 	"the newest directory":     `ls -t periods; stat -c '%a %Y' periods periods/*`, // bug 2116
+	"a position in the output": `echo head; perl -e 'print sysseek STDOUT, 0, 1'`,  // bug 3506
 	// Bug 2115.
 	"the frame's size":      `stat -L -c '%s %F' /dev/stdin`,
 	"the frame read twice":  `cksum /dev/stdin; cksum /dev/stdin`,

@@ -1,11 +1,14 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"os"
+	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
@@ -58,9 +61,8 @@ func (p *process) noteSeek(e watch.Event) {
 	if p.seeks++; p.seeks == maxSeeks {
 		p.build.seeksMuch.Store(true)
 	}
-	ours, _ := p.stdout.Stat()
-	switch theirs, err := os.Stat(e.Path); {
-	case err != nil || !os.SameFile(ours, theirs):
+	switch {
+	case !p.isOutputPipe(e.Path):
 	case !p.build.reopensOutput.Load():
 		p.build.seeksOutput.Store(true)
 		p.abandon(disturbed("it seeks in its standard output, which is a file from now on"), 0)
@@ -69,10 +71,53 @@ func (p *process) noteSeek(e watch.Event) {
 	}
 }
 
+func (p *process) isOutputPipe(path string) bool {
+	ours, _ := p.stdout.Stat()
+	theirs, err := os.Stat(path)
+	return err == nil && os.SameFile(ours, theirs)
+}
+
+// tellPosition answers as a file would, unless a seek would then fail the task.
+func (p *process) tellPosition(e watch.Event) {
+	if !p.build.reopensOutput.Load() && p.isOutputPipe(e.Path) {
+		e.Position.Store(new(p.printed.written()))
+	}
+}
+
+// A countedPipe knows how much has been written to it.
+type countedPipe struct {
+	pipe *os.File
+	mu   sync.Mutex // bytes are either in the pipe or counted
+	read int64
+}
+
+func (c *countedPipe) written() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.read + int64(unread(c.pipe))
+}
+
+func (c *countedPipe) Read(into []byte) (n int, failure error) {
+	conn, err := c.pipe.SyscallConn()
+	if err == nil {
+		err = conn.Read(func(fd uintptr) bool {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			n, failure = syscall.Read(int(fd), into) // it never waits, so no signal cuts it short
+			c.read += int64(max(n, 0))
+			return !errors.Is(failure, syscall.EAGAIN)
+		})
+	}
+	if n <= 0 {
+		return 0, cmp.Or(err, failure, io.EOF)
+	}
+	return n, nil
+}
+
 // readPrinted returns what is on standard output, once every process has closed that.
 func (p *process) readPrinted(ctx context.Context, f *printFile, limit int64) ([]byte, error) {
 	if f == nil {
-		return readOutput(p.stdout, limit)
+		return readOutput(&p.printed, limit)
 	}
 	isLarge := func() bool {
 		info, err := f.ours.Stat()

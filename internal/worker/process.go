@@ -44,6 +44,7 @@ type process struct {
 	stdout  *os.File
 	fresh   freshness
 	outlet  outlet
+	printed countedPipe // stdout, for one task
 	stderr  tail
 	heard   chan struct{} // closed when standard error ends
 	exited  chan struct{}
@@ -125,7 +126,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 		proc.overlay.Close()
 		return nil, err
 	}
-	proc.stderr.pipe = stderr
+	proc.stderr.pipe, proc.printed.pipe = stderr, stdout
 	proc.follow(in.source, hangUp, func() { stopped(proc) })
 	if proc.watched {
 		needs := proc.view.Needs()
@@ -160,8 +161,8 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 	if !in.spec.Shared && !in.spec.Mentions(cluster.OutputVariable) { // their standard output carries no output
 		cmd.Env = append(cmd.Env, program.PipesVariable+"="+space.io())
 	}
-	if overlay, ok := proc.view.(*workdir.Overlay); ok {
-		view.Layers = overlay.Layers
+	if overlay, ok := proc.view.(workdir.Mounted); ok {
+		view.Lower, view.Layers = overlay.Layers()
 		// An overlay is a filesystem of its own, at whose edge git would stop looking for its repository.
 		cmd.Env = append(cmd.Env, "GIT_DISCOVERY_ACROSS_FILESYSTEM=1")
 		if proc.overlay, err = sandbox.Hold(cmd, &view); err != nil {

@@ -76,6 +76,7 @@ func newPrograms(n *node.Node) *programs {
 // newSource describes a program's dir, of which its working directories are made.
 func (p *programs) newSource(n *node.Node, spec cluster.Program) *workdir.Source {
 	source := &workdir.Source{Dir: spec.Dir, Secret: p.sandbox.Hides, HasMounts: p.sandbox.HasMounts}
+	source.HasSecrets = p.sandbox.HidesBelow
 	source.Words = shellWord.FindAllString(strings.Join(spec.Command, " "), -1)
 	source.CanOverlay = func(dir string) bool { return !spec.Unconfined && p.sandbox.CanOverlay(dir) }
 	data := sync.OnceValue(func() []string { return localDataDirs(n.Config.Now()) })

@@ -43,6 +43,8 @@ func (p *process) note(e watch.Event) {
 		p.prepareFor(e)
 	case watch.Seeks, watch.Truncates:
 		p.noteSeek(e)
+	case watch.Tells:
+		p.tellPosition(e)
 	case watch.Forwards:
 		p.forwards.Store(true)
 	case watch.Wakes:

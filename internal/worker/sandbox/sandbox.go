@@ -49,6 +49,8 @@ type Task struct {
 	Own     []string
 	// Layers, if set, has the "upper" and "work" of an overlay, to be mounted on the working directory. See CanOverlay.
 	Layers string
+	// Lower is the directory that it shows.
+	Lower string
 	// Tag, if set, becomes the program's soft RLIMIT_LOCKS, by which the worker knows its processes.
 	Tag uint64
 	// Memory, if set, bounds the bytes of data of each process. Files that are mapped to be read do not count.

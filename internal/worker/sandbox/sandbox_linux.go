@@ -110,7 +110,7 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) (admit func()) {
 	plan := launcher.Plan{
 		Namespaces: kind == Namespaces, Landlock: kind == Landlock, Layers: t.Layers, Scratch: t.Scratch, Own: t.Own,
 		Tag: int(t.Tag), Memory: int(t.Memory), Holder: t.holder, Watcher: t.watcher, Seccomp: unix.SYS_SECCOMP,
-		Hidden: existing(s.hidden), Command: append([]string{cmd.Path}, cmd.Args...),
+		Lower: t.Lower, Hidden: existing(s.hidden), Command: append([]string{cmd.Path}, cmd.Args...),
 	}
 	if t.Complaints != nil {
 		plan.Complaints, cmd.ExtraFiles = 3+len(cmd.ExtraFiles), append(cmd.ExtraFiles, t.Complaints)
@@ -144,6 +144,11 @@ func (s *Sandbox) Hides(f *os.File) bool {
 	path = strings.TrimSuffix(path, " (deleted)")
 	has := func(dir string) bool { return launcher.Within(dir, path) }
 	return err != nil || slices.ContainsFunc(existing(s.hidden), has)
+}
+
+// HidesBelow reports whether any of the secrets lies in a directory.
+func (s *Sandbox) HidesBelow(dir string) bool {
+	return slices.ContainsFunc(existing(s.hidden), func(secret string) bool { return launcher.Within(dir, secret) })
 }
 
 // existing resolves the paths that exist now.

@@ -50,3 +50,6 @@ func (*Overlay) Forget() error { return nil }
 
 // Close does nothing here.
 func (*Overlay) Close() {}
+
+// HidesBelow is never so here.
+func (*Sandbox) HidesBelow(string) bool { return false }

@@ -36,7 +36,7 @@ func (t *tracer) calls(thread int) (request int) {
 	case failure == unix.ESRCH:
 	case n.architecture != ownArchitecture:
 		t.note(e)
-	case t.noteSending(&n), t.notePaths(&n):
+	case t.noteSending(&n), t.notePaths(&n), t.noteTelling(&n):
 		if _, wanted := t.corrections[thread]; wanted {
 			return unix.PTRACE_SYSCALL
 		}

@@ -32,6 +32,8 @@ func lastCall(r *unix.PtraceRegs) endedCall {
 	return endedCall{int64(r.Orig_rax), int64(r.Rax), int64(r.Rdi), int64(r.Rsi), int64(r.Rdx), int64(r.R10)}
 }
 
+func setResult(r *unix.PtraceRegs, result int64) { r.Rax = uint64(result) }
+
 // resumeWait has an event loop's wait start again, unless the signal has a handler. It reports whether it could.
 func resumeWait(thread int, r *unix.PtraceRegs) bool {
 	const restartUnlessHandled = 1<<64 - 514 // -ERESTARTNOHAND

@@ -13,5 +13,7 @@ func lastCall(r *unix.PtraceRegs) endedCall {
 	return endedCall{int64(r.Regs[8]), int64(r.Regs[0]), -1, int64(r.Regs[1]), int64(r.Regs[2]), int64(r.Regs[3])}
 }
 
+func setResult(r *unix.PtraceRegs, result int64) { r.Regs[0] = uint64(result) }
+
 // resumeWait cannot be done here.
 func resumeWait(int, *unix.PtraceRegs) bool { return false }

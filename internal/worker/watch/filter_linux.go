@@ -45,10 +45,10 @@ func ifFlag(argument, flags uint32) check {
 	return append(c, allow)
 }
 
-// ifMoves passes over the lseek that only asks for the position or goes to the end, as many runtimes do at once.
+// ifMoves passes over the lseek that only asks for the position or the end, unless that is of standard output.
 func ifMoves() check {
-	fromStart := ifAmong(2, unix.SEEK_SET)
-	return slices.Concat(check{load(argumentsAt + 8)}, when(unix.BPF_JEQ, 0, fromStart...), check{tell})
+	byZero := slices.Concat(check{load(argumentsAt)}, when(unix.BPF_JEQ, 1, tell), ifAmong(2, unix.SEEK_SET))
+	return slices.Concat(check{load(argumentsAt + 8)}, when(unix.BPF_JEQ, 0, byZero...), check{tell})
 }
 
 // unlessInput is for a call whose first argument is a descriptor.
@@ -81,6 +81,10 @@ func filter(extras Extras) check {
 	if extras.Seeks {
 		add(check{tell}, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_FTRUNCATE)
 		add(unlessInput(ifMoves()), unix.SYS_LSEEK)
+	}
+	if extras.Locks {
+		add(check{tell}, unix.SYS_FLOCK)
+		add(ifAmong(1, unix.F_GETLK, unix.F_SETLK, unix.F_SETLKW, unix.F_OFD_SETLK, unix.F_OFD_SETLKW), unix.SYS_FCNTL)
 	}
 	if extras.Reads {
 		add(check{tell}, mounting...)

@@ -72,6 +72,11 @@ var mounting = []uint32{unix.SYS_MOUNT, unix.SYS_OPEN_TREE, unix.SYS_CHROOT}
 
 // notePaths tells of those that a call uses. It reports whether there is no more to say of the call.
 func (t *tracer) notePaths(n *call) bool {
+	if n.number == unix.SYS_FLOCK || n.number == unix.SYS_FCNTL {
+		path, _ := os.Readlink(n.descriptor()) // the call then fails
+		t.note(Event{Kind: Uses, Thread: n.thread, Use: Locks, Path: path})
+		return true
+	}
 	mounts := slices.Contains(mounting, uint32(n.number))
 	if mounts || n.number == unix.SYS_IO_URING_SETUP || n.number == unix.SYS_CONNECT && n.connectsLocally() {
 		t.note(Event{Kind: Uses, Thread: n.thread, Use: Escapes})
@@ -81,11 +86,25 @@ func (t *tracer) notePaths(n *call) bool {
 		if e, err := n.aboutPath(a); hidesACall(err) {
 			t.note(Event{Kind: Unobservable, Thread: n.thread})
 		} else if e.Path != "" {
-			e.Second = i > 0
+			if e.Second = i > 0; e.Second && e.Use == Moves {
+				e.Use = n.useOfTarget()
+			}
 			t.noteUse(n, a, e)
 		}
 	}
 	return mounts || arguments != nil
+}
+
+// useOfTarget is for a call that renames. mv tries a directory as that, before it moves a file into it.
+func (n *call) useOfTarget() Use {
+	switch flags := n.arguments[4]; {
+	case n.number != unix.SYS_RENAMEAT2:
+	case flags&unix.RENAME_EXCHANGE != 0:
+		return Moves
+	case flags&unix.RENAME_NOREPLACE != 0:
+		return Creates
+	}
+	return Empties
 }
 
 func (n *call) connectsLocally() bool {

@@ -9,6 +9,8 @@ package watch
 import (
 	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // A Kind is what a thread does.
@@ -29,6 +31,7 @@ const (
 	Connects                     // it connects to another process, and not only to look up a user or to log
 	Uses                         // it is about to make some Use of Path
 	Seeks                        // it moves about in the open file at Path
+	Tells                        // it asks for its position in its standard output, which is at Path
 	Truncates                    // it sets the size of the open file at Path
 	Unobservable                 // it hides its memory, has 32-bit calls, or is a debugger itself
 )
@@ -41,19 +44,20 @@ const (
 	Looks   Use = iota + 1 // it asks about it
 	Enters                 // it makes it its working directory
 	Reads                  // it opens or runs it
+	Locks                  // it locks it, having opened it before
 	Escapes                // it may have any path used where the watch does not see that, as by a container
 	Creates                // it makes something there, if nothing is
 	Links                  // that is a symbolic link
 	Changes                // it may write to it, or sets its mode or times
-	Empties                // it makes it an empty file
+	Empties                // it makes it an empty file, or renames another to it
 	Removes                // it removes it
-	Moves                  // it renames it, or another to it
+	Moves                  // it renames it
 )
 
 // Extras say whether Seeks are told, and which Uses.
 // With the Writes come the ways to the directories from which they may start:
 // each change of the working directory, and each opening of a directory as such.
-type Extras struct{ Reads, Writes, Seeks bool }
+type Extras struct{ Reads, Writes, Locks, Seeks bool }
 
 // A Start is a directory from which relative paths lead.
 type Start struct {
@@ -77,6 +81,8 @@ type Event struct {
 	Second bool
 	// Runs says that the thread runs Path, or asks whether it may.
 	Runs bool
-	// Changed is set if the thread asks for Path's status. It is given any time of change that is stored here.
-	Changed *atomic.Int64
+	// Original is set if the thread asks for Path's status. If that is a copy, its source's may be stored here.
+	Original *atomic.Pointer[unix.Stat_t]
+	// Position is set if it Tells. It is given any that is stored here.
+	Position *atomic.Pointer[int64]
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
 
@@ -24,7 +26,7 @@ type lazyCopy struct {
 	written map[string]bool // the directories above all that the process has written
 }
 
-func newCopy(s *Source, home, root string) (View, error) {
+func newCopy(s *Source, home, root string) (*lazyCopy, error) {
 	t, err := newTree(s, home, root)
 	return &lazyCopy{tree: t, written: map[string]bool{}}, err
 }
@@ -51,7 +53,7 @@ func (c *lazyCopy) Note(e watch.Event) error {
 		if path == "" || err != nil {
 			return err
 		}
-		c.keepTimeOfChange(path, e)
+		c.keepStatus(path, e)
 		if err := c.use(path, e.Use); err != nil || !e.Runs {
 			return err
 		}
@@ -62,10 +64,12 @@ func (c *lazyCopy) Note(e watch.Event) error {
 	return nil
 }
 
-// keepTimeOfChange shows a process the source's, until it writes at or below a path. An overlay does the same.
-func (c *lazyCopy) keepTimeOfChange(path string, e watch.Event) {
-	if known := c.entries[path]; e.Changed != nil && known != nil && !known.own && !c.written[path] {
-		e.Changed.Store(stampOf(path).changed)
+// keepStatus shows a process the source's, until it writes at or below a path. An overlay does the same.
+func (c *lazyCopy) keepStatus(path string, e watch.Event) {
+	if known := c.entries[path]; e.Original != nil && known != nil && !known.own && !c.written[path] {
+		if status := new(unix.Stat_t); unix.Lstat(path, status) == nil {
+			e.Original.Store(status)
+		}
 	}
 	for e.Use >= watch.Creates && path != "/" {
 		if path = filepath.Dir(path); c.entries[path] != nil {
@@ -129,6 +133,6 @@ func (t *tree) use(path string, use watch.Use) (err error) {
 
 // follow shapes each entry on a path's way. It returns the source of the last, if that lies in the tree.
 func (t *tree) follow(e watch.Event) (last string, _ error) {
-	place, err := walk(t.Path(), e, func(place string) error { return t.shape(t.sourceOf(place)) }, os.Readlink)
+	place, err := walk(t.Path(), e, func(place string) error { return t.shape(t.sourceOf(place)) }, t.readLink)
 	return t.sourceOf(place), err
 }

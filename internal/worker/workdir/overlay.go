@@ -20,17 +20,20 @@ import (
 // shunnedFor is how long a program gets copies, after an overlay did not do.
 const shunnedFor = 10 * time.Minute
 
-// An Overlay is a View that the program's sandbox must mount at Path.
-type Overlay struct {
-	// Layers is the directory that has its "upper" and its "work".
-	Layers string
+// A Mounted View has an overlay, which the program's sandbox must mount at Path.
+type Mounted interface {
+	// Layers gives the lower one, and the directory that has the "upper" and the "work".
+	Layers() (lower, others string)
+}
 
+// An Overlay is a View that is Mounted at dir's own path.
+type Overlay struct {
 	exact
-	source     *Source
-	home       string
-	inode      uint64 // home's
-	began      int64  // by fileClock
-	emptyUpper stamp  // that of the upper layer, when it was last found empty
+	source       *Source
+	home, layers string
+	inode        uint64 // home's
+	began        int64  // by fileClock
+	emptyUpper   stamp  // that of the upper layer, when it was last found empty
 
 	mu     sync.Mutex
 	routes map[watch.Start]route // see writes.go
@@ -39,21 +42,27 @@ type Overlay struct {
 }
 
 // ShunOverlay has the program's next processes get copies. It returns why the last one's task does not count.
-func (s *Source) ShunOverlay(why string) error { return s.shun(shunnedFor, why) }
+func (s *Source) ShunOverlay(why string) error { return s.anywhere.shun(0, why) }
 
-func (s *Source) shun(long time.Duration, why string) error {
-	s.shunned.Store(new(time.Now().Add(long)))
+// A ban keeps a program from some overlays for a while.
+type ban struct{ end atomic.Pointer[time.Time] }
+
+// shun lasts so long that a program with long tasks loses at most a hundredth of its time to further trials.
+func (b *ban) shun(wasted time.Duration, why string) error {
+	b.end.Store(new(time.Now().Add(max(shunnedFor, 100*min(wasted, 24*time.Hour)))))
 	return fmt.Errorf("%w: %s", ErrInexact, why)
 }
 
-// shun lasts so long that a program with long tasks loses at most a hundredth of its time to further trials.
-func (o *Overlay) shun(why string) error {
-	return o.source.shun(max(shunnedFor, 100*min(time.Duration(fileClock()-o.began), 24*time.Hour)), why)
+func (b *ban) holds() bool {
+	end := b.end.Load()
+	return end != nil && time.Now().Before(*end)
 }
+
+func (o *Overlay) age() time.Duration { return time.Duration(fileClock() - o.began) }
 
 // suitsOverlay is never so for a program that names no dir. That may be a home directory, or the root.
 func (s *Source) suitsOverlay(home, root string) bool {
-	if end := s.shunned.Load(); s.Dir == "" || end != nil && time.Now().Before(*end) || !s.CanOverlay(home) {
+	if s.Dir == "" || s.anywhere.holds() || !s.CanOverlay(home) {
 		return false
 	}
 	// Without these attributes Linux mounts it all the same, but cannot replace a directory.
@@ -67,30 +76,33 @@ func isForeign(path string) bool {
 		(int(info.Uid) != os.Geteuid() || int(info.Gid) != os.Getegid())
 }
 
-func newOverlay(s *Source, home, root string) (View, error) {
-	o := &Overlay{Layers: root, source: s, home: home, inode: stampOf(home).inode, began: fileClock()}
+func newOverlay(s *Source, home, root string) (*Overlay, error) {
+	o := &Overlay{layers: root, source: s, home: home, inode: stampOf(home).inode, began: fileClock()}
 	o.routes = map[watch.Start]route{{Dir: home}: relative}
 	info, err := os.Stat(home)
 	if err != nil {
 		return nil, err
 	}
-	return o, errors.Join(os.Mkdir(root+"/work", 0o700), os.Mkdir(o.upper(), 0o700), resemble(o.upper(), info))
+	return o, errors.Join(os.MkdirAll(root+"/work", 0o700), os.Mkdir(o.upper(), 0o700), resemble(o.upper(), info))
 }
 
-func (o *Overlay) upper() string { return o.Layers + "/upper" }
+func (o *Overlay) upper() string { return o.layers + "/upper" }
 
 // shows reports whether a path lies in dir, and not in scratch, which may be there too.
 func (o *Overlay) shows(path string) bool {
 	return within(o.home, path) && !o.inScratch(path)
 }
 
-func (o *Overlay) inScratch(path string) bool { return within(filepath.Join(o.Layers, "../.."), path) }
+func (o *Overlay) inScratch(path string) bool { return within(filepath.Join(o.layers, "../.."), path) }
 
 // Path is the program's dir itself.
 func (o *Overlay) Path() string { return o.home }
 
-// Needs only the writes.
-func (*Overlay) Needs() watch.Extras { return watch.Extras{Writes: true} }
+// Layers has dir as the lower one.
+func (o *Overlay) Layers() (lower, others string) { return o.home, o.layers }
+
+// Needs none of the reads.
+func (*Overlay) Needs() watch.Extras { return watch.Extras{Writes: true, Locks: true} }
 
 // Outdated is asked when the overlay has just forgotten what it can. It may still show an old file of dir:
 // one that a process has open, or that was copied to the upper layer when it was opened for writing.

@@ -28,6 +28,8 @@ type tree struct {
 	entries map[string]*entry
 	room    int64    // the bytes that may still be copied
 	copied  sync.Map // by path, the stamps of the sources whose change a running process may miss
+
+	readLink func(place string) (string, error) // as the process finds it
 }
 
 // An entry is what is known of one copy, under the path of its source.
@@ -40,7 +42,7 @@ type entry struct {
 
 func newTree(s *Source, home, root string) (*tree, error) {
 	t := &tree{source: s, root: root, home: home, inode: stampOf(home).inode, room: math.MaxInt64}
-	t.entries = map[string]*entry{"/": {kind: fs.ModeDir}}
+	t.entries, t.readLink = map[string]*entry{"/": {kind: fs.ModeDir}}, os.Readlink
 	for dir := home; dir != "/"; dir = filepath.Dir(dir) {
 		t.entries[dir] = &entry{kind: fs.ModeDir}
 	}

@@ -2,8 +2,8 @@
 // hand, and what it writes is its own. No view serves two processes. journal/the-programs-view.md has the reasons.
 //
 // The best is an overlay at dir's own path (overlay.go), whose parents are the real ones. Where there can be none, the
-// process works in scratch, and each path is copied there just before the process uses it (copy.go). If the worker
-// cannot watch the process either, all is copied beforehand (whole.go).
+// process works in scratch, and each path is copied there just before the process uses it (copy.go). A large dir
+// may still be an overlay there (placed.go). If the worker cannot watch the process, all is copied first (whole.go).
 package workdir
 
 import (
@@ -13,9 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
@@ -57,14 +55,18 @@ type Source struct {
 	CanOverlay func(dir string) bool
 	// HasMounts reports whether anything is mounted below a directory.
 	HasMounts func(dir string) bool
+	// HasSecrets reports whether the sandbox hides anything below a directory.
+	HasSecrets func(dir string) bool
 	// Apart reports whether a directory is one of Butterfly's own, which is never copied.
 	Apart func(dir string) bool
 	// Secret reports whether an open file or directory must not be copied.
 	Secret func(*os.File) bool
 
-	shunned  atomic.Pointer[time.Time] // until when: see ShunOverlay
-	searched sync.Map                  // see mentionedInFile
-	reached  sync.Map                  // has as keys the paths above dir that an unwatched process has missed
+	// Overlays may be shunned anywhere, or only at dir's own path.
+	anywhere, atHome ban
+
+	searched sync.Map // see mentionedInFile
+	reached  sync.Map // has as keys the paths above dir that an unwatched process has missed
 }
 
 // NewView makes one that keeps its files at root, which is a new path in scratch.
@@ -81,8 +83,11 @@ func (s *Source) NewView(root string, watched bool) (View, error) {
 		return nil, err
 	case !watched:
 		return newWhole(s, home, root)
-	case s.suitsOverlay(home, root):
+	case !s.suitsOverlay(home, root):
+	case !s.atHome.holds():
 		return newOverlay(s, home, root)
+	case s.suitsPlacing(home, root):
+		return newPlaced(s, home, root)
 	}
 	return newCopy(s, home, root)
 }

@@ -28,11 +28,17 @@ func (o *Overlay) Note(e watch.Event) error {
 	if e.Use == watch.Escapes {
 		return o.preferCopy("it may give its working directory to a daemon such as Docker's, which sees no overlay")
 	}
+	if e.Use == watch.Locks {
+		if o.shows(e.Path) && exists(e.Path) {
+			return o.leaveHome("it locks " + e.Path + ", which others may have to see")
+		}
+		return nil
+	}
 	path, by := o.resolve(e)
 	if e.Use < watch.Creates {
 		o.noteRoute(watch.Start{Dir: path, Open: e.Use != watch.Enters}, by)
-	} else if why := o.obstacle(e, path, by); why != "" {
-		return o.shun("it writes to " + path + ", " + why)
+	} else if err := o.checkWrite(e, path, by); err != nil {
+		return err
 	}
 	if shown := o.shows(path); o.lastShown.Swap(shown) != shown && e.Second {
 		return o.preferCopy("it moves or links a file across the overlay's edge")
@@ -83,40 +89,53 @@ func (o *Overlay) remembersTooMuch() bool {
 	return len(o.routes) > maxPaths
 }
 
-func (o *Overlay) obstacle(e watch.Event, path string, by route) string {
-	// Python does as well without its cache.
-	if path == "" || !o.shows(path) && by == absolute || strings.Contains(path, "/__pycache__") {
-		return ""
+// isHarmless reports whether a write may be left to any overlay.
+func isHarmless(e watch.Event, path string) bool {
+	if path == "" || strings.Contains(path, "/__pycache__") { // Python does as well without its cache
+		return true
+	} else if exists(path) {
+		return e.Use < watch.Changes // the call fails anyway
 	}
-	switch info, err := os.Lstat(path); {
-	case err == nil && e.Use < watch.Changes: // the call fails anyway
-		return ""
-	case err != nil && e.Use == watch.Removes: // it is the process's own, if it is there at all
-		return ""
-	case !o.shows(path):
-		return "which lies outside dir, by a relative path"
-	case by != relative:
-		return "by an absolute path, which may be meant to last"
-	case err == nil && info.IsDir() && e.Use == watch.Moves:
-		return "a directory that an overlay cannot rename"
-	}
-	return o.ownersObstacle(path)
+	return e.Use == watch.Removes // it is the process's own, if it is there at all
 }
 
-func (o *Overlay) ownersObstacle(path string) string {
+func (o *Overlay) checkWrite(e watch.Event, path string, by route) error {
+	switch shown := o.shows(path); {
+	case !shown && by == absolute, isHarmless(e, path):
+		return nil
+	case !shown:
+		return o.leaveHome("it writes to " + path + ", which lies outside dir, by a relative path")
+	case by != relative:
+		return o.leaveHome("it writes to " + path + " by an absolute path, which may be meant to last")
+	}
+	return o.checkRefusal(e, path)
+}
+
+// checkRefusal foresees the writes that no overlay takes.
+func (o *Overlay) checkRefusal(e watch.Event, path string) error {
+	if info, err := os.Lstat(path); err == nil && info.IsDir() && e.Use == watch.Moves {
+		return o.source.anywhere.shun(o.age(), "it renames the directory "+path)
+	}
 	for ; path != o.home; path = filepath.Dir(path) {
 		if isForeign(path) {
-			return "and " + path + " has another owner or group"
+			return o.source.anywhere.shun(o.age(), "it writes to "+path+", which has another owner or group")
 		}
 	}
-	return ""
+	return nil
 }
+
+// leaveHome has the program's next processes work in scratch.
+func (o *Overlay) leaveHome(why string) error { return o.source.atHome.shun(o.age(), why) }
 
 // preferCopy is for what most programs bear in an overlay, and some do not. It gives that up only for a small dir.
 func (o *Overlay) preferCopy(why string) error {
-	if o.isLarge.Load() || !(&tree{source: o.source, home: o.home}).fits(o.home, maxSmallPaths, maxSmallBytes) {
+	if o.isLarge.Load() || !o.source.isSmall(o.home) {
 		o.isLarge.Store(true)
 		return nil
 	}
-	return o.shun(why)
+	return o.leaveHome(why)
+}
+
+func (s *Source) isSmall(home string) bool {
+	return (&tree{source: s, home: home}).fits(home, maxSmallPaths, maxSmallBytes)
 }

@@ -26,6 +26,7 @@ type Plan struct {
 	Namespaces, Landlock bool
 	Thrifty              bool // it was given Thrift
 	Layers, Scratch      string
+	Lower                string
 	WorkIn               string // with Namespaces, its working directory, which root may reach only once it is mapped
 	Own, Hidden          []string
 	Tag, Memory          int
@@ -40,7 +41,7 @@ type Plan struct {
 func (p *Plan) fields() ([]*bool, []*int, []*string, []*[]string) {
 	return []*bool{&p.Namespaces, &p.Landlock, &p.Thrifty},
 		[]*int{&p.Tag, &p.Memory, &p.Holder, &p.Watcher, &p.Complaints, &p.Mapped, &p.Seccomp},
-		[]*string{&p.Layers, &p.Scratch, &p.WorkIn}, []*[]string{&p.Own, &p.Hidden, &p.Command}
+		[]*string{&p.Layers, &p.Lower, &p.Scratch, &p.WorkIn}, []*[]string{&p.Own, &p.Hidden, &p.Command}
 }
 
 // Arguments are those of a launcher that carries the plan out.

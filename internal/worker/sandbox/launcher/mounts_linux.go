@@ -57,7 +57,7 @@ func coverScratch(t Plan) error {
 	}
 	for _, own := range t.Own {
 		covered := "." + own[len(t.Scratch):]
-		err := errors.Join(os.Mkdir(own, 0o700), syscall.Mount(covered, own, "", syscall.MS_BIND, ""))
+		err := errors.Join(os.Mkdir(own, 0o700), syscall.Mount(covered, own, "", syscall.MS_BIND|syscall.MS_REC, ""))
 		if err != nil {
 			return err
 		}
@@ -80,13 +80,13 @@ func handOver(path string, socket int) error {
 	return syscall.Sendmsg(socket, []byte{0}, syscall.UnixRights(int(mount)), nil, 0)
 }
 
-// overlay mounts the working directory over itself, in such a way that what is written there goes to Layers.
+// overlay mounts Lower on the working directory, in such a way that what is written there goes to Layers.
 func overlay(p Plan) error {
 	if p.Layers == "" {
 		return nil
 	}
 	options := "userxattr,volatile" // without the second, the program's exit would sync the whole scratch disk
-	layers := map[string]string{"lower": p.WorkIn, "upper": p.Layers + "/upper", "work": p.Layers + "/work"}
+	layers := map[string]string{"lower": p.Lower, "upper": p.Layers + "/upper", "work": p.Layers + "/work"}
 	for option, path := range layers {
 		fd, err := syscall.Open(path, pathOnly|syscall.O_CLOEXEC, 0)
 		if err != nil {

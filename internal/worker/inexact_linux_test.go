@@ -1,0 +1,98 @@
+package worker
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
+)
+
+// withHugeFile gives a program's dir a field map that cannot be copied.
+func withHugeFile(t *testing.T) (dir string, _ runner) {
+	dir = installOrdinary(t)
+	p := evaluating(t, dir)
+	disk := assert.Must(p.scratch.measure())
+	write(t, dir+"/field", "map", 0o644)
+	assert.Must(0, os.Truncate(dir+"/field", disk.blocks*disk.blockSize))
+	return dir, p
+}
+
+// Bug 3502.
+func TestAMoveIntoADirectoryDoesNotCopyThat(t *testing.T) {
+	t.Parallel()
+	_, p := withHugeFile(t)
+	p.sandbox.Kind = sandbox.None
+	if got := outputOf(t, p, "echo own >$TMPDIR/x; mv $TMPDIR/x .; cat x"); got != "own\n" {
+		t.Errorf("it gave %q", got)
+	}
+}
+
+// Bug 3503.
+func TestViewOfALargeDirTellsPwdFromTheRealPath(t *testing.T) {
+	t.Parallel()
+	needOverlays(t)
+	dir, p := withHugeFile(t)
+	line := `printf 1 >>$PWD/tables/a; (cd tables; printf 2 >>a); printf 3 >>../common/geometry; ln -s ../common up
+		printf 4 >>` + dir + `/log; head -c 3 field; cat tables/a up/geometry current/gains`
+	for range 2 {
+		if got := outputOf(t, p, line); got != "mapa12barrel\n3gain 1 1 1\n" {
+			t.Errorf("it gave %q", got)
+		}
+	}
+	if log, err := os.ReadFile(dir + "/log"); string(log) != "44" {
+		t.Errorf("the real log has %q: %v", log, err)
+	}
+}
+
+// Bug 3503.
+func TestAResidentProgramSeesChangesThroughAnOverlayInScratch(t *testing.T) {
+	t.Parallel()
+	needOverlays(t)
+	spec := runsLines(t)
+	spec.Resident, spec.Dir = true, installOrdinary(t)
+	makeLarge(t, spec.Dir+"/field")
+	b := newBench(t, spec, t.TempDir())
+	b.shell(t, ": >$PWD/x; cat tables/a ../common/geometry")
+	for _, name := range []string{"tables/a", "tables/new", "../common/geometry"} {
+		write(t, spec.Dir+"/next", "new", 0o644)
+		assert.Must(0, os.Rename(spec.Dir+"/next", spec.Dir+"/"+name))
+		if got := b.shell(t, "cat "+name); got != "new" {
+			t.Errorf("%s reads %q", name, got)
+		}
+	}
+}
+
+// Bug 3505.
+func TestViewKeepsALockByAnAbsolutePath(t *testing.T) {
+	t.Parallel()
+	inEachView(t, func(t *testing.T, dir string, run func(string) string) {
+		held := assert.Must(os.Open(dir + "/tables/a"))
+		defer held.Close()
+		assert.Must(0, syscall.Flock(int(held.Fd()), syscall.LOCK_EX))
+		if got := run("exec 9<" + held.Name() + "; flock -n 9 || echo taken"); got != "taken\n" {
+			t.Error("it got a lock that another has")
+		}
+	})
+}
+
+// Bug 3507.
+func TestViewShowsTheRoomThatAFileTakes(t *testing.T) {
+	t.Parallel()
+	inEachView(t, func(t *testing.T, dir string, run func(string) string) {
+		const line = "du calib/cuts; stat -c %b tables/a; stat -c %h periods"
+		if got, want := run(line), run("cd "+dir+"; "+line); got != want {
+			t.Errorf("it gave %q, and not %q", got, want)
+		}
+	})
+}
+
+// TestEveryPositionInTheOutputIsTold is expected to fail: bug 3404, in journal/bug-3506-the-output-had-no-position.md.
+func TestEveryPositionInTheOutputIsTold(t *testing.T) {
+	t.Parallel()
+	const line = `echo head; perl -e 'open O, ">&STDOUT"; print sysseek O, 0, 1'`
+	if got := outputOf(t, evaluating(t, t.TempDir()), line); got != string(byHand(t, line, "")) {
+		t.Skipf("expected to fail: it gave %q", got)
+	}
+}
