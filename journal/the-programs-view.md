@@ -27,7 +27,7 @@ The tracer stops the process before any of these. The task is repeated with the 
 A large `dir` is [an overlay within that copy](bug-3503-a-large-dir-lost-its-overlay.md).
 
 So the tracer follows how each directory was reached, be it as a working directory or by a descriptor. That is kept for each directory, and not for each process. If it was reached in both ways, the copy decides.
-A shell turns `cd ..` into an absolute path, so a write from any working directory outside `dir` and scratch is in doubt too.
+A shell turns `cd ..` into an absolute path, so any write outside `dir` and scratch is in doubt too ([bug 3509](bug-3509-a-program-was-killed-holding-a-lock.md)).
 A process that calls a local daemon gets a copy if `dir` is small, as it got a mirror before: `docker -v $PWD` would see no overlay. So does one that renames a file into `$TMPDIR` or to its output, which an overlay refuses.
 
 ## Options
@@ -65,7 +65,7 @@ These are milliseconds for one task in a process of its own, by `BenchmarkView`.
 | 4,000 | lists `dir`, and reads 40 | 30 to 33 | 30 to 33 | 86 to 90 | 161 to 217 |
 | 4,000 | starts Python | 108 to 113 | 101 to 117 | 167 to 172 | 149 to 171 |
 
-With scratch on a busy ext4, one run of that listing of 4,000 took 646 ms. A large file that a program opens by a relative path is copied for each process, where the mirror kept its copy. That was not timed.
+With scratch on a busy ext4, one run of that listing of 4,000 took 646 ms. A large file that a program does more than read is copied for each process, where the mirror kept its copy. That was not timed.
 
 The drills' program is resident, and names no `dir`. Each build played each scenario once, on four cores that other tests shared.
 

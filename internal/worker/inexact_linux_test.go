@@ -96,3 +96,59 @@ func TestEveryPositionInTheOutputIsTold(t *testing.T) {
 		t.Skipf("expected to fail: it gave %q", got)
 	}
 }
+
+// Bug 3509.
+func TestViewIsSettledBeforeTheFirstRealWrite(t *testing.T) {
+	t.Parallel()
+	inEachView(t, func(t *testing.T, dir string, run func(string) string) {
+		lock := t.TempDir() + "/lock"
+		run("mkdir " + lock + " && : >$PWD/x && rmdir " + lock + " && : >$PWD/../lock")
+		if _, err := os.Stat(dir + "/../lock"); err == nil {
+			t.Error("a path from $PWD led to a real file")
+		}
+	})
+}
+
+// Bug 3503.
+func TestALargeFileIsNotCopiedOnlyToBeRead(t *testing.T) {
+	t.Parallel()
+	dir, p := withHugeFile(t)
+	p.sandbox.Kind = sandbox.None
+	if got := outputOf(t, p, "test -s field && head -c 3 field && head -c 3 ../release/field"); got != "mapmap" {
+		t.Errorf("it read %q", got)
+	}
+	assert.Must(0, os.Truncate(dir+"/field", 5<<20))
+	for line, want := range map[string]string{
+		"echo own >field; cat field":         "own\n",
+		"mv field f; echo own >f; cat f":     "own\n",
+		"ln field f; echo own >f; cat field": "own\n",
+		"find . -name field -type f":         "./field\n",
+		"stat -c %F field":                   "regular file\n",
+		"cp field f; wc -c <f":               "5242880\n",
+	} {
+		if got := outputOf(t, p, "head -c 3 field; "+line+"; head -c 3 "+dir+"/field"); got != "map"+want+"map" {
+			t.Errorf("%s gave %q", line, got)
+		}
+	}
+}
+
+// TestASearchFromAboveEntersDir is expected to fail: bug 3510, in journal/bug-3510-a-search-stopped-at-the-overlay.md.
+func TestASearchFromAboveEntersDir(t *testing.T) {
+	t.Parallel()
+	if outputOf(t, evaluating(t, installOrdinary(t)), "find .. -xdev -name cuts") == "" {
+		t.Skip("expected to fail: it found nothing")
+	}
+}
+
+// TestACopyIsListedInItsSourcesOrder is expected to fail: see journal/bug-3511-a-listing-had-another-order.md.
+func TestACopyIsListedInItsSourcesOrder(t *testing.T) {
+	t.Parallel()
+	dir := installOrdinary(t)
+	disk := assert.Must(os.MkdirTemp("/dev/shm", "order"))
+	t.Cleanup(func() { os.RemoveAll(disk) })
+	spec := script("ls -U tables periods . >$TMPDIR/list; cd " + dir + "; ls -U tables periods . | cmp - $TMPDIR/list; :")
+	spec.Dir, spec.Unconfined = dir, true
+	if differs := newBench(t, spec, disk).shell(t, ""); differs != "" {
+		t.Skip("expected to fail: " + differs)
+	}
+}

@@ -53,6 +53,9 @@ func (c *lazyCopy) Note(e watch.Event) error {
 		if path == "" || err != nil {
 			return err
 		}
+		if lent, err := c.lend(path, e); lent {
+			return err
+		}
 		c.keepStatus(path, e)
 		if err := c.use(path, e.Use); err != nil || !e.Runs {
 			return err
@@ -133,6 +136,11 @@ func (t *tree) use(path string, use watch.Use) (err error) {
 
 // follow shapes each entry on a path's way. It returns the source of the last, if that lies in the tree.
 func (t *tree) follow(e watch.Event) (last string, _ error) {
-	place, err := walk(t.Path(), e, func(place string) error { return t.shape(t.sourceOf(place)) }, t.readLink)
+	place, err := walk(t.Path(), e, func(place string) error {
+		if path := t.sourceOf(place); t.lent[path] && !onlyReads(e) {
+			return t.recall(path)
+		}
+		return t.shape(t.sourceOf(place))
+	}, t.readLink)
 	return t.sourceOf(place), err
 }

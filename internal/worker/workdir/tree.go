@@ -26,23 +26,26 @@ type tree struct {
 	home    string // the program's dir
 	inode   uint64 // home's
 	entries map[string]*entry
-	room    int64    // the bytes that may still be copied
-	copied  sync.Map // by path, the stamps of the sources whose change a running process may miss
+	lent    map[string]bool // see lend.go
+	room    int64           // the bytes that may still be copied
+	copied  sync.Map        // by path, the stamps of the sources whose change a running process may miss
 
 	readLink func(place string) (string, error) // as the process finds it
 }
 
 // An entry is what is known of one copy, under the path of its source.
 type entry struct {
-	kind   fs.FileMode
-	shaped stamp // the source's, when the copy was given its size, mode and time
-	filled bool  // it has the bytes or the names that the source had then
-	own    bool  // the process has changed it, so it no longer follows its source
+	kind      fs.FileMode
+	shaped    stamp // the source's, when the copy was given its size, mode and time
+	filled    bool  // it has the bytes or the names that the source had then
+	inspected bool  // the process has seen that it is no link
+	own       bool  // the process has changed it, so it no longer follows its source
 }
 
 func newTree(s *Source, home, root string) (*tree, error) {
 	t := &tree{source: s, root: root, home: home, inode: stampOf(home).inode, room: math.MaxInt64}
 	t.entries, t.readLink = map[string]*entry{"/": {kind: fs.ModeDir}}, os.Readlink
+	t.lent = map[string]bool{}
 	for dir := home; dir != "/"; dir = filepath.Dir(dir) {
 		t.entries[dir] = &entry{kind: fs.ModeDir}
 	}
@@ -97,7 +100,7 @@ func (t *tree) kindFor(path string, source fs.FileMode) fs.FileMode {
 
 // shape makes a path's copy look as its source does now, or removes it.
 func (t *tree) shape(path string) error {
-	if !t.follows(path) {
+	if !t.follows(path) || t.lent[path] {
 		return nil
 	}
 	now := settledStamp(path)
@@ -144,7 +147,7 @@ func (t *tree) reshape(path string, source fs.FileInfo, now stamp) (err error) {
 
 // renew replaces a file that has been filled in one step, since a process may be just about to open it.
 func (t *tree) renew(path string) error {
-	spare := t.root + ".new"
+	spare := t.spare()
 	file, err := os.OpenFile(spare, os.O_RDONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if file.Close(); err != nil {
 		return err
@@ -152,7 +155,14 @@ func (t *tree) renew(path string) error {
 	if err := t.fillAt(spare, path); err != nil {
 		return err
 	}
-	return t.keepingTime(path, func(place string) error { return os.Rename(spare, place) })
+	return t.replace(path)
+}
+
+func (t *tree) spare() string { return t.root + ".new" }
+
+// replace puts the spare in a path's place.
+func (t *tree) replace(path string) error {
+	return t.keepingTime(path, func(place string) error { return os.Rename(t.spare(), place) })
 }
 
 // linkText is that of the link which stands for a path.
@@ -210,6 +220,7 @@ func (t *tree) drop(path string) error {
 	}
 	t.forgetBelow(path)
 	delete(t.entries, path)
+	maps.DeleteFunc(t.lent, func(lent string, _ bool) bool { return within(path, lent) })
 	return t.keepingTime(path, RemoveAll)
 }
 
@@ -221,6 +232,9 @@ func (t *tree) forgetBelow(dir string) {
 
 // fill gives a copy that has been shaped its bytes, or its names. What the process may not read, it cannot read there.
 func (t *tree) fill(path string) error {
+	if err := errors.Join(t.recall(path), t.recallIn(path)); err != nil {
+		return err
+	}
 	e := t.entries[path]
 	if e == nil || e.own || e.filled || e.kind == fs.ModeSymlink {
 		return nil

@@ -11,6 +11,7 @@ import (
 
 // A write is a process's own if it was reached by relative steps from the first working directory, and otherwise it
 // lasts. A copy does that by itself. An overlay goes by where the write lands, so it serves only while the two agree.
+// It is given up before a process's first real write too, since to kill that later could leave a lock, or half a file.
 
 // A route is a set of the ways in which processes have reached a path.
 type route int
@@ -72,10 +73,7 @@ func (o *Overlay) layerOf(path string) string {
 func exists(path string) bool { return stampOf(path) != stamp{} }
 
 func (o *Overlay) noteRoute(to watch.Start, by route) {
-	if !to.Open && !o.shows(to.Dir) && !o.inScratch(to.Dir) {
-		by |= relative // a shell makes an absolute path of `cd ..`
-	}
-	if by != absolute || o.shows(to.Dir) { // which is assumed of any other
+	if o.shows(to.Dir) {
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		o.routes[to] |= by
@@ -99,12 +97,18 @@ func isHarmless(e watch.Event, path string) bool {
 	return e.Use == watch.Removes // it is the process's own, if it is there at all
 }
 
+// isChannel reports whether a path is the kernel's, or is of the memory that a program's processes share.
+func isChannel(path string) bool {
+	isDevice := within("/dev", path) && (!within("/dev/shm", path) || filepath.Dir(path) == "/dev/shm")
+	return isDevice || within("/proc", path) || within("/sys", path)
+}
+
 func (o *Overlay) checkWrite(e watch.Event, path string, by route) error {
 	switch shown := o.shows(path); {
-	case !shown && by == absolute, isHarmless(e, path):
+	case isHarmless(e, path), !shown && (o.inScratch(path) || isChannel(path)):
 		return nil
 	case !shown:
-		return o.leaveHome("it writes to " + path + ", which lies outside dir, by a relative path")
+		return o.leaveHome("it writes to " + path + ", which lies outside dir")
 	case by != relative:
 		return o.leaveHome("it writes to " + path + " by an absolute path, which may be meant to last")
 	}
