@@ -14,3 +14,5 @@
 
 **What is left.** The workers still use nearly twice the CPU there, probably because they look at `dir` before each task. The drill has only a few seconds to spare with either build, since each keeper tries each bad frame for itself.
 A worker whose program has no `dir` also hands every task back, with the cause, if the directory in which it was started is removed.
+
+**Later.** [The program's view](the-programs-view.md) reuses no copy. A successor gets an overlay, or copies only what it opens, and `poison-burst` took no longer for that.

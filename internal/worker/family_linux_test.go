@@ -48,6 +48,17 @@ func TestASecondProcessThatFailsGivesNoOutput(t *testing.T) {
 	}
 }
 
+func TestADaemonThatFailsIsReapedAndFailsNoOtherTask(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, script(`eval "$BUTTERFLY_PARAM_LINE"`), t.TempDir())
+	daemon := strings.TrimSpace(b.shell(t, `setsid -f sh -c 'ulimit -c 0; echo $$; exec sleep 60 >&- 2>&-'`))
+	b.shell(t, fmt.Sprintf("kill -SEGV %s; while grep -qs 'State:.[RSD]' /proc/%[1]s/status; do :; done", daemon))
+	eventually(t, "the daemon is reaped", func() bool {
+		family.Sweep()
+		return syscall.Kill(assert.Must(strconv.Atoi(daemon)), 0) != nil
+	})
+}
+
 // Bug 2322.
 func TestNoProcessOutlivesItsProgram(t *testing.T) {
 	t.Parallel()

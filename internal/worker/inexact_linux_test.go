@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"net"
 	"os"
 	"syscall"
 	"testing"
@@ -146,9 +147,36 @@ func TestACopyIsListedInItsSourcesOrder(t *testing.T) {
 	dir := installOrdinary(t)
 	disk := assert.Must(os.MkdirTemp("/dev/shm", "order"))
 	t.Cleanup(func() { os.RemoveAll(disk) })
-	spec := script("ls -U tables periods . >$TMPDIR/list; cd " + dir + "; ls -U tables periods . | cmp - $TMPDIR/list; :")
+	spec := script("ls -U tables periods . >$TMPDIR/l; cd " + dir + "; ls -U tables periods . | cmp - $TMPDIR/l; :")
 	spec.Dir, spec.Unconfined = dir, true
 	if differs := newBench(t, spec, disk).shell(t, ""); differs != "" {
 		t.Skip("expected to fail: " + differs)
 	}
+}
+
+// Bug 3504.
+func TestAnUnwatchedProgramHasAnOverlayOfADirThatCannotBeCopied(t *testing.T) {
+	t.Parallel()
+	needOverlays(t)
+	dir, p := withHugeFile(t)
+	p.sandbox.CanWatch = false
+	line := "printf 1 >>tables/a; printf 2 >>" + dir + "/log; head -c 3 field; " +
+		"cat tables/a ../common/geometry " + dir + "/log"
+	if got := outputOf(t, p, line) + outputOf(t, p, line); got != "mapa1barrel\n22mapa1barrel\n222" { // one is repeated
+		t.Errorf("it gave %q", got)
+	}
+	if outputOf(t, p, `perl -e 'rename "tables", "moved" or print "refused"'`) != "" {
+		t.Skip("expected to fail: bug 3405, since it cannot rename a directory")
+	}
+}
+
+// Bug 3512.
+func TestAProgramReachesASocketInALargeDir(t *testing.T) {
+	t.Parallel()
+	dir := assert.Must(os.MkdirTemp("/tmp", "served")) // a socket's path must be short
+	defer os.RemoveAll(dir)
+	makeLarge(t, dir+"/field")
+	defer assert.Must(net.Listen("unix", dir+"/gains")).Close()
+	const asks = `perl -MSocket -e 'socket S, AF_UNIX, SOCK_STREAM, 0; connect S, pack_sockaddr_un shift or die $!' `
+	outputOf(t, evaluating(t, dir), asks+dir+"/gains")
 }

@@ -130,9 +130,11 @@ func TestATaskFindsNothingOfTheLast(t *testing.T) {
 		write(t, filepath.Join(spec.Dir, name), name, 0o600)
 	}
 	b := newBench(t, spec, t.TempDir())
-	first := b.shell(t, "mv a b; rm c; mkdir -p d/e; chmod 500 d; touch f ../g $TMPDIR/h; echo $TMPDIR")
-	if _, err := os.Stat(strings.TrimSpace(first)); err == nil {
-		t.Errorf("%s is left", first)
+	first := b.shell(t, "mv a b; rm c; mkdir -p d/e; chmod 500 d; touch f ../g $TMPDIR/h; pwd; echo $TMPDIR")
+	for dir := range strings.Lines(first) {
+		if _, err := os.Stat(strings.TrimSpace(dir)); err == nil {
+			t.Errorf("%s is left", dir)
+		}
 	}
 	if got := b.shell(t, "ls; ls $TMPDIR; ls ../g; cat a b c"); got != "a\nb\nc\nabc" {
 		t.Errorf("the next task found %q", got)

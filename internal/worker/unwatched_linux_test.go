@@ -15,7 +15,6 @@ import (
 
 // unwatched has a program get neither an overlay nor a tracer.
 func unwatched(t *testing.T, spec cluster.Program, disk string) bench {
-	spec.Unconfined = true
 	b := newBench(t, spec, disk)
 	b.programs.sandbox.CanWatch = false
 	return b

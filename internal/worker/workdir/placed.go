@@ -1,8 +1,9 @@
 package workdir
 
 import (
+	"io/fs"
 	"os"
-	"strings"
+	"path/filepath"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
@@ -13,9 +14,9 @@ type placedOverlay struct {
 	above *lazyCopy
 }
 
-// suitsPlacing is not so if the second path to dir would show what the sandbox hides at the first.
-func (s *Source) suitsPlacing(home, root string) bool {
-	return !within(home, root) && !s.HasSecrets(home) && !s.isSmall(home)
+// canPlace is not so if the second path to dir would show what the sandbox hides at the first.
+func (s *Source) canPlace(home, root string) bool {
+	return !within(home, root) && !s.HasSecrets(home)
 }
 
 func newPlaced(s *Source, home, root string) (View, error) {
@@ -55,12 +56,38 @@ func (p placedOverlay) Note(e watch.Event) error {
 }
 
 func (p placedOverlay) Outdated(open func() []string) bool {
-	return p.above.Outdated(open) || p.Overlay.Outdated(func() (paths []string) {
-		for _, place := range open() {
-			if rest, shown := strings.CutPrefix(place, p.above.root); shown {
-				paths = append(paths, rest)
-			}
+	return p.above.Outdated(open) || p.Overlay.Outdated(p.above.sourcesOf(open))
+}
+
+func (t *tree) sourcesOf(places func() []string) func() []string {
+	return func() (paths []string) {
+		for _, place := range places() {
+			paths = append(paths, t.sourceOf(place))
 		}
 		return paths
-	})
+	}
+}
+
+// An unwatchedOverlay is a wholeCopy with an overlay in the place of a dir that cannot be copied.
+type unwatchedOverlay struct {
+	*wholeCopy
+	overlay *Overlay
+}
+
+// canPlaceUnwatched is not so if the overlay could refuse a write for its owner's sake.
+func (s *Source) canPlaceUnwatched(home, root string) bool {
+	ownOnly := func(path string, _ fs.DirEntry, _ error) error {
+		if path != home && isForeign(path) {
+			return fs.ErrPermission
+		}
+		return nil
+	}
+	return s.suitsOverlay(home, root) && s.canPlace(home, root) &&
+		(os.Geteuid() == 0 || filepath.WalkDir(home, ownOnly) == nil)
+}
+
+func (u unwatchedOverlay) Layers() (lower, others string) { return u.overlay.Layers() }
+
+func (u unwatchedOverlay) Outdated(open func() []string) bool {
+	return u.wholeCopy.Outdated(open) || u.overlay.Outdated(u.sourcesOf(open))
 }

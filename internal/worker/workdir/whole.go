@@ -42,26 +42,35 @@ func newWhole(s *Source, home, root string) (View, error) {
 		return nil, errTooLarge(home)
 	}
 	w := &wholeCopy{tree: t, partial: map[string]*partialDir{}, blind: !showsFollowing(root + ".trial")}
-	if err := w.fillAll(home); err != nil {
+	if err := w.fillAll(home); err == nil {
+		return w, w.surround()
+	} else if !errors.Is(err, ErrTooLarge) || !s.canPlaceUnwatched(home, root) {
 		return nil, err
 	}
-	w.above = w.pathsAbove(s.mentioned(home, w.smallFiles()))
-	for path := range s.reached.Range {
+	w.entries[home].own = true
+	o, err := newOverlay(s, home, root+".layers")
+	return unwatchedOverlay{w, o}, errors.Join(err, w.surround())
+}
+
+// surround makes what lies above dir.
+func (w *wholeCopy) surround() error {
+	w.above = w.pathsAbove(w.source.mentioned(w.home, w.smallFiles()))
+	for path := range w.source.reached.Range {
 		w.above = append(w.above, path.(string))
 	}
 	for _, path := range w.above {
 		if err := w.reach(path); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	for path, e := range w.entries {
 		if e.kind.IsDir() && e.filled {
 			w.copied.Store(path, e.shaped)
-		} else if e.kind.IsDir() {
+		} else if e.kind.IsDir() && !e.own {
 			w.partial[path] = &partialDir{}
 		}
 	}
-	return w, w.makeGaps()
+	return w.makeGaps()
 }
 
 // smallFiles lists those of a dir that the program names, unless they are many.

@@ -86,7 +86,7 @@ func (s *Source) NewView(root string, watched bool) (View, error) {
 	case !s.suitsOverlay(home, root):
 	case !s.atHome.holds():
 		return newOverlay(s, home, root)
-	case s.suitsPlacing(home, root):
+	case s.canPlace(home, root) && !s.isSmall(home):
 		return newPlaced(s, home, root)
 	}
 	return newCopy(s, home, root)

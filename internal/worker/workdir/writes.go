@@ -27,7 +27,7 @@ func (*Overlay) Heeds(e watch.Event) bool { return !e.Runs }
 // Note stops the process before a write that an overlay would refuse, lose or share.
 func (o *Overlay) Note(e watch.Event) error {
 	if e.Use == watch.Escapes {
-		return o.preferCopy("it may give its working directory to a daemon such as Docker's, which sees no overlay")
+		return o.prepareForOthers()
 	}
 	if e.Use == watch.Locks {
 		if o.shows(e.Path) && exists(e.Path) {
@@ -130,6 +130,15 @@ func (o *Overlay) checkRefusal(e watch.Event, path string) error {
 
 // leaveHome has the program's next processes work in scratch.
 func (o *Overlay) leaveHome(why string) error { return o.source.atHome.shun(o.age(), why) }
+
+// prepareForOthers is for a daemon, whose socket the overlay may cover, and which would take $PWD for the real dir.
+func (o *Overlay) prepareForOthers() error {
+	const why = "it calls a process that has no overlay"
+	if o.source.canPlace(o.home, o.layers) {
+		return o.leaveHome(why)
+	}
+	return o.preferCopy(why)
+}
 
 // preferCopy is for what most programs bear in an overlay, and some do not. It gives that up only for a small dir.
 func (o *Overlay) preferCopy(why string) error {
