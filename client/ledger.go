@@ -5,11 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"time"
 )
-
-// restoreWait is long, because a keeper answers only when it has written every key.
-const restoreWait = time.Hour
 
 // RestoreLedger fills an empty ledger from the backups in the stores. It needs the admin scope. It answers 409
 // for a ledger that is in use, and, unless acceptLoss is set, if a result may have been shown that the stores lack.
@@ -29,7 +25,7 @@ type Restore struct {
 // RestoreLedgerWith is RestoreLedger with all its options.
 func (c *Client) RestoreLedgerWith(ctx context.Context, how Restore) (r Restored, err error) {
 	path := fmt.Sprintf("/v1/ledger/restore?accept_loss=%t&join=%t", how.AcceptLoss, how.Join)
-	answer, err := c.exchange(ctx, path, request{method: http.MethodPost, wait: restoreWait})
+	answer, err := c.exchange(ctx, path, request{method: http.MethodPost})
 	if err == nil {
 		err = json.Unmarshal(answer, &r)
 	}

@@ -65,5 +65,9 @@ Without any it stops, and names the cure. Sites on one flat network can list the
 
 `TestSitesThatNothingTellsApartDoNotBothTakeFrames` fails without the check. It costs a store of the second site one more sample at its start, which takes half a second while the first is dark.
 
-**Two things remain.** lab/known/frames/store_listed_at_the_wrong_site.py has every node on one machine, and differs from `butterfly up` in no file and no packet. It fails for as long as rehearsals work.
-And a store that cannot reach the first site runs, as it must beside a dark one. If near sites without `site_networks` are cut off from each other from that store's start on, and a buffer reaches both, its copies count until the cut ends. That is bug 3143.
+A new store that could not reach the other site still ran. That was [bug 3143](bug-3143-a-new-store-beside-a-silent-site.md).
+
+## Why a cluster on one machine has no mend
+
+lab/known/frames/store_listed_at_the_wrong_site.py starts an ordinary rehearsal, and only afterwards picks a Corbel store to destroy with Ridgeway. Until then no file, packet or clock depends on which store it will pick, or on whether it picks one.
+So any program acts in the same way in both cases. To pass, it would have to keep two copies at each site, and the script could then pick two stores. Or it would have to call nothing `saved` on one machine, and `butterfly up` must do that.

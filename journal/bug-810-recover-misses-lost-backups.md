@@ -27,3 +27,15 @@ The restore now refuses if either of the first two stores has no backup by a kee
 
 **Still open.** Both of the first two stores are down with older backups, and two others take the newest and are emptied. `scripts/known-bugs 810` now plays that, with the same second results, and is expected to fail.
 Two mends were not tried. A keeper could sync that file before it shows a result, which would not help if its disk is lost too. Or each store could record when it began empty, and a restore could doubt any that did so after a keeper's newest backup.
+
+## The outputs tell of lost results
+
+One case was left: with the ledger, a keeper loses its disk, one store with its backups is emptied, and the other gets an old disk. No backup and no note then knows of the last results, but their outputs are still on other stores.
+
+**Mend.** A store is told to keep an output only once its result is in a backup. So a restore doubts any such output that has no result. If a keeper has no note and a store is emptied, it doubts undecided outputs too, since their results may have been shown a moment before.
+`TestARestoreMissesTheResultOfAnOutput` has both rules.
+
+**Cost.** A restore beside an emptied keeper and an emptied store needs `--accept-loss` if tasks were under way.
+
+**Why the rest has no mend.** If the outputs are also only on the lost and the old disks, or the results had none, every disk that is left is as it would be had those tasks never run. In that history the restore is whole, and has lost only one store, so it must succeed.
+A run that an earlier `--accept-loss` has marked is passed over, since it has such outputs already.

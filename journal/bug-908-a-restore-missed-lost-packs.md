@@ -14,4 +14,5 @@ A purged run's packs are not looked for.
 
 **Cost.** A restore reads those packs one after another: about 400 after two hours with a dark site, at Halcyon's rate. The time was not measured. A pack that was lost long ago makes every later restore need `--accept-loss`, until its run is purged.
 
-**Left.** A pack that both sites have had is not read, since a year has over a million. If all its copies have rotted unnoticed, the restore does not say so. The ledger's loss changes nothing for such a pack.
+**Older packs** were at first only looked up in the inventories, so one whose copies had all rotted went unnoticed. The stores now read one sound copy of each pack of the runs that are not purged, all at once and from their own disks (`TestAPackIsReadUntilOneCopyIsSound`).
+That costs a restore one small read for each 4,096 results. We have not timed it at a year's million packs.

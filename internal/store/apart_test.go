@@ -28,7 +28,9 @@ func TestSitesThatNothingTellsApartDoNotBothTakeFrames(t *testing.T) {
 		"near, on its own subnet":  {own: near, other: near, subnet: "b", runs: true},
 		"near, and the file says":  {own: near, other: near, subnet: "bc", hosts: "127.0.0.1", runs: true},
 		"a rehearsal":              {own: wire.SameMachine, other: wire.SameMachine, subnet: "bc", runs: true},
-		"near, and at first dark":  {own: near, other: near, darkFor: time.Minute, runs: true, refused: true},
+		"near, and at first dark":  {own: near, other: near, darkFor: time.Minute, refused: true},
+		"dark, on one subnet":      {own: near, darkFor: 2 * time.Hour, subnet: "bc"}, // bug 3143
+		"dark, on its own subnet":  {own: near, darkFor: 2 * time.Hour, subnet: "b", runs: true},
 		"apart, and at first dark": {own: near, other: far, darkFor: time.Minute, runs: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -60,13 +62,13 @@ func TestSitesThatNothingTellsApartDoNotBothTakeFrames(t *testing.T) {
 	}
 }
 
-// Bug 3143 is in journal/bug-703-wrong-site-and-unmounted-ledger.md, and 1101 has an entry of its own.
+// Bug 1101.
 func TestRoundTripsPlaceEveryStoreOfNearSites(t *testing.T) {
 	const near = 100 * time.Microsecond
 	for bug, c := range map[string]struct {
 		own, other time.Duration
 		shouldRun  bool
-	}{"3143": {near, 0, false}, "1101": {7 * time.Millisecond, near, true}} {
+	}{"1101": {7 * time.Millisecond, near, true}} {
 		t.Run(bug, func(t *testing.T) {
 			self := &cluster.Node{Name: "new", Role: cluster.Store, Location: "b"}
 			config := &cluster.Config{Sites: [2]string{"c", "b"}, Nodes: []*cluster.Node{

@@ -52,18 +52,26 @@ func (l Locator) Run(ctx context.Context, run func(context.Context) error) error
 	if err != nil {
 		return err
 	}
-	if !placed && !l.Used() {
+	used := l.Used()
+	if !placed && !used {
 		l.Log.Warn("this new store waits for more machines of its site to answer, to make sure that it stands there")
 		if err := await(ctx, sampleWait, l.check); err != nil || ctx.Err() != nil {
 			return err
 		}
 		placed = true
 	}
-	used := l.Used()
 	checkApart := func(ctx context.Context) (bool, error) { return l.checkApart(ctx, used) }
 	apart, err := checkApart(ctx)
 	if err != nil {
 		return err
+	}
+	if !apart && !used {
+		l.Log.Warn("this new store waits for the other site to answer, to make sure that it stands apart from that; " +
+			"to go on without it, list each site's networks, or its stores' hosts, under site_networks")
+		if err := await(ctx, sampleWait, checkApart); err != nil || ctx.Err() != nil {
+			return err
+		}
+		apart = true
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	ctx, stop := context.WithCancel(ctx)
@@ -92,8 +100,8 @@ func (l Locator) checkApart(ctx context.Context, used bool) (apart bool, _ error
 	}
 	otherSite := l.Config.OtherSite(l.Self.Location)
 	other, _ := l.distance(ctx, otherSite)
-	if other == 0 || other == wire.Refused || other >= farAway {
-		return other >= farAway, nil
+	if other >= farAway {
+		return true, nil
 	}
 	switch own, _ := l.distance(ctx, l.Self.Location); own {
 	case wire.SameMachine: // this machine is all of its site, as in a rehearsal
@@ -106,6 +114,8 @@ func (l Locator) checkApart(ctx context.Context, used bool) (apart bool, _ error
 	goesOn := l.Config.SiteNumber(l.Self.Location) == 0 && (withOwn || used && !withOther)
 	if withOwn && !withOther || goesOn {
 		return true, nil
+	} else if other == 0 || other == wire.Refused {
+		return false, nil
 	}
 	return false, fmt.Errorf("nothing shows that %s stands at %s: %s is under %v away, and its subnet is not its "+
 		"site's alone. Correct its location, or list each site's networks, or its stores' hosts, under site_networks",

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
@@ -41,7 +42,7 @@ func NewRestorer(watcher *watch.Watcher, db *resultdb.DB) *Restorer {
 // RestoreLedger fills an empty ledger from the newest backups.
 func (rs *Restorer) RestoreLedger(w http.ResponseWriter, r *http.Request, _ request.Target) error {
 	join := r.URL.Query().Get("join") == "true"
-	restored, err := rs.db.Restore(r.Context(), func() (results.Evidence, error) {
+	gather := func() (results.Evidence, error) {
 		e := results.Evidence{
 			Enlisted: map[string]results.Marks{}, Stored: map[string]results.Marks{}, Quorum: quorum(rs.Config),
 			AcceptLoss: r.URL.Query().Get("accept_loss") == "true", Join: join, Noted: map[string]results.Marks{},
@@ -52,8 +53,14 @@ func (rs *Restorer) RestoreLedger(w http.ResponseWriter, r *http.Request, _ requ
 		err := rs.askKeepers(r.Context(), &e)
 		rs.fetchBackups(r.Context(), &e)
 		e.Runs = rs.runCopies()
+		if rs.listOutputs(&e); err == nil {
+			rs.readPacks(r.Context(), &e)
+		}
 		return e, err
-	})
+	}
+	var restored client.Restored
+	var err error
+	request.ShowingLife(w, func() { restored, err = rs.db.Restore(r.Context(), gather) })
 	switch {
 	case errors.Is(err, results.ErrRefused):
 		return wire.Errorf(http.StatusConflict, "%w", err)

@@ -13,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -52,7 +53,7 @@ func unreadable(key frame.Key, err error) error {
 	if err == nil {
 		return nil
 	}
-	return wire.Errorf(http.StatusServiceUnavailable, "cannot read the result of %s: %v", key, err)
+	return resultdb.Unreadable(key, err)
 }
 
 // getLog serves a log itself, since it is small and a web page cannot follow a redirect to a store.

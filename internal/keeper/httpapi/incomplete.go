@@ -6,6 +6,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -16,7 +17,7 @@ func (a *API) refuseIncomplete(r *http.Request, key request.Target) error {
 	}
 	committed, found, err := a.db.ResultAt(r.Context(), key)
 	if err != nil || !found {
-		return wire.Errorf(http.StatusServiceUnavailable, "cannot read the result of %s: %v", key, err)
+		return resultdb.Unreadable(key, err)
 	}
 	if err := a.reserveForResult(r.Context(), committed, false, 0); err != nil {
 		return err

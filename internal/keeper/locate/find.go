@@ -15,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -179,7 +180,7 @@ func (l *Locator) locate(r *http.Request, key frame.Key) (Copy, error) {
 	result, committed, err := l.db.ResultAt(r.Context(), key)
 	switch {
 	case err != nil:
-		return Copy{}, wire.Errorf(http.StatusServiceUnavailable, "cannot read the result of %s: %v", key, err)
+		return Copy{}, resultdb.Unreadable(key, err)
 	case !committed:
 		return Copy{}, wire.Errorf(http.StatusNotFound, "%s has no committed result", key)
 	case result.Failed:

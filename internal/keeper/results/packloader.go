@@ -70,19 +70,21 @@ func (l *PackLoader) Lookup(ctx context.Context, packSet PackSet, k frame.Key) (
 	if r, err := l.search(ctx, packSet, packSet.unindexed, k); r != nil || err != nil {
 		return r, err
 	}
-	var failures error // one unreadable index need not hide another's results
+	var failure error // one unreadable index need not hide another's results
 	for _, v := range slices.Backward(packSet.indexes) {
 		if !v.Frames.Has(k.N) {
 			continue
 		}
 		summaries, err := l.index(ctx, packSet, v)
 		if err != nil {
-			failures = errors.Join(failures, err)
+			if failure == nil || errors.Is(failure, ErrPackLost) { // the result is lost only if no index may yet answer
+				failure = err
+			}
 		} else if r, err := l.search(ctx, packSet, summaries, k); r != nil || err != nil {
 			return r, err
 		}
 	}
-	return nil, errors.Join(fmt.Errorf("no pack that can be read has the result of %s", k), failures)
+	return nil, errors.Join(fmt.Errorf("no pack that can be read has the result of %s", k), failure)
 }
 
 func (l *PackLoader) search(ctx context.Context, packSet PackSet, summaries []section, k frame.Key) (*Result, error) {

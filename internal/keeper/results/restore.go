@@ -30,6 +30,8 @@ type Evidence struct {
 	Stored map[string]Marks
 	// Noted has, for those with nil, the marks of an earlier backup that their own disks know of.
 	Noted map[string]Marks
+	// Decided is the outputs that stores were told to keep, and Undecided their others.
+	Decided, Undecided map[frame.Series]frame.Set
 	// LostPacks, if set, finds those of a pass's packs and indexes that the stores cannot give.
 	LostPacks func(PackSet) frame.Set
 	// Doubts are sentences. Each says why a result may have been shown that the restored ledger will not have.
@@ -73,6 +75,10 @@ func PlanRestore(e Evidence, incarnation uint64) (*RestorePlan, error) {
 	if e.LostPacks != nil {
 		p.doubtPacks(m, e.LostPacks)
 	}
+	// A store is told to keep an output only once its result is in a backup.
+	if p.doubtOutputs(m, e, e.Decided); e.restsOnOneDisk() {
+		p.doubtOutputs(m, e, e.Undecided)
+	}
 	if len(p.Doubts) > 0 && !e.AcceptLoss {
 		return nil, fmt.Errorf("%w, because results may be missing, or frames may get a second result: %s. Mend that, or accept the loss", ErrRefused, strings.Join(p.Doubts, "; "))
 	}
@@ -95,6 +101,32 @@ func (p *RestorePlan) doubtPacks(m *mirror, lostPacks func(PackSet) frame.Set) {
 	if count > 0 {
 		p.Doubts = append(p.Doubts, fmt.Sprintf("no store has a readable copy of %d of the packs of results that the backups name, the first being %s", count, first))
 	}
+}
+
+// doubtOutputs notes the outputs of which the backups have no result. A run that is forked has such outputs anyway.
+func (p *RestorePlan) doubtOutputs(m *mirror, e Evidence, outputs map[frame.Series]frame.Set) {
+	var first frame.Series
+	var count uint64
+	for _, name := range slices.SortedFunc(maps.Keys(outputs), frame.Series.Compare) {
+		if orphans := outputs[name].Minus(m.outcomes(name).Done); !orphans.Empty() && !e.Runs[name.Run].Forked {
+			first, count = cmp.Or(first, name), count+uint64(orphans.Len())
+		}
+	}
+	if count > 0 {
+		p.Doubts = append(p.Doubts, fmt.Sprintf("the stores have %d outputs whose results may have been shown and "+
+			"are in no backup, the first being in %s", count, first))
+	}
+}
+
+// restsOnOneDisk reports whether one store with an old disk would be enough for backups to be gone without a trace.
+func (e Evidence) restsOnOneDisk() bool {
+	emptied := func(keeper string) bool { return e.Noted[keeper] == nil }
+	return len(without(e.Enlisted)) > 0 && slices.ContainsFunc(without(e.Stored), emptied)
+}
+
+// without names those that have no marks.
+func without(marks map[string]Marks) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(marks)), func(name string) bool { return marks[name] != nil })
 }
 
 // beyondTheChain names all who know of a backup that the chain, which ends with newest, does not reach.
@@ -127,9 +159,6 @@ func (e Evidence) beyondTheChain(backups []*Backup, newest *Backup) (doubts []st
 // untraceable says so if the newest backups may be gone without a trace. That takes a quorum of stores that may have
 // lost theirs, and a keeper that has forgotten its last one.
 func (e Evidence) untraceable() (doubts []string) {
-	without := func(marks map[string]Marks) []string {
-		return slices.DeleteFunc(slices.Sorted(maps.Keys(marks)), func(name string) bool { return marks[name] != nil })
-	}
 	stores, keepers := without(e.Enlisted), without(e.Stored)
 	if len(stores) < e.Quorum || len(keepers) == 0 {
 		return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -93,7 +94,7 @@ func (m *Manager) addOutputs(ctx context.Context, g *Gathered, name frame.Series
 	for n := range done.All() {
 		committed, found, err := m.db.Lookup(ctx, name.At(n))
 		if err != nil || !found {
-			return wire.Errorf(http.StatusServiceUnavailable, "cannot read the result of %s: %v", name.At(n), err)
+			return resultdb.Unreadable(name.At(n), err)
 		}
 		result, err := inquiry.Public(ctx, committed)
 		if err != nil {
