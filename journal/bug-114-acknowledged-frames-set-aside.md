@@ -34,3 +34,8 @@ The buffer was told of neither, and the others have forgotten everything, so eve
 The buffer cannot refuse the frame, since saving needs no keeper (P22). Of the two errors we chose the one that keeps the bytes apart, with a warning, wherever the life had been vouched for.
 
 **An independent tester** played the script that had shown this on a real cluster after the mend, and it held.
+
+## Why a site that ran on through a wipe has no mend
+
+Take a site that is cut off, with a reader who reaches only that site. In one history the other locations are merely out of reach, and in the other they have been emptied under the same name. No packet has crossed the cut in either, so the site and the reader have seen exactly the same.
+In the first the site must serve its frames, so it serves them in the second. The reader is told when it can reach the other site, and a new name keeps the two apart for good.

@@ -15,4 +15,4 @@ Leaving them `unknown` was rejected, since the run would never settle. So was ma
 
 **The cost.** After such a loss, numbers that the detector never sent get loss records too. Nobody can tell them from the others.
 
-**What is left** is open bug 3163. Nothing is marked if the buffer returns with an old disk, or if every keeper has restarted meanwhile. And a stream of which no frame survives is no part of the run.
+**What was left** is [bug 3163](bug-3163-joined-streams-after-restarts.md).

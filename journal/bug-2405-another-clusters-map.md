@@ -13,4 +13,4 @@ Refusing to start was rejected, since new secrets on the old disks are the cure 
 
 **The cost.** One more field in each file.
 
-**What is left** is open bug 3164. A map does not say from which founding it comes, so that of a rehearsal with the same name and the same secrets is still taken if it is the later.
+**What was left** is [bug 3164](bug-3164-another-foundings-map.md).

@@ -13,4 +13,4 @@ Naming every origin was rejected, since other bytes would go too ([bug 115](bug-
 
 **The cost.** One more question to each store for a purge.
 
-**What is left** is open bug 3167. If the store stays away from the deletion until after the purge, nothing is left to compare its copies with, and they count as late frames.
+**What was left** is [bug 3167](bug-3167-a-twin-away-until-the-purge.md).

@@ -9,7 +9,6 @@ A restore that accepts a loss now marks each run's record as `Forked`. The audit
 `TestSecondOutputsReachTheSiteThatHasTheFirst` shows it for outputs. Packs go the same way, and have no test of their own.
 
 It costs one more key in a run's record. Each keeper that starts compares the marked runs' outputs once, and the outputs that lost are kept at both sites until the run is deleted.
-A run that only silent machines knew of is not marked, and `butterfly verify` is still the check for it.
 
 An independent review found that a task's inputs were asked for by name alone if their checksums could not be looked up in time, and a store then gives the older content.
 Inputs that are known to have two contents are now looked up first, and cannot be fetched without a checksum. `TestAnOutputWithANamesakeIsNotFetchedByNameAlone` shows it.
@@ -20,4 +19,5 @@ In that history only one location is dark, so results must go on (L3), and any r
 More witnesses, such as the buffers, would narrow the case and not remove it. A commit must be possible with Corbel dark, so all who know of it can be at Ridgeway and the readout. Let the readout's disks all go back, and Ridgeway be dark, and no witness is left.
 Only a counter that cannot go back with the disks would do, and Butterfly has none. The first keeper that starts afterwards, and hears one of those stores or has its own `ledger-seen`, closes the ledger.
 
-`TestOutputsOfARunThatOnlySilentMachinesKnewAreCompared` in internal/keeper/repair shows the run that is not marked, and is expected to fail.
+**A run that only silent machines knew** was at first not marked, since the restore could mark only those that it had heard of. The ledger now remembers that it was restored with a loss, and says so in each record that it writes.
+It marks any run whose record reaches it from an earlier ledger, also one that it has meanwhile begun anew. `TestOutputsOfARunThatOnlySilentMachinesKnewAreCompared` was expected to fail, and passes. The cost is one number in each such record.

@@ -21,3 +21,10 @@ A wipe that changes the cluster's name has neither fault.
 
 **Review.** An independent review added the rule on two openings, and found that the documented way back from a false new cluster could empty a buffer's only copies. It now says to fetch those first.
 The rule on half the stores held, but at a site of two stores it changes nothing.
+
+## After `--join`, the older run's end no longer stands
+
+A join that found a number used twice stalled the run's passes, but kept the end from before the disaster. Once the stall was accepted, `wait` called today's open run complete.
+Such a join now reopens the run, unless the joined machines have ended it too. `TestAnOldRunsResultsDoNotPassForTodaysAfterAJoin` demands that. The cost is one more `run end`.
+
+**The two runs do become one, and must.** A frame's name is its run, stream and number, and senders hold acknowledgements under those names, so neither run can be given another number. To keep them apart, do not join: `salvage` one side, and send it under a new number.

@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -28,6 +29,7 @@ type Holder struct {
 	takesAlone     []string // see alone.go
 	clusterHasNone atomic.Bool
 	started        atomic.Bool
+	inLedger       atomic.Pointer[Map]
 
 	taking   sync.Mutex
 	restored bool // a saved Memory has been taken up
@@ -68,6 +70,15 @@ func (h *Holder) Memory() (*Map, Memory) {
 
 // Started notes that the node has asked for the maps that it had missed. Any further `apply` is later than its file.
 func (h *Holder) Started() { h.started.Store(true) }
+
+// SeenInLedger notes the map that a keeper's ledger has.
+func (h *Holder) SeenInLedger(m *Map) { h.inLedger.Store(m) }
+
+// Confirms reports whether a map is of the same founding as the ledger's.
+func (h *Holder) Confirms(m *Map) bool {
+	seen := h.inLedger.Load()
+	return seen != nil && seen.Epoch > 0 && seen.Founded == m.Founded
+}
 
 // Edited reports whether the node's own file has changes that no map has had, and no later `apply` has overruled.
 func (h *Holder) Edited() bool { return h.state.Load().edited }
@@ -114,7 +125,9 @@ func (h *Holder) Restore(m *Map, memory *Memory) error {
 	first := !h.restored
 	h.restored = true
 	switch old := h.state.Load(); {
-	case m.Serial > old.Serial:
+	case old.Serial > 0 && m.Founded != old.Founded && !first:
+		return errors.New("the saved map is from another founding of the cluster")
+	case m.Serial > old.Serial, m.Founded != old.Founded: // a keeper whose ledger confirms the other sends it again
 		return h.goBy(m, *memory)
 	// A store or a buffer asks others before it opens its disks, and so has judged their map with no memory.
 	case old.edited && memory.Spent == h.OwnDigest(), memory.Number > old.Number,

@@ -19,6 +19,9 @@ type Map struct {
 	// Serial puts maps in order. It is above the one before, and no less than the time in microseconds. So it also
 	// orders two maps with one epoch, which a ledger that has lost its last writes can make.
 	Serial int64 `json:"serial"`
+	// Founded is the Serial of the cluster's first map, or 0 if an earlier release made that. It tells the maps of two
+	// clusters with one name and the same secrets apart.
+	Founded int64 `json:"founded,omitempty"`
 	// Applied is the Serial of the last map that `butterfly cluster apply` made, or 0.
 	Applied int64 `json:"applied,omitempty"`
 	// File is the text of the cluster file.
@@ -50,6 +53,9 @@ func (m *Map) Next(file *cluster.Config, signature []byte, now time.Time) *Map {
 		Epoch: m.Epoch + 1, Serial: max(m.Serial+1, now.UnixMicro()), Applied: m.Applied,
 		File: file.Text(), Signature: signature,
 		Digests: append(slices.Clip(m.Digests), file.Settings().Digest()), EverTook: map[string][]string{},
+	}
+	if next.Founded = m.Founded; m.Epoch == 0 {
+		next.Founded = next.Serial
 	}
 	next.FirstGrace, next.BufferLeft = file.DeleteGrace, m.BufferLeft
 	if before, err := file.ParseBeside(m.File); err == nil {

@@ -41,11 +41,21 @@ func TestWhatWasSavedUnderAnotherAuthorityIsNotBelieved(t *testing.T) {
 func TestTheMapOfAnotherFoundingIsNotTaken(t *testing.T) {
 	keeper, file := newServices(t)["keeper"], must(cluster.Load("../../deploy/cluster.yaml"))
 	own := new(clustermap.Map).Next(file, nil, time.UnixMicro(1)).Next(file, nil, time.UnixMicro(2))
-	keeper.takeMap(own)
-	keeper.takeMap(new(clustermap.Map).Next(file, nil, time.UnixMicro(3)))
-	if held, _ := keeper.maps.Current(); held != own {
-		t.Skip("expected to fail: bug 3164: the other cluster's map has replaced this one's")
+	other := new(clustermap.Map).Next(file, nil, time.UnixMicro(3))
+	holds := func(want *clustermap.Map, when string) {
+		t.Helper()
+		if held, _ := keeper.maps.Current(); held != want {
+			t.Errorf("%s, the node holds the map of founding %d", when, held.Founded)
+		}
 	}
+	keeper.maps.Own.Name = file.Name
+	keeper.takeMap(other, false)
+	must(0, keeper.maps.Restore(own, nil))
+	holds(own, "once its disk is open")
+	keeper.takeMap(other, false)
+	holds(own, "beside a keeper on the other cluster's directory")
+	keeper.takeMap(other, true)
+	holds(other, "once the ledger has the other")
 }
 
 // Bug 3165.

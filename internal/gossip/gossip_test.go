@@ -189,10 +189,10 @@ func TestAMapIsBelievedOnlyFromAKeeperOrTwoMachines(t *testing.T) {
 	for _, caller := range []string{"worker", "store-1"} {
 		must(exchange.Call(t.Context(), services[caller].client, store.self, request{Map: unreadable}))
 	}
-	if store.hearMap(store.config.Node("store-1"), unreadable); complaints.Len() > 0 {
+	if store.hearMap(store.config.Node("store-1"), unreadable, false); complaints.Len() > 0 {
 		t.Error("one machine was believed")
 	}
-	if store.hearMap(store.config.Node("store-2"), unreadable); complaints.Len() == 0 {
+	if store.hearMap(store.config.Node("store-2"), unreadable, false); complaints.Len() == 0 {
 		t.Error("two machines were not believed")
 	}
 }

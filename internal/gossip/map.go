@@ -11,7 +11,7 @@ import (
 
 // hearMap takes in the map in a node's answer, if there is one. As with revocations, a keeper is believed, and so are
 // two other machines that agree.
-func (s *Service) hearMap(from *cluster.Node, m *clustermap.Map) {
+func (s *Service) hearMap(from *cluster.Node, m *clustermap.Map, confirmed bool) {
 	if m == nil {
 		return
 	}
@@ -26,12 +26,16 @@ func (s *Service) hearMap(from *cluster.Node, m *clustermap.Map) {
 	}
 	s.mu.Unlock()
 	if believed {
-		s.takeMap(m)
+		s.takeMap(m, confirmed && from.Role == cluster.Keeper)
 	}
 }
 
-func (s *Service) takeMap(m *clustermap.Map) {
-	if err := s.maps.Take(m); err != nil {
+// takeMap takes a map of another founding only if its keeper's ledger has confirmed it. That keeper may have started on
+// another cluster's directory.
+func (s *Service) takeMap(m *clustermap.Map, confirmed bool) {
+	if held, _ := s.maps.Current(); m != nil && held.Serial > 0 && m.Founded != held.Founded && !confirmed {
+		s.complain.Do(func() { s.log.Warn("passing over a map from another founding of the cluster") })
+	} else if err := s.maps.Take(m); err != nil {
 		s.complain.Do(func() { s.log.Error("going on with an older map", "error", err) })
 	}
 }
@@ -42,7 +46,8 @@ func (s *Service) HandOutMap(ctx context.Context) (unreached []string) {
 	defer cancel()
 	known, _ := s.identity.Revocations.List()
 	held, _ := s.maps.Current()
-	for reply := range ask(ctx, s.client, s.followed(), request{Known: known, MapSerial: held.Serial, Map: held}) {
+	req := request{Known: known, MapSerial: held.Serial, Map: held, Confirmed: s.maps.Confirms(held)}
+	for reply := range ask(ctx, s.client, s.followed(), req) {
 		if reply.err != nil || reply.MapSerial < held.Serial {
 			unreached = append(unreached, reply.from.Name)
 		}

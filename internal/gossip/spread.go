@@ -57,6 +57,8 @@ type request struct {
 	// MapSerial is that of the caller's map. A keeper sends the Map itself to a node that has said it has an older one.
 	MapSerial int64           `cbor:"4,keyasint,omitempty"`
 	Map       *clustermap.Map `cbor:"5,keyasint,omitempty"`
+	// Confirmed says that the ledger's map is of the same founding as Map.
+	Confirmed bool `cbor:"6,keyasint,omitempty"`
 }
 
 type answer struct {
@@ -65,6 +67,7 @@ type answer struct {
 	// MapSerial is that of the node's map. The Map itself comes too if it is newer than the caller's.
 	MapSerial int64           `cbor:"3,keyasint,omitempty"`
 	Map       *clustermap.Map `cbor:"4,keyasint,omitempty"`
+	Confirmed bool            `cbor:"5,keyasint,omitempty"` // as in a request
 }
 
 // A Service is one node's part in spreading revocations and maps.
@@ -148,7 +151,7 @@ func (s *Service) Understood() error {
 func (s *Service) hearAll(reports []report) bool {
 	for _, r := range reports {
 		s.hear(r.from, r.known)
-		s.hearMap(r.from, r.newerMap)
+		s.hearMap(r.from, r.newerMap, false)
 	}
 	known, _ := s.identity.Revocations.List()
 	held, _ := s.maps.Current()
@@ -276,11 +279,11 @@ func (s *Service) follow(ctx context.Context, n *cluster.Node) {
 		}()
 		req := request{Known: known, Wait: true, MapSerial: held.Serial}
 		if lacksMap && s.self.Role == cluster.Keeper {
-			req.Map = held
+			req.Map, req.Confirmed = held, s.maps.Confirms(held)
 		}
 		reply, err := exchange.Call(call, s.client, n, req)
 		s.hear(n, reply.Known)
-		s.hearMap(n, reply.Map)
+		s.hearMap(n, reply.Map, reply.Confirmed)
 		s.noteOutcome(n, err)
 		// A node answers every call at once while either side does not believe what the other has.
 		known, _ = s.identity.Revocations.List()
@@ -342,14 +345,14 @@ func (s *Service) answer(ctx context.Context, from wire.Peer, req request) (repl
 	reply.Known, _ = s.identity.Revocations.List()
 	held, _ = s.maps.Current()
 	if reply.MapSerial = held.Serial; held.Serial > req.MapSerial {
-		reply.Map = held
+		reply.Map, reply.Confirmed = held, s.maps.Confirms(held)
 	}
 	return reply, err
 }
 
 func (s *Service) hearKeeper(req request) {
 	s.identity.Revocations.Add(req.Known)
-	s.takeMap(req.Map)
+	s.takeMap(req.Map, req.Confirmed)
 	if req.MapSerial == 0 && req.Wait { // a keeper that is only starting does not wait, and may yet learn of a map
 		s.maps.HearKeeperWithoutMap()
 	}

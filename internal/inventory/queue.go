@@ -169,6 +169,9 @@ func (r RunRecord) takeJoin(q RunRequest) RunRecord {
 	if q.Frames < r.Restored {
 		r.Stall = NumberUsedAgain
 	}
+	if r.Ended && (q.Frames < r.Restored || r.OpenedAnew) && !r.Awaits(End) { // that end is the older run's
+		r = r.WithoutEnd()
+	}
 	return r
 }
 

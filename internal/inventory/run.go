@@ -64,6 +64,8 @@ type RunRecord struct {
 	// Forked says that the ledger was restored with a loss while the run existed.
 	// An output or a pack may then have a namesake from before.
 	Forked bool `cbor:"42,keyasint,omitempty"`
+	// LastLoss is the last Ledger that was restored with a loss, up to the one that wrote the record, or 0.
+	LastLoss int `cbor:"72,keyasint,omitempty"`
 	// Restored is above the number of every frame that had a result at that restore. It is frame.MaxN if the run had
 	// ended by then.
 	Restored uint32 `cbor:"70,keyasint,omitempty"`
@@ -112,6 +114,9 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 	}
 	if order != 0 {
 		r = r.Queue(o.commands()...)
+	}
+	if o.FromLedger() && o.Version.Ledger < r.LastLoss { // that restore may not have heard of the run
+		r = r.Queue(RunRequest{Kind: Fork})
 	}
 	return r.Queue(o.Queued...)
 }

@@ -213,7 +213,7 @@ func (h *Host) since(req protocol.WatchRequest, now inventory.Gauges) inventory.
 	update.Boot, update.Gauges = h.service.boot, now
 	if req.Boot != h.service.boot {
 		update.Machine = h.node.Env.Machine
-		update.Emptied = req.Boot != 0 && h.emptyBoot == h.service.boot
+		update.Emptied = h.emptyBoot == h.service.boot
 	}
 	return update
 }

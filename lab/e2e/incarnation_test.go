@@ -283,6 +283,8 @@ func TestAnOldRunsResultsDoNotPassForTodaysAfterAJoin(t *testing.T) {
 			w.atBothSites(exitUnfinished, "wait 2 --timeout 1s", "an older run")
 			w.eventually(0, "run end 3 --frames 1")
 			w.expect(0, "wait 3 --timeout 1m", "2 results")
+			w.eventually(0, "run list", "2 open") // bug 704: the older run's end is not today's
+			w.eventually(0, "run end 2 --frames 5")
 			w.eventually(0, "pass accept-parameters 2 prompt")
 			if name == "never opened" { // bug 1030
 				w.atBothSites(exitUnfinished, "wait 2 --timeout 1s", "different bytes")

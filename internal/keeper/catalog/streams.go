@@ -57,6 +57,37 @@ func (v *View) BufferForgot(buffer *Source, wall time.Time) {
 	}
 }
 
+// BufferRestarted is BufferForgot for a keeper that need not have heard the buffer's earlier life. A stream had come as
+// far as the frames that the buffer was told of, and that no buffer has. If there are any, its disk is empty or old.
+func (v *View) BufferRestarted(buffer *Source, empty bool, wall time.Time) {
+	for _, id := range slices.Sorted(maps.Keys(v.runs)) {
+		run, _ := v.Run(id)
+		for _, stream := range buffer.Now().Streams {
+			name := frame.Series{Run: id, Stream: stream}
+			if run.Deleted() || run.Settled || !run.Joins(stream) || !v.Record(name).Lost(inventory.Forgotten).Empty() {
+				continue
+			}
+			if forgotten := v.forgottenBy(buffer, name); empty || !forgotten.Empty() {
+				mark := inventory.Losses(frame.SetOf(forgotten.End()), inventory.Forgotten, wall)
+				v.merge(name, inventory.Record{Losses: mark})
+			}
+		}
+	}
+}
+
+func (v *View) forgottenBy(buffer *Source, name frame.Series) frame.Set {
+	var told, kept frame.Set
+	for _, h := range v.Holders(name) {
+		if h.Source == buffer {
+			told = h.record.Seen.Union(h.record.Saved)
+		}
+		if h.Role == cluster.Buffer {
+			kept = kept.Union(h.All())
+		}
+	}
+	return told.Minus(kept)
+}
+
 // reachedAtBuffers is the end of a stream's frames by its buffers' word, and whether it goes to one of them. The stores
 // may already have frames from that buffer's new life.
 func (v *View) reachedAtBuffers(name frame.Series, buffer *Source) (reached uint32, took bool) {

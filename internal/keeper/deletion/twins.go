@@ -8,13 +8,14 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
 // Twins names the copies that a deletion in its grace did not see, but that have the very bytes of one that it did.
 // A frame that was sent to two buffers has two origins, and the stores with one of them may have been silent.
-// What cannot be compared now is left out, and so is kept.
+// What cannot be compared now, and was not when the run settled, is left out, and so is kept.
 func (p *Purger) Twins(ctx context.Context, run uint64, d inventory.Deletion) (twins []inventory.Extent) {
 	ctx, cancel := context.WithTimeout(ctx, Wait)
 	defer cancel()
@@ -27,20 +28,26 @@ func (p *Purger) Twins(ctx context.Context, run uint64, d inventory.Deletion) (t
 		}
 	}
 	for _, stream := range slices.Sorted(maps.Keys(unseen)) {
-		var copies []frame.Copy
-		page := protocol.Selection{Series: frame.Series{Run: run, Stream: stream}}
-		for left := unseen[stream]; !left.Empty(); left = left.Minus(page.Frames) {
-			page.Frames = left.Lowest(protocol.MaxSelection)
-			lists, _ := watch.AskAll(ctx, p.Client, protocol.List, stores, page)
-			for _, list := range lists {
-				copies = append(copies, list.Value...)
-			}
-		}
+		copies := p.list(ctx, stores, frame.Series{Run: run, Stream: stream}, unseen[stream])
 		if found := twinsAmong(copies, d); len(found) > 0 {
 			twins = append(twins, inventory.ExtentOf(stream, found))
 		}
 	}
-	return twins
+	noted, _ := resultdb.Memo[[]inventory.Extent](p.db, twinsMemo(run))
+	return append(twins, ofHidden(noted, d.Hidden)...)
+}
+
+// list is the copies of some frames at those of the stores that answer.
+func (p *Purger) list(ctx context.Context, stores []*cluster.Node, name frame.Series, frames frame.Set) []frame.Copy {
+	var copies []frame.Copy
+	for page := (protocol.Selection{Series: name}); !frames.Empty(); frames = frames.Minus(page.Frames) {
+		page.Frames = frames.Lowest(protocol.MaxSelection)
+		lists, _ := watch.AskAll(ctx, p.Client, protocol.List, stores, page)
+		for _, list := range lists {
+			copies = append(copies, list.Value...)
+		}
+	}
+	return copies
 }
 
 // withOtherOrigins is those of a store's frames that are hidden, but not with the origins that they have there.

@@ -45,8 +45,19 @@ func TestAForcedDeletionTakesNoBytesThatItNeverSaw(t *testing.T) {
 
 // Bug 3167.
 func TestATwinThatWasAwayUntilAfterThePurgeIsNoLateFrame(t *testing.T) {
-	d := deletionOf(copyOf(0, "same", 1, frame.OriginIn(5)))
-	if d.Purge(); !d.Removes(copyOf(0, "same", 5, frame.OriginIn(6))) {
-		t.Skip("expected to fail: bug 3167: the deleted bytes come back")
+	first, standby, third := frame.OriginIn(5), frame.OriginIn(6), frame.OriginIn(7)
+	here := []frame.Copy{copyOf(0, "same", 1, first), copyOf(1, "one", 1, first), copyOf(2, "same", 1, first)}
+	away := []frame.Copy{copyOf(0, "same", 5, standby), copyOf(1, "other", 5, standby), copyOf(2, "same", 5, standby)}
+	noted := inventory.ExtentOf("s", alike(slices.Concat(here, away)))
+	if frames := takenTwice(noted); !frames.Equal(frame.SetOf(0, 2)) {
+		t.Errorf("frames %s have twins", frames)
+	}
+	d := deletionOf(here[0], here[1], copyOf(2, "third", 7, third))
+	d.Hidden = append(d.Hidden, ofHidden([]inventory.Extent{noted}, d.Hidden)...)
+	d.Purge()
+	for n, c := range away {
+		if d.Removes(c) != (n == 0) {
+			t.Errorf("frame %d of the store that was away is removed: %t", n, d.Removes(c))
+		}
 	}
 }

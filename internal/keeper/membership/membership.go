@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -71,6 +72,7 @@ func (m *Manager) Run(ctx context.Context) {
 		}
 		if err == nil && m.offerOwnFile(step, current) == nil {
 			pause = watch.ChoreEvery // what has failed is tried again
+			m.noteLives(step)
 		}
 		cancel()
 	}
@@ -82,10 +84,29 @@ func (m *Manager) reconcile(ctx context.Context) (stored, error) {
 	if err != nil {
 		return stored{}, err
 	}
-	if held, _ := m.Maps.Current(); held.Serial > current.Serial {
+	m.Maps.SeenInLedger(current.Map)
+	switch held, _ := m.Maps.Current(); {
+	case held.Serial <= current.Serial:
+		return current, m.Maps.Take(current.Map)
+	case current.Epoch == 0 || held.Founded == current.Founded || m.inUse(held):
 		return m.commit(ctx, current, held)
+	case m.inUse(current.Map): // the keeper's directory is another cluster's, whose map this one must outrank
+		return m.commit(ctx, current, current.Closing(current.Closed, time.UnixMicro(held.Serial+1)))
 	}
-	return current, m.Maps.Take(current.Map)
+	return stored{}, errors.New("this keeper's map and the ledger's are from different foundings of the cluster")
+}
+
+// inUse reports whether buffers or stores in two locations go by a map.
+func (m *Manager) inUse(by *clustermap.Map) bool {
+	m.watch.Lock()
+	defer m.watch.Unlock()
+	locations := map[string]bool{}
+	for _, s := range m.watch.View.Sources() {
+		if s.Map.Serial == by.Serial {
+			locations[s.Location] = true
+		}
+	}
+	return len(locations) > 1
 }
 
 func (m *Manager) read() (stored, error) {

@@ -224,8 +224,7 @@ func TestOnlyBytesThatWereComparedAcrossTheSitesAreAgreed(t *testing.T) {
 	agreed(0)
 }
 
-// TestOutputsOfARunThatOnlySilentMachinesKnewAreCompared is expected to fail: see journal/bug-701-lost-history.md.
-// After a restore that accepted a loss, the two sites may have different outputs under one name.
+// Bug 701. After a restore that accepted a loss, the two sites may have different outputs under one name.
 func TestOutputsOfARunThatOnlySilentMachinesKnewAreCompared(t *testing.T) {
 	compared := func(known bool) bool {
 		s, made := newStory(t), taken.InPass(frame.Prompt)
@@ -236,7 +235,8 @@ func TestOutputsOfARunThatOnlySilentMachinesKnewAreCompared(t *testing.T) {
 		for _, run := range s.view.Runs() { // as a restore does
 			s.view.MergeRun(run, s.view.RunCopy(run).Queue(inventory.RunRequest{Kind: inventory.Fork}))
 		}
-		s.view.MergeRun(taken.Run, inventory.RunRecord{Opened: 1})
+		s.view.MergeRun(taken.Run, inventory.RunRecord{Version: inventory.RunVersion{Ledger: 2}, LastLoss: 2})
+		s.view.MergeRun(taken.Run, inventory.RunRecord{Version: inventory.RunVersion{Ledger: 1}, Opened: 1})
 		s.has("c0", made, frame.Primary, 0)
 		s.has("r0", made, frame.Primary, 0)
 		a := NewAuditor(s.view)
@@ -249,7 +249,7 @@ func TestOutputsOfARunThatOnlySilentMachinesKnewAreCompared(t *testing.T) {
 		t.Fatal("not even those of a run that the restoring keeper knew are compared")
 	}
 	if !compared(false) {
-		t.Skip("expected to fail: each site's output is taken for a copy of the other's")
+		t.Error("each site's output is taken for a copy of the other's")
 	}
 }
 

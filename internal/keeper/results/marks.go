@@ -31,6 +31,8 @@ type origin struct {
 	Replaces []string `cbor:"1,keyasint,omitempty"`
 	// Incarnation is the cluster's. After a wipe, run numbers are used again, and this ledger's results are not theirs.
 	Incarnation uint64 `cbor:"2,keyasint,omitempty"`
+	// LastLoss is the number of the last ledger that was restored with a loss, up to this one, or 0.
+	LastLoss int `cbor:"3,keyasint,omitempty"`
 }
 
 // noIdentity holds in a ledger that has no identity yet.

@@ -82,6 +82,9 @@ func PlanRestore(e Evidence, incarnation uint64) (*RestorePlan, error) {
 	if len(p.Doubts) > 0 && !e.AcceptLoss {
 		return nil, fmt.Errorf("%w, because results may be missing, or frames may get a second result: %s. Mend that, or accept the loss", ErrRefused, strings.Join(p.Doubts, "; "))
 	}
+	if p.origin.LastLoss = newest.Origin.LastLoss; len(p.Doubts) > 0 {
+		p.origin.LastLoss = len(p.origin.Replaces) + 1
+	}
 	p.copyKeys(m, records)
 	p.forkRuns(m, e)
 	return p, nil

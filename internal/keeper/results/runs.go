@@ -49,6 +49,10 @@ func (c *Core) SwapRun(run uint64, was StoredRun, next inventory.RunRecord) *Txn
 
 // replaceRun writes a run's next record to a ledger that has reached the given revision.
 func replaceRun(run uint64, was, next inventory.RunRecord, ledger origin, revision int64) []Op {
+	if next.FromLedger() && !was.FromLedger() && ledger.LastLoss > 0 { // the run is from the history that was lost
+		next.Forked = true
+	}
+	next.LastLoss = max(next.LastLoss, ledger.LastLoss)
 	next.Version = inventory.RunVersion{
 		Ledger:   max(next.Version.Ledger, len(ledger.Replaces)+1),
 		Revision: max(next.Version.Revision, revision) + 1,

@@ -84,10 +84,13 @@ func (w *Watcher) hear(
 			w.paging <- struct{}{}
 			defer func() { <-w.paging }()
 		}
-		if page.Emptied && source.Role == cluster.Store {
+		if lost := page.Emptied && req.Boot != 0; lost && source.Role == cluster.Store {
 			defer w.Background.Go(func() { w.db.StoreEmptied(ctx) }) // once the view has every page
-		} else if page.Emptied && !page.Gauges.Unread {
+		} else if lost && !page.Gauges.Unread {
 			w.Change(func() { w.View.BufferForgot(source, clock.Now()) })
+		}
+		if page.Emptied {
+			w.emptyBoots.Store(source.Name, page.Boot)
 		}
 		for _, piece := range page.Pieces(pieceSize) {
 			w.takeIn(asked, source, piece)
@@ -98,6 +101,12 @@ func (w *Watcher) hear(
 			return req, nil
 		}
 	}
+}
+
+// StartedEmpty reports whether a machine began its present life with empty disks. The caller holds the lock.
+func (w *Watcher) StartedEmpty(source *catalog.Source) bool {
+	boot, _ := w.emptyBoots.Load(source.Name)
+	return boot == source.Boot()
 }
 
 // takeIn gives the view a piece of an update. Sources queue for that among themselves, or whoever else wants the view's

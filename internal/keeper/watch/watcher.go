@@ -58,6 +58,8 @@ type Watcher struct {
 	// until it has asked every buffer and store since.
 	awake, ticked time.Time
 	resultChanges map[uint64]uint64 // counted by run; see RunVersion
+
+	emptyBoots sync.Map // by name, the last boot that a machine began with empty disks
 }
 
 // Listeners are the parts of a keeper that follow the view. All but PermitKey are called under the view's lock.

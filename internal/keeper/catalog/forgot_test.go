@@ -1,0 +1,26 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+// Bug 3163. The buffer was emptied before the frames, unseen by this keeper, or got an old disk after them.
+func TestAKeeperThatNeverKnewABuffersLostDiskDoubtsAJoinedStreamsEdges(t *testing.T) {
+	for want, oldDisk := range map[string]bool{
+		"known 6, 0-1 lost never_received, 4-5 lost never_received": false,
+		"known 6, 0-1 not_in_run, 4-5 lost never_received":          true,
+	} {
+		s := leftOut(t)
+		if s.saves(2, 3); oldDisk {
+			s.wipe("buffer")
+			recalled := []inventory.SeriesRecord{{Series: stream, Record: s.Record(stream)}}
+			s.nodes["buffer"].Merge(inventory.Records{Series: recalled})
+			s.hear()
+		}
+		s.BufferRestarted(s.Source(s.config.Node("buffer")), !oldDisk, s.now)
+		s.end(6)
+		s.after(30, want)
+	}
+}

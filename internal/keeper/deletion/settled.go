@@ -1,0 +1,99 @@
+package deletion
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+// twinsMemo names the extents in which all the intakes of each frame have the same bytes.
+func twinsMemo(run uint64) string { return fmt.Sprint("twins/", run) }
+
+// NoteTwins notes in the ledger, as each run settles, which of its frames have the same bytes under two origins.
+// A purge can then name both, though the stores with one of them are away.
+func (p *Purger) NoteTwins(ctx context.Context) {
+	unsettled := map[uint64]bool{}
+	for clock.Tick(ctx, watch.ChoreEvery) {
+		var settled []uint64
+		p.watch.Lock()
+		for _, run := range p.watch.View.Runs() {
+			if !p.watch.View.RunCopy(run).Settled {
+				unsettled[run] = true
+			} else if unsettled[run] {
+				settled = append(settled, run)
+			}
+		}
+		p.watch.Unlock()
+		for _, run := range settled {
+			if p.db.Problem() != nil {
+				break
+			}
+			if twins := p.findAlike(ctx, run); len(twins) == 0 || p.db.SetMemo(ctx, twinsMemo(run), twins) == nil {
+				delete(unsettled, run)
+			}
+		}
+	}
+}
+
+func (p *Purger) findAlike(ctx context.Context, run uint64) (twins []inventory.Extent) {
+	ctx, cancel := context.WithTimeout(ctx, Wait)
+	defer cancel()
+	stores := p.watch.UpStores(p.Config.Select("", cluster.Store))
+	surveys, _ := watch.AskAll(ctx, p.Client, protocol.Survey, stores, run)
+	byStream := map[string]inventory.Extent{}
+	for _, survey := range surveys {
+		for _, e := range survey.Value {
+			byStream[e.Stream] = byStream[e.Stream].Join(e)
+		}
+	}
+	for _, stream := range slices.Sorted(maps.Keys(byStream)) {
+		name := frame.Series{Run: run, Stream: stream}
+		if found := alike(p.list(ctx, stores, name, takenTwice(byStream[stream]))); len(found) > 0 {
+			twins = append(twins, inventory.ExtentOf(stream, found))
+		}
+	}
+	return twins
+}
+
+// takenTwice is the frames that are in several of an extent's intakes.
+func takenTwice(e inventory.Extent) (twice frame.Set) {
+	var once frame.Set
+	for _, in := range e.Intakes {
+		twice, once = twice.Union(once.Intersect(in.Frames)), once.Union(in.Frames)
+	}
+	return twice
+}
+
+// alike picks, in order, the copies with an origin of the frames that have only one content.
+func alike(copies []frame.Copy) []frame.Copy {
+	slices.SortFunc(copies, func(a, b frame.Copy) int { return a.Key.Compare(b.Key) })
+	doubled := inventory.ExtentOf("", copies).Doubled
+	return slices.DeleteFunc(copies, func(c frame.Copy) bool { return c.Origin == 0 || doubled.Has(c.Key.N) })
+}
+
+// ofHidden cuts noted twins down to the frames of which a deletion has seen one twin.
+func ofHidden(noted, hidden []inventory.Extent) (twins []inventory.Extent) {
+	for _, e := range noted {
+		e.Frames = nil
+		for _, seen := range hidden {
+			for _, in := range seen.Intakes {
+				same := func(o inventory.Intake) bool { return o.Origin == in.Origin }
+				if i := slices.IndexFunc(e.Intakes, same); i >= 0 && seen.Stream == e.Stream {
+					e.Frames = e.Frames.Union(e.Intakes[i].Frames.Intersect(in.Frames))
+				}
+			}
+		}
+		if !e.Frames.Empty() {
+			twins = append(twins, e)
+		}
+	}
+	return twins
+}
