@@ -32,7 +32,7 @@ func (s *store) offer(_ context.Context, _ wire.Peer, o protocol.BundleOffer) (s
 			s.offers.Remove(kept.Name)
 		}
 	}
-	return s.tickets.Issue(o.Name + " for " + o.Reader), nil
+	return s.tickets.Issue(s.ticketSubject(o.Name, o.Reader)), nil
 }
 
 func (s *store) readBack(ctx context.Context, _ wire.Peer, req bundle.ReadBack) (protocol.Done, error) {
@@ -50,7 +50,7 @@ func (s *store) readBack(ctx context.Context, _ wire.Peer, req bundle.ReadBack) 
 // downloadBundle serves a client that a keeper has redirected here.
 func (s *store) downloadBundle(w http.ResponseWriter, r *http.Request) error {
 	name, reader := r.PathValue("bundle"), r.URL.Query().Get("reader")
-	done, err := s.tickets.Use(name+" for "+reader, r.URL.Query().Get("ticket"))
+	done, err := s.tickets.Use(s.ticketSubject(name, reader), r.URL.Query().Get("ticket"))
 	if err != nil {
 		return wire.Errorf(http.StatusUnauthorized, "ask a keeper for this bundle, and follow its redirect: %v", err)
 	}

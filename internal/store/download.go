@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -25,11 +26,15 @@ func (s *store) stat(_ context.Context, _ wire.Peer, req protocol.StatRequest) (
 	if err != nil {
 		return protocol.Stated{}, err
 	}
-	return protocol.Stated{Copies: copies, Ticket: s.tickets.Issue(ticketSubject(req.Key, req.Reader))}, nil
+	return protocol.Stated{Copies: copies, Ticket: s.tickets.Issue(s.ticketSubject(req.Key.String(), req.Reader))}, nil
 }
 
-// ticketSubject binds a ticket to its reader, who could otherwise spend somebody else's limit.
-func ticketSubject(key frame.Key, reader string) string { return key.String() + " for " + reader }
+// ticketSubject binds a ticket to its reader, who could otherwise spend somebody else's limit. A revocation under the
+// reader's name changes it, and so voids the ticket.
+func (s *store) ticketSubject(object, reader string) string {
+	revoked, _ := s.Identity.Revocations.List()
+	return fmt.Sprintf("%s since %d for %s", object, revoked[reader], reader)
+}
 
 // download serves a client that a keeper has redirected here.
 func (s *store) download(w http.ResponseWriter, r *http.Request) error {
@@ -38,7 +43,7 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
 	reader := r.URL.Query().Get("reader")
-	done, err := s.tickets.Use(ticketSubject(key, reader), r.URL.Query().Get("ticket"))
+	done, err := s.tickets.Use(s.ticketSubject(key.String(), reader), r.URL.Query().Get("ticket"))
 	if err != nil {
 		return wire.Errorf(http.StatusUnauthorized, "ask a keeper for %s, and follow its redirect: %v", key, err)
 	}
