@@ -43,6 +43,7 @@ type Server struct {
 	log        *slog.Logger
 	mux        *http.ServeMux
 	public     map[string]auth.Scope
+	callers    map[string][]cluster.Role
 	versionLog rate.Sometimes
 	limiter    limiter
 	places     places
@@ -55,7 +56,7 @@ func NewServer(identity *auth.Identity, tokens *auth.Tokens, log *slog.Logger) *
 	limitOf := func(name string) cluster.Limit { return identity.Cluster.Now().Limit(name) }
 	return &Server{
 		config: identity.Cluster, identity: identity, tokens: tokens, log: log,
-		mux: http.NewServeMux(), public: map[string]auth.Scope{},
+		mux: http.NewServeMux(), public: map[string]auth.Scope{}, callers: map[string][]cluster.Role{},
 		versionLog: rate.Sometimes{Interval: time.Minute}, limiter: limiter{limitOf: limitOf},
 		places:     places{taken: map[account]int{}},
 		readers:    newBudget(readersBudget, readersShare).withSpare(),
@@ -81,6 +82,7 @@ func (s *Server) Bulk(pattern string, callers []cluster.Role, fn func(http.Respo
 func (s *Server) toNodes(
 	pattern string, callers []cluster.Role, fn func(http.ResponseWriter, *http.Request, Peer) error,
 ) {
+	s.callers[pattern] = callers
 	s.handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
 		from, ok := auth.PeerOf(r.TLS)
 		if !ok {
@@ -98,6 +100,9 @@ func (s *Server) toNodes(
 		return fn(w, r, from)
 	})
 }
+
+// NodeRoutes gives the patterns that are served to nodes, and the roles that each admits.
+func (s *Server) NodeRoutes() map[string][]cluster.Role { return s.callers }
 
 func (s *Server) handle(pattern string, fn func(http.ResponseWriter, *http.Request) error) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
