@@ -11,6 +11,6 @@ That takes a failure in two locations, which [the promises](../docs/promises.md)
 If all four are destroyed, the pack gets a loss record like a frame. A listing then gives the results before it, and answers 410 with their number and a cursor for the rest.
 Passing over the gap unasked was rejected, since a short listing would pass for a whole one. Writing the pack again from a keeper's memory was not built: it helps only the newest packs, and only until the keepers restart.
 
-**A single result** of a lost pack at first still got 503 for ever, since four places each gave that status to any failure. They now share one function, which answers 410 once the pack has its loss record, and says to reprocess the run (`TestAResultOfALostPackIsGoneAndOneOfASilentStoreIsNot`). Making the results again under their own names would give a frame two.
+**A single result** of a lost pack at first still got 503 for ever, since four places each gave that status to any failure. They now share one function, which answers 410 once the pack has its loss record, and says to reprocess the run (`TestAResultOfALostPackIsGoneAndOneOfASilentStoreIsNot`). That was not enough on real processes: with every store emptied, nobody knew of the pack, so it got no loss record. A keeper that reads a pack now tells its catalog that the pack should exist. Making the results again under their own names would give a frame two.
 
 **Tests.** `TestEachSiteKeepsAPackOnTwoStores`, `TestALostPackIsAGapAndASilentStoreIsNot`, and the seed, as `TestAPackOutlastsTheLossOfAStoreAtEachSite`. The seed alone proves little, since any change shifts its timing.

@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"slices"
@@ -36,7 +37,7 @@ var errStarting = errors.New("etcd has not started: it is reading its data, or w
 // copy of itself, under the same process ID.
 func Run(ctx context.Context, n *node.Node) error {
 	members := n.Config.Select("", cluster.Ledger)
-	m := &member{node: n, members: members, self: slices.Index(members, n.Self)}
+	m := &member{node: n, members: members, self: slices.Index(members, n.Self), life: rand.Uint64()}
 	m.expose()
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -84,6 +85,7 @@ type member struct {
 	node    *node.Node
 	members []*cluster.Node
 	self    int
+	life    uint64
 
 	etcd         atomic.Pointer[running]  // nil until etcd has started
 	silent       atomic.Pointer[[]string] // who did not answer the last survey
@@ -136,7 +138,7 @@ func (m *member) report() report {
 
 // complete adds to a report what raft does not know.
 func (m *member) complete(e *running, r report) report {
-	r.Applied = e.server.AppliedIndex()
+	r.Life, r.Applied = m.life, e.server.AppliedIndex()
 	r.MajorityLost = m.majorityLost.Load()
 	r.Reach = len(m.members) - len(*m.silent.Load())
 	if hashes := e.server.KV().HashStorage().Hashes(); len(hashes) > 0 {

@@ -45,6 +45,9 @@ func (m *member) run(ctx context.Context) error {
 	if err := awaitRoom(ctx, m.node); err != nil {
 		return err
 	}
+	if err := m.awaitOwnName(ctx); err != nil {
+		return err
+	}
 	fatal := make(chan error, 1)
 	e, err := m.open(ctx, fatal)
 	switch {
@@ -209,6 +212,9 @@ func (m *member) watch(ctx context.Context, e *running) error {
 	for pause := guard.Quiet; clock.Sleep(ctx, pause); {
 		began := time.Now()
 		reports := survey(ctx, m.node.Client, m.members, question{Fence: fence}, func(report) bool { return false })
+		if own := reports[m.self]; own != nil && own.Life != m.life {
+			return errNamesake
+		}
 		var replaced bool
 		if fence, replaced = e.raft.learn(forGuard(reports), began); replaced {
 			return errReplaced

@@ -33,6 +33,8 @@ type report struct {
 	Leaderless time.Duration
 	// MajorityLost is what its last survey showed: see guard.Survey.MajorityLost.
 	MajorityLost bool
+	// Life tells the process from any other with the same name.
+	Life uint64
 }
 
 // problem says why a member does not serve, to follow its name in a sentence. It is empty if it does.

@@ -21,15 +21,20 @@ const (
 )
 
 // Dial connects a dialer to a node's address, without depending on a prompt name server.
+// The connection is closed once its host name leads to another machine.
 func Dial(ctx context.Context, dialer *net.Dialer, addr string) (net.Conn, error) {
-	return nodeNames.dial(ctx, dialer, addr)
+	conn, err := nodeNames.dial(ctx, dialer, addr)
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		hostNames.add(addr, tcp)
+	}
+	return conn, err
 }
 
 var nodeNames = names{lookUp: net.DefaultResolver.LookupHost, latest: map[string]*lookup{}}
 
 // names looks up nodes' host names. While a name server is silent, every lookup takes longer than a node waits for a
-// connection. So a lookup outlasts its caller, and the last answer serves meanwhile. An old address does no harm, since
-// the peer must show the right certificate.
+// connection. So a lookup outlasts its caller, and the last answer serves meanwhile. A follower closes what then reaches a
+// machine that has been replaced.
 type names struct {
 	lookUp func(ctx context.Context, host string) ([]string, error)
 

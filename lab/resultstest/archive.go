@@ -148,3 +148,6 @@ func (a *Archive) Get(_ context.Context, key frame.Key, sum frame.Sum) ([]byte, 
 	}
 	return nil, fmt.Errorf("%s is not in the archive", key)
 }
+
+// Expect does nothing, since no loss is recorded here.
+func (*Archive) Expect(frame.Key) {}

@@ -96,6 +96,11 @@ func (a Archive) Has(key frame.Key) bool {
 	return a.HasHere(key) || len(a.watch.Holders(key, a.Config.OtherSite(a.Self.Location))) > 0
 }
 
+// Expect has a pack get a loss record if no store has it, even if no store remembers it.
+func (a Archive) Expect(key frame.Key) {
+	a.watch.Change(func() { a.watch.View.Expect(key.Series(), frame.SetOf(key.N)) })
+}
+
 // Purged reports whether the stores know a run to be purged.
 func (a Archive) Purged(run uint64) bool { return a.watch.RunRecord(run).Purged() }
 

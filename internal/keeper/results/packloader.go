@@ -205,9 +205,13 @@ func (l *PackLoader) fetch(ctx context.Context, key frame.Key, sum frame.Sum, ar
 	if !archived {
 		ctx, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
-		if data, err := l.ledger.Read(ctx, objectKey(key)); err == nil && frame.SumOf(data) == sum {
+		data, err := l.ledger.Read(ctx, objectKey(key))
+		if archived = err == nil; archived && frame.SumOf(data) == sum {
 			return data, nil
 		}
+	}
+	if archived {
+		l.archive.Expect(key)
 	}
 	return l.archive.Get(ctx, key, sum)
 }

@@ -141,6 +141,8 @@ type Archive interface {
 	Has(key frame.Key) bool
 	// Purged reports whether the stores know a run to be purged.
 	Purged(run uint64) bool
+	// Expect says that the stores should have an object, since the ledger does not.
+	Expect(key frame.Key)
 	// PutBackup makes a backup durable, on two machines if two take it.
 	PutBackup(ctx context.Context, b *Backup) error
 	// Enlist gives marks to the stores that may have lost backups. If there are any, it calls marks after it has seen
