@@ -33,8 +33,8 @@ func Dial(ctx context.Context, dialer *net.Dialer, addr string) (net.Conn, error
 var nodeNames = names{lookUp: net.DefaultResolver.LookupHost, latest: map[string]*lookup{}}
 
 // names looks up nodes' host names. While a name server is silent, every lookup takes longer than a node waits for a
-// connection. So a lookup outlasts its caller, and the last answer serves meanwhile. A follower closes what then reaches a
-// machine that has been replaced.
+// connection. So a lookup outlasts its caller, and the last answer serves meanwhile. A follower closes what then
+// reaches a machine that has been replaced.
 type names struct {
 	lookUp func(ctx context.Context, host string) ([]string, error)
 

@@ -84,14 +84,10 @@ func (w *Watcher) hear(
 			w.paging <- struct{}{}
 			defer func() { <-w.paging }()
 		}
-		if lost := page.Emptied && req.Boot != 0; lost && source.Role == cluster.Store {
+		if page.Emptied && source.Role == cluster.Store && req.Boot != 0 {
 			defer w.Background.Go(func() { w.db.StoreEmptied(ctx) }) // once the view has every page
-		} else if lost && !page.Gauges.Unread {
-			w.Change(func() { w.View.BufferForgot(source, clock.Now()) })
 		}
-		if page.Emptied {
-			w.emptyBoots.Store(source.Name, page.Boot)
-		}
+		w.noteEmptyBuffer(source, req, page)
 		for _, piece := range page.Pieces(pieceSize) {
 			w.takeIn(asked, source, piece)
 		}
@@ -103,7 +99,16 @@ func (w *Watcher) hear(
 	}
 }
 
-// StartedEmpty reports whether a machine began its present life with empty disks. The caller holds the lock.
+func (w *Watcher) noteEmptyBuffer(source *catalog.Source, req protocol.WatchRequest, page inventory.Update) {
+	if !page.Emptied || source.Role != cluster.Buffer {
+		return
+	}
+	if w.emptyBoots.Store(source.Name, page.Boot); req.Boot != 0 && !page.Gauges.Unread {
+		w.Change(func() { w.View.BufferForgot(source, clock.Now()) })
+	}
+}
+
+// StartedEmpty reports whether a buffer began its present life with an empty disk. The caller holds the lock.
 func (w *Watcher) StartedEmpty(source *catalog.Source) bool {
 	boot, _ := w.emptyBoots.Load(source.Name)
 	return boot == source.Boot()
