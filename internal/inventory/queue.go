@@ -94,6 +94,7 @@ func (r RunRecord) Awaits(kind RequestKind) bool {
 // Expected is what the ledger will make of the queued requests, if it has had no other command.
 // It is for answers, and must not be passed on as a copy.
 func (r RunRecord) Expected() RunRecord {
+	usedOnce := r.Stall != NumberUsedAgain
 	for _, q := range r.Queued {
 		switch {
 		case r.answers(q):
@@ -109,6 +110,9 @@ func (r RunRecord) Expected() RunRecord {
 	}
 	if r.Forked && r.OpenedAnew {
 		r.Stall = NumberUsedAgain
+	}
+	if usedOnce && r.Stall == NumberUsedAgain && r.Ended && !r.Awaits(End) { // that end is the older run's
+		r = r.WithoutEnd()
 	}
 	return r
 }
@@ -168,9 +172,6 @@ func (r RunRecord) takeJoin(q RunRequest) RunRecord {
 	r.Forked, r.Joined = true, Union(r.Joined, []uint64{q.After})
 	if q.Frames < r.Restored {
 		r.Stall = NumberUsedAgain
-	}
-	if r.Ended && (q.Frames < r.Restored || r.OpenedAnew) && !r.Awaits(End) { // that end is the older run's
-		r = r.WithoutEnd()
 	}
 	return r
 }
