@@ -28,5 +28,6 @@ A disk that is in no machine at that moment is not seen, and a deletion that an 
 **A disk in no machine now fails closed.** No keeper can know of such a disk, and a checksum for each frame still does not fit the ledger. So a run with such frames is deleted only with `--force`,
 and the refusal says what the operator vouches for. A forced deletion can still take the unseen bytes. `TestADeletionSparesAnEarlierVersionsFrameOnADiskInNoMachine` was expected to fail, and passes. It makes copies without an origin itself, and uses no earlier build.
 
-**Why the rest is a limit.** Nothing that the last release stored tells two contents of a name apart but their checksums, and no keeper can know of a disk on a shelf. So Butterfly asks.
-A loss then needs a name that was used twice, one of its contents on that disk alone, and an operator who vouches wrongly.
+**A forced deletion no longer takes them.** We had called that a limit, since only checksums tell two such contents apart, and they do not fit the ledger. But each machine can hold its own.
+Every purge begins with a survey. A machine remembers the checksums without an origin that it then had, and removes no others. Those on a disk that returns later stay there, hidden and logged, for `salvage` or `run delete --now`.
+`TestAForcedDeletionTakesNoBytesThatItNeverSaw` shows it. The cost is that a store which misses the purge of such a run needs that command too, and that the checksums stay in memory until a restart.

@@ -68,10 +68,15 @@ type Leave struct {
 	At      int64
 	Grace   time.Duration
 	Extents []Extent
+	// Surveyed, if set, has the only contents that may go of the frames without an origin.
+	Surveyed map[frame.Sum]bool
 }
 
 // Covers reports whether a copy may go. Origins are left aside, since twins are found only when the grace ends.
 func (l Leave) Covers(c frame.Copy) bool {
+	if c.Key.Pass == "" && c.Origin == 0 && l.Surveyed != nil && !l.Surveyed[c.Sum] {
+		return false
+	}
 	return l.Given && (c.Key.Pass != "" || slices.ContainsFunc(l.Extents, func(e Extent) bool {
 		return e.Stream == c.Key.Stream && e.Frames.Has(c.Key.N) && c.Closed <= max(l.At, e.Last)
 	}))

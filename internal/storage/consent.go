@@ -31,6 +31,8 @@ type consent struct {
 	heard   time.Time // when this process learned of that
 	checked uint64    // the ID of the last warrant that was found genuine
 	leave   inventory.Leave
+	// surveyed is the contents without an origin that the last survey found. No extent tells those from namesakes.
+	surveyed map[frame.Sum]bool
 }
 
 type consents struct {
@@ -54,6 +56,15 @@ func (all *consents) hear(run uint64, d inventory.Deletion, saved consent) conse
 	}
 	all.byRun[run] = c
 	return c
+}
+
+func (all *consents) noteSurvey(run uint64, withoutOrigin map[frame.Sum]bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if c := all.byRun[run]; len(withoutOrigin) > 0 {
+		c.surveyed = withoutOrigin
+		all.byRun[run] = c
+	}
 }
 
 // read takes in a note from the disks.
@@ -85,6 +96,9 @@ func (h *Host) leaves(run uint64, d inventory.Deletion) leaves {
 	old := c.Inherited
 	all := leaves{{Given: old.Purged, At: old.At, Extents: old.Removed}}
 	if !slices.Contains(c.Withdrawn, c.checked) {
+		if c.leave.Surveyed = c.surveyed; c.surveyed == nil {
+			c.leave.Surveyed = map[frame.Sum]bool{}
+		}
 		all = append(all, c.leave)
 	}
 	if !slices.Contains(c.Withdrawn, old.HiddenBy.ID()) {

@@ -12,6 +12,7 @@ import (
 
 // survey says which frames of a run the disks have, for a deletion to name.
 func (h *Host) survey(run uint64) (extents []inventory.Extent, _ error) {
+	withoutOrigin := map[frame.Sum]bool{}
 	for s, holding := range h.Disk.Holdings() {
 		if s.Run != run || !s.Raw() {
 			continue
@@ -23,7 +24,13 @@ func (h *Host) survey(run uint64) (extents []inventory.Extent, _ error) {
 		if len(copies) > 0 {
 			extents = append(extents, inventory.ExtentOf(s.Stream, copies))
 		}
+		for _, c := range copies {
+			if c.Origin == 0 {
+				withoutOrigin[c.Sum] = true
+			}
+		}
 	}
+	h.consents.noteSurvey(run, withoutOrigin)
 	return extents, nil
 }
 

@@ -69,7 +69,7 @@ func newVictim(t *testing.T, archive string) *victim {
 func (v *victim) add(n uint32) frame.Copy {
 	writer := assert.Must(v.storage.Create(frame.Series{Run: 1, Stream: "s"}.At(n), 5))
 	assert.Must(writer.ReadFrom(strings.NewReader("frame")))
-	return assert.Must(writer.Commit(frame.Copy{Mark: frame.Primary}))
+	return assert.Must(writer.Commit(frame.Copy{Mark: frame.Primary, Origin: frame.OriginIn(5)}))
 }
 
 func (v *victim) restart() {

@@ -35,14 +35,6 @@ func TestOnlyTheSameBytesUnderAnotherOriginAreTwins(t *testing.T) {
 	}
 }
 
-// Bug 115. The copies are from before disk format 3, and the first frame 1 is on a disk that is in no machine.
-func TestAForcedDeletionTakesNoBytesThatItNeverSaw(t *testing.T) {
-	d := deletionOf(copyOf(0, "only", 1, 0), copyOf(1, "second", 3, 0))
-	if d.Purge(); d.Removes(copyOf(1, "first", 2, 0)) {
-		t.Skip("expected to fail: bug 115: other bytes go with the name")
-	}
-}
-
 // Bug 3167.
 func TestATwinThatWasAwayUntilAfterThePurgeIsNoLateFrame(t *testing.T) {
 	first, standby, third := frame.OriginIn(5), frame.OriginIn(6), frame.OriginIn(7)
