@@ -17,6 +17,7 @@ var (
 )
 
 // An EvictRequest names some frames of one bundle, and lets the store ask the archive for that.
+// With no frames, the store only asks.
 type EvictRequest struct {
 	Bundle bundle.Contents
 	Frames frame.Set

@@ -12,18 +12,22 @@ import (
 // evict deletes copies that the run's record calls evicted, once the site's archive has told this very store that it
 // has their bundle. A bundle's name ends in a digest of its frames' checksums, so the keeper need not be believed.
 func (s *store) evict(ctx context.Context, _ wire.Peer, req protocol.EvictRequest) (done protocol.Done, _ error) {
-	own, err := s.evictable(req)
-	if err != nil || len(own) == 0 {
+	if _, err := s.evictable(req); err != nil {
 		return done, err
 	}
 	archive := s.Config.Now().Retention.Archives[s.Self.Location]
-	if archive == nil {
+	if loosened, file := s.Maps.Unwarranted(); loosened != "" &&
+		file.Retention.Archives[s.Self.Location].Place() != archive.Place() {
+		return done, wire.Errorf(http.StatusConflict, "%s evicts nothing, since the map %s, and no admin has vouched "+
+			"for that: run `butterfly cluster apply` where authority.pem is kept", s.Self.Name, loosened)
+	} else if archive == nil {
 		return done, wire.Errorf(http.StatusConflict, "%s knows of no archive", s.Self.Name)
 	}
 	if err := req.Loan.Confirm(ctx, *archive, req.Bundle.File()); err != nil {
 		return done, wire.Errorf(http.StatusBadGateway, "%s has asked the archive: %v", s.Self.Name, err)
 	}
-	if own, err = s.evictable(req); err != nil { // the eviction may have been withdrawn meanwhile
+	own, err := s.evictable(req) // the eviction may have been withdrawn meanwhile
+	if err != nil || len(own) == 0 {
 		return done, err
 	}
 	return done, s.storage.Disk.Delete(own...)
@@ -41,19 +45,11 @@ func (s *store) evictable(req protocol.EvictRequest) (own []frame.Copy, _ error)
 		}
 		key := frame.Series{Run: b.Run.Number, Stream: b.Stream}.At(c.Key.N)
 		if c.Sum == (frame.Sum{}) || !s.evictedAt(s.Self.Location, key) {
-			return nil, s.notEvicted(key)
+			return nil, wire.Errorf(http.StatusConflict, "%s is not on record as evicted", key)
 		}
 		if kept, err := s.storage.Find(key, c.Sum); err == nil {
 			own = append(own, kept)
 		}
 	}
 	return own, s.storage.Foreign() // the record may be from one disk, and the copies on another
-}
-
-func (s *store) notEvicted(key frame.Key) error {
-	if loosened, _ := s.Maps.Unwarranted(); loosened != "" {
-		return wire.Errorf(http.StatusConflict, "%s evicts nothing, since the map %s, and no admin has vouched for "+
-			"that: run `butterfly cluster apply` where authority.pem is kept", s.Self.Name, loosened)
-	}
-	return wire.Errorf(http.StatusConflict, "%s is not on record as evicted", key)
 }

@@ -232,6 +232,9 @@ func TestAStoreEvictsOnlyWhatItsOwnArchiveHas(t *testing.T) {
 		return err
 	}
 	files.Store("/thief/"+contents.File().Path, contents.File())
+	if _, err := v.evict(t.Context(), wire.Peer{}, protocol.EvictRequest{Bundle: contents, Loan: loan}); err == nil {
+		t.Error("the store lets an eviction be recorded that it would refuse") // bug 3563
+	}
 	for _, dir := range []string{"/true", "/thief"} {
 		if err := evictTo(dir); err == nil || !v.has(v.frame) {
 			t.Fatalf("an eviction to %s, while only the thief's archive has the bundle, gave %v", dir, err)

@@ -29,6 +29,9 @@ func (s *Service) evictStreams(ctx context.Context, j *job, r run) error {
 		if err := v.prove(ctx, sh, !r.urgent); err != nil {
 			return err
 		}
+		if err := v.askStores(ctx, sh); err != nil {
+			return err
+		}
 		sh.frees, sh.next.Evicted, sh.next.Spent, sh.next.Returning = true, true, sh.recalled, nil
 		return nil
 	})
@@ -94,6 +97,28 @@ func (v *visit) prove(ctx context.Context, sh *shipment, patient bool) error {
 		v.notes.forget(sh.parcels)
 	}
 	return gravest(lost.cause, err)
+}
+
+// askStores has each store with frames of a stream confirm one bundle. An eviction that they would refuse must not be
+// recorded, since it would hide frames and free no room.
+func (v *visit) askStores(ctx context.Context, sh *shipment) error {
+	holders := map[string]bool{}
+	for _, names := range sh.Holders {
+		for _, name := range names {
+			holders[name] = true
+		}
+	}
+	bundles := sh.manifest.Having(sh.stored.Minus(sh.next.Lacks)).Bundles
+	return inParallel(v.Config.Select(v.Self.Location, cluster.Store), func(store *cluster.Node) error {
+		if !holders[store.Name] || len(bundles) == 0 {
+			return nil
+		}
+		loan, err := v.archive.Lend(ctx, bundles[0].File())
+		if err == nil {
+			_, err = protocol.Evict.Call(ctx, v.Client, store, protocol.EvictRequest{Bundle: bundles[0], Loan: loan})
+		}
+		return err
+	})
 }
 
 // secure has a run's record outlast the loss of the ledger. Full stores take no backup until frames are evicted.
