@@ -208,13 +208,13 @@ const (
 	Absent   CopyState = "absent" // this buffer does not have it
 )
 
-// askCopies asks a buffer about frames of one run and stream, and whether the sites are taking any of its frames.
+// askCopies asks a buffer about frames of one run and stream, and gives its answer's headers too.
 func (c *Client) askCopies(
 	ctx context.Context, buffer string, of Name, frames []CopyQuestion, silence time.Duration,
-) (states []CopyState, taking bool, _ error) {
+) (states []CopyState, said http.Header, _ error) {
 	body, err := json.Marshal(frames)
 	if err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	resp, err := c.doOnce(ctx, request{
 		method: http.MethodPost, url: fmt.Sprintf("%s/v1/%s/copies", buffer, of.key().Series()),
@@ -222,17 +222,17 @@ func (c *Client) askCopies(
 		heard: func(answer http.Header) { c.route(of.Stream).learn(buffer, answer) },
 	})
 	if err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	body, err = io.ReadAll(resp.Body)
 	if resp.Body.Close(); err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	if json.Unmarshal(body, &states) != nil || len(states) != len(frames) {
-		return nil, false, fmt.Errorf("%s did not say what has become of each frame", buffer)
+		return nil, nil, fmt.Errorf("%s did not say what has become of each frame", buffer)
 	}
 	if err = c.checkSource(resp); errors.Is(err, ErrRevoked) {
 		c.http.CloseIdleConnections() // the connection may be older than the buffer's new certificate
 	}
-	return states, resp.Header.Get(SitesHeader) == SitesTaking, err
+	return states, resp.Header, err
 }

@@ -42,13 +42,14 @@ type holder struct {
 	moved     time.Time // when the sites were last known to take frames from it
 	silent    time.Time // since when it has not said what it has
 	cutOff    bool      // no site takes its frames
-	backlog   int       // how many frames it had alone when that was last so
+	owed      bool      // the sites have yet to take its frames of an outage
+	backlog   int       // how many frames it had alone when either was last so
 }
 
-// behind reports whether there is an outage, or the sites are gaining on the frames that were forgotten in one.
+// behind reports whether there is an outage, or the sites are still taking its frames, or gain on the forgotten ones.
 // They take the oldest first, so to wait for a new frame's copy would be to stop the readout for all that time.
 func (h *holder) behind() bool {
-	return h.cutOff || 0 < len(h.forgotten) && len(h.forgotten) < h.backlog
+	return h.cutOff || h.owed || 0 < len(h.forgotten) && len(h.forgotten) < h.backlog
 }
 
 // entrust notes that a buffer has acknowledged a frame.
@@ -156,11 +157,12 @@ func (c *Client) silenceAfter(failing time.Time, least time.Duration) time.Durat
 // check asks one buffer about its frames, and sends those again for which it does not vouch.
 func (s *Sender) check(ctx context.Context, h *holder, frames []*keptFrame) {
 	asked := time.Now()
-	states, taking := s.ask(ctx, h.url, frames, s.client.silenceAfter(h.silent, copiedSoon))
+	states, taking, owed := s.ask(ctx, h.url, frames, s.client.silenceAfter(h.silent, copiedSoon))
 	if ctx.Err() != nil {
 		return
 	}
 	s.mu.Lock()
+	h.owed = owed && len(states) == len(frames)
 	h.hear(asked, frames, states, taking)
 	var stranded []*keptFrame
 	for i, k := range frames {
@@ -185,7 +187,7 @@ func (s *Sender) check(ctx context.Context, h *holder, frames []*keptFrame) {
 // ask gives the states of the frames, or of as many as the buffer has answered for, and whether sites are taking any.
 func (s *Sender) ask(
 	ctx context.Context, buffer string, frames []*keptFrame, silence time.Duration,
-) (states []CopyState, taking bool) {
+) (states []CopyState, taking, owed bool) {
 	for len(states) < len(frames) {
 		first := frames[len(states)].name
 		var questions []CopyQuestion
@@ -199,9 +201,10 @@ func (s *Sender) ask(
 		if err != nil {
 			break
 		}
-		states, taking = append(states, more...), taking || said || slices.Contains(more, Copied)
+		states, owed = append(states, more...), said.Get(BacklogHeader) == BacklogOfOutage
+		taking = taking || said.Get(SitesHeader) == SitesTaking || slices.Contains(more, Copied)
 	}
-	return states, taking
+	return states, taking, owed
 }
 
 // hear judges by a buffer's answer whether the sites are out.
@@ -217,7 +220,7 @@ func (h *holder) hear(asked time.Time, frames []*keptFrame, states []CopyState, 
 	for i, k := range frames {
 		waited = waited || states[i] == OnlyHere && asked.Sub(k.taken) >= copiedSoon
 	}
-	if h.silent, h.cutOff = (time.Time{}), waited && asked.Sub(h.moved) >= copiedSoon; h.cutOff {
+	if h.silent, h.cutOff = (time.Time{}), waited && asked.Sub(h.moved) >= copiedSoon; h.cutOff || h.owed {
 		h.backlog = len(h.forgotten)
 		for _, k := range frames {
 			if k.delivery != nil {
@@ -246,7 +249,7 @@ func (s *Sender) rescue(ctx context.Context, h *holder, frames []*keptFrame) {
 		}
 		s.mu.Lock()
 		// Only a flush can hand a frame back, so until then nothing is gained by giving up.
-		hopeless := s.flushes > 0 && min(time.Since(k.stranded), time.Since(s.rescued)) >= s.client.Patience
+		hopeless := s.flushes > 0 && s.outOfPatience(k)
 		switch {
 		case d == nil:
 			if silent == "" || hopeless {

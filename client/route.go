@@ -18,6 +18,8 @@ const (
 	BufferHeader = "Butterfly-Buffer"
 	// SitesHeader is SitesTaking in the answer to a CopyQuestion while any site is taking frames from that buffer.
 	SitesHeader, SitesTaking = "Butterfly-Sites", "taking"
+	// BacklogHeader is BacklogOfOutage in that answer while the sites have yet to take frames of an outage.
+	BacklogHeader, BacklogOfOutage = "Butterfly-Backlog", "outage"
 
 	// comeBackAfter is how long a buffer that has failed is tried last. Then one frame tries it in its turn.
 	comeBackAfter = 5 * time.Second

@@ -102,10 +102,20 @@ func (s *Sender) Send(ctx context.Context, run uint64, frame uint32, data []byte
 	s.entrust(k, taken.buffer)
 	s.kept, s.bytes = append(s.kept, k), s.bytes+int64(len(data))
 	clock.Wake(s.wake)
-	if err = s.await(ctx, func() bool { return k.done || s.makeRoom() }); err != nil {
+	fits := func() bool { return k.done || s.makeRoom() }
+	if err = s.await(ctx, func() bool { return fits() || s.outOfPatience(k) }); err == nil && !fits() {
+		err = fmt.Errorf("%w: %s no longer vouches for %s, and no buffer took it again",
+			ErrUnreachable, k.holder.url, name)
+	}
+	if err != nil {
 		s.release(k) // the caller has it
 	}
 	return err
+}
+
+// outOfPatience reports whether a frame has been stranded for too long, with no other sent again meanwhile.
+func (s *Sender) outOfPatience(k *keptFrame) bool {
+	return !k.stranded.IsZero() && min(time.Since(k.stranded), time.Since(s.rescued)) >= s.client.Patience
 }
 
 // makeRoom forgets expendable frames as far as that is needed, and reports whether the rest fit.

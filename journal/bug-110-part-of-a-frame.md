@@ -46,3 +46,8 @@ The digits of `.h5`, `.hdf5`, `.bz2` and `.lz4` do not count. A name whose last 
 A file that is written under its own name is not sent, and a note says so. Nor is one that a process has open for writing, until it is closed; Linux tells that only to the file's owner and to root.
 `send` cannot see how a file was written before it started, from another machine, or on another system than Linux. It sends such a file unless it sees it change.
 If a file changes after it was sent, the command fails, but the frame keeps the bytes that were sent.
+
+## A second reading of the proof
+
+It holds. Asking the kernel how the writer exited would not help: `{ head -c 500000 frame; exit 0; }` and a writer behind `ssh` or `cat` end well with half a frame, and nothing else is seen by the reader.
+A file whose writer is paused, and which the kernel will not tell of, likewise shows the same bytes and times as a short one, however long `send` waits. Taking the whole frame afterwards would change a frame that was saved and processed.

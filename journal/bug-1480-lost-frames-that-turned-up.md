@@ -21,3 +21,11 @@
 We left that rule as strict as it was, since such a play fails anyway. Its message now says when and how the request ended, so the next case explains itself.
 
 **Not done.** A buffer could drop a frame whose sender has hung up. The record would then stay true, at the cost of data that cannot be taken again.
+
+## Why no mend is possible
+
+Take two histories. In one the detector never sends frame N. In the other it does, and the request is held up for a time T, in the detector's own kernel or in the network. Until T has passed, every machine of the cluster sees the same in both.
+The first history must give the frame a loss record after some finite time, or its run would never settle, and `wait` would never end. For any T beyond that time, the second history has the same record, and then the frame.
+
+The buffer can then keep the frame or refuse it. To refuse makes the record true by destroying data that cannot be taken again. So the record says only that no machine is known to have had the frame, and a copy supersedes it.
+Counting the unread bytes in a buffer's own sockets would cover only one of the places where a request can wait. It would also let any busy connection hold up every loss record, since nothing shows which frame those bytes name.

@@ -35,3 +35,8 @@ So only refusing could mend that, and the clients already prefer a connected sit
 **An independent tester** reran the five scripts, which pass, and asked a site that was alone over plain HTTP. Its listings of runs, frames, bundles and results were refused, also with `follow`. Its catalog, single run, own frames and status were given.
 
 **Closed** by [keeping runs in the ledger](runs-in-the-ledger.md). A site that is cut off now only queues the request, answers 202 with `queued`, and the command warns. The script's successor is in lab/e2e/run_queue_test.go.
+
+## Why the rest has no mend
+
+Let a run be opened at Corbel while that is cut off. Ridgeway sees exactly what it sees if nobody opens the run, and must then process its frames within the deadline, with the defaults. So it does that in both cases.
+What can be done is to tell the one who opened it. The command exits 1 unless all that it asks for is what Ridgeway will assume, which since [bug 2226](bug-2226-streams-at-a-cut-off-site.md) includes the streams and the period.

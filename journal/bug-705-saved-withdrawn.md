@@ -39,3 +39,11 @@ What is left needs a silent buffer too, or a frame that repair saved, of which i
 
 **Bug 1524: a slow buffer passed for one with nothing to say.** The keeper gave the buffers half a second, and went on without those that had not answered. A change in the keepers' timing made seed 11 of `TestAKeeperThatIsApartWithdrawsNothingWhenAStoreFails` show it.
 It now waits, or answers 503, for each buffer that it has heard in the last 20 s, unless the call fails outright. So with a keeper and a store missing, a buffer that is cut off costs that site's catalog 20 s.
+
+## A second reading of the proof, and an attempt
+
+The proof shows that no keeper can give the right catalog. It does not show that a keeper must give one: a site's restart beside a silent buffer is two faults, and then it may refuse.
+
+We tried that, by letting only all the buffers, and no longer the other site, inform a site whose stores have restarted. The script then saw nothing withdrawn, since Ridgeway gave no catalog at all in 60 s.
+But a store with an old disk looks like any that has restarted. So after a power cut with one dead buffer, neither site would vouch for any catalog or serve any frame until that buffer was mended or given up. Two existing tests forbid that, and we did not keep it.
+Refusing only for the silent buffer's unsettled runs was not tried, and nor was having a second buffer record each `saved` before it is shown. The bug stays open.

@@ -47,6 +47,7 @@ struct Word {
   Clock::time_point asked = Clock::now();
   std::vector<nlohmann::json> states;
   bool taking = false;  // the sites are taking frames from it
+  bool owed = false;    // as in Holder
 };
 
 // What is known of a buffer that has acknowledged frames.
@@ -56,21 +57,23 @@ struct Holder {
   Moment moved;             // when the sites were last known to take frames from it
   Moment silent;            // since when it has not said what it has
   bool cut_off = false;     // no site takes its frames
-  std::size_t backlog = 0;  // how many frames it had alone when that was last so
+  bool owed = false;        // the sites have yet to take its frames of an outage
+  std::size_t backlog = 0;  // how many frames it had alone when either was last so
 
-  // Whether there is an outage, or the sites are gaining on the frames that were forgotten in one.
-  bool is_behind() const { return cut_off || (!forgotten.empty() && forgotten.size() < backlog); }
+  // Whether there is an outage, or the sites are still taking its frames, or gain on the forgotten ones.
+  bool is_behind() const { return cut_off || owed || (!forgotten.empty() && forgotten.size() < backlog); }
 
   // Judges by the buffer's answer whether the sites are out.
   void hear(const Batch& batch, const Word& word) {
     if (word.taking) moved = word.asked;
     cut_off = false;
     silent = word.states.size() < batch.size() ? Moment(silent.value_or(word.asked)) : std::nullopt;
+    owed = word.owed && !silent;
     if (silent) return;
     for (std::size_t i = 0; i < batch.size(); ++i) {
       cut_off |= word.states[i] == "here" && word.asked - std::max(batch[i]->taken, moved.value_or(batch[i]->taken)) >= copied_soon;
     }
-    if (cut_off) {
+    if (cut_off || owed) {
       backlog = forgotten.size() + std::count_if(batch.begin(), batch.end(), [](const auto& kept) { return !kept->forgotten; });
     } else if (forgotten.size() >= backlog) {
       backlog = 0;
@@ -218,6 +221,7 @@ class Kept {
       const auto states = nlohmann::json::parse(answer.body, nullptr, false);
       if (answer.status != 200 || !states.is_array() || states.size() != questions.size()) break;
       word.states.insert(word.states.end(), states.begin(), states.end());
+      word.owed = answer.header("Butterfly-Backlog") == "outage";
       word.taking |= answer.header("Butterfly-Sites") == "taking" || std::count(states.begin(), states.end(), "copied") > 0;
     }
     return word;

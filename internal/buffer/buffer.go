@@ -88,6 +88,8 @@ type buffer struct {
 
 	admission   admission
 	firstCopies firstCopies
+	outage      outage
+	diskFull    bool // as in inventory.Gauges
 }
 
 // Run is a buffer node, until ctx ends.
@@ -330,5 +332,6 @@ func (b *buffer) gauges() inventory.Gauges {
 	gauges.Used, gauges.Pinned = b.custody.Usage()
 	gauges.Capacity, gauges.Live = b.custody.Limit(), b.taken
 	gauges.StandingIn, gauges.RoomWait = b.standingIn(), b.admission.longestWait()
+	gauges.DiskFull = b.diskFull
 	return gauges
 }

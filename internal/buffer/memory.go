@@ -142,6 +142,8 @@ func (b *buffer) tidy(ctx context.Context) {
 		}
 		b.tell(func(c *custody.Custody) {
 			c.DiskHas(free)
+			used, _ := c.Usage()
+			b.diskFull = free < (int64(b.Self.Capacity)-used)/10
 			b.followContacts(ctx)
 			b.cancel(c.Discard(b.noteIfDeleted))
 		})

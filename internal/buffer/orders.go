@@ -93,6 +93,7 @@ func (b *buffer) readReceipts(ctx context.Context, store *cluster.Node, conn *or
 			case receipt.Status == http.StatusOK:
 				c.Taken(time.Now(), o, receipt.Boot)
 				b.firstCopies.taken(o.Copy)
+				b.outage.taken()
 			case receipt.Status == http.StatusBadGateway:
 				c.Broke(time.Now(), o)
 			default:

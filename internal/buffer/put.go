@@ -301,6 +301,7 @@ func (b *buffer) commit(u *upload, writer *disk.ArrayWriter) (frame.Sum, error) 
 			c.Add(time.Now(), copy)
 		}
 		b.taken += size
+		b.outage.came(time.Now(), copy, b.sitesAreTaking())
 	})
 	if err == nil {
 		b.metrics.taken(copy)

@@ -74,16 +74,20 @@ func (b *buffer) tellCopies(w http.ResponseWriter, r *http.Request) error {
 			states[i] = client.Absent
 		}
 	}
-	if b.sitesAreTaking() {
+	if b.hasBacklog() {
+		w.Header().Set(client.BacklogHeader, client.BacklogOfOutage)
+	}
+	b.mu.Lock()
+	taking := b.sitesAreTaking()
+	b.mu.Unlock()
+	if taking {
 		w.Header().Set(client.SitesHeader, client.SitesTaking)
 	}
 	return wire.WriteJSON(w, http.StatusOK, states)
 }
 
-// sitesAreTaking lets a sender tell copies that are slow, for which it waits, from an outage.
+// sitesAreTaking lets a sender tell copies that are slow, for which it waits, from an outage. The caller holds mu.
 func (b *buffer) sitesAreTaking() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
 	return b.custody.HearsAStore() && b.custody.Patience(time.Now()) > 0
 }
 

@@ -99,6 +99,8 @@ type Gauges struct {
 	LastRefusal string
 	// RoomWait is for how long the first frame in a buffer's queue has waited for room.
 	RoomWait time.Duration
+	// DiskFull says that a buffer's disk has under a tenth of the room that is left of its capacity.
+	DiskFull bool
 	// Witness is a buffer's, and StandingIn is the streams of which it has lately taken frames as a standby.
 	Witness    Witness
 	StandingIn []string

@@ -27,6 +27,7 @@ func TestABufferRelaysOnlyAFrameThatHasNowhereElseToGo(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(buffer.Dir, "filler"), make([]byte, 64*frame.MiB), 0o600); err == nil {
 		t.Fatal("the disk is not full")
 	}
+	u.eventually(0, "status", "There is almost no room on the disk of "+buffer.Name) // bug 3482
 
 	o, key, data := u.outsider(), frame.Key{Run: 1, Stream: "s000"}, noise(3*frame.MiB)
 	o.offerAt(buffer, key, "?elsewhere=true&wait=1h", data, http.StatusInsufficientStorage)

@@ -18,6 +18,7 @@ class Buffer(ThreadingTCPServer):
     well      it takes frames, and a site copies them at once
     alone     it takes frames, and no site copies them
     busy      it takes frames, and the sites are still copying other streams'
+    owed      it is busy, and the sites are still copying the frames of an outage
     trickling it is well, but reads 400 kB a second for three seconds
     proxied   it is well, but a proxy answers the first offer of each frame with a bare 503
     slow      it is well, but reads 4 MB a second, and then shows progress for two seconds more
@@ -132,7 +133,8 @@ class _Handler(BaseHTTPRequestHandler):
         def state(frame: int, checksum: str) -> str:
             if (frame, checksum) not in has:
                 return "absent"
-            return "here" if mood in ("alone", "busy") and frame not in buffer.copied else "copied"
+            return "here" if mood in ("alone", "busy", "owed") and frame not in buffer.copied else "copied"
 
-        self.answer(200, [state(**each) for each in asked], **({"Butterfly_Sites": "taking"} if mood == "busy" else {}))
+        said = {"busy": {"Butterfly_Sites": "taking"}, "owed": {"Butterfly_Sites": "taking", "Butterfly_Backlog": "outage"}}
+        self.answer(200, [state(**each) for each in asked], **said.get(mood, {}))
         buffer.questions.append({each["frame"] for each in asked})

@@ -78,6 +78,16 @@ def test_after_an_outage_it_goes_on_only_while_the_sites_gain(buffers: Buffers, 
     readout.ends()
 
 
+@small_senders
+def test_it_goes_on_while_the_sites_copy_an_outages_frames(buffers: Buffers, readout: Readout) -> None:
+    """Bug 3326."""
+    del buffers.connection["standbys"]
+    buffers.own.mood, readout.memory = "owed", 4000
+    readout.send_to(buffers.own, 20)
+    buffers.own.mood = "well"
+    readout.ends()
+
+
 @keeping_senders
 def test_a_flush_fails_for_a_frame_whose_buffer_stays_silent(buffers: Buffers, readout: Readout) -> None:
     """Bug 2002."""

@@ -51,6 +51,8 @@ type Sample struct {
 	LossAges []time.Duration
 	// RoomWait is for how long a frame has been waiting for room in a buffer, at the most.
 	RoomWait time.Duration
+	// FullDisks names the buffers whose disks lack nearly all the room that they should have.
+	FullDisks []string
 	// OnStandby and NoBuffer are as in client.Health.
 	OnStandby map[string]string
 	NoBuffer  []string
@@ -210,6 +212,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 	}
 	m.alignReadings(s.Status.Nodes)
 	m.read(now, s, early)
+	s.Status.Keepers = m.withoutCuts(s.Status.Keepers)
 	h := client.Health{DeadlineSeconds: m.config.Deadline.Seconds(), SavedAlone: s.Debt.Alone, SavedUnreachable: s.Debt.Unreachable}
 	m.age(now, s.Streams, early, &h)
 	if !m.waitBesideIdleSlots(h.Unprocessed) {
@@ -233,7 +236,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 		Health: h, status: s.Status, total: m.latest().total, uncompared: s.Debt.Uncompared,
 		losing: now.Sub(m.lastLoss) < lossAlarm, refusing: now.Sub(m.lastRefusal) < rateWindow,
 		overrunning: now.Sub(m.lastOverrun) < lossAlarm, overdue: m.overdue,
-		holdingUp: now.Sub(m.lastHoldUp) < rateWindow, standingWait: m.standingWait(),
+		holdingUp: now.Sub(m.lastHoldUp) < rateWindow, standingWait: m.standingWait(), fullDisks: s.FullDisks,
 		debtIsNew: [2]bool{len(m.indebted(0)) < minTrend, len(m.indebted(1)) < minTrend},
 	}
 	for i, n := range s.Status.Nodes {

@@ -24,6 +24,18 @@ func (f facts) keepers(d *draft) {
 	}
 }
 
+// withoutCuts excuses the silence of keepers whose site has only just returned. Its stores may be heard first.
+func (m *Monitor) withoutCuts(keepers []client.KeeperStatus) []client.KeeperStatus {
+	keepers = slices.Clone(keepers)
+	for i, k := range keepers {
+		away := func(r reading) bool { return r.silent(k.Location) }
+		if !away(m.latest()) && slices.ContainsFunc(m.last(timing.KeeperLag), away) {
+			keepers[i].SilentSeconds = 0
+		}
+	}
+	return keepers
+}
+
 func hasNoKeeper(site client.SiteHealth) string { return title(site.Name) + " has no keeper" }
 
 // unkept reports whether all of a site's keepers are gone. None is listed until they have been asked.

@@ -9,6 +9,11 @@ import (
 
 // standbys says which streams have turned to a standby, and which have nowhere to go.
 func (f facts) standbys(d *draft) {
+	if f.cutOff() && f.Sites[0].Silent != f.Sites[1].Silent {
+		d.raise(client.Alarm, "This keeper hears no buffer", cannotTell,
+			"It hears only one site too. Either it is cut off, or only the senders have the new frames.")
+		return
+	}
 	f.noBuffer(d)
 	var moved []string
 	for _, stream := range slices.Sorted(maps.Keys(f.OnStandby)) {

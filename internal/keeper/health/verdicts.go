@@ -25,6 +25,7 @@ type facts struct {
 	losing, refusing, overrunning bool
 	holdingUp                     bool    // senders wait for room
 	debtIsNew                     [2]bool // by site: too new to have a trend
+	fullDisks                     []string
 	standingWait                  float64
 	turningAway                   client.NodeStatus // a buffer that has just done so, if any has
 }
@@ -243,6 +244,10 @@ func (f facts) readout() client.Verdict {
 			"At this rate %s will refuse frames in %s.", soonest.Name, span(soonest.ThrottleSeconds))
 	}
 	f.standbys(d)
+	if len(f.fullDisks) > 0 {
+		d.raise(client.Warning, "A buffer's disk is nearly full", bufferDiskFull,
+			"There is almost no room on the disk of %s, so an outage would soon cost frames.", some(f.fullDisks))
+	}
 	if silent := f.silent(cluster.Readout); len(silent) > 0 {
 		d.raise(client.Warning, "A buffer is silent", bufferDown, "%s", silence(silent))
 	}

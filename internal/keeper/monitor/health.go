@@ -78,6 +78,9 @@ func (mo *Monitor) sample() health.Sample {
 		if source.Up {
 			s.RoomWait = max(s.RoomWait, source.Gauges.RoomWait)
 		}
+		if source.Up && source.Gauges.DiskFull {
+			s.FullDisks = append(s.FullDisks, source.Name)
+		}
 	}
 	mo.watch.Unlock()
 	for i, run := range s.Status.Runs {

@@ -750,6 +750,7 @@ paths:
             Butterfly-Buffers: {schema: {type: string}, description: "The addresses of the stream's buffer and then of its standbys, with spaces between them"}
             Butterfly-Buffer: {schema: {type: string}, description: The address of the buffer that answers}
             Butterfly-Sites: {schema: {enum: [taking]}, description: Present while any site is taking frames from this buffer}
+            Butterfly-Backlog: {schema: {enum: [outage]}, description: Present while the sites have yet to take frames that came in an outage}
           content: {application/json: {schema: {type: array, items: {enum: [copied, here, absent]}}}}
 
   /v1/runs/{run}/streams/{stream}/frames:
@@ -960,7 +961,7 @@ paths:
       security: *read
       responses:
         <<: *ofRun
-        "409": {description: "The output is incomplete or in doubt, and the request lacks Butterfly-Accept-Doubt"}
+        "409": {description: "The output is incomplete or in doubt, and the request lacks Butterfly-Accept-Doubt", content: *problem}
         "200": {description: The files in order of name, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/OutputFile"}}}}}
 
   /v1/runs/{run}/passes/{pass}/streams/{stream}/files/{frame}/{name}:

@@ -160,10 +160,10 @@ class Delivery:
 
 def ask_copies(
     connection: Connection, buffer: str, run: int, stream: str, frames: Sequence[tuple[int, str]], silence: float
-) -> tuple[list[str], bool]:
+) -> tuple[list[str], Mapping[str, str]]:
     """Asks a buffer about frames, by number and checksum. Each is `copied`, only `here`, or `absent`.
 
-    It also says whether the sites are taking any of that buffer's frames.
+    It also gives the answer's headers.
     """
     answer = connection.request(
         "POST",
@@ -179,5 +179,5 @@ def ask_copies(
         raise Error(f"the key of {buffer} is revoked")
     with suppress(ValueError):
         if isinstance(states := json.loads(body), list) and len(states) == len(frames):
-            return states, answer.headers.get("Butterfly-Sites") == "taking"
+            return states, answer.headers
     raise Error(f"{buffer} did not say what has become of each frame")

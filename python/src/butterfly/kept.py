@@ -47,12 +47,13 @@ class _Holder:
     moved: float = -math.inf  # when the sites were last known to take frames from it
     silent: float | None = None  # since when it has not said what it has
     cut_off: bool = False  # no site takes its frames
-    backlog: int = 0  # how many frames it had alone when that was last so
+    owed: bool = False  # the sites have yet to take its frames of an outage
+    backlog: int = 0  # how many frames it had alone when either was last so
 
     @property
     def is_behind(self) -> bool:
-        """Whether there is an outage, or the sites are gaining on the frames that were forgotten in one."""
-        return self.cut_off or 0 < len(self.forgotten) < self.backlog
+        """Whether there is an outage, or the sites are still taking its frames, or gain on the forgotten ones."""
+        return self.cut_off or self.owed or 0 < len(self.forgotten) < self.backlog
 
     def hear(self, asked: float, frames: list[_Frame], states: list[str], taking: bool) -> None:
         """Judges by the buffer's answer whether the sites are out."""
@@ -63,7 +64,7 @@ class _Holder:
             return
         waited = any(state == "here" and asked - frame.taken >= COPIED_SOON for frame, state in zip(frames, states, strict=True))
         self.silent, self.cut_off = None, waited and asked - self.moved >= COPIED_SOON
-        if self.cut_off:
+        if self.cut_off or self.owed:
             self.backlog = len(self.forgotten) + sum(1 for frame in frames if frame.delivery)
         elif len(self.forgotten) >= self.backlog:
             self.backlog = 0
@@ -174,24 +175,26 @@ class Kept:
         for frame in stranded:
             self._hand_back(frame, why)
 
-    def _ask(self, holder: _Holder, frames: list[_Frame]) -> tuple[list[str], bool]:
-        """The states of the frames, or of as many as the buffer has answered for, and whether sites are taking any."""
+    def _ask(self, holder: _Holder, frames: list[_Frame]) -> tuple[list[str], bool, bool]:
+        """The states of the frames, or of as many as the buffer has answered for, whether sites are taking any, and `owed`."""
         states: list[str] = []
-        taking, silence = False, _silence_after(holder.silent, COPIED_SOON)
+        taking, owed, silence = False, False, _silence_after(holder.silent, COPIED_SOON)
         with suppress(Error):
             for run, of_run in itertools.groupby(frames, lambda frame: frame.run):
                 asked = [(frame.number, frame.checksum) for frame in of_run]
                 for i in range(0, len(asked), MAX_KEPT):
                     more, said = ask_copies(self._connection, holder.url, run, self._stream, asked[i : i + MAX_KEPT], silence)
                     states += more
-                    taking = taking or said or "copied" in more
-        return states, taking
+                    taking = taking or said.get("Butterfly-Sites") == "taking" or "copied" in more
+                    owed = said.get("Butterfly-Backlog") == "outage"
+        return states, taking, owed
 
     def _check(self, holder: _Holder, frames: list[_Frame]) -> None:
         """Asks one buffer about its frames, and sends those again for which it does not vouch."""
         asked = time.monotonic()
-        states, taking = self._ask(holder, frames)
+        states, taking, owed = self._ask(holder, frames)
         with self._changed:
+            holder.owed = owed and len(states) == len(frames)
             holder.hear(asked, frames, states, taking)
             for frame, state in itertools.zip_longest(frames, states):
                 frame.vouched = -math.inf
