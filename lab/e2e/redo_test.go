@@ -22,12 +22,12 @@ import (
 // withOutputsAtRidgewayAlone has three runs of one frame a stream, whose stores at Ridgeway have just
 // been killed. The buffer has pinned the frames for Corbel, but no other machine has their outputs.
 // In run 1 the program always makes the same output, in run 2 it never does, and in run 3 it fails
-// for as long as the file that is returned exists.
-func withOutputsAtRidgewayAlone(t *testing.T, storeGrace time.Duration) (_ user, breaksRun3 string) {
+// for as long as the file that is returned exists. Any commands are given just before the stores die.
+func withOutputsAtRidgewayAlone(t *testing.T, grace time.Duration, commands ...string) (_ user, breaksRun3 string) {
 	breaksRun3 = filepath.Join(t.TempDir(), "broken")
 	shape := leanShape()
 	shape.Sites[0].Stores, shape.Sites[1].Stores = 2, 2
-	shape.Tune = func(c *cluster.Config) { c.StoreGrace = storeGrace }
+	shape.Tune = func(c *cluster.Config) { c.StoreGrace = grace }
 	shape.Programs = map[string]cluster.Program{client.Prompt: {Command: []string{"sh", "-c", `
 		[ $BUTTERFLY_RUN = 3 -a -e ` + breaksRun3 + ` ] && exit 1
 		[ $BUTTERFLY_RUN = 2 ] && salt=$BUTTERFLY_ATTEMPT
@@ -42,6 +42,9 @@ func withOutputsAtRidgewayAlone(t *testing.T, storeGrace time.Duration) (_ user,
 	}
 	for _, name := range []string{"1", "2", "3"} {
 		u.expect(0, "wait "+name+" --site ridgeway")
+	}
+	for _, command := range commands {
+		u.expect(0, command+" --site ridgeway")
 	}
 	u.each(local.Ridgeway, cluster.Store, u.Kill)
 	return u, breaksRun3

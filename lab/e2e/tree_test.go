@@ -2,15 +2,19 @@ package e2e
 
 import (
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
 
 // copyTree fetches all below a directory, as a grid tool does. It gives the files' contents by their paths below it.
@@ -95,6 +99,21 @@ func TestARecursiveCopyIsWholeOrFails(t *testing.T) {
 	if files, err := o.copyTree(o.keepers()[0], "/v1/runs/1/passes/spare/"); err == nil {
 		t.Errorf("a discarded pass is copied as %v", files)
 	}
+}
+
+// Bug 3534.
+func TestAListingWaitsForNoOutputThatWillNotCome(t *testing.T) {
+	u, _ := withOutputsAtRidgewayAlone(t, time.Hour, "run reopen 1", "pass cancel 1 prompt", "pass pause 2 prompt")
+	for _, n := range u.Config.Select(local.Ridgeway, cluster.Store) {
+		must(0, errors.Join(os.RemoveAll(n.Dir), os.Mkdir(n.Dir, 0o700)))
+	}
+	u.each("", cluster.Store, u.StartNode)
+	o := u.outsider()
+	o.requireWholeCopies("/v1/runs/1/", 2) // the raw frames
+	until(t, func() error {
+		_, err := o.copyTree(o.keepers()[0], "/v1/runs/2/")
+		return check(strings.Contains(fmt.Sprint(err), "butterfly pass resume 2 prompt"), fmt.Sprint(err))
+	})
 }
 
 // requireWholeCopies is for bug 3023: a recursive copy may fail for a while, but must never be short.

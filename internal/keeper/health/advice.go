@@ -25,16 +25,16 @@ var (
 	notOpened     = advice{"RunNotOpened", "If the number is right, open it with `butterfly run start`. If not, stop the sender."}
 	noBackup      = advice{"LedgerBackupFailing", "See that the stores answer and have room. Replace no ledger member's disk meanwhile."}
 
-	throttled      = advice{"ReadoutThrottled", "Data is being lost. Tell the shift leader, and get either site back."}
-	heldUp         = advice{"ReadoutThrottled", "Data may soon be lost. Tell the shift leader, and look at the sites."}
-	turnedAway     = advice{"FramesTurnedAway", "Call those who look after the detector's sender, and have them send those frames again."}
-	bufferFilling  = advice{"BufferFilling", "Warn the shift leader, and look at the readout's uplink and both sites' stores."}
-	bufferDiskFull = advice{"BufferFilling", "Find what else has filled that disk, and remove it."}
-	bufferDown     = advice{"BufferDown", "Start it again at once, with its disk."}
-	streamsSilent  = advice{"StreamsSilent", "Call those who look after that part of the detector, unless the run is over."}
-	lateFrames     = advice{"LateFrames", "Stop the sender if it has the wrong run number. Undelete the run if that was the mistake."}
-	endOverruled   = advice{"EndOverruled", "Find out the run's true length, and end it again with that."}
-	afterEnd       = advice{"FramesAfterEnd", "Reopen the run if it was ended by mistake. Otherwise restart the detector under a new number."}
+	throttled     = advice{"ReadoutThrottled", "Data is being lost. Tell the shift leader, and get either site back."}
+	heldUp        = advice{"ReadoutThrottled", "Data may soon be lost. Tell the shift leader, and look at the sites."}
+	turnedAway    = advice{"FramesTurnedAway", "Call those who look after the detector's sender, and have them send those frames again."}
+	bufferFilling = advice{"BufferFilling", "Warn the shift leader, and look at the readout's uplink and both sites' stores."}
+	diskFilled    = advice{"BufferFilling", "Find what else has filled that disk, and remove it."}
+	bufferDown    = advice{"BufferDown", "Start it again at once, with its disk."}
+	streamsSilent = advice{"StreamsSilent", "Call those who look after that part of the detector, unless the run is over."}
+	lateFrames    = advice{"LateFrames", "Stop the sender if it has the wrong run number. Undelete the run if that was the mistake."}
+	endOverruled  = advice{"EndOverruled", "Find out the run's true length, and end it again with that."}
+	afterEnd      = advice{"FramesAfterEnd", "Reopen the run if it was ended by mistake. Otherwise restart the detector under a new number."}
 
 	onStandby = advice{"StreamsOnStandby", "Bring their own buffers back, and restart no other buffer meanwhile."}
 	noBuffer  = advice{"StreamsWithoutBuffer", "Start one of their buffers at once, and tell the shift leader."}

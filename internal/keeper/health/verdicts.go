@@ -245,7 +245,7 @@ func (f facts) readout() client.Verdict {
 	}
 	f.standbys(d)
 	if len(f.fullDisks) > 0 {
-		d.raise(client.Warning, "A buffer's disk is nearly full", bufferDiskFull,
+		d.raise(client.Warning, "A buffer's disk is nearly full", diskFilled,
 			"There is almost no room on the disk of %s, so an outage would soon cost frames.", some(f.fullDisks))
 	}
 	if silent := f.silent(cluster.Readout); len(silent) > 0 {

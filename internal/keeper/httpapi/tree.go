@@ -176,7 +176,11 @@ func (a *API) copyEntries(ctx context.Context, t request.Target) (entries []entr
 	}
 	_, failed := a.db.Done(t.Series()) // what those have stored is a log
 	disowned := a.beyondEnd(t.Series()).Union(failed).Union(replaced)
-	due, sites := a.due(t.Series()).Minus(disowned), []string{a.Self.Location, a.Config.OtherSite(a.Self.Location)}
+	due, err := a.due(t.Series(), disowned)
+	if err != nil {
+		return nil, err
+	}
+	sites := []string{a.Self.Location, a.Config.OtherSite(a.Self.Location)}
 	err = a.Locator.EachCopy(ctx, t.Series(), sites, due, entryMemory, func(c frame.Copy) error {
 		c, err := a.db.AsServed(ctx, c)
 		if !disowned.Has(c.Key.N) {
@@ -188,8 +192,9 @@ func (a *API) copyEntries(ctx context.Context, t request.Target) (entries []entr
 }
 
 // due is what a collection must list. Its readers have no catalog to hold it to, so that is every frame of a run that
-// has ended, unless it is lost, and every committed output, unless it is lost together with its frame.
-func (a *API) due(name frame.Series) frame.Set {
+// has ended, unless it is lost, and every committed output, unless it is lost and will never be made again.
+func (a *API) due(name frame.Series, but frame.Set) (frame.Set, error) {
+	control := a.db.Control(name.Run, name.Pass)
 	due, _ := a.db.Done(name)
 	if name.Raw() {
 		due = a.Locator.Stored(name)
@@ -199,7 +204,15 @@ func (a *API) due(name frame.Series) frame.Set {
 	if run, _ := a.watch.View.Run(name.Run); run.Ended && name.Raw() {
 		due = due.Union(a.watch.View.Summary(name).Expected())
 	}
-	return due.Minus(a.Lineage.LostForGood(name))
+	due = due.Minus(but).Minus(a.Lineage.LostForGood(name))
+	switch lost := due.Intersect(a.watch.View.Summary(name).Lost); {
+	case control.Cancelled:
+		return due.Minus(lost), nil
+	case control.Paused && !lost.Empty():
+		return nil, wire.Errorf(http.StatusServiceUnavailable, "the listing would be short: %d outputs were "+
+			"destroyed, and are not made again until `butterfly pass resume %d %s`", lost.Len(), name.Run, name.Pass)
+	}
+	return due, nil
 }
 
 // beyondEnd is the tasks that a forced end has left out of a pass. Raw frames are listed even there, since they cannot

@@ -162,6 +162,8 @@ class ButterflyFileSystem(AbstractFileSystem):
                 if partial := [r.frame for r in results if r.missing or r.incomplete or r.replaced_in]:
                     message = f"{len(partial)} outputs in {path} lack inputs or were replaced: see the result of frame {partial[0]}"
                     warnings.warn(message, GapWarning, stacklevel=2)
+                if any(r.output_lost for r in results) and self.client.get_pass(int(run), name).state == "cancelled":
+                    results = [r for r in results if r.replaced_in or not r.output_lost]  # the rest will never be made again
                 shown = [self._shown(int(run), result) for result in results]
                 if kind == "frames":
                     return [_file(f"{path}/{label}", r.size, r.checksum) for label, r in shown if r.status == "ok"]
