@@ -9,6 +9,6 @@
 **Mend.** If no buffer takes such a frame, all three senders go round those that declined once more, with `declined=true`. The buffer then takes it if it can, and still records no loss.
 Saying that at once was rejected: a relay can take ten seconds to fail, while a sound standby waits.
 
-**Test.** `test_a_buffer_without_its_disk_is_given_the_frames_that_it_has_lost`, and `TestABufferRelaysOnlyAFrameThatHasNowhereElseToGo`.
+**Test.** `test_a_buffer_without_its_disk_is_given_the_frames_that_it_has_lost`, and `TestBufferRelaysWhenItsDiskDies`.
 
 **Cost.** While all its buffers are full, a frame that is being sent again is uploaded twice as often.

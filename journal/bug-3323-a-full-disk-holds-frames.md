@@ -6,8 +6,8 @@
 
 **Cause.** The buffer tried to relay the frame, and waited for a site for as long as the sender allowed for room.
 
-**Mend.** It declines a frame that finds the disk full, if the sender has another buffer, as it does when the disk is out of service.
+**Mend.** It declines a frame that finds the disk full, if the sender has another buffer and no store answers. Nor does such a frame's relay wait for as long as the sender allows.
 
-**Test.** `TestABufferRelaysOnlyAFrameThatHasNowhereElseToGo`.
+**Test.** `TestABufferWithAFullDiskRelaysWhileAStoreAnswers`.
 
-**Cost.** Such frames go to the standby even while the sites could take them directly.
+**Cost.** None. The first mend declined them even beside sound sites, which was [bug 3601](bug-3601-a-full-standby-does-not-relay.md).

@@ -8,6 +8,6 @@
 
 **Mend.** A buffer says when its disk has under a tenth of the room that is left of its capacity, and the readout's verdict warns.
 
-**Test.** `TestABufferWhoseDiskIsFullIsNotSaidToHaveRoom`, and on a full filesystem `TestABufferRelaysOnlyAFrameThatHasNowhereElseToGo`.
+**Test.** `TestABufferWhoseDiskIsFullIsNotSaidToHaveRoom`, and on a full filesystem `TestABufferWithAFullDiskRelaysWhileAStoreAnswers`.
 
 **Cost.** None.

@@ -331,7 +331,7 @@ func (b *buffer) gauges() inventory.Gauges {
 	defer b.mu.Unlock()
 	gauges.Used, gauges.Pinned = b.custody.Usage()
 	gauges.Capacity, gauges.Live = b.custody.Limit(), b.taken
-	gauges.StandingIn, gauges.RoomWait = b.standingIn(), b.admission.longestWait()
+	gauges.StandingIn, gauges.RoomWait = b.standingIn(), b.longestWait()
 	gauges.DiskFull = b.diskFull
 	return gauges
 }

@@ -236,7 +236,7 @@ func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum
 	defer read.free()
 	sum, err = b.write(ctx, u, &read, earlier)
 	switch full := errors.Is(err, disk.ErrFull); {
-	case full && u.hasChoice():
+	case full && u.hasChoice() && !b.hearsAStore():
 		return sum, err // it is declined
 	case !read.dropped && (full || errors.Is(err, disk.ErrOutOfService)):
 		return b.relay(ctx, u, &read, earlier)

@@ -26,6 +26,7 @@ type relayed struct {
 	copy     frame.Copy
 	data     []byte
 	released chan struct{}
+	since    time.Time
 	read     bool // by a store, which may therefore have it
 	onDisk   bool // after all, so it was released although no store need have it
 }
@@ -33,7 +34,7 @@ type relayed struct {
 // relay takes a frame without the disk, unless it differs from the earlier copies. Some of it may have been read already.
 func (b *buffer) relay(ctx context.Context, u *upload, head *head, earlier []frame.Copy) (frame.Sum, error) {
 	data, err := u.readWhole(ctx, head)
-	r := &relayed{data: data, released: make(chan struct{})}
+	r := &relayed{data: data, since: time.Now(), released: make(chan struct{})}
 	r.copy = frame.Copy{
 		Key: u.key, Sum: frame.SumOf(r.data), Adler: u.adler.Sum32(), Size: int64(len(r.data)),
 		Closed: u.closed.UnixMilli(), Mark: frame.Unpinned,
@@ -83,6 +84,23 @@ func (b *buffer) relay(ctx context.Context, u *upload, head *head, earlier []fra
 		return sum, err // a full disk has room for the record of a refusal
 	}
 	return r.copy.Sum, fmt.Errorf("%s: %w", u.key, errNotRelayed) // no refusal, since a store may have it
+}
+
+func (b *buffer) hearsAStore() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.custody.HearsAStore()
+}
+
+// longestWait is for how long a frame has waited for room, or for a store to begin its relay. The caller holds mu.
+func (b *buffer) longestWait() time.Duration {
+	longest := b.admission.longestWait()
+	for _, r := range b.relaying {
+		if !r.read {
+			longest = max(longest, time.Since(r.since))
+		}
+	}
+	return longest
 }
 
 // readWhole reads the rest of an upload into memory, and returns all of it.

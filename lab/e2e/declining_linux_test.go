@@ -13,8 +13,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// Bugs 3321 and 3323.
-func TestABufferRelaysOnlyAFrameThatHasNowhereElseToGo(t *testing.T) {
+// Bugs 3323, 3601 and 3603.
+func TestABufferWithAFullDiskRelaysWhileAStoreAnswers(t *testing.T) {
 	u := newUser(t, leanShape())
 	buffer := u.Config.Select("", cluster.Buffer)[0]
 	must(0, u.Kill(buffer.Name))
@@ -30,12 +30,18 @@ func TestABufferRelaysOnlyAFrameThatHasNowhereElseToGo(t *testing.T) {
 	u.eventually(0, "status", "There is almost no room on the disk of "+buffer.Name) // bug 3482
 
 	o, key, data := u.outsider(), frame.Key{Run: 1, Stream: "s000"}, noise(3*frame.MiB)
-	o.offerAt(buffer, key, "?elsewhere=true&wait=1h", data, http.StatusInsufficientStorage)
-	url := "https://" + buffer.Addr + "/v1/" + key.String() + "?elsewhere=true&declined=true"
+	url := "https://" + buffer.Addr + "/v1/" + key.String() + "?elsewhere=true"
 	until(t, func() error {
 		if status, answer := o.ask(http.MethodPut, url, data); status/100 != 2 {
-			return fmt.Errorf("a frame that all have declined is answered %d: %s", status, answer)
+			return fmt.Errorf("beside sound sites, a frame is answered %d: %s", status, answer)
 		}
 		return nil
 	})
+
+	u.each("", cluster.Store, u.Kill)
+	key.N++
+	go o.ask(http.MethodPut, "https://"+buffer.Addr+"/v1/"+key.String()+"?wait=1h", data) // until the buffer is killed
+	u.eventually(0, "status", "Senders are waiting for room")
+	key.N++
+	o.offerAt(buffer, key, "?elsewhere=true&wait=1h", data, http.StatusInsufficientStorage)
 }

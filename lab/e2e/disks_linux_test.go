@@ -309,6 +309,11 @@ func TestBufferRelaysWhenItsDiskDies(t *testing.T) {
 	if r.ready(buffer) {
 		t.Error("a buffer with no working disk says that it is ready")
 	}
+	until(t, func() error { // bug 3321
+		url := "https://" + buffer.Addr + "/v1/runs/1/streams/s000/frames/20?elsewhere=true&declined=true"
+		status, answer := r.outsider().ask(http.MethodPut, url, contentOf(20))
+		return check(status/100 == 2, string(answer))
+	})
 }
 
 func TestBufferAnswersWhileItsDiskHangs(t *testing.T) {

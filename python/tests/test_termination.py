@@ -1,4 +1,9 @@
-"""Bug 3101: a child of multiprocessing is terminated while a thread other than its main one has a sender."""
+"""Bugs 3101 and 3602: a child of multiprocessing ends while a thread, or its main module, has a sender."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 import test_senders
@@ -60,3 +65,28 @@ def test_it_sends_all_that_was_queued_and_dies_of_the_signal(buffers: Buffers, c
     status, queued = map(int, script(buffers, CHILD.format(child)).stdout.split())
     assert status == -15 and queued >= least
     assert set(buffers.own.frames | buffers.standby.frames) >= set(range(queued))
+
+
+GLOBAL = """
+import butterfly, multiprocessing, os, sys
+sender = butterfly.Client(os.environ['FILE'], patience=10).sender('s000')
+def send():
+    sender.send(1, 0, b'last')
+if __name__ == '__main__':
+    context = multiprocessing.get_context(sys.argv[1])
+    context.set_forkserver_preload([])
+    with context.Pool(1) as pool:
+        pool.apply(send)
+        if sys.argv[2] == 'returns':
+            pool.close()
+            pool.join()
+"""
+
+
+@pytest.mark.parametrize(("method", "end"), [("spawn", "is terminated"), ("forkserver", "returns")])
+def test_a_child_sends_the_queue_of_a_sender_that_it_made_at_import(buffers: Buffers, tmp_path: Path, method: str, end: str) -> None:
+    """Bug 3602."""
+    buffers.own.mood = "hung"
+    (tmp_path / "readout.py").write_text(GLOBAL)
+    subprocess.run([sys.executable, tmp_path / "readout.py", method, end], env=os.environ | {"FILE": str(buffers.file())}, check=True)
+    assert buffers.standby.frames == {0: b"last"}

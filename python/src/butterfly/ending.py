@@ -24,13 +24,18 @@ class Ending:
         self._finish, self._process = finish, os.getpid()
         self._at_childs_exit: multiprocessing.util.Finalize[None] | None = None
         _open.append(self)
-        if not multiprocessing.parent_process():
+        if not _is_child():
             atexit.register(self._at_exit)
             return
         reprieve.arm()  # SIGTERM is the ordinary end of a Pool's children, and of daemonic ones
-        self._at_childs_exit = multiprocessing.util.Finalize(None, _end_child, exitpriority=0)  # a child skips atexit
+        self._enlist()
+        multiprocessing.util.register_after_fork(self, Ending._enlist)  # a child that is still importing will clear its finalizers
         if multiprocessing.util.is_exiting() and _ordinary_threads():
             _Closer.ensure()
+
+    def _enlist(self) -> None:
+        if self in _open and os.getpid() == self._process:
+            self._at_childs_exit = multiprocessing.util.Finalize(None, _end_child, exitpriority=0)  # a child skips atexit
 
     def cancel(self) -> None:
         atexit.unregister(self._at_exit)
@@ -40,7 +45,7 @@ class Ending:
             _open.remove(self)
         if not _open:
             reprieve.disarm()
-            if _open and multiprocessing.parent_process():  # another thread has made a sender meanwhile
+            if _open and _is_child():  # another thread has made a sender meanwhile
                 reprieve.arm()
 
     def run(self, terminated: bool = False) -> bool:
@@ -58,6 +63,11 @@ class Ending:
         if not self.run():
             libc = ctypes.CDLL(None)
             libc["__cxa_atexit"](libc["_exit"], ctypes.c_void_p(1), None)
+
+
+def _is_child() -> bool:
+    """One that was not forked has no parent yet while it imports the main module."""
+    return bool(multiprocessing.parent_process() or getattr(multiprocessing.current_process(), "_inheriting", False))
 
 
 def _finish_all(terminated: bool = False) -> bool:
