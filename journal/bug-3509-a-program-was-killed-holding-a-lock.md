@@ -6,7 +6,7 @@
 
 **Cause.** At `dir`'s own path, git reached the real `.git` by a path from `getcwd`, which passed for one that is meant to last. Its next write gave the overlay up, and it was killed.
 
-**Mend.** That overlay is given up before a process's first write outside `dir` and scratch, devices and shared memory aside. So it has begun nothing by then, and a path from `$PWD` never leads a write to a real file.
+**Mend.** That overlay is given up before a process's first write outside `dir` and scratch, devices aside. So it has begun nothing by then, and a path from `$PWD` never leads a write to a real file.
 
 **Test.** `TestViewIsSettledBeforeTheFirstRealWrite`, which failed first.
 

@@ -1,4 +1,4 @@
-# Bug 3510: a search that keeps to one filesystem stops at the overlay (open)
+# Bug 3510: a search that keeps to one filesystem stopped at the overlay
 
 **Who found it.** An independent test of [the program's view](the-programs-view.md).
 
@@ -6,8 +6,10 @@
 
 **Cause.** An overlay has a device number of its own.
 
-**Mend.** None yet. A small `dir` could always get the copy. That was not done, since every program would then be stopped at each call with a path. The manual names the difference.
+**Mend.** A process that lists a directory above a small `dir` is repeated in a copy. A large `dir` was a filesystem of its own before too, and the manual says so.
 
-**Test.** `TestASearchFromAboveEntersDir` is expected to fail.
+**Test.** `TestASearchFromAboveEntersDir`, which failed first.
 
-**Cost.** None.
+**Cost.** Such a program has the copy's costs.
+
+**Left: bug 3406.** Such a search still finds nothing in a large `dir`. `TestASearchFromAboveEntersALargeDir` is expected to fail.

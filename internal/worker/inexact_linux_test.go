@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"crypto/rand"
 	"net"
 	"os"
 	"syscall"
@@ -133,11 +134,31 @@ func TestALargeFileIsNotCopiedOnlyToBeRead(t *testing.T) {
 	}
 }
 
-// TestASearchFromAboveEntersDir is expected to fail: bug 3510, in journal/bug-3510-a-search-stopped-at-the-overlay.md.
+// Bug 3510.
 func TestASearchFromAboveEntersDir(t *testing.T) {
 	t.Parallel()
-	if outputOf(t, evaluating(t, installOrdinary(t)), "find .. -xdev -name cuts") == "" {
+	got := outputOf(t, evaluating(t, installOrdinary(t)), "find .. -xdev -name cuts")
+	if got != "../release/calib/cuts\n" {
+		t.Errorf("it found %q", got)
+	}
+}
+
+// TestASearchFromAboveEntersALargeDir is expected to fail: bug 3406, in the journal of bug 3510.
+func TestASearchFromAboveEntersALargeDir(t *testing.T) {
+	t.Parallel()
+	if _, p := withHugeFile(t); outputOf(t, p, "find .. -xdev -name cuts") == "" {
 		t.Skip("expected to fail: it found nothing")
+	}
+}
+
+// Bug 3631.
+func TestACacheInSharedMemoryIsWhole(t *testing.T) {
+	t.Parallel()
+	cache := "/dev/shm/calib-" + rand.Text()
+	defer os.RemoveAll(cache)
+	line := "c=" + cache + "; [ -d $c ] || cp -r tables $c; cat $c/*"
+	if got := outputOf(t, evaluating(t, installOrdinary(t)), line); got != "abc" {
+		t.Errorf("it has %q", got)
 	}
 }
 

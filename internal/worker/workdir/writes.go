@@ -36,6 +36,9 @@ func (o *Overlay) Note(e watch.Event) error {
 		return nil
 	}
 	path, by := o.resolve(e)
+	if e.Use == watch.Reads && path != "" && path != o.home && within(path, o.home) {
+		return o.preferCopy("it lists " + path + ", and a search may stop at the overlay's edge")
+	}
 	if e.Use < watch.Creates {
 		o.noteRoute(watch.Start{Dir: path, Open: e.Use != watch.Enters}, by)
 	} else if err := o.checkWrite(e, path, by); err != nil {
@@ -97,10 +100,9 @@ func isHarmless(e watch.Event, path string) bool {
 	return e.Use == watch.Removes // it is the process's own, if it is there at all
 }
 
-// isChannel reports whether a path is the kernel's, or is of the memory that a program's processes share.
+// isChannel reports whether a path is the kernel's, and so keeps nothing.
 func isChannel(path string) bool {
-	isDevice := within("/dev", path) && (!within("/dev/shm", path) || filepath.Dir(path) == "/dev/shm")
-	return isDevice || within("/proc", path) || within("/sys", path)
+	return within("/dev", path) && !within("/dev/shm", path) || within("/proc", path) || within("/sys", path)
 }
 
 func (o *Overlay) checkWrite(e watch.Event, path string, by route) error {
