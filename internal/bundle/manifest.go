@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -187,6 +188,9 @@ func (c Contents) Of(copies []frame.Copy, expected frame.Set) Contents {
 func manifestPath(stream frame.Series, sum frame.Sum) string {
 	return fmt.Sprintf("%s%d/%s.%s.cbor", manifests, stream.Run, stream.Stream, sum)
 }
+
+// IsManifest is false for a bundle.
+func (f File) IsManifest() bool { return strings.HasPrefix(f.Path, manifests) }
 
 func fileOf(path string, data []byte) File {
 	return File{path, int64(len(data)), frame.FormatAdler(adler32.Checksum(data))}

@@ -48,8 +48,10 @@ func (d Deletion) RemovedWithProof() (frames int) {
 	if d.Met == "" || d.Met == Waived {
 		return 0
 	}
+	counted := map[string]frame.Set{} // a frame's twins have extents of their own
 	for _, e := range d.Removed {
-		frames += e.Frames.Len()
+		frames += e.Frames.Minus(counted[e.Stream]).Len()
+		counted[e.Stream] = counted[e.Stream].Union(e.Frames)
 	}
 	return frames
 }

@@ -46,7 +46,7 @@ type Archived struct {
 	Returning frame.Set `cbor:"11,keyasint,omitempty"`
 	// Described is a checksum of what the bundles say besides their frames: the run's description, and the losses.
 	Described uint32 `cbor:"12,keyasint,omitempty"`
-	// Astray is those of the Lacks that went with a change of address or identity. A mistyped address looks so too.
+	// Astray is those of the Lacks that went with the manifest, the address or the identity. They may be sound.
 	Astray frame.Set `cbor:"13,keyasint,omitempty"`
 }
 

@@ -76,3 +76,13 @@ func TestEvictionsThatOverlapShareTheMargin(t *testing.T) {
 		}
 	}
 }
+
+// Bug 3563.
+func TestAnUnfinishedEvictionCountsAsRoomUntilTheStoresArePressed(t *testing.T) {
+	refused := func(st *stream) { st.archived.Evicted = true }
+	for others, want := range map[int64]int{55: 1, 65: 3} {
+		if due := len(siteOf(0.8, others, refused, idle, read).toEvict()); due != want {
+			t.Errorf("the stores are %d%% full, and %d runs are due", others+30, due)
+		}
+	}
+}

@@ -209,6 +209,10 @@ func (s site) toEvict() []run {
 		mayGo := !st.pinned && !st.grouped && !st.moved && !st.alone() && (!s.inUse(st) || s.room() < 0)
 		return r.ended && !st.strays().Empty() && st.archived.Lacks.Empty() && mayGo
 	})
+	urgent := float64(s.used) > pressed*float64(s.capacity)
+	if !urgent { // whatever keeps those in the stores would most likely keep the next run's frames there too
+		s.used -= total(due, stream.strays)
+	}
 	next := s.nextBack()
 	coming := total(s.runs, s.toRetrieve) + total([]run{next}, dropped)
 	if float64(s.used+coming) > s.evictAbove*float64(s.capacity) {
@@ -216,7 +220,7 @@ func (s site) toEvict() []run {
 	}
 	due = slices.Concat(due, s.lastResort(next, coming), s.lastOfAll())
 	for i := range due {
-		due[i].urgent = float64(s.used) > pressed*float64(s.capacity)
+		due[i].urgent = urgent
 	}
 	return due
 }

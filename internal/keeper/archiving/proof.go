@@ -83,9 +83,13 @@ type demand struct {
 type loss struct {
 	frames frame.Set
 	cause  error // nil if there is none
+	// unlisted says that the manifest is lost. The frames cannot be recalled then, but their bundles may be sound.
+	unlisted bool
 }
 
-func (l *loss) add(p parcel, cause error) { l.frames, l.cause = l.frames.Union(p.frames), cause }
+func (l *loss) add(p parcel, cause error) {
+	*l = loss{l.frames.Union(p.frames), cause, l.unlisted || p.IsManifest()}
+}
 
 // examine is the one judge of archived files: for a copy, an eviction, a scrub and a check. Unless it fails, every file
 // that is not among the lost has met the demand. A loss stands even if it fails.

@@ -1,0 +1,23 @@
+package archiving
+
+import (
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+// Bug 3561.
+func TestOnlyTheLossOfItsBundleDeniesAFrame(t *testing.T) {
+	only := bundle.Contents{Stream: "s", Range: frame.Range{To: 1}, Copies: []frame.Copy{{}}}
+	manifest := bundle.Manifest{Bundles: []bundle.Contents{only}}
+	for i, p := range new(visit).parcels(frame.Series{Stream: "s"}, manifest, nil) {
+		var lost loss
+		lost.add(p, bundle.ErrDiffers)
+		a := lost.noteIn(inventory.Archived{Frames: frame.SetOf(0)})
+		if isManifest := i == 1; a.Has().Has(0) || a.MayHave().Has(0) != isManifest {
+			t.Errorf("without %s, the record is %+v", p.Path, a)
+		}
+	}
+}
