@@ -19,8 +19,17 @@ func TestAKeeperThatNeverKnewABuffersLostDiskDoubtsAJoinedStreamsEdges(t *testin
 			s.nodes["buffer"].Merge(inventory.Records{Series: recalled})
 			s.hear()
 		}
-		s.BufferRestarted(s.Source(s.config.Node("buffer")), !oldDisk, s.now)
+		s.BufferRestarted(s.Source(s.config.Node("buffer")), !oldDisk, s.Runs(), s.now)
 		s.end(6)
 		s.after(30, want)
 	}
+}
+
+// Bug 3566.
+func TestADiskThatWasLostBeforeARunCostsItNothing(t *testing.T) {
+	s := leftOut(t)
+	s.saves(2, 3)
+	s.BufferRestarted(s.Source(s.config.Node("buffer")), true, nil, s.now)
+	s.end(6)
+	s.after(30, "known 4, 0-1 not_in_run")
 }

@@ -59,8 +59,9 @@ func (v *View) BufferForgot(buffer *Source, wall time.Time) {
 
 // BufferRestarted is BufferForgot for a keeper that need not have heard the buffer's earlier life. A stream had come as
 // far as the frames that the buffer was told of, and that no buffer has. If there are any, its disk is empty or old.
-func (v *View) BufferRestarted(buffer *Source, empty bool, wall time.Time) {
-	for _, id := range slices.Sorted(maps.Keys(v.runs)) {
+// The runs are those that may have begun before its present life.
+func (v *View) BufferRestarted(buffer *Source, empty bool, runs []uint64, wall time.Time) {
+	for _, id := range runs {
 		run, _ := v.Run(id)
 		for _, stream := range buffer.Now().Streams {
 			name := frame.Series{Run: id, Stream: stream}

@@ -36,6 +36,7 @@ type Manager struct {
 	// refusal is nil until the keeper's own file has been compared with the map. It then says why the file's changes
 	// are not made, or is empty.
 	refusal atomic.Pointer[string]
+	sights  map[string]firstSight // by buffer; only Run uses it
 
 	mu   sync.Mutex
 	last stored
@@ -61,7 +62,9 @@ func New(watcher *watch.Watcher, db *resultdb.DB) *Manager {
 // Run keeps the keeper's map and the ledger's the same, and offers the keeper's own file, until ctx ends.
 func (m *Manager) Run(ctx context.Context) {
 	var seen sighting
+	m.sights = map[string]firstSight{}
 	for pause := watch.Tick; clock.Tick(ctx, pause); {
+		m.sightBuffers()
 		if !m.db.Loaded() || m.db.Problem() != nil {
 			continue
 		}
