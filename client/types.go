@@ -454,6 +454,8 @@ type NodeStatus struct {
 	// ForeignDisks lists their directories, if it is known which incarnation is today's.
 	Foreign      bool     `json:"foreign,omitempty"`
 	ForeignDisks []string `json:"foreign_disks,omitempty"`
+	// UnfreedRuns are purged, but the machine keeps their copies, since it cannot tell that an admin asked for that.
+	UnfreedRuns []uint64 `json:"unfreed_runs,omitempty"`
 	// Edited says that the node's own cluster file has changes that were never applied.
 	Edited bool `json:"edited,omitempty"`
 	// Drained says that the node knows that it is leaving, and has nothing left on the disks that are in service.

@@ -45,7 +45,7 @@ type Update struct {
 	Incarnation Incarnation `cbor:"10,keyasint,omitempty"`
 	// CaughtUp is the Boot in which the store was last told that it has caught up.
 	CaughtUp uint64 `cbor:"7,keyasint,omitempty"`
-	// Emptied says that the keeper knew this machine under another Boot, and that it then started with empty disks.
+	// Emptied says, in the first page under a Boot, that the machine then started with empty disks.
 	Emptied bool `cbor:"20,keyasint,omitempty"`
 	// Machine is its node.Env's. Only the first page of a boot has it.
 	Machine string `cbor:"30,keyasint,omitempty"`
@@ -94,6 +94,8 @@ type Gauges struct {
 	Unenlisted bool
 	// ForeignDisks are the directories that are not of the incarnation that keepers have named.
 	ForeignDisks []string
+	// Unfreed is the purged runs whose copies are kept, for want of an admin's warrant.
+	Unfreed []uint64
 	// TurnedAway counts the frames that a buffer has not answered with 200 or 201. LastRefusal is the latest such answer.
 	TurnedAway  int64
 	LastRefusal string

@@ -73,7 +73,9 @@ func (h *Host) Purge() error {
 		}
 		runs[s.Run], notes[notePrefix+s.String()] = true, nil
 	}
+	h.mu.Lock()
 	h.spared = spared
+	h.mu.Unlock()
 	for run := range runs {
 		deletion := h.Run(run).Deletion
 		destroys := h.leaves(run, deletion).of(deletion)

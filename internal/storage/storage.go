@@ -63,6 +63,7 @@ type Host struct {
 	parities   parityIndex
 	consents   consents
 	// spared has the runs with purged copies that are still here, and the leaves that did not cover those.
+	// Only Purge replaces it, under mu.
 	spared map[uint64]*leaves
 
 	noting sync.Mutex // held from reading the records to publishing them, across the sync
@@ -209,6 +210,7 @@ func (h *Host) since(req protocol.WatchRequest, now inventory.Gauges) inventory.
 		req.Version = 0
 	}
 	now.Disks, now.DisksOut, now.Unread = h.service.disks, h.service.out, h.service.unread || h.parities.late()
+	now.Unfreed = slices.Sorted(maps.Keys(h.spared))
 	update := h.inventory.Since(req.Version)
 	update.Boot, update.Gauges = h.service.boot, now
 	if req.Boot != h.service.boot {

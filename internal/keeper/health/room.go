@@ -87,6 +87,7 @@ func (f facts) room() client.Verdict {
 		d.raise(client.Warning, "A store is nearly full", f.orArchive(storeFull, client.SiteHealth{Name: n.Location}),
 			"%s has only %s free.", n.Name, size(n.CapacityBytes-n.UsedBytes))
 	}
+	f.unfreed(d)
 	for _, site := range f.Sites {
 		f.outlook(d, site)
 	}
@@ -94,6 +95,15 @@ func (f facts) room() client.Verdict {
 		d.say("No store was over %.0f%% full when it last answered.", 100*nearlyFull)
 	}
 	return d.Verdict
+}
+
+// unfreed warns of a purge that a machine cannot trace to an admin.
+func (f facts) unfreed(d *draft) {
+	for _, n := range first(f.status.Nodes, func(n client.NodeStatus) bool { return n.Up && len(n.UnfreedRuns) > 0 }) {
+		cure := advice{"DiskNearlyFull", "If an admin did delete it, run `butterfly run delete RUN --now`."}
+		d.raise(client.Warning, "A deleted run's room is not freed", cure,
+			"%s keeps run %d, since it cannot tell that an admin has deleted it.", n.Name, n.UnfreedRuns[0])
+	}
 }
 
 // outlook says when a site's stores will be full, and why nothing makes room.

@@ -85,7 +85,8 @@ func (mo *Monitor) statusOf(runs []client.Run, debt catalog.Debt) client.Status 
 			CopiesLeft: debt.Left[s.Name], CaughtUp: s.CaughtUp,
 			UsedBytes: s.Gauges.Used, CapacityBytes: s.Gauges.Capacity, PinnedBytes: s.Gauges.Pinned,
 			LiveBytes: s.Gauges.Live, BackfillBytes: s.Gauges.Backfill, Disks: s.Gauges.Disks,
-			Foreign: mo.watch.Foreign(s.Node), ForeignDisks: mo.watch.ForeignDisks(s.Node),
+			UnfreedRuns: s.Gauges.Unfreed,
+			Foreign:     mo.watch.Foreign(s.Node), ForeignDisks: mo.watch.ForeignDisks(s.Node),
 			Edited: s.Map.Serial > 0 && s.Map.Edited != "", Drained: mo.watch.View.Drained(s),
 			TurnedAway: s.Gauges.TurnedAway, LastRefusal: s.Gauges.LastRefusal,
 		}
