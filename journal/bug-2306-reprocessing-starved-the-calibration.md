@@ -13,3 +13,5 @@ Going by `newest:` alone was rejected, since `last:` names a calibration only on
 **Test.** `TestAPassOfLongTasksDoesNotStarveTheCalibration` and `TestWhichPassesACalibrationWaitsFor`.
 
 **Cost.** A physicist's attempt may be stopped for a calibration.
+
+**The promise.** "Owners share the slots that prompt passes leave" and "later passes share equally" stood against the calibration's loop, which cannot lag. The live run's prompt pass still goes first. Only a calibration that is in use goes before the owners, who share all the rest as before.

@@ -13,3 +13,5 @@ Taking only what both sites have was rejected, since a cut would then stop the l
 **Test.** `TestFramesGoBackBeforeAWithdrawnCalibrationAndResultsKeepTheirOwn` and `TestFramesGoOnWhenTheirCalibrationIsDestroyed`.
 
 **Cost.** A result that skipped an output has a few bytes more. Its span has two calibrations, and `pass show` says so.
+
+**The promise.** "Each choice is the same on every attempt", "each span gets the calibration of the span before" and "a redo gets the same files" cannot hold of bytes that nobody has, and stood against each frame's result. They keep their letter unless an output is withdrawn. What they protect is kept even then: a task has one result, which names the very file that it read, and that was the newest whole one within reach.

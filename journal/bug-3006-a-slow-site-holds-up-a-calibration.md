@@ -14,3 +14,5 @@ Recording the opening before its files are safe was rejected. If its keeper then
 **Test.** `TestASlowSiteHoldsUpAFileNoLongerThanADarkOne`, and both of the finder's cases.
 
 **Cost.** Beside a slow site, a file is on two machines of one site for a while, as it is beside a dark one.
+
+**The promise.** "A file is at both sites before its pass begins" stood against the deadline, which must hold while one location is slow. Uploads and all later passes keep its letter. Only a prompt pass counts a slow site as dark, and what the promise protects is kept: the file is on two machines before the pass begins, and every task finds its bytes.

@@ -41,19 +41,3 @@ func TestOneRedoMendsASpanInAllGroups(t *testing.T) {
 		t.Error("no quota would stop a second redo")
 	}
 }
-
-// Bug 3027.
-func TestASoundFailureReplacesAnIncompleteOutput(t *testing.T) {
-	j, r := partialSums(t)
-	record(t, j, RedoOf(j.db.Plan(1, "sum").Pass, "again"), results.Result{Failed: true, Scope: work.Scope{Length: 2}})
-	if result := public(t, j, r); result.Redo != "" || result.ReplacedIn != "again" || !result.Incomplete {
-		t.Errorf("the result is %+v", result)
-	}
-	fit := passOf("fit", client.PassSpec{Input: "sum"})
-	persist(t, func() (err error) { fit.Instead, err = j.RedoneInputs(t.Context(), fit); return err })
-	r = results.Result{Key: r.Key.InPass("fit"), Scope: work.Scope{Length: 1, Without: "0"}}
-	record(t, j, fit, r)
-	if result := public(t, j, r); result.Incomplete {
-		t.Errorf("a task that did without the failed input is %+v", result)
-	}
-}

@@ -114,7 +114,7 @@ func (q *Inquiry) wholenessOf(ctx context.Context, r results.Result) (wholeness,
 	switch {
 	case r.Failed && s.Sound:
 		return wholeness{}, nil
-	case !s.Sound && found.soundFailure != "": // given all that it should have, the task fails
+	case r.Failed && found.soundFailure != "": // it fails whatever it is given
 		return wholeness{incomplete: true, replacedIn: found.soundFailure}, nil
 	case len(s.above) == 0:
 		s.above, err = q.redoFor(ctx, r.Key, len(others) > 0)
@@ -481,7 +481,7 @@ func (q *Inquiry) redone(ctx context.Context, pass string, unreadable bool) (map
 		}
 		err := q.db.List(ctx, q.run, redo.Name, "", false, func(r results.Result, _ string) error {
 			input, found, err := q.lookUp(ctx, r.Key.InPass(pass))
-			if !found || r.Failed && input.Failed {
+			if !found || r.Failed {
 				return err
 			}
 			w, err := q.wholenessOf(ctx, input)

@@ -24,8 +24,9 @@ type Putter func(context.Context, *wire.Client, *cluster.Node, frame.Copy, io.Re
 
 // A securing is the making of a file's first copies. It is known for as long as any of them is under way.
 type securing struct {
-	over chan struct{} // closed once the file is safe, or cannot be made so
-	err  error
+	over    chan struct{} // closed once the file is safe, or cannot be made so
+	settled chan struct{} // closed once the other site's copy has been made or has failed too
+	err     error
 
 	copies sync.WaitGroup
 	slow   atomic.Bool // the other site's copy is no longer waited for
@@ -34,20 +35,33 @@ type securing struct {
 // ErrStillCopying is Secure's answer while it has yet to succeed or fail.
 var ErrStillCopying = wire.Errorf(http.StatusServiceUnavailable, "it is still being copied to both sites: ask again")
 
-// Crawls reports whether a file that Secure has made safe is still on its way to a slow site.
+// Crawls reports whether a file that SecureSoon has made safe is still on its way to a slow site.
 func (l *Locator) Crawls(sum frame.Sum) bool {
 	s, known := l.securing.Load(sum)
 	return known && s.(*securing).slow.Load()
 }
 
-// Secure returns once some bytes are a file at both sites, or on two machines of one if the other is dark or slow.
+// Secure returns once some bytes are a file at both sites, or else on two machines of the one that can take it.
 // A large file may take longer than a client waits, so the copying goes on, and the client's next try joins it.
 func (l *Locator) Secure(ctx context.Context, source Copy, put Putter) error {
+	s := l.secure(source, put)
+	return s.await(ctx, s.settled)
+}
+
+// SecureSoon is Secure for a pass that has a deadline, to which a slow site is as good as dark.
+func (l *Locator) SecureSoon(ctx context.Context, source Copy, put Putter) error {
+	s := l.secure(source, put)
+	return s.await(ctx, s.over)
+}
+
+// secure begins to make a file's copies, unless that is under way.
+func (l *Locator) secure(source Copy, put Putter) *securing {
 	sum := source.Served().Sum
-	known, joined := l.securing.LoadOrStore(sum, &securing{over: make(chan struct{})})
+	known, joined := l.securing.LoadOrStore(sum, &securing{over: make(chan struct{}), settled: make(chan struct{})})
 	s := known.(*securing)
 	if !joined {
 		go func() {
+			defer close(s.settled)
 			if s.err = l.copyFile(l.watch.Life, source, put, s); s.err != nil {
 				l.securing.Delete(sum) // the next try begins afresh
 				close(s.over)
@@ -60,8 +74,12 @@ func (l *Locator) Secure(ctx context.Context, source Copy, put Putter) error {
 			l.securing.Delete(sum)
 		}()
 	}
+	return s
+}
+
+func (s *securing) await(ctx context.Context, stage <-chan struct{}) error {
 	select {
-	case <-s.over:
+	case <-stage:
 		if s.err != nil && wire.Status(s.err) != http.StatusConflict { // asking again makes no room for files
 			return wire.Errorf(http.StatusServiceUnavailable, "it cannot be copied to two machines: %v", s.err)
 		}

@@ -122,8 +122,12 @@ func (m *Manager) announceOpening(ctx context.Context, run uint64) {
 // secureFile makes a file of the bytes at a path, for a pass, and returns its checksum.
 func (m *Manager) secureFile(r *http.Request, pass, path string) (string, error) {
 	source, err := m.findFile(r, path)
+	secure := m.locator.Secure
+	if pass == frame.Prompt {
+		secure = m.locator.SecureSoon
+	}
 	if err == nil {
-		err = m.locator.Secure(r.Context(), source, putterFor(r, pass))
+		err = secure(r.Context(), source, putterFor(r, pass))
 	}
 	return source.Served().Sum.String(), err
 }

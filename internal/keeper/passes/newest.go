@@ -88,14 +88,14 @@ func (m *Manager) chooseNewest(ctx context.Context, p *results.Pass, mayWait boo
 	files, sums := map[string]string{}, map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(newest)) {
 		source := task.PlanIn(chain, newest[name].Pass)
-		path, note, err := m.findNewest(ctx, earlier, name, newest[name].Pass, mayWait)
+		path, note, err := m.findNewest(ctx, earlier, name, newest[name].Pass, choice{mayWait: mayWait})
 		var file lineage.FileSource
 		if err == nil {
 			file, err = m.secureNewest(ctx, p.Run, path)
 		}
 		if errors.Is(err, errFarAway) && !mayWait {
 			note = path + " was slow to come from the other site"
-			if path, err = m.lastUsed(ctx, earlier, name); err == nil {
+			if path, _, err = m.findNewest(ctx, earlier, name, newest[name].Pass, choice{onlyHere: true}); err == nil {
 				file, err = m.secureNewest(ctx, p.Run, path)
 			}
 		}
@@ -126,7 +126,7 @@ func (m *Manager) secureNewest(ctx context.Context, run uint64, path string) (no
 		return none, err
 	}
 	sum := source.Served().Sum
-	err = m.locator.Secure(ctx, source, protocol.Put)
+	err = m.locator.SecureSoon(ctx, source, protocol.Put)
 	switch slow := errors.Is(err, locate.ErrStillCopying) && ctx.Err() == nil || m.locator.Crawls(sum); {
 	case slow && !m.keepsUpWith(run):
 		return none, errUnfinished
@@ -177,17 +177,31 @@ func (m *Manager) runsToLearnFrom(run uint64) []placedRun {
 	})
 }
 
+// A choice says how a calibration is to be chosen.
+type choice struct {
+	mayWait  bool // for the last run's, if that is unfinished
+	onlyHere bool // the other site's outputs would be too slow to come
+}
+
+func (m *Manager) inReach(output frame.Key, c choice) bool {
+	if c.onlyHere {
+		return len(m.watch.Holders(output, m.Self.Location)) > 0
+	}
+	return m.locator.Reachable(output) == nil
+}
+
 // findNewest gives the path of a pass's newest whole output, and says what it has passed over. Failing that, it gives
 // the file that the last prompt pass had under that name, which may be an upload, or have outlived its run.
 func (m *Manager) findNewest(
-	ctx context.Context, earlier []placedRun, name, pass string, mayWait bool,
+	ctx context.Context, earlier []placedRun, name, pass string, c choice,
 ) (path, note string, err error) {
 	kept, err := m.lastUsed(ctx, earlier, name)
 	if err != nil {
 		return "", "", err
 	}
 	for i, run := range earlier {
-		path, why, err := m.newestIn(ctx, run, pass, mayWait && i == 0)
+		c.mayWait = c.mayWait && i == 0
+		path, why, err := m.newestIn(ctx, run, pass, c)
 		if origin, _ := frame.ParsePath(kept); path == "" && origin.Run == run.id && origin.Pass != "" {
 			path = kept
 		}
@@ -217,7 +231,7 @@ func (m *Manager) lastUsed(ctx context.Context, earlier []placedRun, name string
 }
 
 // newestIn gives the path of the last whole output of one run's pass, if it has one, and says what the pass lacks.
-func (m *Manager) newestIn(ctx context.Context, run placedRun, name string, mayWait bool) (path, why string, _ error) {
+func (m *Manager) newestIn(ctx context.Context, run placedRun, name string, c choice) (path, why string, _ error) {
 	plan := m.db.Plan(run.id, name)
 	if _, begun := m.db.Pass(run.id, name); !begun && run.place != 0 || plan.Owner != "" { // anybody may own one
 		return "", "", nil
@@ -232,18 +246,20 @@ func (m *Manager) newestIn(ctx context.Context, run placedRun, name string, mayW
 			return "", "", err
 		}
 	}
-	if !pass.Over() && mayWait {
+	if !pass.Over() && c.mayWait {
 		return "", "", errUnfinished
 	}
 	if !pass.Complete && (plan.OverWholeRun() || pass.State != client.Running) {
 		return "", pass.Incomplete, nil
 	}
-	path, why, err := m.lastWhole(ctx, plan, run.RunRecord)
+	path, why, err := m.lastWhole(ctx, plan, run.RunRecord, c)
 	return path, cmp.Or(pass.Incomplete, why), err
 }
 
 // lastWhole gives the path of a pass's last output that is whole and can be read, and says why a later one is not.
-func (m *Manager) lastWhole(ctx context.Context, plan task.Plan, run inventory.RunRecord) (path, why string, _ error) {
+func (m *Manager) lastWhole(
+	ctx context.Context, plan task.Plan, run inventory.RunRecord, c choice,
+) (path, why string, _ error) {
 	q := m.lineage.Inquire(plan.Run)
 	if doubts, err := q.Doubts(ctx, plan.Name); err != nil || len(doubts) > 0 {
 		return "", "it is in doubt", err
@@ -253,7 +269,7 @@ func (m *Manager) lastWhole(ctx context.Context, plan task.Plan, run inventory.R
 	inRun := plan.TasksOf(frame.Span(0, lineage.LengthOf(run)("")))
 	for _, n := range slices.Backward(slices.Collect(done.Intersect(inRun).All())) {
 		output, whole, err := q.Calibration(ctx, outputs.At(n))
-		if err != nil || whole && m.locator.Reachable(output) == nil {
+		if err != nil || whole && m.inReach(output, c) {
 			return m.db.PublicKey(output).String(), why, err
 		}
 		why = "its last result is a failure, is incomplete, or cannot be read"
