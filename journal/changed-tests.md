@@ -641,3 +641,4 @@ The simulated ledger took a revision for a transaction that changed nothing, whi
 | The act `redone-outputs` demanded the redo of outputs that had outlived the cut in a keeper's connection. It now restarts both ends of those connections before the cut ends. It then held, in one play | READ3 |
 | Three heavy scenarios play at once, where it was four. See [the time that CI takes](ci-time.md#drills-that-share-a-disk) | READ4 |
 | `TestFramesOnHungDisksAreNotCalledLost` failed once under load. All three stores had noticed their hung disks at once, so the keeper heard only the readout, and rightly said that it might be behind. The test now takes that answer too, with the same demand on its frames | READ5 |
+| The simulated run control repeats an end that gets 428 with its version, as the manual says. Since bug 2614, it could not otherwise end a reopened run with its old length | READ6 |

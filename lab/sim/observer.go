@@ -60,6 +60,12 @@ func (p *process) askWith(token, method, path string, body []byte, read func(io.
 	request.Header.Set("Authorization", "Bearer "+token)
 	request.Header.Set(client.DoubtHeader, "true") // so that a cut-off site's listings are judged too
 	response, err := p.client.Do(request)
+	if err == nil && response.StatusCode == http.StatusPreconditionRequired && strings.HasSuffix(path, "/end") {
+		response.Body.Close() // run control still wants its end, so it repeats it with the version
+		request.Header.Set(client.VersionHeader, response.Header.Get(client.VersionHeader))
+		request.Body = value(request.GetBody())
+		response, err = p.client.Do(request)
+	}
 	if err != nil {
 		return 0, err
 	}
