@@ -6,7 +6,7 @@
 
 **Cause.** Every named `dir` had become an overlay, which is a mount of its own. Before, only a large one was.
 
-**Mend.** A rename or link across that edge has the task repeated in a copy, if `dir` is small. A large one keeps its overlay as before, since `mv` tries a rename first and does as well without.
+**Mend.** A rename or link across that edge has the task repeated in a copy, if `dir` [can be copied](bug-3632-a-rename-left-a-middling-dir.md). Any other keeps its overlay, since `mv` tries a rename first and does as well without.
 
 **Test.** `TestViewLetsAProgramMoveAFileToTmpdirAndBack`, which failed first.
 

@@ -201,3 +201,37 @@ func TestAProgramReachesASocketInALargeDir(t *testing.T) {
 	const asks = `perl -MSocket -e 'socket S, AF_UNIX, SOCK_STREAM, 0; connect S, pack_sockaddr_un shift or die $!' `
 	outputOf(t, evaluating(t, dir), asks+dir+"/gains")
 }
+
+// Bugs 3632 and 3636. Each line is run at dir's own path, and after a write that moves it to scratch.
+func TestAMiddlingDirIsLikeASmallOne(t *testing.T) {
+	t.Parallel()
+	for _, line := range []string{`echo own >x; perl -e 'rename "x", "$ENV{TMPDIR}/x"'; cat $TMPDIR/x`, "./macro"} {
+		for _, first := range []string{"", ": >$PWD/first; "} {
+			dir := installOrdinary(t)
+			makeLarge(t, dir+"/field")
+			write(t, dir+"/macro", "#!../common/interpreter\n", 0o755)
+			write(t, dir+"/../common/interpreter", "#!/bin/sh\necho own\n", 0o755)
+			if got := outputOf(t, evaluating(t, dir), first+line); got != "own\n" {
+				t.Errorf("%s gave %q", first+line, got)
+			}
+		}
+	}
+}
+
+// Bug 3633.
+func TestAListingHasNoLargeFileCopied(t *testing.T) {
+	t.Parallel()
+	_, p := withHugeFile(t)
+	p.sandbox.Kind = sandbox.None
+	if got := outputOf(t, p, "head -c 3 field; echo f*; head -c 3 field"); got != "mapfield\nmap" {
+		t.Errorf("it gave %q", got)
+	}
+}
+
+// TestALargeDirShowsWhatATaskHasJustKeptThere is expected to fail: bug 3635.
+func TestALargeDirShowsWhatATaskHasJustKeptThere(t *testing.T) {
+	t.Parallel()
+	if dir, p := withHugeFile(t); outputOf(t, p, "[ -e kept ] || echo >"+dir+"/kept; cat kept; :") == "" {
+		t.Skip("expected to fail: the file is missing")
+	}
+}

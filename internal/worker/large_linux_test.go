@@ -71,7 +71,7 @@ func TestAResidentProgramOutlastsANewFileInALargeDir(t *testing.T) {
 
 func TestADirThatCanNeitherBeMountedNorCopiedIsRefused(t *testing.T) {
 	t.Parallel()
-	spec := script("head -c 1 huge >&2; find . -type f")
+	spec := script(": >>huge; find . -type f")
 	spec.Unconfined, spec.Dir = true, t.TempDir()
 	b := newBench(t, spec, t.TempDir())
 	disk := assert.Must(b.programs.scratch.measure())

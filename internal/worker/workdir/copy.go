@@ -45,7 +45,7 @@ func (c *lazyCopy) Heeds(e watch.Event) bool {
 func (c *lazyCopy) Note(e watch.Event) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e.Use == watch.Escapes {
+	if delete(c.borrowers, e.Thread); e.Use == watch.Escapes {
 		return c.prepareForOthers()
 	}
 	for range maxInterpreters {
@@ -60,7 +60,7 @@ func (c *lazyCopy) Note(e watch.Event) error {
 		if err := c.use(path, e.Use); err != nil || !e.Runs {
 			return err
 		}
-		if e.Path = interpreterOf(c.place(path), e.Thread); e.Path == "" {
+		if e.Path = interpreterOf(c.locate(c.place(path)), e.Thread); e.Path == "" {
 			break
 		}
 	}
@@ -139,6 +139,8 @@ func (t *tree) follow(e watch.Event) (last string, _ error) {
 	place, err := walk(t.Path(), e, func(place string) error {
 		if path := t.sourceOf(place); t.lent[path] && !onlyReads(e) {
 			return t.recall(path)
+		} else if t.lent[path] {
+			t.noteBorrower(e.Thread)
 		}
 		return t.shape(t.sourceOf(place))
 	}, t.readLink)

@@ -2,8 +2,10 @@ package workdir
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
@@ -24,6 +26,7 @@ func (c *lazyCopy) lend(path string, e watch.Event) (bool, error) {
 		return false, nil
 	}
 	c.lent[path] = true
+	c.noteBorrower(e.Thread)
 	c.copied.LoadOrStore(path, known.shaped)
 	return true, errors.Join(os.Symlink(path, c.spare()), c.replace(path))
 }
@@ -42,8 +45,31 @@ func (t *tree) recall(path string) error {
 func (t *tree) recallIn(dir string) (err error) {
 	for path := range t.lent {
 		if filepath.Dir(path) == dir {
-			err = errors.Join(err, t.recall(path))
+			err = errors.Join(err, t.takeBack(path))
 		}
 	}
 	return err
+}
+
+func (t *tree) noteBorrower(thread int) {
+	t.forgetEnded()
+	t.borrowers[thread] = true
+}
+
+func (t *tree) forgetEnded() {
+	maps.DeleteFunc(t.borrowers, func(thread int, _ bool) bool { return syscall.Kill(thread, 0) == syscall.ESRCH })
+}
+
+// takeBack leaves a file as it was before it was lent, unless a thread may still be on its way to open it.
+func (t *tree) takeBack(path string) error {
+	source, err := os.Lstat(path)
+	if t.forgetEnded(); err != nil || len(t.borrowers) > 0 {
+		return t.recall(path)
+	}
+	delete(t.lent, path)
+	file, err := os.OpenFile(t.spare(), os.O_RDONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if file.Close(); err != nil {
+		return err
+	}
+	return errors.Join(os.Truncate(t.spare(), source.Size()), resemble(t.spare(), source), t.replace(path))
 }

@@ -29,11 +29,11 @@ func newPlaced(s *Source, home, root string) (View, error) {
 		return nil, err
 	}
 	above.entries[home].own = true
-	above.readLink = func(place string) (string, error) {
+	above.locate = func(place string) string {
 		if path := above.sourceOf(place); within(home, path) {
-			place = o.layerOf(path)
+			return o.layerOf(path)
 		}
-		return os.Readlink(place)
+		return place
 	}
 	return placedOverlay{o, above}, nil
 }
@@ -42,17 +42,20 @@ func (p placedOverlay) Path() string { return p.above.Path() }
 
 func (p placedOverlay) Needs() watch.Extras { return p.above.Needs() }
 
-func (p placedOverlay) Heeds(e watch.Event) bool { return e.Use != watch.Escapes && p.above.Heeds(e) }
+func (p placedOverlay) Heeds(e watch.Event) bool {
+	return e.Use != watch.Escapes && p.above.Heeds(e) || e.Use >= watch.Creates
+}
 
 func (p placedOverlay) Note(e watch.Event) error {
 	if err := p.above.Note(e); err != nil || e.Use < watch.Creates {
 		return err
 	}
 	place, _ := walk(p.Path(), e, func(string) error { return nil }, p.above.readLink)
-	if path := p.above.sourceOf(place); within(p.home, path) && !isHarmless(e, path) {
-		return p.checkRefusal(e, path)
+	path := p.above.sourceOf(place)
+	if err := p.checkEdge(e, path); err != nil || !within(p.home, path) || isHarmless(e, path) {
+		return err
 	}
-	return nil
+	return p.checkRefusal(e, path)
 }
 
 func (p placedOverlay) Outdated(open func() []string) bool {

@@ -21,16 +21,17 @@ const maxPaths = 100_000
 // A tree has copies of some of the machine's paths. Each is made in steps: it gets its name when its directory is
 // listed, is shaped when it is looked up, and is filled when it is opened.
 type tree struct {
-	source  *Source
-	root    string // the copy of "/"
-	home    string // the program's dir
-	inode   uint64 // home's
-	entries map[string]*entry
-	lent    map[string]bool // see lend.go
-	room    int64           // the bytes that may still be copied
-	copied  sync.Map        // by path, the stamps of the sources whose change a running process may miss
+	source    *Source
+	root      string // the copy of "/"
+	home      string // the program's dir
+	inode     uint64 // home's
+	entries   map[string]*entry
+	lent      map[string]bool // see lend.go
+	borrowers map[int]bool    // the threads whose last call was to follow such a link
+	room      int64           // the bytes that may still be copied
+	copied    sync.Map        // by path, the stamps of the sources whose change a running process may miss
 
-	readLink func(place string) (string, error) // as the process finds it
+	locate func(place string) string // where the worker finds what the process has there
 }
 
 // An entry is what is known of one copy, under the path of its source.
@@ -43,18 +44,26 @@ type entry struct {
 }
 
 func newTree(s *Source, home, root string) (*tree, error) {
-	t := &tree{source: s, root: root, home: home, inode: stampOf(home).inode, room: math.MaxInt64}
-	t.entries, t.readLink = map[string]*entry{"/": {kind: fs.ModeDir}}, os.Readlink
-	t.lent = map[string]bool{}
+	t := &tree{source: s, root: root, home: home, inode: stampOf(home).inode, room: s.roomIn(root)}
+	t.entries = map[string]*entry{"/": {kind: fs.ModeDir}}
+	t.locate = func(place string) string { return place }
+	t.lent, t.borrowers = map[string]bool{}, map[int]bool{}
 	for dir := home; dir != "/"; dir = filepath.Dir(dir) {
 		t.entries[dir] = &entry{kind: fs.ModeDir}
 	}
-	var disk syscall.Statfs_t
-	if syscall.Statfs(root, &disk) == nil && disk.Blocks > 0 {
-		t.room = int64(disk.Blocks*uint64(disk.Bsize)) / 2 / int64(max(s.Processes, 1))
-	}
 	return t, os.MkdirAll(t.Path(), 0o700)
 }
+
+// roomIn is how many bytes one process may have copied to a directory.
+func (s *Source) roomIn(dir string) int64 {
+	var disk syscall.Statfs_t
+	if syscall.Statfs(dir, &disk) != nil || disk.Blocks == 0 {
+		return math.MaxInt64
+	}
+	return int64(disk.Blocks*uint64(disk.Bsize)) / 2 / int64(max(s.Processes, 1))
+}
+
+func (t *tree) readLink(place string) (string, error) { return os.Readlink(t.locate(place)) }
 
 func (t *tree) Path() string { return t.place(t.home) }
 

@@ -64,6 +64,7 @@ type Source struct {
 
 	// Overlays may be shunned anywhere, or only at dir's own path.
 	anywhere, atHome ban
+	copies           ban // see checkEdge
 
 	searched sync.Map // see mentionedInFile
 	reached  sync.Map // has as keys the paths above dir that an unwatched process has missed
