@@ -6,7 +6,7 @@
 
 **Cause.** At `dir`'s own path those look like writes that must last. The only other view was a copy, which had no room for the file.
 
-**Mend.** Such a program now gets the copy only of a small `dir`. A large one is an overlay again, mounted at its place in that copy, where `$PWD` and the real path differ.
+**Mend.** Such a program now gets the copy only of a `dir` that [would fit there](bug-3637-a-second-change-of-view-killed-midway.md). Any other is an overlay again, mounted at its place in that copy, where `$PWD` and the real path differ.
 Nor does a copy take a file of over 4 MiB only to have it read. That is a link to its source, until the process would write it, run it, list it or see that it is a link.
 
 **Test.** `TestViewOfALargeDirTellsPwdFromTheRealPath` and `TestALargeFileIsNotCopiedOnlyToBeRead`, which failed first, and `TestAResidentProgramSeesChangesThroughAnOverlayInScratch`.

@@ -6,7 +6,7 @@
 
 **Cause.** The mend of bug 3508 gave the overlay up only below 4 MiB, and not at all once it lay in scratch.
 
-**Mend.** Either overlay is given up for any `dir` that would fit the copy's room.
+**Mend.** The overlay is given up for any `dir` that would fit the copy's room.
 
 **Test.** `TestAMiddlingDirIsLikeASmallOne`, which failed first.
 

@@ -24,7 +24,7 @@ No view serves two processes. There are three, and a process gets the first that
 **The copy defines what a write means.** One that is reached by relative steps from the first working directory is the process's own. Any other is real, and lasts.
 An overlay goes by where a write lands, and so would lose one into `dir` by an absolute path, and share one through `..`. It also refuses to rename a directory, and to change what an unmapped user or group owns.
 The tracer stops the process before any of these. The task is repeated with the second view, which that program then keeps for ten minutes, or a hundred times as long as the process had run.
-A large `dir` is [an overlay within that copy](bug-3503-a-large-dir-lost-its-overlay.md).
+A `dir` that cannot be copied is [an overlay within that copy](bug-3503-a-large-dir-lost-its-overlay.md).
 
 So the tracer follows how each directory was reached, be it as a working directory or by a descriptor. That is kept for each directory, and not for each process. If it was reached in both ways, the copy decides.
 A shell turns `cd ..` into an absolute path, so any write outside `dir` and scratch is in doubt too ([bug 3509](bug-3509-a-program-was-killed-holding-a-lock.md)).

@@ -53,8 +53,8 @@ func TestAResidentProgramSeesChangesThroughAnOverlayInScratch(t *testing.T) {
 	t.Parallel()
 	needOverlays(t)
 	spec := runsLines(t)
-	spec.Resident, spec.Dir = true, installOrdinary(t)
-	makeLarge(t, spec.Dir+"/field")
+	spec.Resident = true
+	spec.Dir, _ = withHugeFile(t)
 	b := newBench(t, spec, t.TempDir())
 	b.shell(t, ": >$PWD/x; cat tables/a ../common/geometry")
 	for _, name := range []string{"tables/a", "tables/new", "../common/geometry"} {
@@ -233,5 +233,15 @@ func TestALargeDirShowsWhatATaskHasJustKeptThere(t *testing.T) {
 	t.Parallel()
 	if dir, p := withHugeFile(t); outputOf(t, p, "[ -e kept ] || echo >"+dir+"/kept; cat kept; :") == "" {
 		t.Skip("expected to fail: the file is missing")
+	}
+}
+
+// Bugs 3637 and 3638.
+func TestNoLessonKillsAProgramThatHoldsALock(t *testing.T) {
+	t.Parallel()
+	for _, step := range []string{"mv tables moved", "sort -o /dev/stdout"} {
+		dir, lock := installOrdinary(t), t.TempDir()+"/lock"
+		makeLarge(t, dir+"/field")
+		outputOf(t, evaluating(t, dir), "mkdir "+lock+" && "+step+" && rmdir "+lock)
 	}
 }

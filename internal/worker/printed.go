@@ -65,7 +65,8 @@ func (p *process) noteSeek(e watch.Event) {
 	case !p.isOutputPipe(e.Path):
 	case !p.build.reopensOutput.Load():
 		p.build.seeksOutput.Store(true)
-		p.abandon(disturbed("it seeks in its standard output, which is a file from now on"), 0)
+		// It runs on, since it may hold a lock.
+		p.abandoned.CompareAndSwap(nil, new(disturbed("it seeks in its standard output, which is a file from now on")))
 	case e.Kind == watch.Seeks: // to truncate it is only part of opening it
 		p.abandon(errSeeksAndReopens, 0)
 	}

@@ -4,14 +4,30 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
 
-// A placedOverlay is a lazyCopy with an overlay in the place of a large dir. So dir's own path stays the real one.
+// A placedOverlay is a lazyCopy with an overlay in the place of a dir that cannot be copied.
 type placedOverlay struct {
 	*Overlay
 	above *lazyCopy
+}
+
+type measurement struct {
+	at   time.Time
+	fits bool
+}
+
+// canCopy reports whether all of dir would fit in a copy. It is not measured for every task.
+func (s *Source) canCopy(home, root string) bool {
+	m := s.measured.Load()
+	if m == nil || time.Since(m.at) > shunnedFor {
+		m = &measurement{time.Now(), (&tree{source: s, home: home}).fits(home, maxPaths, s.roomIn(root))}
+		s.measured.Store(m)
+	}
+	return m.fits
 }
 
 // canPlace is not so if the second path to dir would show what the sandbox hides at the first.
@@ -43,7 +59,7 @@ func (p placedOverlay) Path() string { return p.above.Path() }
 func (p placedOverlay) Needs() watch.Extras { return p.above.Needs() }
 
 func (p placedOverlay) Heeds(e watch.Event) bool {
-	return e.Use != watch.Escapes && p.above.Heeds(e) || e.Use >= watch.Creates
+	return e.Use != watch.Escapes && p.above.Heeds(e)
 }
 
 func (p placedOverlay) Note(e watch.Event) error {
@@ -51,11 +67,10 @@ func (p placedOverlay) Note(e watch.Event) error {
 		return err
 	}
 	place, _ := walk(p.Path(), e, func(string) error { return nil }, p.above.readLink)
-	path := p.above.sourceOf(place)
-	if err := p.checkEdge(e, path); err != nil || !within(p.home, path) || isHarmless(e, path) {
-		return err
+	if path := p.above.sourceOf(place); within(p.home, path) && !isHarmless(e, path) {
+		return p.checkRefusal(e, path)
 	}
-	return p.checkRefusal(e, path)
+	return nil
 }
 
 func (p placedOverlay) Outdated(open func() []string) bool {

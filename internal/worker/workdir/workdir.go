@@ -2,7 +2,7 @@
 // hand, and what it writes is its own. No view serves two processes. journal/the-programs-view.md has the reasons.
 //
 // The best is an overlay at dir's own path (overlay.go), whose parents are the real ones. Where there can be none, the
-// process works in scratch, and each path is copied there just before the process uses it (copy.go). A large dir
+// process works in scratch, and each path is copied there just before the process uses it (copy.go). A huge dir
 // may still be an overlay there (placed.go). If the worker cannot watch the process, all is copied first (whole.go).
 package workdir
 
@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
@@ -64,7 +65,7 @@ type Source struct {
 
 	// Overlays may be shunned anywhere, or only at dir's own path.
 	anywhere, atHome ban
-	copies           ban // see checkEdge
+	measured         atomic.Pointer[measurement] // see canCopy
 
 	searched sync.Map // see mentionedInFile
 	reached  sync.Map // has as keys the paths above dir that an unwatched process has missed
@@ -87,7 +88,7 @@ func (s *Source) NewView(root string, watched bool) (View, error) {
 	case !s.suitsOverlay(home, root):
 	case !s.atHome.holds():
 		return newOverlay(s, home, root)
-	case s.canPlace(home, root) && !s.isSmall(home):
+	case s.canPlace(home, root) && !s.canCopy(home, root):
 		return newPlaced(s, home, root)
 	}
 	return newCopy(s, home, root)

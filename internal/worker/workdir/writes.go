@@ -50,15 +50,9 @@ func (o *Overlay) Note(e watch.Event) error {
 // checkEdge is told of every write. An overlay refuses a rename or a link across its edge.
 // mv then does as well without, so a dir that cannot be copied keeps it.
 func (o *Overlay) checkEdge(e watch.Event, path string) error {
-	const why = "it moves or links a file across the overlay's edge"
-	s, shown := o.source, o.shows(path)
-	if o.lastShown.Swap(shown) == shown || !e.Second || s.copies.holds() {
-		return nil
+	if shown := o.shows(path); o.lastShown.Swap(shown) != shown && e.Second && o.source.canCopy(o.home, o.layers) {
+		return o.leaveHome("it moves or links a file across the overlay's edge")
 	}
-	if (&tree{source: s, home: o.home}).fits(o.home, maxPaths, s.roomIn(o.layers)) {
-		return s.anywhere.shun(o.age(), why)
-	}
-	_ = s.copies.shun(0, why) // so that dir is not measured for every task
 	return nil
 }
 
