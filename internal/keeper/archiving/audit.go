@@ -28,9 +28,7 @@ const (
 // noteIn adds a loss to a stream's record. An archive that has lost one of its files must show the others again, and
 // the stream is planned again, since the file may have had no frames.
 func (l loss) noteIn(a inventory.Archived) inventory.Archived {
-	if l.unlisted {
-		a.Astray = a.MayHave()
-	}
+	a.Astray = a.Astray.Union(l.astray.Intersect(a.MayHave()))
 	if l.cause != nil && (l.frames.Empty() || !l.frames.Minus(a.Lacks).Empty()) {
 		a.Lacks, a.Read, a.Described = a.Lacks.Union(l.frames), false, 0
 	}
@@ -47,7 +45,7 @@ func (s *Service) auditStreams(ctx context.Context, j *job, r run) error {
 		if !st.moved || !errors.Is(unclaimed, bundle.ErrOthers) {
 			return v.auditOrFail(ctx, st.name, lacking)
 		}
-		next := loss{st.archived.Frames, unclaimed, true}.noteIn(st.archived)
+		next := loss{st.archived.Frames, unclaimed, st.archived.Frames}.noteIn(st.archived)
 		return s.record(ctx, j.place, r.id, finding{stream: st, next: next})
 	}), unclaimed)
 }
@@ -70,7 +68,7 @@ func (v *visit) audit(ctx context.Context, name frame.Series, d depth) (loss, er
 	var lost loss
 	manifest, err := v.archive.Manifest(ctx, name, was.Manifest)
 	if bundle.IsLost(err) {
-		lost, err = loss{was.Frames, err, true}, nil
+		lost, err = loss{was.Frames, err, was.Frames}, nil
 	} else if err == nil {
 		parcels := v.parcels(name, manifest, nil)
 		lost, err = v.examine(ctx, parcels, demand{onTape: was.Evicted, read: func(p parcel, st bundle.Standing) bool {

@@ -2,6 +2,7 @@ package archiving
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -83,12 +84,15 @@ type demand struct {
 type loss struct {
 	frames frame.Set
 	cause  error // nil if there is none
-	// unlisted says that the manifest is lost. The frames cannot be recalled then, but their bundles may be sound.
-	unlisted bool
+	// astray is those of the frames that may be sound all the same: their bundle is only damaged, or the manifest lost.
+	astray frame.Set
 }
 
 func (l *loss) add(p parcel, cause error) {
-	*l = loss{l.frames.Union(p.frames), cause, l.unlisted || p.IsManifest()}
+	l.frames, l.cause = l.frames.Union(p.frames), cause
+	if p.IsManifest() || errors.Is(cause, bundle.ErrDiffers) {
+		l.astray = l.astray.Union(p.frames)
+	}
 }
 
 // examine is the one judge of archived files: for a copy, an eviction, a scrub and a check. Unless it fails, every file
