@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -48,13 +49,31 @@ func (f *follower) follow(host string) {
 		}
 		addresses, _ := f.lookUp(context.Background(), "ip", host) // a name server that fails moves nothing
 		for _, conn := range conns {
-			remote := conn.RemoteAddr().(*net.TCPAddr).IP
-			leadsThere := func(a netip.Addr) bool { return remote.Equal(a.AsSlice()) }
-			if len(addresses) > 0 && !slices.ContainsFunc(addresses, leadsThere) {
+			if f.hasLeft(host, conn.RemoteAddr().(*net.TCPAddr).IP, addresses) {
 				conn.Close()
 			}
 		}
 	}
+}
+
+// hasLeft reports whether a host name, which has given some addresses, no longer leads to one. An answer lacks a whole
+// family if only that question has failed, so that is asked again by itself.
+func (f *follower) hasLeft(host string, remote net.IP, addresses []netip.Addr) bool {
+	leadsThere := func(a netip.Addr) bool { return remote.Equal(a.AsSlice()) }
+	if len(addresses) == 0 || slices.ContainsFunc(addresses, leadsThere) {
+		return false
+	}
+	family, isFour := "ip6", remote.To4() != nil
+	if slices.ContainsFunc(addresses, func(a netip.Addr) bool { return a.Unmap().Is4() == isFour }) {
+		return true
+	} else if isFour {
+		family = "ip4"
+	}
+	addresses, err := f.lookUp(context.Background(), family, host)
+	if failure, ok := errors.AsType[*net.DNSError](err); ok && !failure.IsNotFound {
+		return false
+	}
+	return !slices.ContainsFunc(addresses, leadsThere)
 }
 
 // open forgets the closed connections to a host, and lists the others.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -67,9 +69,19 @@ func (n *names) join(ctx context.Context, host string) *lookup {
 		l.addresses, l.err = n.lookUp(context.WithoutCancel(ctx), host) // the resolver has its own limits
 		if failure, ok := errors.AsType[*net.DNSError](l.err); ok && !failure.IsNotFound && l.earlier != nil {
 			l.addresses, l.err = l.earlier, nil
+		} else if l.err == nil {
+			l.addresses = withOtherFamily(l.addresses, l.earlier)
 		}
 	}()
 	return l
+}
+
+// withOtherFamily adds the earlier addresses of a family that an answer lacks, since its question may have failed.
+func withOtherFamily(answer, earlier []string) []string {
+	isSix := func(address string) bool { return strings.Contains(address, ":") }
+	return slices.Concat(answer, slices.DeleteFunc(slices.Clone(earlier), func(old string) bool {
+		return slices.ContainsFunc(answer, func(address string) bool { return isSix(address) == isSix(old) })
+	}))
 }
 
 func (n *names) resolve(ctx context.Context, host string) ([]string, error) {
