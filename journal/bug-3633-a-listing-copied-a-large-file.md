@@ -6,8 +6,8 @@
 
 **Cause.** A large file that is only read is a link, which a listing would show. So it was copied first.
 
-**Mend.** It becomes an empty file of the right size again, and is lent anew at its next opening. A thread that the tracer has let go may not have opened it yet, and would read zeros. So this is done only once each such thread has ended, or used another path in the copy.
+**Mend.** It becomes an empty file of the right size again, and is lent anew at its next opening. A thread that the tracer has let go may not have opened it yet, and would read zeros. So this is done only once [each such call has ended](bug-3639-a-waiting-reader-had-a-file-copied.md).
 
 **Test.** `TestAListingHasNoLargeFileCopied`, which failed first.
 
-**Cost.** Beside a reader that has done neither, the file is still copied.
+**Cost.** If a listing meets such a call, the file is still copied.

@@ -245,3 +245,17 @@ func TestNoLessonKillsAProgramThatHoldsALock(t *testing.T) {
 		outputOf(t, evaluating(t, dir), "mkdir "+lock+" && "+step+" && rmdir "+lock)
 	}
 }
+
+// Bugs 3639 and 3640.
+func TestALargeFileThatIsHeldOpenIsListedAndWritten(t *testing.T) {
+	t.Parallel()
+	dir, p := withHugeFile(t)
+	p.sandbox.Kind = sandbox.None
+	if got := outputOf(t, p, "exec 3<field; (echo f*); :"); got != "field\n" {
+		t.Errorf("it listed %q", got)
+	}
+	assert.Must(0, os.Truncate(dir+"/field", 5<<20))
+	if got := outputOf(t, p, "exec 3<field; echo new >field; head -c 3 <&3"); got != "new" {
+		t.Errorf("it read %q", got)
+	}
+}

@@ -38,12 +38,16 @@ func (t *tracer) noteTelling(n *call) bool {
 }
 
 func (t *tracer) noteUse(n *call, a pathArgument, e Event) {
-	if a.status == 0 {
-		t.note(e)
-		return
+	if e.Use <= Reads {
+		e.Pending = new(atomic.Bool)
 	}
-	e.Original = new(atomic.Pointer[unix.Stat_t])
-	if t.note(e); e.Original.Load() != nil {
+	if a.status != 0 {
+		e.Original = new(atomic.Pointer[unix.Stat_t])
+	}
+	switch t.note(e); {
+	case e.Pending != nil && e.Pending.Load():
+		t.corrections[n.thread] = func(*unix.PtraceRegs) { e.Pending.Store(false) }
+	case e.Original != nil && e.Original.Load() != nil:
 		t.corrections[n.thread] = func(r *unix.PtraceRegs) {
 			if lastCall(r).result == 0 {
 				n.resemble(n.arguments[a.status-1], e.Original.Load())

@@ -83,6 +83,8 @@ type Event struct {
 	Runs bool
 	// Original is set if the thread asks for Path's status. If that is a copy, its source's may be stored here.
 	Original *atomic.Pointer[unix.Stat_t]
+	// Pending is set if it only looks at Path, or reads it. If true is stored here, that lasts until the call ends.
+	Pending *atomic.Bool
 	// Position is set if it Tells. It is given any that is stored here.
 	Position *atomic.Pointer[int64]
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -21,14 +22,16 @@ type lazyCopy struct {
 	exact
 	mu sync.Mutex
 	*tree
-	linked  bool // the process has made a link, so a path from anywhere may lead here
-	escaped bool
-	written map[string]bool // the directories above all that the process has written
+	linked   bool // the process has made a link, so a path from anywhere may lead here
+	escaped  bool
+	everLent map[string]bool
+	misled   atomic.Bool     // see Check
+	written  map[string]bool // the directories above all that the process has written
 }
 
 func newCopy(s *Source, home, root string) (*lazyCopy, error) {
 	t, err := newTree(s, home, root)
-	return &lazyCopy{tree: t, written: map[string]bool{}}, err
+	return &lazyCopy{tree: t, written: map[string]bool{}, everLent: map[string]bool{}}, err
 }
 
 func (*lazyCopy) Needs() watch.Extras { return watch.Extras{Reads: true, Writes: true} }
@@ -45,7 +48,7 @@ func (c *lazyCopy) Heeds(e watch.Event) bool {
 func (c *lazyCopy) Note(e watch.Event) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if delete(c.borrowers, e.Thread); e.Use == watch.Escapes {
+	if e.Use == watch.Escapes {
 		return c.prepareForOthers()
 	}
 	for range maxInterpreters {
@@ -140,7 +143,7 @@ func (t *tree) follow(e watch.Event) (last string, _ error) {
 		if path := t.sourceOf(place); t.lent[path] && !onlyReads(e) {
 			return t.recall(path)
 		} else if t.lent[path] {
-			t.noteBorrower(e.Thread)
+			t.noteBorrower(e)
 		}
 		return t.shape(t.sourceOf(place))
 	}, t.readLink)

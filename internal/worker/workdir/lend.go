@@ -2,9 +2,11 @@ package workdir
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
@@ -17,18 +19,31 @@ func onlyReads(e watch.Event) bool { return e.Follows && !e.Runs && e.Use <= wat
 
 // lend reports whether it has done so.
 func (c *lazyCopy) lend(path string, e watch.Event) (bool, error) {
+	if c.everLent[path] && e.Use >= watch.Changes && e.Use != watch.Removes {
+		c.source.written.Store(path, nil)
+		c.misled.Store(true)
+	}
 	known := c.entries[path]
 	if known == nil || !known.kind.IsRegular() || known.filled || known.own {
 		return false, nil
 	}
-	known.inspected = known.inspected || !onlyReads(e) || c.escaped
+	_, isWritten := c.source.written.Load(path)
+	known.inspected = known.inspected || !onlyReads(e) || c.escaped || isWritten
 	if info, err := os.Lstat(path); known.inspected || err != nil || info.Size() <= maxSmallBytes {
 		return false, nil
 	}
-	c.lent[path] = true
-	c.noteBorrower(e.Thread)
+	c.lent[path], c.everLent[path] = true, true
+	c.noteBorrower(e)
 	c.copied.LoadOrStore(path, known.shaped)
 	return true, errors.Join(os.Symlink(path, c.spare()), c.replace(path))
+}
+
+// Check fails once the process has written a file that it was lent, since it may still have the source open.
+func (c *lazyCopy) Check() error {
+	if c.misled.Load() {
+		return fmt.Errorf("%w: it writes to a large file that it has read", ErrInexact)
+	}
+	return nil
 }
 
 // recall replaces a file that is lent with its copy.
@@ -51,13 +66,16 @@ func (t *tree) recallIn(dir string) (err error) {
 	return err
 }
 
-func (t *tree) noteBorrower(thread int) {
+func (t *tree) noteBorrower(e watch.Event) {
 	t.forgetEnded()
-	t.borrowers[thread] = true
+	e.Pending.Store(true)
+	t.borrowers[e.Thread] = e.Pending
 }
 
 func (t *tree) forgetEnded() {
-	maps.DeleteFunc(t.borrowers, func(thread int, _ bool) bool { return syscall.Kill(thread, 0) == syscall.ESRCH })
+	maps.DeleteFunc(t.borrowers, func(thread int, pending *atomic.Bool) bool {
+		return !pending.Load() || syscall.Kill(thread, 0) == syscall.ESRCH
+	})
 }
 
 // takeBack leaves a file as it was before it was lent, unless a thread may still be on its way to open it.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -26,10 +27,10 @@ type tree struct {
 	home      string // the program's dir
 	inode     uint64 // home's
 	entries   map[string]*entry
-	lent      map[string]bool // see lend.go
-	borrowers map[int]bool    // the threads whose last call was to follow such a link
-	room      int64           // the bytes that may still be copied
-	copied    sync.Map        // by path, the stamps of the sources whose change a running process may miss
+	lent      map[string]bool      // see lend.go
+	borrowers map[int]*atomic.Bool // by thread, whether it is on its way through such a link
+	room      int64                // the bytes that may still be copied
+	copied    sync.Map             // by path, the stamps of the sources whose change a running process may miss
 
 	locate func(place string) string // where the worker finds what the process has there
 }
@@ -47,7 +48,7 @@ func newTree(s *Source, home, root string) (*tree, error) {
 	t := &tree{source: s, root: root, home: home, inode: stampOf(home).inode, room: s.roomIn(root)}
 	t.entries = map[string]*entry{"/": {kind: fs.ModeDir}}
 	t.locate = func(place string) string { return place }
-	t.lent, t.borrowers = map[string]bool{}, map[int]bool{}
+	t.lent, t.borrowers = map[string]bool{}, map[int]*atomic.Bool{}
 	for dir := home; dir != "/"; dir = filepath.Dir(dir) {
 		t.entries[dir] = &entry{kind: fs.ModeDir}
 	}

@@ -68,6 +68,7 @@ type Source struct {
 	measured         atomic.Pointer[measurement] // see canCopy
 
 	searched sync.Map // see mentionedInFile
+	written  sync.Map // has as keys the large files that are not to be lent
 	reached  sync.Map // has as keys the paths above dir that an unwatched process has missed
 }
 
