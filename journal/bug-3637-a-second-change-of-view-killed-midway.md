@@ -10,4 +10,6 @@
 
 **Test.** `TestNoLessonKillsAProgramThatHoldsALock`, which failed first.
 
-**Cost.** Such a program copies what it opens, for each process. With a `dir` that cannot be copied, it is still killed at a write that its overlay would refuse, as the manual says that any program may be.
+**Cost.** Such a program copies what it opens, for each process.
+
+**Left: bug 3407.** With a `dir` that cannot be copied, a program is still killed at a write that its overlay would refuse. `TestNoProgramWithAHugeDirIsKilledMidway` is expected to fail.

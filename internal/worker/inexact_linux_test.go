@@ -259,3 +259,13 @@ func TestALargeFileThatIsHeldOpenIsListedAndWritten(t *testing.T) {
 		t.Errorf("it read %q", got)
 	}
 }
+
+// TestNoProgramWithAHugeDirIsKilledMidway is expected to fail: bug 3407, in the journal of bug 3637.
+func TestNoProgramWithAHugeDirIsKilledMidway(t *testing.T) {
+	t.Parallel()
+	_, p := withHugeFile(t)
+	lock := t.TempDir() + "/lock"
+	if _, err := runLine(t, p, "mkdir "+lock+" && mv tables moved && rmdir "+lock, 0); err != nil {
+		t.Skipf("expected to fail: %v", err)
+	}
+}

@@ -58,6 +58,8 @@ func (p placedOverlay) Path() string { return p.above.Path() }
 
 func (p placedOverlay) Needs() watch.Extras { return p.above.Needs() }
 
+func (p placedOverlay) Check() error { return p.above.Check() }
+
 func (p placedOverlay) Heeds(e watch.Event) bool {
 	return e.Use != watch.Escapes && p.above.Heeds(e)
 }
