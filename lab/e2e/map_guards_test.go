@@ -23,6 +23,7 @@ func TestEveryWayToChangeTheArchivesIsChecked(t *testing.T) {
 	s.expect(exitRefused, s.applying(""), "changes a site's archive", "authority.pem")
 	must(0, os.Rename(authority+".away", authority))
 	s.restartKeepers("")
+	s.restart(cluster.Store) // which takes no archive on the keepers' word
 	s.awaitRun(1, "evicted", func(r client.Run) bool { return r.Evicted[local.Ridgeway] == 2 })
 
 	right := a.URL

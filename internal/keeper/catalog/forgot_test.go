@@ -33,3 +33,13 @@ func TestADiskThatWasLostBeforeARunCostsItNothing(t *testing.T) {
 	s.end(6)
 	s.after(30, "known 4, 0-1 not_in_run")
 }
+
+// Bug 3568.
+func TestAnEmptyDiskAloneMarksNoRunWhoseOpeningWasQueued(t *testing.T) {
+	s, named := newScene(t), []string{"named"}
+	s.decide(1, inventory.RunRecord{Sequence: 1, Patterns: named, Streams: named, Unconfirmed: true})
+	s.saves(2, 3)
+	s.BufferRestarted(s.Source(s.config.Node("buffer")), true, s.Runs(), s.now)
+	s.end(6)
+	s.after(30, "known 4, 0-1 not_in_run")
+}

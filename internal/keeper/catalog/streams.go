@@ -68,7 +68,8 @@ func (v *View) BufferRestarted(buffer *Source, empty bool, runs []uint64, wall t
 			if run.Deleted() || run.Settled || !run.Joins(stream) || !v.Record(name).Lost(inventory.Forgotten).Empty() {
 				continue
 			}
-			if forgotten := v.forgottenBy(buffer, name); empty || !forgotten.Empty() {
+			// A run that was opened with the ledger away may be later than the new life, which no memo could then note.
+			if forgotten := v.forgottenBy(buffer, name); empty && !run.Unconfirmed || !forgotten.Empty() {
 				mark := inventory.Losses(frame.SetOf(forgotten.End()), inventory.Forgotten, wall)
 				v.merge(name, inventory.Record{Losses: mark})
 			}

@@ -30,3 +30,5 @@ func TestALostPackIsAGapAndASilentStoreIsNot(t *testing.T) {
 		}
 	}
 }
+
+func (failingArchive) Expect(frame.Key) {}

@@ -1,0 +1,11 @@
+# Bug 3568: bug 3566's false loss records came back if a keeper restarted
+
+An independent test of [that mend](bug-3566-a-disk-lost-before-the-run.md) found it.
+
+**Cause.** A keeper that restarted within the ledger's outage first heard the buffer after the run had begun.
+
+**Mend.** An empty disk alone marks no run whose opening was queued, since no memo could note the buffer's life before that.
+
+**Test.** `TestAnEmptyDiskAloneMarksNoRunWhoseOpeningWasQueued`.
+
+**Cost.** [Bug 3163](bug-3163-joined-streams-after-restarts.md) stays open for such a run's first frames, if every keeper restarts while the buffer loses its disk.
