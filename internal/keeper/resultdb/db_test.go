@@ -168,6 +168,7 @@ func TestForgottenRunStaysForgotten(t *testing.T) {
 	if won, err := other.Commit(t.Context(), attempt(40, "late")); won || !errors.Is(err, results.ErrForgotten) {
 		t.Fatalf("a commit that raced the deletion gives %v, %v", won, err)
 	}
+	other.link.write.Store(nil) // or a write that is made as the test ends would retry under its cancelled context
 	if err := b.loaded("new").begin(t.Context(), 1); !errors.Is(err, results.ErrForgotten) {
 		t.Fatalf("beginning the pass again gives %v", err)
 	}
