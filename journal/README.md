@@ -142,7 +142,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 A file for each bug that was worked on: how it showed, who found it, its cause, the fix, the test, the cost, and what is left.
 The [known issues](../README.md#known-issues) list what is still open.
 
-These files cover several of the mends since 0.1.0: [What an archive must prove](archive-proofs.md), [What the mends since 0.1.0 cost together](cost-of-the-mends.md), [Every place that destroys a copy](destroying-a-copy.md), [Who may loosen a safeguard](safeguards.md), [One contract for the four senders](senders-contract.md), [The program's view of its directory](the-programs-view.md).
+These files cover several of the mends since 0.1.0: [What an archive must prove](archive-proofs.md), [What the mends since 0.1.0 cost together](cost-of-the-mends.md), [Every place that destroys a copy](destroying-a-copy.md), [Who may loosen a safeguard](safeguards.md), [One contract for the four senders](senders-contract.md), [The program's view of its directory](the-programs-view.md), [What a store demands before it removes a frame](warrants.md), [Restoring from bundles](restoring-from-bundles.md), [Verdicts and their premises](verdicts-and-their-premises.md).
 
 **What the mends before 0.1.0 cost together.** `butterfly-lab bench` with 50 MB frames was run three times at `886f618`, in turn with `09b0664`, which is from before them all.
 The medians are 8.68 CPU seconds a gigabyte against 8.26, 0.68 GB/s against 0.73, and a buffer's peak of 574 MB against 463. The floor's rate was 0.91 against 0.97, so most of the lower rate may be noise.
@@ -356,7 +356,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [925](bug-925-a-moved-stdout-was-ignored.md): Go's `Serve` ignored an `os.Stdout` that the program had moved
 - [926](bug-926-a-block-cache-gave-zeros.md): fsspec's block cache gave zeros for a frame's bytes
 - [927](bug-927-a-cancelled-pass-hid-a-mark.md): a cancelled pass hid an incomplete calibration from a deletion (mended in part)
-- [928](bug-928-a-renewed-workers-old-outputs.md): a renewed worker's old outputs are committed after `redo WORKER` (open)
+- [928](bug-928-a-renewed-workers-old-outputs.md): a renewed worker's old outputs are committed after `redo WORKER`
 - [929](bug-929-a-pack-lost-at-both-sites.md): a pack of results can be lost with one store at each site
 - [930](bug-930-a-new-pass-says-stalled.md): a new pass says at first that its file cannot be read
 - [942](bug-942-tasks-shared-a-directory.md): a worker's tasks shared one working directory
@@ -524,27 +524,27 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [2613](bug-2613-salvage-wrote-to-its-source.md): `salvage` wrote to its source, and so refused a read-only disk
 - [3001](bug-3001-sites-in-another-order.md): with `sites` in another order, sound frames were committed as failed (mended)
 - [3002](bug-3002-buffer-asks-a-removed-keeper.md): a buffer asked a removed keeper for ever (mended)
-- [3003](bug-3003-parted-sites-fail-sound-frames.md): while the sites are apart, sound frames are committed as failed (open)
-- [3004](bug-3004-a-slow-store-fails-sound-frames.md): a slow store gets sound frames committed as failed (open)
+- [3003](bug-3003-parted-sites-fail-sound-frames.md): while the sites are apart, sound frames are committed as failed
+- [3004](bug-3004-a-slow-store-fails-sound-frames.md): a slow store gets sound frames committed as failed
 - [3005](bug-3005-two-parities-triple-the-link.md): two parities can take three times the frames' bytes (open)
-- [3006](bug-3006-a-slow-site-holds-up-a-calibration.md): a slow site keeps a run from its calibration (open)
+- [3006](bug-3006-a-slow-site-holds-up-a-calibration.md): a slow site keeps a run from its calibration
 - [3007](bug-3007-a-metric-names-a-stream.md): the manual said that no metric names a stream
 - [3008](bug-3008-short-listing-as-a-cut-ends.md): as a cut ended, a keeper listed a stream without its saved frames (mended)
 - [3021](bug-3021-a-corrected-end-left-false-losses.md): a corrected end left false losses in a result that stayed whole
 - [3022](bug-3022-a-negated-pattern-took-the-opposite.md): a negated pattern took the streams that it was to leave out
-- [3023](bug-3023-a-tree-lacks-replaced-outputs.md): a recursive copy silently lacks replaced outputs (open)
+- [3023](bug-3023-a-tree-lacks-replaced-outputs.md): a recursive copy silently lacked replaced outputs
 - [3024](bug-3024-go-passes-over-the-verdict.md): the Go client passed over what the others point out
 - [3025](bug-3025-python-lists-a-replaced-attempt.md): Python listed a replaced attempt's files
 - [3026](bug-3026-a-replacement-is-replaced.md): a follower kept a replacement that was replaced in turn
 - [3027](bug-3027-a-failed-redo-never-ends.md): if the program fails on a late frame, its pass is never whole (open)
-- [3028](bug-3028-redos-use-up-the-passes.md): the printed redos use up a run's passes (open)
+- [3028](bug-3028-redos-use-up-the-passes.md): the printed redos use up a run's passes
 - [3029](bug-3029-get-local-leaves-out-files.md): `get --local` left out tasks' files
 - [3030](bug-3030-a-tag-hides-a-mistyped-run.md): `--tag` hid a mistyped run
 - [3031](bug-3031-provenance-cuts-a-parameter.md): `provenance` cut a parameter at its first line
-- [3032](bug-3032-a-new-pass-reads-replaced-outputs.md): a new pass is given outputs that have been replaced (open)
+- [3032](bug-3032-a-new-pass-reads-replaced-outputs.md): a new pass is given outputs that have been replaced
 - [3033](bug-3033-a-joined-streams-start.md): Python called a joined stream's start lost
 - [3034](bug-3034-results-that-nobody-counted.md): a stream that stopped early got results that nobody counted
-- [3035](bug-3035-broken-streams-hold-up-a-sound-one.md): broken streams keep a sound one from its results (open)
+- [3035](bug-3035-broken-streams-hold-up-a-sound-one.md): broken streams keep a sound one from its results
 - [3041](bug-3041-frames-went-into-a-removed-file.md): frames were saved into a file that had been removed
 - [3042](bug-3042-a-failing-pass-blocked-a-drain.md): one failing pass kept every drain from ending
 - [3043](bug-3043-a-share-kept-out-committed-outputs.md): replaced stores refused the outputs that their predecessors had
@@ -581,9 +581,117 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3254](bug-3254-a-late-frame-after-a-discard.md): after its calibration was discarded, a late frame got no prompt result
 - [3256](bug-3256-a-noexec-scratch-stopped-sound-programs.md): a noexec scratch stopped programs that ran nothing from it
 - [3201](bug-3201-unread-bundles-stopped-eviction.md): after the upgrade, full stores waited for the tape to stage whole streams
-- [3202](bug-3202-restore-misses-a-joined-bundle.md): a restore misses a forgotten bundle of a stream that joined late (open)
-- [3204](bug-3204-deleted-outputs-were-not-on-tape.md): a deletion purges outputs that are not yet on tape (open)
-- [3205](bug-3205-a-deletion-outruns-a-corrected-end.md): a deletion passes archives that lack a corrected end (open)
-- [3206](bug-3206-later-bytes-are-bundled-unmarked.md): other bytes under an evicted name go into a bundle unmarked (open)
+- [3202](bug-3202-restore-misses-a-joined-bundle.md): a restore misses a forgotten bundle of a stream that joined late
+- [3204](bug-3204-deleted-outputs-were-not-on-tape.md): a deletion purges outputs that are not yet on tape
+- [3205](bug-3205-a-deletion-outruns-a-corrected-end.md): a deletion passes archives that lack a corrected end
+- [3206](bug-3206-later-bytes-are-bundled-unmarked.md): other bytes under an evicted name go into a bundle unmarked
 - [3207](bug-3207-a-deletion-took-a-suspect-passes-outputs.md): a deletion purged the outputs of a pass with suspect failures
 - [3062](bug-3062-extra-copies-outlast-an-outage.md): on thin disks, extra copies can outlast an outage (open)
+- [1102](bug-1102-a-full-disk-under-unsized-uploads.md): uploads of unknown length got 500 when the disk filled
+- [1633](bug-1633-a-silent-parity-protected-nothing.md): frames that a silent parity needed could be evicted
+- [2106](bug-2106-a-tasks-writes-reached-the-next.md): one task's writes reached the next
+- [2114](bug-2114-tasks-wrote-into-the-real-directory.md): the first tasks wrote into the real directory
+- [2116](bug-2116-the-newest-calibration-was-misjudged.md): the newest calibration was misjudged
+- [2223](bug-2223-a-replaced-machine-still-answered.md): the frames of a buffer whose host name had moved were called lost
+- [2226](bug-2226-streams-at-a-cut-off-site.md): at a cut-off site, `run start --streams` exited 0
+- [2227](bug-2227-keepers-forgot-replaced-builds.md): a replaced build won once the keepers had lost their disks
+- [2230](bug-2230-provenance-missed-replaced-files.md): provenance missed a replacement that differed only in its files
+- [2231](bug-2231-verdicts-name-unseen-causes.md): verdicts named causes that they had not seen
+- [2234](bug-2234-green-frames-and-false-forecasts.md): an unreadable frame was green, and a standing debt had a forecast
+- [2235](bug-2235-frames-at-both-sites-called-alone.md): frames at both sites were said to be in one location
+- [2236](bug-2236-full-buffers-and-a-silent-detector.md): with full buffers, the detector was called silent
+- [2237](bug-2237-old-refusals-raise-an-alarm.md): an old run's refusals raised the alarm for throttling
+- [2306](bug-2306-reprocessing-starved-the-calibration.md): reprocessing starved the calibration
+- [2307](bug-2307-restarted-keepers-never-began-a-run.md): restarted keepers never began a calibrated run
+- [2308](bug-2308-each-question-judged-the-whole-run.md): each question judged the whole live run again
+- [2309](bug-2309-a-lost-calibration-stopped-the-run.md): a lost calibration stopped all later prompt results
+- [2315](bug-2315-a-wide-pass-starved-the-others.md): a pass that could not start reserved workers
+- [2316](bug-2316-a-launchers-failure-was-the-programs.md): a mount below `dir` failed every task
+- [2318](bug-2318-only-root-got-an-overlay.md): only root got an overlay
+- [2322](bug-2322-a-child-outlived-its-task.md): work under `timeout` outlived its task
+- [2323](bug-2323-each-file-above-dir-restarted-the-program.md): each file above `dir` restarted the program
+- [2328](bug-2328-a-discard-raced-a-reader.md): a discard raced a new reader
+- [2331](bug-2331-an-unused-mount-stopped-all-results.md): a hung mount that no program used stopped all results
+- [2332](bug-2332-a-replaced-member-woke.md): commits paused when a replaced ledger member's old machine woke
+- [2334](bug-2334-recover-waited-for-a-frozen-keeper.md): `ledger recover` waited for an hour if its keeper froze
+- [2502](bug-2502-a-program-read-other-jobs-keys.md): a sandboxed program read other workers' keys from Slurm
+- [2504](bug-2504-a-renamed-pass-was-open-to-all.md): a renamed pass was open to every physicist
+- [2505](bug-2505-the-process-scope-read-other-passes.md): the process scope gave a way to read
+- [2506](bug-2506-a-worker-killed-a-stranger.md): a worker killed an unrelated job
+- [2507](bug-2507-redos-escaped-the-quota.md): redos escaped the quota
+- [2508](bug-2508-a-summary-exhausted-a-keeper.md): a run's summary could exhaust a keeper
+- [2601](bug-2601-a-copy-fails-after-a-redo.md): a recursive copy failed even after an incomplete output's redo
+- [2604](bug-2604-a-discarded-pass-stops-a-copy.md): a discarded pass stopped every recursive copy of its run
+- [2607](bug-2607-a-merge-of-a-sample-was-refused.md): a merge of a sample was refused
+- [2610](bug-2610-the-vote-idled-the-last-worker.md): the vote on a build idled the last worker
+- [2614](bug-2614-a-late-end-through-a-proxy.md): an end that a proxy had held up ended a reopened run
+- [2616](bug-2616-small-faults-of-the-dashboard.md): small faults of the dashboard
+- [3101](bug-3101-a-threads-sender-is-terminated.md): a terminated child dropped the queue of another thread's sender
+- [3102](bug-3102-a-listing-of-no-run.md): a listing of a run that did not exist was an empty 200
+- [3104](bug-3104-setups-wrote-over-each-other.md): setups that ran at the same time wrote over each other (partly mended)
+- [3105](bug-3105-a-go-program-ate-a-piped-list.md): a Go program ate the list that was piped to its wrapper
+- [3121](bug-3121-a-late-frames-bundle-is-forgotten.md): a restore without a late frame's bundle recorded the frame as lost
+- [3123](bug-3123-tape-was-only-sampled.md): an eviction read only one bundle of each stream from tape
+- [3124](bug-3124-a-restore-forgot-a-joined-streams-losses.md): a restore forgot a joined stream's last losses
+- [3125](bug-3125-verify-skipped-a-failures-log.md): `verify` did not read a failed task's log
+- [3129](bug-3129-overlapping-evictions.md): evictions that overlapped each took the whole excess
+- [3130](bug-3130-verify-passed-lost-outputs.md): `verify` passed outputs that an archive had lost
+- [3143](bug-3143-a-new-store-beside-a-silent-site.md): a new store beside a silent site counted before its place was known
+- [3144](bug-3144-records-could-not-tell-of-a-lost-copy.md): the records could not say that a site had lost a frame
+- [3161](bug-3161-forged-purge.md): a keeper's key could have any run purged
+- [3162](bug-3162-forged-eviction.md): a keeper's key could have frames evicted to no archive
+- [3163](bug-3163-joined-streams-after-restarts.md): a joined stream lost its edges in silence, after an old disk or new keepers (open in part)
+- [3164](bug-3164-another-foundings-map.md): a keeper spread the map of another cluster with the same name and secrets
+- [3166](bug-3166-a-ticket-outlived-its-token.md): a ticket outlived its token
+- [3167](bug-3167-a-twin-away-until-the-purge.md): a frame that two buffers took came back, if its store was away until after the purge
+- [3181](bug-3181-a-seek-went-unnoticed.md): a seek in the output went unnoticed
+- [3184](bug-3184-a-copy-had-another-time-of-change.md): a copy had another time of change
+- [3185](bug-3185-an-overlay-lost-a-lasting-write.md): an overlay lost a write that was meant to last
+- [3255](bug-3255-a-corrected-end-widened-a-choice.md): a corrected end widened a pass beyond its chosen frames
+- [3302](bug-3302-a-409-without-a-body.md): the OpenAPI description gave one 409 no body
+- [3321](bug-3321-lost-frames-are-not-relayed.md): a buffer without its disk turned away the frames that it had lost
+- [3322](bug-3322-a-childs-threads-lose-frames.md): a child of `multiprocessing` whose threads sent exited 0 without their frames
+- [3323](bug-3323-a-full-disk-holds-frames.md): a buffer whose disk was full kept frames from its standby
+- [3324](bug-3324-a-flush-waits-for-later-frames.md): Python's and C++'s flush waited for frames that were sent after it began
+- [3325](bug-3325-an-interrupted-send-drops-records.md): an interrupted `send` dropped records that it had read whole
+- [3326](bug-3326-the-readout-stops-after-an-outage.md): after an outage, senders stopped the readout until the whole backlog had gone
+- [3327](bug-3327-gos-send-never-gives-up.md): Go's `Send` waited for ever if its buffer died while its memory was full
+- [3341](bug-3341-a-second-opening-cut-the-output.md): a second opening of standard output lost what came before
+- [3342](bug-3342-a-deletion-could-not-be-repeated.md): with tape, a deletion in its grace could not be repeated
+- [3343](bug-3343-a-repeated-deletion-skipped-the-outputs.md): a repeated deletion did not look for the outputs
+- [3344](bug-3344-a-repeated-deletion-took-late-frames.md): a repeated deletion took late frames without `--force`
+- [3345](bug-3345-a-refused-restore-left-an-open-run.md): a refused restore left an open run
+- [3346](bug-3346-a-program-polled-its-frame.md): a frame in a file could not be polled, and had a time
+- [3421](bug-3421-keepers-key-removes-outputs.md): a keeper's key can have outputs, results and parities removed (open)
+- [3461](bug-3461-a-calibration-at-the-slow-site.md): a calibration that the slow site had made held up the next run
+- [3462](bug-3462-a-lost-first-calibration.md): a run whose first calibration is destroyed gets no prompt results (open)
+- [3481](bug-3481-verdicts-under-a-real-cut.md): under a real cut, verdicts called sound machines dead
+- [3482](bug-3482-a-full-buffer-disk-has-room.md): a buffer whose disk was full was said to have room
+- [3501](bug-3501-a-failed-removal-zeroed-a-file.md): a file read as zeros after its removal had failed
+- [3502](bug-3502-a-move-copied-its-target.md): a move into a directory copied all of that
+- [3503](bug-3503-a-large-dir-lost-its-overlay.md): a large dir lost its overlay to a write through $PWD
+- [3504](bug-3504-an-untraced-program-lost-its-overlay.md): an untraced program with a large dir got no result
+- [3505](bug-3505-a-lock-excluded-nobody.md): a lock on a file of dir excluded nobody
+- [3506](bug-3506-the-output-had-no-position.md): standard output had no position
+- [3507](bug-3507-unread-files-took-no-room.md): unread files seemed to take no room
+- [3508](bug-3508-a-rename-left-the-overlay.md): a file could not be renamed out of the working directory
+- [3509](bug-3509-a-program-was-killed-holding-a-lock.md): a program was killed while it held a real lock
+- [3510](bug-3510-a-search-stopped-at-the-overlay.md): a search that keeps to one filesystem stopped at the overlay
+- [3511](bug-3511-a-listing-had-another-order.md): a copy was listed in another order (partly mended)
+- [3512](bug-3512-a-socket-in-dir-was-dead.md): a socket in a large dir was dead
+- [3531](bug-3531-a-cut-withdrew-sound-calibrations.md): a cut withdrew calibrations that were in use
+- [3532](bug-3532-a-withdrawal-outlasted-its-cause.md): a withdrawal outlasted its cause
+- [3533](bug-3533-a-doubt-stopped-at-a-rolling-calibration.md): a doubt stopped at a rolling calibration
+- [3534](bug-3534-a-halted-pass-stops-every-copy.md): a halted pass that had lost an output stopped every copy of its run
+- [3535](bug-3535-a-summary-starved-physicists.md): a summary of the cluster file starved physicists' passes
+- [3540](bug-3540-a-slow-calibration-skipped-a-whole-run.md): a slow calibration made a run pass over all of the last run's
+- [3561](bug-3561-a-lost-manifest-denied-its-frames.md): a lost manifest had sound frames recorded as destroyed
+- [3562](bug-3562-twins-were-counted-twice.md): a restore counted a frame's twin as another frame
+- [3563](bug-3563-refused-evictions-took-run-after-run.md): while stores refused an eviction, run after run was marked evicted
+- [3563](bug-3563-refusing-stores-hid-runs.md): while stores refused an eviction, run after run was called evicted
+- [3565](bug-3565-unfreed-room-in-silence.md): a deleted run's room was not freed, and the status was green
+- [3566](bug-3566-a-disk-lost-before-the-run.md): a buffer's disk that was replaced before a run gave that run loss records
+- [3601](bug-3601-a-full-standby-does-not-relay.md): a standby whose disk was full no longer relayed a dead buffer's frames
+- [3602](bug-3602-a-sender-made-at-import.md): a child dropped the queue of a sender that it had made at import
+- [3603](bug-3603-full-disks-and-a-silent-detector.md): with full disks, the detector was still called silent
+- [3631](bug-3631-a-cache-in-shared-memory-stayed-empty.md): a cache in shared memory stayed empty

@@ -1,4 +1,4 @@
-# Bug 928: a renewed worker's old outputs are committed after `redo WORKER` (open)
+# Bug 928: a renewed worker's old outputs are committed after `redo WORKER`
 
 **How it showed.** An independent tester found it, in trying to break the mend of [bug 910](bug-910-a-revoked-workers-late-output.md). A cut-off worker was revoked, and given a new certificate while it ran.
 When the link returned, four outputs from before the revocation were committed. The redo did not cover them, and `wait` exited 0. It was so before that mend too.
@@ -9,4 +9,4 @@ When the link returned, four outputs from before the revocation were committed. 
 
 **What was not tried.** A lease could name the serial to which it was granted, so that every keeper would refuse it. That changes the leases' format.
 
-**The test.** `scripts/known-bugs 928` is expected to fail. **The cost** is that step.
+It was later mended, when [distrust became a record in the ledger](distrust-in-the-ledger.md).
