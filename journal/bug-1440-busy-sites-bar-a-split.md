@@ -24,3 +24,5 @@ A trace of the second showed why. An eighth of so small a buffer is less than tw
 
 **Cost.** Where the stores really are full, a buffer now spends some time in a split that does not help. In the testbed's story with machines of 2.1, the fullest buffer went from 91 to 99%, with none refused and a quicker recovery.
 That is one play of each, and other changes lie between the two builds. The fix has not been tried on real processes.
+
+**What is left (open).** That test has one timing, which any change to a role draws anew. At d710b437 it failed: a buffer was full, and 29 of 540 frames were still waiting. Ten timings passed two commits later, with buffers 54 to 97% full, and ten at cc2766bd, with 51 to 92%. We have not traced the one that failed.

@@ -141,7 +141,8 @@ func (v *volume) changed(s frame.Series, now frame.Holding, atStart bool) {
 	w, before := v.world, v.holdings[s]
 	v.auditing = true
 	defer func() { v.auditing, v.bytes = false, v.bytes+v.holdings[s].Bytes-before.Bytes }()
-	if v.savedMap != nil && !slices.ContainsFunc(v.disks, func(v *volume) bool { return v.bytes > 0 }) {
+	empty := !slices.ContainsFunc(v.disks, func(v *volume) bool { return v.bytes > 0 })
+	if p := v.life; empty && v.savedMap != nil && p != nil && p.node != nil && p.node.Config.Node(v.Name) != nil {
 		v.filledUnder = v.savedMap.Epoch
 	}
 	if s.Parity() {

@@ -41,7 +41,7 @@ type machine struct {
 	disks           disks           // of a buffer or a store
 	life            *process        // nil while it is down
 	savedMap        *clustermap.Map // stands for the file on its disks
-	filledUnder     uint64          // that map's epoch when its disks last ceased to be empty
+	filledUnder     uint64          // the last epoch that has the machine, and under which its disks were empty
 
 	// Faults may overlap, so each of these counts the ones in force.
 	down, dark, paused, isolated, full, slow int

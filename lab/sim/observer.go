@@ -49,23 +49,28 @@ func (p *process) ask(method, path string, body []byte, read func(*json.Decoder)
 // askFor makes a request of the public interface, below /v1/ unless the path begins with
 // a slash. It has read take an answer that is a success. The status is 0 if none came.
 func (p *process) askFor(method, path string, body []byte, read func(io.Reader) error) (status int, err error) {
-	return p.askWith(p.world.token, method, path, body, read)
+	return p.askWith(p.world.token, "", method, path, body, read)
 }
 
-func (p *process) askWith(token, method, path string, body []byte, read func(io.Reader) error) (status int, err error) {
+// A refusal is an answer that is no success, with the version that it names.
+type refusal struct {
+	error
+	version string
+}
+
+func (p *process) askWith(
+	token, version, method, path string, body []byte, read func(io.Reader) error,
+) (status int, err error) {
 	if !strings.HasPrefix(path, "/") {
 		path = "/v1/" + path
 	}
 	request := value(http.NewRequestWithContext(p.alive, method, "https://"+p.Addr+path, bytes.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+token)
 	request.Header.Set(client.DoubtHeader, "true") // so that a cut-off site's listings are judged too
-	response, err := p.client.Do(request)
-	if err == nil && response.StatusCode == http.StatusPreconditionRequired && strings.HasSuffix(path, "/end") {
-		response.Body.Close() // run control still wants its end, so it repeats it with the version
-		request.Header.Set(client.VersionHeader, response.Header.Get(client.VersionHeader))
-		request.Body = value(request.GetBody())
-		response, err = p.client.Do(request)
+	if version != "" {
+		request.Header.Set(client.VersionHeader, version)
 	}
+	response, err := p.client.Do(request)
 	if err != nil {
 		return 0, err
 	}
@@ -75,6 +80,7 @@ func (p *process) askWith(token, method, path string, body []byte, read func(io.
 	}
 	if rest, _ := io.ReadAll(response.Body); response.StatusCode/100 != 2 {
 		err = fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(rest))
+		err = refusal{err, response.Header.Get(client.VersionHeader)}
 	}
 	return response.StatusCode, err
 }

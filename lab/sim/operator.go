@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -155,9 +156,11 @@ func (w *world) call(r *runHistory, k *process, command Command) {
 	}
 	w.trace(k.machine, "command", command)
 	var pass struct{ State string } // empty, unless the answer is a pass
-	status, err := k.askWith(w.tokenFor(command), method, path, body, func(answer io.Reader) error {
-		return json.NewDecoder(answer).Decode(&pass)
-	})
+	read := func(answer io.Reader) error { return json.NewDecoder(answer).Decode(&pass) }
+	status, err := k.askWith(w.tokenFor(command), "", method, path, body, read)
+	if refused, _ := errors.AsType[refusal](err); status == http.StatusPreconditionRequired && r.repeatsAnEnd(c) {
+		status, err = k.askWith(w.tokenFor(command), refused.version, method, path, body, read)
+	}
 	c.status, c.state, c.answered = status, pass.State, w.now()
 	w.trace(k.machine, "answer to", c.Verb, c.Run, c.Pass, status, c.state, err)
 	if c.succeeded() {
@@ -166,6 +169,13 @@ func (w *world) call(r *runHistory, k *process, command Command) {
 	if status == 0 && k.mustAnswer(c.sent) {
 		w.broken(0, "%s gives no answer to %s: %v", k.Name, command, err)
 	}
+}
+
+// repeatsAnEnd reports whether another call has given the same length. Only then may an end need a version.
+func (r *runHistory) repeatsAnEnd(c *call) bool {
+	return c.Verb == EndRun && slices.ContainsFunc(r.calls, func(other *call) bool {
+		return other != c && other.Verb == EndRun && other.length == c.length
+	})
 }
 
 // lengthIn is the length that an end gives the run now.

@@ -123,7 +123,7 @@ func (w *world) followMove(s *stream, old *process) (moved bool) {
 }
 
 // checkEmpty is for a store that an epoch has just removed. An old disk that has come back unheard does not count.
-// Nor do the copies of a store that was still empty under a later map, which may have added it again.
+// Nor do the copies of a store that was still empty under a later map, which had added it again.
 func (w *world) checkEmpty(store *machine, epoch uint64) {
 	w.figures.Removals++
 	if slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Kind == Rollback && f.hits(store) }) {

@@ -181,3 +181,15 @@ func TestSlotsBetweenTwoTasksAreNotIdle(t *testing.T) {
 		}
 	}
 }
+
+func TestHalfOfTheDeadlineWarnsThoughNoFrameWaitsForAWorker(t *testing.T) {
+	w := newWorld(t)
+	w.alter = func(s *Sample) {
+		w.workPace = min(w.closed/460, 1)
+		s.Status.Workers["ridgeway"] = client.Workers{Slots: 600, Busy: int(w.ridgeway - w.done)}
+	}
+	w.pass(440)
+	w.troubles()
+	w.pass(140)
+	w.troubles("warning: Processing is falling behind")
+}
