@@ -695,3 +695,15 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3602](bug-3602-a-sender-made-at-import.md): a child dropped the queue of a sender that it had made at import
 - [3603](bug-3603-full-disks-and-a-silent-detector.md): with full disks, the detector was still called silent
 - [3631](bug-3631-a-cache-in-shared-memory-stayed-empty.md): a cache in shared memory stayed empty
+- [3567](bug-3567-a-damaged-bundle-denied-its-frames.md): a damaged bundle had its sound frames recorded as destroyed
+- [3568](bug-3568-a-disk-lost-before-a-queued-opening.md): bug 3566's false loss records came back if a keeper restarted
+- [3604](bug-3604-half-an-answer-closes-connections.md): half an answer from the name servers closed every connection
+- [3605](bug-3605-a-restart-forgets-the-backlog.md): a restarted buffer forgets that it has an outage's backlog (open)
+- [3632](bug-3632-a-rename-left-a-middling-dir.md): a file could not be renamed out of a dir of 5 MB
+- [3633](bug-3633-a-listing-copied-a-large-file.md): a listing had a large file copied
+- [3635](bug-3635-a-kept-file-stays-missing.md): a file that a task has just kept in a large dir stays missing (open)
+- [3636](bug-3636-an-interpreter-above-dir-was-missing.md): an interpreter above a large dir was missing
+- [3637](bug-3637-a-second-change-of-view-killed-midway.md): a second change of view killed a program midway
+- [3638](bug-3638-a-seek-killed-a-program-with-a-lock.md): a seek killed a program that held a lock
+- [3639](bug-3639-a-waiting-reader-had-a-file-copied.md): a reader that waited had a large file copied
+- [3640](bug-3640-a-reader-missed-its-own-write.md): a reader of a large file missed its own write
