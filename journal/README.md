@@ -142,7 +142,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 A file for each bug that was worked on: how it showed, who found it, its cause, the fix, the test, the cost, and what is left.
 The [known issues](../README.md#known-issues) list what is still open.
 
-These files cover several of the mends since 0.1.0: [What an archive must prove](archive-proofs.md), [What the mends since 0.1.0 cost together](cost-of-the-mends.md), [Every place that destroys a copy](destroying-a-copy.md), [Who may loosen a safeguard](safeguards.md), [One contract for the four senders](senders-contract.md), [The program's view of its directory](the-programs-view.md), [What a store demands before it removes a frame](warrants.md), [Restoring from bundles](restoring-from-bundles.md), [Verdicts and their premises](verdicts-and-their-premises.md).
+These files cover several of the mends since 0.1.0: [What an archive must prove](archive-proofs.md), [What the mends since 0.1.0 cost together](cost-of-the-mends.md), [Every place that destroys a copy](destroying-a-copy.md), [Who may loosen a safeguard](safeguards.md), [One contract for the four senders](senders-contract.md), [The program's view of its directory](the-programs-view.md), [What a store demands before it removes a frame](warrants.md), [Restoring from bundles](restoring-from-bundles.md), [Verdicts and their premises](verdicts-and-their-premises.md), [The claims that a bug has no mend](proofs-read-again.md).
 
 **What the mends before 0.1.0 cost together.** `butterfly-lab bench` with 50 MB frames was run three times at `886f618`, in turn with `09b0664`, which is from before them all.
 The medians are 8.68 CPU seconds a gigabyte against 8.26, 0.68 GB/s against 0.73, and a buffer's peak of 574 MB against 463. The floor's rate was 0.91 against 0.97, so most of the lower rate may be noise.
@@ -643,7 +643,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3163](bug-3163-joined-streams-after-restarts.md): a joined stream lost its edges in silence, after an old disk or new keepers (open in part)
 - [3164](bug-3164-another-foundings-map.md): a keeper spread the map of another cluster with the same name and secrets
 - [3166](bug-3166-a-ticket-outlived-its-token.md): a ticket outlived its token
-- [3167](bug-3167-a-twin-away-until-the-purge.md): a frame that two buffers took came back, if its store was away until after the purge
+- [3167](bug-3167-a-twin-away-until-the-purge.md): a frame that two buffers took came back, if its store was away until after the purge (open in part)
 - [3181](bug-3181-a-seek-went-unnoticed.md): a seek in the output went unnoticed
 - [3184](bug-3184-a-copy-had-another-time-of-change.md): a copy had another time of change
 - [3185](bug-3185-an-overlay-lost-a-lasting-write.md): an overlay lost a write that was meant to last
@@ -689,7 +689,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3562](bug-3562-twins-were-counted-twice.md): a restore counted a frame's twin as another frame
 - [3563](bug-3563-refused-evictions-took-run-after-run.md): while stores refused an eviction, run after run was marked evicted
 - [3563](bug-3563-refusing-stores-hid-runs.md): while stores refused an eviction, run after run was called evicted
-- [3565](bug-3565-unfreed-room-in-silence.md): a deleted run's room was not freed, and the status was green
+- [3565](bug-3565-unfreed-room-in-silence.md): a deleted run's room was not freed, and the status was green (open in part)
 - [3566](bug-3566-a-disk-lost-before-the-run.md): a buffer's disk that was replaced before a run gave that run loss records
 - [3601](bug-3601-a-full-standby-does-not-relay.md): a standby whose disk was full no longer relayed a dead buffer's frames
 - [3602](bug-3602-a-sender-made-at-import.md): a child dropped the queue of a sender that it had made at import

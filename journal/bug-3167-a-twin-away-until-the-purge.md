@@ -1,4 +1,4 @@
-# Bug 3167: a frame that two buffers took came back, if its store was away until after the purge
+# Bug 3167: a frame that two buffers took came back, if its store was away until after the purge (open in part)
 
 The developer who mended [bug 3044](bug-3044-purge-takes-twins.md) found it.
 

@@ -1,4 +1,4 @@
-# Bug 3565: a deleted run's room was not freed, and the status was green
+# Bug 3565: a deleted run's room was not freed, and the status was green (open in part)
 
 An independent test of [bug 3161](bug-3161-forged-purge.md)'s mend found it.
 

@@ -636,9 +636,19 @@ The simulated ledger took a revision for a transaction that changed nothing, whi
 | `TestAPythonProgramThatIsInterruptedFromOutsideIsHeld` has a successor that demands a hand-back. The tests that demanded bugs 2002, 2210 and 2304 demand their mends | As strict, or stricter |
 | A test that demanded bug 2222, and the upgrade's plain GET of an output in doubt (2219), demand their mends | None |
 | The demands that were put back, above | As strict, or stricter. But `expectLateRefusals` does not bound how late a refusal is, or in how many timings |
-| The senders' stand-in buffer answered `copied` if the test killed it in the middle of a question, which failed one test in CI. It now gives no answer. With that moment drawn out to 0.6 s, the test failed before and passes now | READ1 |
-| The simulation's judge of a removed store blamed it for a copy that it took after it had been added again (seed 13379335). It now leaves out a store that was still empty under a later map. At `cc2766bd` that seed passes with the same events, and fails if keepers are made to remove a store that is not drained | READ2 |
-| The act `redone-outputs` demanded the redo of outputs that had outlived the cut in a keeper's connection. It now restarts both ends of those connections before the cut ends. It then held, in one play | READ3 |
-| Three heavy scenarios play at once, where it was four. See [the time that CI takes](ci-time.md#drills-that-share-a-disk) | READ4 |
-| `TestFramesOnHungDisksAreNotCalledLost` failed once under load. All three stores had noticed their hung disks at once, so the keeper heard only the readout, and rightly said that it might be behind. The test now takes that answer too, with the same demand on its frames | READ5 |
-| The simulated run control repeats an end that gets 428 with its version, as the manual says. Since bug 2614, it could not otherwise end a reopened run with its old length | READ6 |
+| The senders' stand-in buffer answered `copied` if the test killed it in the middle of a question, which failed one test in CI. It now gives no answer. With that moment drawn out to 0.6 s, the test failed before and passes now | As strict. No demand changed |
+| The simulation's judge of a removed store blamed it for a copy that it took after it had been added again (seed 13379335). It now leaves out a store that was still empty under a later map. At `cc2766bd` that seed passes with the same events, and fails if keepers are made to remove a store that is not drained | Sound, but it did not check that the later map has the store. It now does |
+| The act `redone-outputs` demanded the redo of outputs that had outlived the cut in a keeper's connection. It now restarts both ends of those connections before the cut ends. It then held, in one play | The same demand, and the old premise was wrong. The act no longer covers keepers that live through their stores' wipe, which `TestDestroyedOutputsAreMadeAgainUnasked` does. One play is thin evidence |
+| Three heavy scenarios play at once, where it was four. See [the time that CI takes](ci-time.md#drills-that-share-a-disk) | The same limits, loads, seeds and judge. **The machine is easier,** after failures whose cause is only inferred |
+| `TestFramesOnHungDisksAreNotCalledLost` failed once under load. All three stores had noticed their hung disks at once, so the keeper heard only the readout, and rightly said that it might be behind. The test now takes that answer too, with the same demand on its frames | As strict on its subject. An unmarked answer is not promised to a keeper that hears one location |
+| The simulated run control repeats an end that gets 428 with its version, as the manual says. Since bug 2614, it could not otherwise end a reopened run with its old length | It repeated after any 428, which was too wide. It now does so only for a length that was given before |
+| `TestALongWaitWarnsThoughItNoLongerGrows` expects a warning for a standing queue (1652) | Right, but it no longer guarded the warning at half the deadline. A new test does |
+| `TestPlainRequestsInTurnAtBothSitesAreAllCarriedOut` gives each end a new length, and the API's fuzzer lets an end get 428 | **Less strict,** as the mend of 2614 forces |
+| The tests that demanded bugs 2226, 2505, 406 and 704 demand their mends. The expected failures of mended bugs are demands | As strict, or stricter |
+| The expected failures of 115, 701, 3164 and 3167 were rewritten with the facts that their mends use | Stricter than a skip. That of 701 sets `LastLoss` by hand, so the code that sets it is unguarded. The old case of 3167 had lost its test, and has one again |
+| The upgrade's test compares only whether there is a doubt, and takes a conflict for one | As strict for f8cda1f, and new for cc2766bd |
+| The worker's tests follow [the program's view](the-programs-view.md) | Four were less strict, and were restored. The rest are as strict, or stricter |
+| `TestADirThatCanNeitherBeMountedNorCopiedIsRefused` opens its huge file for writing, since a read needs no copy | None |
+| `TestEveryWayToChangeTheArchivesIsChecked` restarts the stores too, since they take no archive on a keeper's word (3162) | It follows a step that the changelog names. Its demands are the same |
+| `TestForgottenRunStaysForgotten` removes its hook after the commit that it races. It had failed once under load | The same demands. The cause was found by reading |
+| The simulation's excuse for bug 867 also takes the reason that the mend of 810 gives: outputs whose results are in no backup. Seeds 169 and 176 of `TestCommands` had it beside the old reason | None. **It is wider,** since that reason alone now counts, if disks were damaged with the ledger |

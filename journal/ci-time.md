@@ -87,6 +87,7 @@ Ten planted bugs failed to build, because we had trimmed Go's cache under them. 
 ## Drills that share a disk
 
 At 93709a14, `steady`, `stranded`, `dead-disks` and `no-site` failed in the same two minutes. They were the four that were playing then, and each noted stalls of the machine's disk, of 1 to 1.8 s.
+Frames were saved late or refused, and results were late (promises 1, 4 and 6). `steady` had not settled in its 30 s, and did a few seconds later.
 The other twenty passed, and those four had passed an hour earlier, when `one-machine` failed with such stalls. We could not make the disk slow again, so the cause is inferred.
 
 A drill asks far more of the disk than its frames do, because its stores scrub all that they have in a quarter of `settle`. `steady` takes 1.4 GB of frames, writes 5.1 GB and reads 29.3 GB from the device. At cc2766bd it writes 5.1 and reads 28.8, so the mends have added little.

@@ -104,7 +104,8 @@ const refusedForGood = "the ledger was lost while disks were damaged, and its re
 
 // doubtsOnlyBackups matches a refusal to which every machine has answered.
 var doubtsOnlyBackups = regexp.MustCompile(
-	`second result: (((no store has|the newest backups|the stores have \d+ outputs|\S+ has seen writes) [^;]*)(; )?)+\. Mend that`)
+	`second result: (((no store has|the newest backups|the stores have \d+ outputs|` +
+		`\S+ has seen writes) [^;]*)(; )?)+\. Mend that`)
 
 // A ledgerClient is one keeper's results.Ledger.
 type ledgerClient struct {
