@@ -12,3 +12,5 @@ Going by the buffer's fill was rejected, since a detector can really fall silent
 **Test.** `TestASenderThatWaitsForRoomIsThrottledAndNotSilent`.
 
 **Cost.** One number in each inventory's gauges.
+
+**A fault of this mend.** The alarm lingers for ten seconds after a wait. If that wait ended in a 500, it hid "Frames are being turned away" for as long as that would have shown, which `TestAFrameThatABufferCannotKeepIsSeenAndRecorded` caught. It no longer lingers once a frame has been turned away. `TestAWaitThatIsOverDoesNotHideItsAnswer` fails without that.

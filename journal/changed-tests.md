@@ -652,3 +652,4 @@ The simulated ledger took a revision for a transaction that changed nothing, whi
 | `TestEveryWayToChangeTheArchivesIsChecked` restarts the stores too, since they take no archive on a keeper's word (3162) | It follows a step that the changelog names. Its demands are the same |
 | `TestForgottenRunStaysForgotten` removes its hook after the commit that it races. It had failed once under load | The same demands. The cause was found by reading |
 | The simulation's excuse for bug 867 also takes the reason that the mend of 810 gives: outputs whose results are in no backup. Seeds 169 and 176 of `TestCommands` had it beside the old reason | None. **It is wider,** since that reason alone now counts, if disks were damaged with the ledger |
+| The check `costly-requests` demanded that one physicist can begin 99 passes in a run, which was bug 406. It now demands a refusal after 80, and in a second run the old one at 100 | None |

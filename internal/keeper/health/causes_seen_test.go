@@ -98,3 +98,13 @@ func TestALongErrorIsCutBetweenWords(t *testing.T) {
 		t.Error(cut)
 	}
 }
+
+func TestAWaitThatIsOverDoesNotHideItsAnswer(t *testing.T) {
+	w := newWorld(t)
+	w.alter = func(s *Sample) { s.RoomWait = 9 * time.Second }
+	w.pass(3)
+	w.troubles("alarm: The readout is throttled")
+	w.alter, w.turnedAway = nil, 1
+	w.pass(1)
+	w.troubles("warning: Frames are being turned away")
+}

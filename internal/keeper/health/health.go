@@ -241,7 +241,8 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 	}
 	for i, n := range s.Status.Nodes {
 		if n.TurnedAway > m.last(rateWindow)[0].nodes[i].TurnedAway {
-			f.turningAway = n
+			// A wait that is over must not hide the answer with which it ended.
+			f.turningAway, f.holdingUp = n, s.RoomWait > holdUp
 		}
 	}
 	h.Refusing = f.refuses()

@@ -223,7 +223,7 @@ func restoreRun(s *stage, a, b string) {
 
 // askTooMuch goes up to each limit of docs/security.md, and one beyond.
 func askTooMuch(s *stage, a, _ string) {
-	const check, passes, ranges = "costly-requests", 100, 400
+	const check, ownPasses, passes, ranges = "costly-requests", 80, 100, 400
 	s.newRun()
 	s.open(check, `{"period":"1s"}`)
 	frames := s.send(check, 1000)
@@ -245,9 +245,18 @@ func askTooMuch(s *stage, a, _ string) {
 		s.require(check, answer.Status == status, "beginning pass %s gets %d: %v", pass, status, answer)
 	}
 	physicist := s.Client.WithToken(token)
-	for i := range passes - 1 { // the prompt pass is one of them
+	for i := range ownPasses {
 		begin(physicist, fmt.Sprint("p", i), http.StatusCreated)
 	}
+	begin(physicist, "more", http.StatusConflict)
+
+	s.newRun()
+	s.open(check, `{"period":"1s"}`)
+	s.awaitResults(check, "prompt", s.send(check, 1000))
+	for i := range passes - 2 { // the prompt pass is one of them, and the physicist's is the last
+		begin(s.Client, fmt.Sprint("a", i), http.StatusCreated)
+	}
+	begin(physicist, "p0", http.StatusCreated)
 	begin(physicist, "more", http.StatusConflict)
 	begin(physicist, "p0", http.StatusOK)
 	begin(s.Client, "more", http.StatusCreated) // the admin has no such limit
