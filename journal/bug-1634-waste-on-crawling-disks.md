@@ -33,4 +33,4 @@ The last saved writes, but showed no fewer failures, and it would change a rule 
 ## Bug 1637 is left
 
 **Schedules 18 and 24 still refuse a frame needlessly in about one timing of thirteen.** A copy that a disk has been given cannot be called off. So when both sites take seconds for a write, about a quarter of the frames get an extra copy that ends after the other site's own.
-The two sites together have only 1.3 times what they need in schedule 24, and its buffer lasts 15 s. `TestNeedlessCopiesFillABufferOnCrawlingDisks` is expected to fail.
+The two sites together have only 1.3 times what they need in schedule 24, and its buffer lasts 15 s. `TestNeedlessCopiesFillABufferOnCrawlingDisks` is expected to fail, and so is seed 24 of `TestSlowDisks` with its present timing.

@@ -16,3 +16,19 @@ The bench does not use the shipped senders or Python's `serve`, and their mends 
 
 In one-machine.yaml, played twice for each build and all at once, `bda09b1f` had the same waits as `cc2766bd`. Its keepers took 138 s of CPU for 128, and its stores 174 s for 166.
 That drill also failed once at `bda09b1f`, beside other work, while the machine stalled its disks 102 times. Frames were then saved late.
+
+## With the program's view
+
+`9d79d1e5` was timed in the same way, with 2 GB, 600 MB and 40 MB of frames.
+
+| | cc2766bd | 9d79d1e5 |
+|---|---|---|
+| 50 MB frames, a resident program: CPU in s/GB | 10.3 (9.8 to 15.7) | 9.8 (9.5 to 10.5) |
+| The same: a lone frame's delay in ms | 198 (180 to 206) | 176 (175 to 189) |
+| 1 MB frames, `--process-each`: CPU in ms for each | 34.8 (31.9 to 43.4) | 37.7 (37.4 to 42.2) |
+| The same: the worker's part, in s/GB | 9.2 (7.8 to 14.5) | 12.5 (12.3 to 15.7) |
+| The same: a lone frame's delay in ms | 47 (46 to 49) | 46 (45 to 47) |
+| 4 kB frames: CPU in ms for each | 6.3 (5.8 to 6.5) | 5.9 (5.7 to 6.7) |
+| The same: a lone frame's delay in ms | 33 (30 to 34) | 28 (28 to 32) |
+
+So a process with no `dir` costs about 3 ms more, which lies within the earlier range. That program is `cksum`, which opens few paths. [The view's entry](the-programs-view.md) has the cost of one that opens many.

@@ -1,5 +1,7 @@
 package sim
 
+import "time"
+
 // An expectedFailure is an open bug that a play shows with today's timing.
 type expectedFailure struct {
 	says  string // a part of the violation
@@ -12,6 +14,9 @@ type expectedFailure struct {
 var expectedFailures = map[string]expectedFailure{
 	"TestTheRefusalsOfAFullBufferOnBusyDisksEnd": {
 		"after its close", "bug-3061-late-results-on-slow-machines.md", func(s *Setup) { s.Deadline *= 3 },
+	},
+	"TestSlowDisks/seed/24": {
+		"is refused though", "bug-1634-waste-on-crawling-disks.md", func(s *Setup) { s.SlowDrain = time.Minute },
 	},
 	"TestThinDisksOutlastAnOutage": {
 		"gets an extra copy", "bug-3062-extra-copies-outlast-an-outage.md", func(s *Setup) { s.RecoversIn = 0 },
