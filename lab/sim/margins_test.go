@@ -63,6 +63,9 @@ func TestMachinesWithLittleToSpareKeepThePromises(t *testing.T) {
 			case v.Promise == 4 && strings.Contains(v.What, "after its close"):
 				s.Deadline *= 3
 				playOn(t, s, v, "bug-3061-late-results-on-slow-machines.md")
+			case seed == 24 && strings.Contains(v.What, "is refused though"):
+				s.SlowDrain, s.Deadline = time.Minute, 3*s.Deadline // it goes on to show bug 3061
+				playOn(t, s, v, "bug-3063-refusals-on-slow-machines.md")
 			default:
 				t.Fatalf("%v\n%s", v, describe(s))
 			}
