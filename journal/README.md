@@ -708,3 +708,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3639](bug-3639-a-waiting-reader-had-a-file-copied.md): a reader that waited had a large file copied
 - [3640](bug-3640-a-reader-missed-its-own-write.md): a reader of a large file missed its own write
 - [3063](bug-3063-refusals-on-slow-machines.md): on machines with little to spare, frames are refused needlessly (open)
+- [3064](bug-3064-big-frames-outrun-one-disk.md): the reads before a drop can keep full disks from catching up (open)

@@ -93,3 +93,5 @@ The other twenty passed, and those four had passed an hour earlier, when `one-ma
 A drill asks far more of the disk than its frames do, because its stores scrub all that they have in a quarter of `settle`. `steady` takes 1.4 GB of frames, writes 5.1 GB and reads 29.3 GB from the device. At cc2766bd it writes 5.1 and reads 28.8, so the mends have added little.
 
 We left every scenario as it is, with its scrubbing. Three heavy ones now play at once, in place of four, and the short ones play beside them. The simulation has the four cores that this frees. It lessens the risk and does not remove it.
+
+At 269bc17d all of those scenarios then passed, in 20.5 minutes. The whole took 65 minutes, with other work beside it on about four cores. The simulation ended after 62, and took 35,700 CPU seconds.
