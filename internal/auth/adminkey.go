@@ -20,7 +20,7 @@ import (
 const keyMark = "."
 
 // ErrNoAdminKey refuses a token that an earlier release issued.
-var ErrNoAdminKey = errors.New("this token has no key with which to sign the request for the stores: " +
+var ErrNoAdminKey = errors.New("this token has no key with which to sign the request for other nodes: " +
 	"run `butterfly init`, which adds one to tokens/admin")
 
 type adminKey struct {

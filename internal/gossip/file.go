@@ -42,7 +42,8 @@ func (s *Service) OnDisk(claim func(*os.Root) (io.Closer, error)) func(*os.Root)
 			lock.Close()
 			return nil, err
 		}
-		s.identity.Revocations.Add(saved)
+		s.heed(s.genuine(saved.Orders))
+		s.identity.Revocations.Add(saved.Revoked)
 		s.restoreMap(f)
 		ctx, stop := context.WithCancel(context.Background())
 		go s.keepSaved(ctx, f) // never waited for, since its disk may hang
@@ -65,7 +66,7 @@ func (f closerFunc) Close() error { return f() }
 
 func (s *Service) keepSaved(ctx context.Context, f *file) {
 	for ctx.Err() == nil {
-		known, changed := s.identity.Revocations.List()
+		known, changed := s.toSave()
 		_, replaced := s.maps.Current()
 		if err := f.save(known, s.maps); err != nil {
 			s.log.Warn("cannot save the revocations or the map; after a restart this node must learn them from others",
@@ -75,9 +76,16 @@ func (s *Service) keepSaved(ctx context.Context, f *file) {
 	}
 }
 
+// toSave returns what the node's files should have, and a channel that is closed once more is revoked.
+func (s *Service) toSave() (content, <-chan struct{}) {
+	revoked, changed := s.identity.Revocations.List()
+	signed, _ := s.orders()
+	return content{fileVersion, revoked, signed, s.identity.Authority()}, changed
+}
+
 // save returns once one of the node's disks has the node's map, and all the revocations that it knows.
 func (s *Service) save(ctx context.Context) error {
-	known, _ := s.identity.Revocations.List()
+	known, _ := s.toSave()
 	s.mu.Lock()
 	files := s.files
 	s.mu.Unlock()
@@ -107,13 +115,15 @@ type file struct {
 	authority string
 
 	mu       sync.Mutex
-	saved    auth.Serials
+	saved    content
 	savedMap int64 // its serial
 }
 
 type content struct {
 	Version int          `json:"version"`
 	Revoked auth.Serials `json:"revoked"`
+	// Orders lacks those that an earlier release revoked, until a keeper has endorsed them.
+	Orders orders `json:"orders,omitempty"`
 	// Authority is empty in the files of an earlier release.
 	Authority string `json:"authority,omitempty"`
 }
@@ -135,28 +145,29 @@ func (f *file) isForeign(name, authority string, log *slog.Logger) bool {
 func withChecksum(line string) string { return statefile.WithChecksum(line + "\n") }
 
 // load passes over a file that is damaged, since other nodes have the same list.
-func (f *file) load(log *slog.Logger) (auth.Serials, error) {
+func (f *file) load(log *slog.Logger) (content, error) {
 	path := filepath.Join(f.dir.Name(), fileName)
 	text, err := f.dir.ReadFile(fileName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return content{}, nil
 	}
 	line, _, _ := strings.Cut(string(text), "\n")
 	if withChecksum(line) != string(text) {
 		log.Warn("the file of revocations is damaged; learning them from other nodes", "path", path, "error", err)
-		return nil, nil
+		return content{}, nil
 	}
 	var c content
 	if json.Unmarshal([]byte(line), &c) != nil || c.Version != fileVersion {
-		return nil, fmt.Errorf("%s has version %d, and this build reads version %d", path, c.Version, fileVersion)
+		return content{}, fmt.Errorf("%s has version %d, and this build reads version %d",
+			path, c.Version, fileVersion)
 	}
 	if f.isForeign(fileName, c.Authority, log) {
-		return nil, nil
+		return content{}, nil
 	}
 	if c.Authority != "" { // or else it is to be saved again
-		f.saved = c.Revoked
+		f.saved = c
 	}
-	return c.Revoked, nil
+	return c, nil
 }
 
 // restoreMap passes over a file that is missing or damaged, since other nodes have the same map.
@@ -183,14 +194,14 @@ func (s *Service) restoreMap(f *file) {
 }
 
 // save makes a list and a map durable, unless they or newer ones already are.
-func (f *file) save(revoked auth.Serials, maps *clustermap.Holder) error {
+func (f *file) save(c content, maps *clustermap.Holder) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !f.saved.Covers(revoked) {
-		if err := f.write(fileName, content{fileVersion, revoked, f.authority}); err != nil {
+	if !f.saved.Revoked.Covers(c.Revoked) || !f.saved.Orders.serials().Covers(c.Orders.serials()) {
+		if err := f.write(fileName, c); err != nil {
 			return err
 		}
-		f.saved = revoked
+		f.saved = c
 	}
 	if m, memory := maps.Memory(); m.Serial > f.savedMap {
 		if err := f.write(mapName, savedMap{*m, &memory, f.authority}); err != nil {

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"io"
+	"math"
 	"os"
 	"testing"
 	"time"
@@ -58,14 +59,16 @@ func TestTheMapOfAnotherFoundingIsNotTaken(t *testing.T) {
 	holds(other, "once the ledger has the other")
 }
 
-// Bug 3165.
-func TestAKeepersKeyCannotRevokeCertificatesThatAreYetToBeIssued(t *testing.T) {
-	services := newServices(t, "store-0")
-	store := services["store-0"]
-	forged := request{Known: auth.Serials{"worker": 1 << 62}}
-	_, _ = exchange.Call(t.Context(), services["keeper"].client, store.self, forged) // the store has no disk
-	renewed := auth.Credential{Name: "worker", Serial: time.Now().AddDate(1, 0, 0).UnixMicro()}
-	if store.identity.Revocations.Check(renewed) != nil {
-		t.Skip("expected to fail: bug 3165: with no token, the name is shut out for good")
+// Bug 3801.
+func TestAnAdminsMapReplacesAnyThatAKeepersKeyHasForged(t *testing.T) {
+	store, file := newServices(t)["store-0"], must(cluster.Load("../../deploy/cluster.yaml"))
+	store.maps.Own.Name = file.Name
+	forged := new(clustermap.Map).Next(file, nil, time.Now())
+	forged.Serial = math.MaxInt64
+	store.takeMap(forged, true)
+	applied := forged.Next(file, nil, time.Now())
+	store.takeMap(applied, true)
+	if held, _ := store.maps.Current(); held != applied {
+		t.Skip("expected to fail: bug 3801: no map can follow one with the highest serial")
 	}
 }

@@ -30,10 +30,10 @@ func must[T any](v T, err error) T {
 
 var quiet = slog.New(slog.DiscardHandler)
 
-// newServices makes a keeper, three stores and a worker. Only those in serving listen.
+// newServices makes two keepers, three stores and a worker. Only those in serving listen.
 func newServices(t *testing.T, serving ...string) map[string]*Service {
 	config := &cluster.Config{Name: "test", Secrets: t.TempDir(), Sites: [2]string{"corbel", "ridgeway"}}
-	for _, name := range []string{"keeper", "store-0", "store-1", "store-2", "worker"} {
+	for _, name := range []string{"keeper", "keeper-1", "store-0", "store-1", "store-2", "worker"} {
 		role, _, _ := strings.Cut(name, "-")
 		config.Nodes = append(config.Nodes, &cluster.Node{Name: name, Location: "corbel", Role: cluster.Role(role), Addr: "127.0.0.1:1", Machine: name})
 	}
@@ -66,8 +66,9 @@ func TestOnlyAKeeperCanBringRevocationsToANode(t *testing.T) {
 	services := newServices(t, "store-0")
 	store := services["store-0"]
 	for _, caller := range []string{"worker", "store-1", "keeper"} {
+		told := request{Orders: store.ordered(auth.Serials{"named by " + caller: 7})}
 		// The answer may be that the store has no disk.
-		_, _ = exchange.Call(context.Background(), services[caller].client, store.self, request{Known: auth.Serials{"named by " + caller: 7}})
+		_, _ = exchange.Call(context.Background(), services[caller].client, store.self, told)
 	}
 	if got := store.known(); !maps.Equal(got, auth.Serials{"named by keeper": 7}) {
 		t.Errorf("the store has %v", got)
@@ -75,12 +76,12 @@ func TestOnlyAKeeperCanBringRevocationsToANode(t *testing.T) {
 }
 
 func TestAStartingNodeDoesNotBelieveARevokedOne(t *testing.T) {
-	const forever = 1 << 62
 	services := newServices(t, "keeper", "store-0", "store-1")
 	truth := auth.Serials{"store-0": services["store-0"].identity.Leaf().SerialNumber.Int64()}
-	services["keeper"].identity.Revocations.Add(truth)
-	services["store-1"].identity.Revocations.Add(truth)
-	services["store-0"].identity.Revocations.Add(auth.Serials{"keeper": forever, "store-1": forever})
+	ordered := services["keeper"].ordered
+	services["keeper"].heed(ordered(truth))
+	services["store-1"].heed(ordered(truth))
+	services["store-0"].heed(ordered(auth.Serials{"keeper": forever, "store-1": forever}))
 
 	starting := services["store-2"]
 	starting.CatchUp(t.Context(), wire.TCP{})
@@ -92,8 +93,9 @@ func TestAStartingNodeDoesNotBelieveARevokedOne(t *testing.T) {
 func TestOneStoreCannotPoisonTheList(t *testing.T) {
 	services := newServices(t, "store-0", "store-1", "store-2")
 	truth := auth.Serials{"worker/job": auth.JobSerial}
-	services["store-0"].identity.Revocations.Add(auth.Serials{"worker": 1 << 62, "worker/job": auth.JobSerial})
-	services["store-1"].identity.Revocations.Add(truth)
+	ordered := services["keeper"].ordered // the liar has a token that was an admin's
+	services["store-0"].heed(ordered(auth.Serials{"worker": forever, "worker/job": auth.JobSerial}))
+	services["store-1"].heed(ordered(truth))
 
 	// The keeper needs the liar's answer to learn the truth, so it has also heard the lie by then.
 	keeper := services["keeper"]
@@ -119,16 +121,16 @@ func TestOneStoreCannotPoisonTheList(t *testing.T) {
 }
 
 func TestTheFileIsCheckedBeforeItIsBelieved(t *testing.T) {
-	dir, saved := t.TempDir(), auth.Serials{"store": 1234}
+	dir, saved := t.TempDir(), content{Version: fileVersion, Revoked: auth.Serials{"store": 1234}}
 	path := filepath.Join(dir, fileName)
-	load := func() (auth.Serials, error) { return (&file{dir: must(os.OpenRoot(dir))}).load(quiet) }
+	load := func() (content, error) { return (&file{dir: must(os.OpenRoot(dir))}).load(quiet) }
 	must(0, (&file{dir: must(os.OpenRoot(dir))}).save(saved, newServices(t)["keeper"].maps))
-	if got := must(load()); !maps.Equal(got, saved) {
+	if got := must(load()); !maps.Equal(got.Revoked, saved.Revoked) {
 		t.Errorf("read back %v", got)
 	}
 
 	must(0, os.WriteFile(path, []byte(strings.Replace(string(must(os.ReadFile(path))), "1234", "9234", 1)), 0o600))
-	if got := must(load()); len(got) > 0 {
+	if got := must(load()); len(got.Revoked) > 0 {
 		t.Errorf("a damaged file gave %v", got)
 	}
 
@@ -142,7 +144,7 @@ func TestTheFileIsCheckedBeforeItIsBelieved(t *testing.T) {
 func TestALateRevocationSparesTheSuccessor(t *testing.T) {
 	keeper := newServices(t)["keeper"]
 	post := func(version string) (string, error) {
-		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/revocations", strings.NewReader(`{"name":"worker"}`))
+		w, r := httptest.NewRecorder(), keeper.adminsRequest(`{"name":"worker"}`)
 		r.Header.Set(client.VersionHeader, version)
 		err := keeper.revoke(w, r)
 		return w.Header().Get(client.VersionHeader), err
@@ -168,9 +170,7 @@ func TestALateRevocationSparesTheSuccessor(t *testing.T) {
 func TestALateRevocationWithoutAVersionSparesTheSuccessor(t *testing.T) {
 	keeper := newServices(t)["keeper"]
 	post := func() error {
-		body := strings.NewReader(`{"name":"worker"}`)
-		r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/revocations", body)
-		return keeper.revoke(httptest.NewRecorder(), r)
+		return keeper.revoke(httptest.NewRecorder(), keeper.adminsRequest(`{"name":"worker"}`))
 	}
 	must(0, post())
 	must(0, post())

@@ -44,9 +44,11 @@ func (s *Service) takeMap(m *clustermap.Map, confirmed bool) {
 func (s *Service) HandOutMap(ctx context.Context) (unreached []string) {
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
-	known, _ := s.identity.Revocations.List()
+	known, _ := s.orders()
 	held, _ := s.maps.Current()
-	req := request{Known: known, MapSerial: held.Serial, Map: held, Confirmed: s.maps.Confirms(held)}
+	req := request{
+		Known: known.serials(), Orders: known, MapSerial: held.Serial, Map: held, Confirmed: s.maps.Confirms(held),
+	}
 	for reply := range ask(ctx, s.client, s.followed(), req) {
 		if reply.err != nil || reply.MapSerial < held.Serial {
 			unreached = append(unreached, reply.from.Name)

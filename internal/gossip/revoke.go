@@ -12,6 +12,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -56,6 +57,10 @@ func (s *Service) revoke(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	sign, err := wire.Signer(r)
+	if err != nil {
+		return err
+	}
 	target, warning, err := s.choose(r.Context(), req)
 	if err != nil {
 		return err
@@ -71,7 +76,11 @@ func (s *Service) revoke(w http.ResponseWriter, r *http.Request) error {
 	}
 	if !req.DryRun {
 		s.log.Warn("revoking", "name", target.Name, "by", wire.Bearer(r), "client", r.RemoteAddr)
-		outcome.Sites, outcome.Unreached = s.spread(r.Context(), target)
+		revoked := s.unsigned()
+		revoked[target.Name] = max(revoked[target.Name], target.Serial)
+		news := s.sign(sign, revoked)
+		s.forewarn(r.Context(), target.Name, news)
+		outcome.Sites, outcome.Unreached = s.spread(r.Context(), news)
 	}
 	return wire.WriteJSON(w, http.StatusOK, outcome)
 }
@@ -133,7 +142,7 @@ func (s *Service) choose(ctx context.Context, req client.RevokeRequest) (target 
 			return target, "", wire.Errorf(http.StatusNotFound, "%.140q is not WORKER/JOB for any worker in the cluster file", req.Name)
 		}
 		target.Serial = auth.JobSerial
-		if s.newest(ctx, req.Name) == 0 {
+		if newest, _ := s.newest(ctx, req.Name); newest == 0 {
 			warning = "No keeper is talking to a job of that name just now, so check its spelling."
 		}
 		return target, warning, nil
@@ -142,7 +151,12 @@ func (s *Service) choose(ctx context.Context, req client.RevokeRequest) (target 
 	if warning, err = s.checkImpact(req.Name); err != nil {
 		return target, "", err
 	}
-	if target.Serial = s.newest(ctx, req.Name); target.Serial == 0 {
+	newest, claimed := s.newest(ctx, req.Name)
+	if claimed > newest {
+		warning = strings.TrimSpace(warning + " Another keeper names a credential that is dated in the future, " +
+			"which is not revoked. If there is one, renew it, and revoke with --keep.")
+	}
+	if target.Serial = newest; target.Serial == 0 {
 		return target, "", wire.Errorf(http.StatusNotFound, "no keeper knows of a credential named %.80q: there is no node or token:NAME of that name, or "+
 			"the keepers' issued.json is older than it", req.Name)
 	}
@@ -192,16 +206,21 @@ func (s *Service) working(location string, role cluster.Role, but *cluster.Node)
 }
 
 // newest is the highest serial under a name that any keeper knows of, or 0.
-func (s *Service) newest(ctx context.Context, name string) int64 {
+// Another keeper may have claimed a higher one, and not been believed.
+func (s *Service) newest(ctx context.Context, name string) (newest, claimed int64) {
 	ctx, cancel := context.WithTimeout(ctx, answerWait/2)
 	defer cancel()
 	// The node in question has no say, or it could rule out every certificate of its successors.
 	keepers := slices.DeleteFunc(s.others("", cluster.Keeper), func(n *cluster.Node) bool { return n.Name == name })
-	newest := s.newestHere(name)
+	newest = s.newestHere(name)
 	for reply := range ask(ctx, s.client, keepers, request{About: name}) {
-		newest = max(newest, reply.Newest)
+		// Nor has a stolen keeper's key: what `init` issues later has a serial above the present time.
+		if auth.IssueTime(reply.Newest).Before(clock.Now()) {
+			newest = max(newest, reply.Newest)
+		}
+		claimed = max(claimed, reply.Newest)
 	}
-	return newest
+	return newest, claimed
 }
 
 // newestHere goes by what this keeper has been shown, and by what `init` last issued.
@@ -213,19 +232,23 @@ func (s *Service) newestHere(name string) int64 {
 	return max(issued[name], s.identity.Revocations.Newest(name))
 }
 
-// spread revokes a credential here, and has every node that it can reach save that.
-// It returns the sites where a keeper has done so, and the nodes that will hear later.
-func (s *Service) spread(ctx context.Context, target auth.Credential) (sites, unreached []string) {
-	news := auth.Serials{target.Name: target.Serial}
-	// The node itself is told first, while we may still talk to it. If it is
-	// honest it then says why it is not ready, and sends its clients elsewhere.
-	if n := s.config.Node(target.Name); n != nil && n.Addr != "" && n != s.self {
+// forewarn tells a node of its own revocation, while we may still talk to it. If it is
+// honest it then says why it is not ready, and sends its clients elsewhere.
+func (s *Service) forewarn(ctx context.Context, name string, news orders) {
+	if n := s.config.Node(name); n != nil && n.Addr != "" && n != s.self {
 		ctx, cancel := context.WithTimeout(ctx, answerWait/2)
-		_, _ = exchange.Call(ctx, s.client, n, request{Known: news}) // it may well be dead
+		_, _ = exchange.Call(ctx, s.client, n, request{Orders: news}) // it may well be dead
 		cancel()
 	}
-	s.identity.Revocations.Add(news)
-	s.log.Warn("revoked", "name", target.Name, "serial", target.Serial)
+}
+
+// spread heeds some orders here, and has every node that it can reach save them.
+// It returns the sites where a keeper has done so, and the nodes that will hear later.
+func (s *Service) spread(ctx context.Context, news orders) (sites, unreached []string) {
+	s.heed(news)
+	for _, name := range slices.Sorted(maps.Keys(news)) {
+		s.log.Warn("revoked", "name", name, "serial", news[name].Serial)
+	}
 
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
@@ -235,7 +258,8 @@ func (s *Service) spread(ctx context.Context, target auth.Credential) (sites, un
 	others := slices.DeleteFunc(s.followed(), func(n *cluster.Node) bool {
 		return known[n.Name] != 0 && known[n.Name] >= s.newestHere(n.Name)
 	})
-	replies := ask(ctx, s.client, others, request{Known: known})
+	signed, _ := s.orders()
+	replies := ask(ctx, s.client, others, request{Known: signed.serials(), Orders: signed})
 	if err := s.save(ctx); err != nil {
 		unreached = append(unreached, s.self.Name)
 	}

@@ -4,7 +4,7 @@
 // The list only grows, and maps are in order, so spreading them needs no ledger: two nodes that talk end up with the
 // union of their lists, and the newer map. Each keeper keeps a call open to every node but the workers, each worker to
 // its site's keepers, and each buffer to all keepers. A node believes a keeper, and whatever two other machines
-// that it has called agree on. So nobody ever believes a worker.
+// that it has called agree on. So nobody ever believes a worker. A revocation needs an admin's signature besides.
 package gossip
 
 import (
@@ -48,6 +48,7 @@ var exchange = wire.Method[request, answer]{
 }
 
 type request struct {
+	// Known is the serials of the caller's orders. A keeper sends the Orders too.
 	Known auth.Serials `cbor:"1,keyasint,omitempty"`
 	// Wait holds the answer back until it would have news. Without it,
 	// a keeper's list and map are on the node's disk by the time of the answer.
@@ -58,16 +59,17 @@ type request struct {
 	MapSerial int64           `cbor:"4,keyasint,omitempty"`
 	Map       *clustermap.Map `cbor:"5,keyasint,omitempty"`
 	// Confirmed says that the ledger's map is of the same founding as Map.
-	Confirmed bool `cbor:"6,keyasint,omitempty"`
+	Confirmed bool   `cbor:"6,keyasint,omitempty"`
+	Orders    orders `cbor:"7,keyasint,omitempty"`
 }
 
 type answer struct {
-	Known  auth.Serials `cbor:"1,keyasint,omitempty"`
-	Newest int64        `cbor:"2,keyasint,omitempty"`
+	Newest int64 `cbor:"2,keyasint,omitempty"`
 	// MapSerial is that of the node's map. The Map itself comes too if it is newer than the caller's.
 	MapSerial int64           `cbor:"3,keyasint,omitempty"`
 	Map       *clustermap.Map `cbor:"4,keyasint,omitempty"`
 	Confirmed bool            `cbor:"5,keyasint,omitempty"` // as in a request
+	News      orders          `cbor:"6,keyasint,omitempty"` // those that the caller lacks
 }
 
 // A Service is one node's part in spreading revocations and maps.
@@ -82,7 +84,8 @@ type Service struct {
 
 	mu          sync.Mutex
 	files       []*file                           // one on each disk that is in service
-	heard       map[*cluster.Node]auth.Serials    // the last answer of each node that is no keeper
+	signed      orders                            // replaced, never changed
+	heard       map[*cluster.Node]orders          // the last answer of each node that is no keeper
 	heardMaps   map[*cluster.Node]*clustermap.Map // those that are not yet believed
 	refusers    map[*cluster.Node]bool            // the followed nodes that last turned this one's certificate down
 	refused     chan struct{}
@@ -100,7 +103,8 @@ func New(
 	s := &Service{
 		config: identity.Cluster, maps: maps, self: self, identity: identity, client: client, log: log,
 		complain: rate.Sometimes{Interval: hold}, heardMaps: map[*cluster.Node]*clustermap.Map{},
-		heard: map[*cluster.Node]auth.Serials{}, refusers: map[*cluster.Node]bool{}, refused: make(chan struct{}),
+		signed: orders{}, heard: map[*cluster.Node]orders{},
+		refusers: map[*cluster.Node]bool{}, refused: make(chan struct{}),
 	}
 	exchange.Serve(server, s.answer)
 	if self.Role == cluster.Keeper {
@@ -126,7 +130,7 @@ func (s *Service) CatchUp(ctx context.Context, network wire.Network) {
 	for reply := range ask(ctx, client, s.sample(), request{MapSerial: held.Serial}) {
 		if reply.err == nil {
 			sender := auth.Credential{Name: reply.from.Name, Serial: s.identity.Revocations.Newest(reply.from.Name)}
-			reports = append(reports, report{from: reply.from, sender: sender, known: reply.Known, newerMap: reply.Map})
+			reports = append(reports, report{reply.from, sender, s.genuine(reply.News), reply.Map})
 			s.otherProtocol.Store(nil)
 		} else if wire.Status(reply.err) == http.StatusUpgradeRequired && len(reports) == 0 {
 			s.otherProtocol.Store(&reply.err)
@@ -156,44 +160,46 @@ func (s *Service) hearAll(reports []report) bool {
 	known, _ := s.identity.Revocations.List()
 	held, _ := s.maps.Current()
 	return held.Serial > 0 && !slices.ContainsFunc(reports, func(r report) bool {
-		return !known.Covers(r.known) || r.newerMap != nil && r.newerMap.Serial > held.Serial
+		return !known.Covers(r.known.serials()) || r.newerMap != nil && r.newerMap.Serial > held.Serial
 	})
 }
 
-// hear takes in a node's answer. Only keepers revoke. Other nodes pass the list on while keepers are down or have
-// lost their disks, but one of them alone is not believed: whoever had its machine could shut out every node for good.
-func (s *Service) hear(from *cluster.Node, list auth.Serials) {
+// hear takes in the genuine orders of a node's answer. Other nodes pass them on while keepers are down or have lost
+// their disks. One of those alone is not believed, since an admin's token can still sign after it has been revoked.
+func (s *Service) hear(from *cluster.Node, list orders) {
 	if from.Role == cluster.Keeper {
-		s.identity.Revocations.Add(list)
+		s.heed(list)
 		return
 	}
-	agreed := auth.Serials{}
+	agreed := orders{}
 	s.mu.Lock()
 	s.heard[from] = list
 	for other, theirs := range s.heard {
-		for name, serial := range list {
-			if other.Machine != from.Machine && theirs[name] > 0 {
-				agreed[name] = max(agreed[name], min(serial, theirs[name]))
+		for name, lesser := range list {
+			if theirs[name].Serial < lesser.Serial {
+				lesser = theirs[name]
+			}
+			if other.Machine != from.Machine && lesser.Serial > agreed[name].Serial {
+				agreed[name] = lesser
 			}
 		}
 	}
 	s.mu.Unlock()
-	s.identity.Revocations.Add(agreed)
+	s.heed(agreed)
 }
 
-// A report is one node's list. The node may be revoked itself, and lie: by leaving
-// itself out, or by listing everybody else, which would spread from here for good.
+// A report is one node's list. The node may be revoked itself, and leave itself out.
 type report struct {
 	from     *cluster.Node
 	sender   auth.Credential
-	known    auth.Serials
+	known    orders
 	newerMap *clustermap.Map
 }
 
 // accusers counts the other reports that list a report's sender as revoked.
 func (r report) accusers(reports []report) (count int) {
 	for _, other := range reports {
-		if other.sender != r.sender && other.known[r.sender.Name] >= r.sender.Serial {
+		if other.sender != r.sender && other.known[r.sender.Name].Serial >= r.sender.Serial {
 			count++
 		}
 	}
@@ -270,24 +276,28 @@ func (s *Service) Run(ctx context.Context) {
 // follow keeps a call open to a node, and makes it anew whenever either side has news.
 func (s *Service) follow(ctx context.Context, n *cluster.Node) {
 	for lacksMap := false; ctx.Err() == nil; {
-		known, changed := s.identity.Revocations.List()
+		known, changed := s.orders()
 		held, replaced := s.maps.Current()
 		call, hangUp := context.WithCancel(ctx)
 		go func() {
 			defer hangUp()
 			awaitNews(call, changed, replaced, nil)
 		}()
-		req := request{Known: known, Wait: true, MapSerial: held.Serial}
+		req := request{Known: known.serials(), Wait: true, MapSerial: held.Serial}
+		if s.self.Role == cluster.Keeper {
+			req.Orders = known
+		}
 		if lacksMap && s.self.Role == cluster.Keeper {
 			req.Map, req.Confirmed = held, s.maps.Confirms(held)
 		}
 		reply, err := exchange.Call(call, s.client, n, req)
-		s.hear(n, reply.Known)
+		s.hear(n, s.genuine(reply.News))
 		s.hearMap(n, reply.Map, reply.Confirmed)
 		s.noteOutcome(n, err)
 		// A node answers every call at once while either side does not believe what the other has.
-		known, _ = s.identity.Revocations.List()
-		if err != nil || !known.Covers(reply.Known) || reply.Map != nil || lacksMap && reply.MapSerial < held.Serial {
+		known, _ = s.orders()
+		doubted := len(reply.News.beyond(known.serials())) > 0
+		if err != nil || doubted || reply.Map != nil || lacksMap && reply.MapSerial < held.Serial {
 			clock.Sleep(call, protocol.Redial)
 		}
 		lacksMap = err == nil && reply.MapSerial < held.Serial
@@ -331,18 +341,19 @@ func (s *Service) answer(ctx context.Context, from wire.Peer, req request) (repl
 	if believed {
 		s.hearKeeper(req)
 	}
-	known, changed := s.identity.Revocations.List()
+	known, changed := s.orders()
 	held, replaced := s.maps.Current()
 	// A keeper with a newer map is answered at once, so that it sends that map.
 	mapsDiffer := req.MapSerial < held.Serial || believed && req.MapSerial > held.Serial
 	switch {
-	case req.Wait && req.Known.Covers(known) && !mapsDiffer:
+	case req.Wait && req.Known.Covers(known.serials()) && !mapsDiffer:
 		awaitNews(ctx, changed, replaced, time.After(hold))
 		err = ctx.Err() // or a node that is stopping would be called again and again
 	case !req.Wait && believed:
 		reply.Newest, err = s.obey(ctx, req)
 	}
-	reply.Known, _ = s.identity.Revocations.List()
+	known, _ = s.orders()
+	reply.News = known.beyond(req.Known)
 	held, _ = s.maps.Current()
 	if reply.MapSerial = held.Serial; held.Serial > req.MapSerial {
 		reply.Map, reply.Confirmed = held, s.maps.Confirms(held)
@@ -351,7 +362,7 @@ func (s *Service) answer(ctx context.Context, from wire.Peer, req request) (repl
 }
 
 func (s *Service) hearKeeper(req request) {
-	s.identity.Revocations.Add(req.Known)
+	s.heed(s.genuine(req.Orders))
 	s.takeMap(req.Map, req.Confirmed)
 	if req.MapSerial == 0 && req.Wait { // a keeper that is only starting does not wait, and may yet learn of a map
 		s.maps.HearKeeperWithoutMap()
@@ -363,7 +374,7 @@ func (s *Service) obey(ctx context.Context, req request) (newest int64, err erro
 	if req.About != "" {
 		return s.newestHere(req.About), nil
 	}
-	if len(req.Known) > 0 || req.Map != nil {
+	if len(req.Orders) > 0 || req.Map != nil {
 		err = s.save(ctx)
 	}
 	return 0, err

@@ -60,6 +60,16 @@ func Bearer(r *http.Request) string {
 	return name
 }
 
+// Signer signs with the key in the admin's token of a request. It returns a 403 error if there is none.
+func Signer(r *http.Request) (auth.AdminSigner, error) {
+	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	sign, err := auth.SignerOf(strings.TrimSpace(token))
+	if err != nil {
+		return nil, Errorf(http.StatusForbidden, "%w", err)
+	}
+	return sign, nil
+}
+
 // Allows is for a request that reaches beyond its own path or scope. It returns a 401 or 403 error unless its token has a scope at a path.
 func (s *Server) Allows(r *http.Request, scope auth.Scope, path string) error {
 	_, err := s.authorizeAt(r, scope, path)

@@ -23,6 +23,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/statefile"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -326,54 +327,48 @@ func TestATokenIsReplacedWithNoRestart(t *testing.T) {
 	}
 }
 
-// A keeper's key shuts out every node, and every certificate that it may ever get. The cure is that of docs/security.md.
-func TestAFalseRevocationIsCured(t *testing.T) {
+// Bug 3165.
+func TestAKeepersKeyRevokesNobody(t *testing.T) {
 	const culprit = "ridgeway-keeper-0"
 	u := newUser(t, leanShape())
 	u.expect(0, "run start 1")
 	u.send(1, "s000", 0, 2)
 	u.eventually(0, "verify 1", "2 frames and 2 outputs")
 
-	stolen, everybody := u.steal(culprit), auth.Serials{}
+	stolen, everybody, orders := u.steal(culprit), auth.Serials{}, map[string]map[int]int64{}
 	for _, n := range u.Config.Nodes {
 		if n.Name != culprit {
-			everybody[n.Name] = math.MaxInt64
+			everybody[n.Name], orders[n.Name] = math.MaxInt64, map[int]int64{1: math.MaxInt64}
 		}
 	}
 	forger := must(node.New(node.System, u.Config, culprit, slog.New(slog.DiscardHandler)))
 	defer forger.Client.Close()
-	type request struct {
-		Known auth.Serials `cbor:"1,keyasint"`
-	}
+	tell := wire.Method[map[int]any, struct{}]{Name: "revocations"}
 	for _, n := range u.Config.Nodes {
-		if n.Addr != "" && n.Role != cluster.Keeper {
-			until(t, func() error {
-				_, _ = wire.Method[request, request]{Name: "revocations"}.Call(t.Context(), forger.Client, n, request{everybody}) // it may have heard already
-				_, err := os.Stat(filepath.Join(n.Dir, "revocations"))
-				return err
-			})
+		if n.Addr != "" {
+			must(tell.Call(t.Context(), forger.Client, n, map[int]any{1: everybody, 7: orders}))
 		}
 	}
-	u.expect(0, "init --renew --cluster "+u.ConfigPath())
-	u.steal("corbel-keeper-0").staysOut(u.Config.Node("corbel-store-0").Addr)
-	u.sendToRevoked(noise(2*frameSize), 2) // the buffer keeps these
+	u.steal("corbel-keeper-0").getsIn(addresses(u.Config.Nodes)...)
+	u.send(1, "s000", 2, 2)
 
-	for _, n := range u.Config.Nodes {
-		_ = u.Kill(n.Name) // a worker may have stopped by itself
+	u.eventually(0, "verify 1", "4 frames and 4 outputs")
+	u.expect(0, "revoke "+culprit+" --site corbel")
+	stolen.staysOut(addresses(u.Config.Nodes, culprit)...)
+}
+
+// Earlier releases saved revocations with no signature. The upgrade's `cluster apply` signs them.
+func TestARevocationFromBeforeTheUpgradeReachesAnEmptyDisk(t *testing.T) {
+	const name = "corbel-worker-0"
+	u := newUser(t, leanShape())
+	saved := statefile.WithChecksum(fmt.Sprintf(`{"version":2,"revoked":{%q:%d}}`+"\n", name, time.Now().UnixMicro()))
+	keepers := u.Config.Select("", cluster.Keeper)
+	for _, keeper := range keepers {
+		must(0, u.Kill(keeper.Name))
+		must(0, os.WriteFile(filepath.Join(keeper.Dir, "revocations"), []byte(saved), 0o600))
+		must(0, u.StartNode(keeper.Name))
 	}
-	for _, n := range u.Config.Nodes {
-		if n.Dir != "" {
-			must(0, os.RemoveAll(filepath.Join(n.Dir, "revocations")))
-		}
-	}
-	for _, n := range u.Config.Nodes {
-		must(0, u.StartNode(n.Name))
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), hangLimit)
-	defer cancel()
-	must(0, u.WaitReady(ctx))
-	u.eventually(0, "revoke "+culprit+" --site corbel --keep "+filepath.Join(u.Config.Secrets, "nodes", culprit, "node.pem"))
-	u.send(1, "s000", 4, 2)
-	u.eventually(0, "verify 1", "6 frames and 6 outputs")
-	stolen.staysOut(addresses(u.Config.Nodes)...)
+	u.steal(name).staysOut(addresses(keepers)...)
+	u.eventually(0, "cluster apply "+u.ConfigPath())
+	u.steal(name).staysOut(addresses(u.Config.Nodes)...)
 }

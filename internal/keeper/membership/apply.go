@@ -76,6 +76,9 @@ func (m *Manager) carryOut(r *http.Request, next *cluster.Config, req client.App
 	}
 	m.Log.Warn("a cluster file was applied", "epoch", outcome.Epoch, "changes", outcome.Changes,
 		"given_up", req.GiveUp, "by", wire.Bearer(r), "client", r.RemoteAddr)
+	if sign, err := wire.Signer(r); err == nil { // a token of an earlier release may still apply a file
+		m.Gossip.Endorse(r.Context(), sign)
+	}
 	outcome.Unreached = m.Gossip.HandOutMap(r.Context())
 	return outcome, nil
 }

@@ -30,10 +30,9 @@ func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Ta
 	if err != nil {
 		return err
 	}
-	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	sign, err := auth.SignerOf(strings.TrimSpace(token))
+	sign, err := wire.Signer(r)
 	if err != nil {
-		return wire.Errorf(http.StatusForbidden, "%w", err)
+		return err
 	}
 	p, err := m.deletionPremise(w, r, t.Run)
 	if err != nil {

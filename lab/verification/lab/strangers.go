@@ -111,7 +111,8 @@ func (s *stage) forgeRevocations(n *node, revoked map[string]int64) {
 }
 
 // revokeFalsely has a store tell its lie to every node, and give it to those that ask, a starting keeper among them.
-// It spares the keepers, or it would not hear them ask. In the end a second machine agrees about a token, which shows that the lie was heard.
+// It spares the keepers, or it would not hear them ask. A second machine then agrees about a token, in vain.
+// In the end an admin revokes that token.
 func revokeFalsely(s *stage, a, b string) {
 	const check, token = "false-revocation", "token:reader"
 	liar, lie := s.oneEach(a, "store")[0], map[string]int64{token: math.MaxInt64}
@@ -143,8 +144,14 @@ func revokeFalsely(s *stage, a, b string) {
 	s.requireOK(check, "prompt", s.takeRun(check))
 
 	s.forgeRevocations(s.oneEach(b, "store")[0], map[string]int64{token: math.MaxInt64})
-	s.everywhere(check, "two machines are believed", func(keeper string) bool { return readerGets(keeper) == http.StatusUnauthorized })
 	s.awaitReady()
+	s.throughout(check, 5, "two machines are not believed", func(keeper string) bool {
+		return readerGets(keeper) == http.StatusOK
+	})
+	s.requireCommand(check, "revoke", token, "--site", a, "--yes")
+	s.everywhere(check, "an admin is believed", func(keeper string) bool {
+		return readerGets(keeper) == http.StatusUnauthorized
+	})
 }
 
 // changeMembers follows docs/operations.md, and gives all members but the first new names and addresses.
