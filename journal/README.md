@@ -642,6 +642,8 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3162](bug-3162-forged-eviction.md): a keeper's key could have frames evicted to no archive
 - [3163](bug-3163-joined-streams-after-restarts.md): a joined stream lost its edges in silence, after an old disk or new keepers (open in part)
 - [3164](bug-3164-another-foundings-map.md): a keeper spread the map of another cluster with the same name and secrets
+- [3165](bug-3165-a-keepers-key-revokes.md): one keeper's key could revoke every node for good
+- [3801](bug-3801-a-forged-map-stays.md): a keeper's key can forge a map that no other replaces (open)
 - [3166](bug-3166-a-ticket-outlived-its-token.md): a ticket outlived its token
 - [3167](bug-3167-a-twin-away-until-the-purge.md): a frame that two buffers took came back, if its store was away until after the purge (open in part)
 - [3181](bug-3181-a-seek-went-unnoticed.md): a seek in the output went unnoticed
