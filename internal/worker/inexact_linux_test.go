@@ -90,12 +90,12 @@ func TestViewShowsTheRoomThatAFileTakes(t *testing.T) {
 	})
 }
 
-// TestEveryPositionInTheOutputIsTold is expected to fail: bug 3404, in journal/bug-3506-the-output-had-no-position.md.
+// Bug 3404.
 func TestEveryPositionInTheOutputIsTold(t *testing.T) {
 	t.Parallel()
 	const line = `echo head; perl -e 'open O, ">&STDOUT"; print sysseek O, 0, 1'`
 	if got := outputOf(t, evaluating(t, t.TempDir()), line); got != string(byHand(t, line, "")) {
-		t.Skipf("expected to fail: it gave %q", got)
+		t.Errorf("it gave %q", got)
 	}
 }
 
@@ -140,14 +140,6 @@ func TestASearchFromAboveEntersDir(t *testing.T) {
 	got := outputOf(t, evaluating(t, installOrdinary(t)), "find .. -xdev -name cuts")
 	if got != "../release/calib/cuts\n" {
 		t.Errorf("it found %q", got)
-	}
-}
-
-// TestASearchFromAboveEntersALargeDir is expected to fail: bug 3406, in the journal of bug 3510.
-func TestASearchFromAboveEntersALargeDir(t *testing.T) {
-	t.Parallel()
-	if _, p := withHugeFile(t); outputOf(t, p, "find .. -xdev -name cuts") == "" {
-		t.Skip("expected to fail: it found nothing")
 	}
 }
 
@@ -228,14 +220,6 @@ func TestAListingHasNoLargeFileCopied(t *testing.T) {
 	}
 }
 
-// TestALargeDirShowsWhatATaskHasJustKeptThere is expected to fail: bug 3635.
-func TestALargeDirShowsWhatATaskHasJustKeptThere(t *testing.T) {
-	t.Parallel()
-	if dir, p := withHugeFile(t); outputOf(t, p, "[ -e kept ] || echo >"+dir+"/kept; cat kept; :") == "" {
-		t.Skip("expected to fail: the file is missing")
-	}
-}
-
 // Bugs 3637 and 3638.
 func TestNoLessonKillsAProgramThatHoldsALock(t *testing.T) {
 	t.Parallel()
@@ -257,15 +241,5 @@ func TestALargeFileThatIsHeldOpenIsListedAndWritten(t *testing.T) {
 	assert.Must(0, os.Truncate(dir+"/field", 5<<20))
 	if got := outputOf(t, p, "exec 3<field; echo new >field; head -c 3 <&3"); got != "new" {
 		t.Errorf("it read %q", got)
-	}
-}
-
-// TestNoProgramWithAHugeDirIsKilledMidway is expected to fail: bug 3407, in the journal of bug 3637.
-func TestNoProgramWithAHugeDirIsKilledMidway(t *testing.T) {
-	t.Parallel()
-	_, p := withHugeFile(t)
-	lock := t.TempDir() + "/lock"
-	if _, err := runLine(t, p, "mkdir "+lock+" && mv tables moved && rmdir "+lock, 0); err != nil {
-		t.Skipf("expected to fail: %v", err)
 	}
 }

@@ -168,6 +168,7 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 		if proc.overlay, err = sandbox.Hold(cmd, &view); err != nil {
 			return fmt.Errorf("%w: %w", errEnvironment, err)
 		}
+		overlay.Attach(workdir.Mount{Forget: proc.overlay.Forget, InUse: proc.family.OpenFiles})
 	}
 	return p.launchInto(view, proc)
 }

@@ -198,6 +198,7 @@ func TestACopyKeepsTheTimeOfChange(t *testing.T) {
 	p := evaluating(t, dir)
 	p.sandbox.Kind = sandbox.None
 	const line = "cat tables/a; stat -c %z tables tables/* current; " +
+		`perl -MTime::HiRes=stat -e 'open F, "tables/b"; printf "%.6f", (stat F)[10]'; ` + // bug 3403
 		"find periods -mindepth 1 -prune -printf '%C@\n' | sort"
 	if got, want := outputOf(t, p, line), outputOf(t, p, "cd "+dir+"; "+line); got != want {
 		t.Errorf("it is %q, and not %q", got, want)
@@ -322,8 +323,12 @@ func TestTheViewsOfAnOrdinaryUser(t *testing.T) {
 	roots := assert.Must(os.MkdirTemp("/tmp", "roots"))
 	defer os.RemoveAll(roots)
 	assert.Must(0, errors.Join(os.Chmod(roots, 0o755), os.Mkdir(roots+"/share", 0o755)))
+	huge := assert.Must(os.MkdirTemp("/tmp", "roots"))
+	defer os.RemoveAll(huge)
+	installForAll(t, huge)
 	cmd := exec.Command("/proc/self/fd/3", "-test.run", "^TestView")
 	cmd.Dir, cmd.ExtraFiles, cmd.Env = "/", []*os.File{self}, []string{"PATH=/usr/bin:/bin", "ROOTS_DIR=" + roots}
+	cmd.Env = append(cmd.Env, "ROOTS_HUGE_DIR="+huge)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
 	if said, err := cmd.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, said)

@@ -91,6 +91,9 @@ func hidesACall(err error) bool {
 
 // descriptor is the path of the first argument.
 func (n *call) descriptor() string {
+	if int32(n.arguments[0]) == unix.AT_FDCWD {
+		return "/proc/" + strconv.Itoa(n.thread) + "/cwd"
+	}
 	return "/proc/" + strconv.Itoa(n.thread) + "/fd/" + strconv.Itoa(int(int32(n.arguments[0])))
 }
 

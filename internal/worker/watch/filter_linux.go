@@ -45,12 +45,6 @@ func ifFlag(argument, flags uint32) check {
 	return append(c, allow)
 }
 
-// ifMoves passes over the lseek that only asks for the position or the end, unless that is of standard output.
-func ifMoves() check {
-	byZero := slices.Concat(check{load(argumentsAt)}, when(unix.BPF_JEQ, 1, tell), ifAmong(2, unix.SEEK_SET))
-	return slices.Concat(check{load(argumentsAt + 8)}, when(unix.BPF_JEQ, 0, byZero...), check{tell})
-}
-
 // unlessInput is for a call whose first argument is a descriptor.
 func unlessInput(then check) check {
 	return slices.Concat(check{load(argumentsAt)}, when(unix.BPF_JEQ, 0, allow), then)
@@ -80,7 +74,7 @@ func filter(extras Extras) check {
 	add(check{tell}, unix.SYS_SPLICE, unix.SYS_TEE, unix.SYS_SENDFILE, unix.SYS_IO_URING_SETUP)
 	if extras.Seeks {
 		add(check{tell}, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_FTRUNCATE)
-		add(unlessInput(ifMoves()), unix.SYS_LSEEK)
+		add(unlessInput(check{tell}), unix.SYS_LSEEK)
 	}
 	if extras.Locks {
 		add(check{tell}, unix.SYS_FLOCK)

@@ -35,6 +35,7 @@ var pathCalls = func() map[uint32][]pathArgument {
 		unix.SYS_OPENAT:            {{dir: 1, path: 2}},
 		unix.SYS_OPENAT2:           {{dir: 1, path: 2}},
 		unix.SYS_NEWFSTATAT:        {{dir: 1, path: 2, use: Looks, flags: 4, status: 3}},
+		unix.SYS_FSTAT:             {{dir: 1, use: Looks, status: 2}},
 		unix.SYS_STATX:             {{dir: 1, path: 2, use: Looks, flags: 3, status: 5}},
 		unix.SYS_FACCESSAT:         {{dir: 1, path: 2, use: Looks, asks: true}},
 		unix.SYS_FACCESSAT2:        {{dir: 1, path: 2, use: Looks, asks: true, flags: 4}},
@@ -113,13 +114,17 @@ func (n *call) connectsLocally() bool {
 	return binary.NativeEndian.Uint16(family[:]) == unix.AF_UNIX && n.connection() == Connects
 }
 
-// aboutPath gives an event with no Path if the call is about a descriptor.
+// aboutPath gives an event with no Path if the call changes or runs what a descriptor leads to.
 func (n *call) aboutPath(a pathArgument) (Event, error) {
 	e := Event{Kind: Uses, Thread: n.thread, Use: a.use}
 	e.Runs = a.use == Reads || a.asks && n.arguments[a.path]&unix.X_OK != 0
 	e.Follows = !a.stays && (a.flags == 0 || n.arguments[a.flags-1]&unix.AT_SYMLINK_NOFOLLOW == 0)
 	path, err := n.pathIn(a)
-	if path == "" {
+	if a.status > 0 && a.dir > 0 && (a.path == 0 || path == "") && !hidesACall(err) {
+		e.Use = Examines
+		e.Path, _ = os.Readlink(n.descriptor()) // the call then fails
+		return e, nil
+	} else if path == "" {
 		return e, err
 	}
 	if a.use == 0 {
@@ -186,9 +191,6 @@ func pathChecks(extras Extras) (all check) {
 	for _, number := range slices.Sorted(maps.Keys(pathCalls)) {
 		c := check{tell}
 		switch a := pathCalls[number][0]; {
-		case extras.Reads && a.use == Looks && a.flags > 0: // the C library's fstat is one of these
-			isFstat := when(unix.BPF_JSET, unix.AT_EMPTY_PATH, allow)
-			c = slices.Concat(check{load(argumentsAt + 8*uint32(a.flags-1))}, isFstat, c)
 		case extras.Reads, extras.Writes && (a.use >= Creates || a.use == Enters || number == unix.SYS_OPENAT2):
 		case extras.Writes && a.use == 0:
 			c = ifFlag(uint32(a.path), writing|asStart)

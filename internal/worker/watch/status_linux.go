@@ -42,38 +42,45 @@ func (t *tracer) noteUse(n *call, a pathArgument, e Event) {
 		e.Pending = new(atomic.Bool)
 	}
 	if a.status != 0 {
-		e.Original = new(atomic.Pointer[unix.Stat_t])
+		e.Amend = new(atomic.Pointer[func(*Status)])
 	}
 	switch t.note(e); {
 	case e.Pending != nil && e.Pending.Load():
 		t.corrections[n.thread] = func(*unix.PtraceRegs) { e.Pending.Store(false) }
-	case e.Original != nil && e.Original.Load() != nil:
+	case e.Amend != nil && e.Amend.Load() != nil:
 		t.corrections[n.thread] = func(r *unix.PtraceRegs) {
 			if lastCall(r).result == 0 {
-				n.resemble(n.arguments[a.status-1], e.Original.Load())
+				n.amend(n.arguments[a.status-1], e.Amend.Load())
 			}
 		}
 	}
 }
 
-// resemble gives a copy's status what no call can set.
-func (n *call) resemble(address uint64, o *unix.Stat_t) {
-	isDir := o.Mode&unix.S_IFMT == unix.S_IFDIR
+// amend changes the status that a call has put at an address.
+func (n *call) amend(address uint64, change *func(*Status)) {
 	if n.number != unix.SYS_STATX {
 		edit(n, address, func(s *unix.Stat_t) {
-			if s.Ctim, s.Blocks = o.Ctim, o.Blocks; isDir {
-				s.Nlink, s.Size = o.Nlink, o.Size
-			}
+			a := Status{s.Dev, s.Ino, 0, s.Size, s.Blocks, s.Ctim}
+			set(&a.Links, s.Nlink)
+			(*change)(&a)
+			s.Dev, s.Ino, s.Size, s.Blocks, s.Ctim = a.Device, a.Inode, a.Size, a.Blocks, a.Changed
+			set(&s.Nlink, a.Links)
 		})
 		return
 	}
 	edit(n, address, func(s *unix.Statx_t) {
-		s.Ctime.Sec, s.Ctime.Nsec, s.Blocks = o.Ctim.Sec, uint32(o.Ctim.Nsec), uint64(o.Blocks)
-		if isDir {
-			s.Nlink, s.Size = uint32(o.Nlink), uint64(o.Size)
-		}
+		device := unix.Mkdev(s.Dev_major, s.Dev_minor)
+		changed := unix.Timespec{Sec: s.Ctime.Sec, Nsec: int64(s.Ctime.Nsec)}
+		a := Status{device, s.Ino, uint64(s.Nlink), int64(s.Size), int64(s.Blocks), changed}
+		(*change)(&a)
+		s.Dev_major, s.Dev_minor, s.Ino = unix.Major(a.Device), unix.Minor(a.Device), a.Inode
+		s.Nlink, s.Size, s.Blocks = uint32(a.Links), uint64(a.Size), uint64(a.Blocks)
+		s.Ctime.Sec, s.Ctime.Nsec = a.Changed.Sec, uint32(a.Changed.Nsec)
 	})
 }
+
+// set is for a field whose size differs between architectures.
+func set[To, From uint32 | uint64](to *To, from From) { *to = To(from) }
 
 // edit changes a struct in a thread's memory.
 func edit[T any](n *call, address uint64, change func(*T)) {

@@ -31,7 +31,7 @@ const (
 	Connects                     // it connects to another process, and not only to look up a user or to log
 	Uses                         // it is about to make some Use of Path
 	Seeks                        // it moves about in the open file at Path
-	Tells                        // it asks for its position in its standard output, which is at Path
+	Tells                        // it asks for its position in the open file at Path
 	Truncates                    // it sets the size of the open file at Path
 	Unobservable                 // it hides its memory, has 32-bit calls, or is a debugger itself
 )
@@ -41,17 +41,18 @@ type Use int
 
 // The uses.
 const (
-	Looks   Use = iota + 1 // it asks about it
-	Enters                 // it makes it its working directory
-	Reads                  // it opens or runs it
-	Locks                  // it locks it, having opened it before
-	Escapes                // it may have any path used where the watch does not see that, as by a container
-	Creates                // it makes something there, if nothing is
-	Links                  // that is a symbolic link
-	Changes                // it may write to it, or sets its mode or times
-	Empties                // it makes it an empty file, or renames another to it
-	Removes                // it removes it
-	Moves                  // it renames it
+	Examines Use = iota + 1 // it asks for its status, having opened it before
+	Looks                   // it asks about it
+	Enters                  // it makes it its working directory
+	Reads                   // it opens or runs it
+	Locks                   // it locks it, having opened it before
+	Escapes                 // it may have any path used where the watch does not see that, as by a container
+	Creates                 // it makes something there, if nothing is
+	Links                   // that is a symbolic link
+	Changes                 // it may write to it, or sets its mode or times
+	Empties                 // it makes it an empty file, or renames another to it
+	Removes                 // it removes it
+	Moves                   // it renames it
 )
 
 // Extras say whether Seeks are told, and which Uses.
@@ -64,6 +65,13 @@ type Start struct {
 	Dir string
 	// Open says that it is held by a descriptor, and not as a working directory.
 	Open bool
+}
+
+// A Status has those parts of a file's that no call can set.
+type Status struct {
+	Device, Inode, Links uint64
+	Size, Blocks         int64
+	Changed              unix.Timespec
 }
 
 // An Event is told while its thread waits.
@@ -81,8 +89,8 @@ type Event struct {
 	Second bool
 	// Runs says that the thread runs Path, or asks whether it may.
 	Runs bool
-	// Original is set if the thread asks for Path's status. If that is a copy, its source's may be stored here.
-	Original *atomic.Pointer[unix.Stat_t]
+	// Amend is set if the thread asks for Path's status. Any function that is stored here changes the answer.
+	Amend *atomic.Pointer[func(*Status)]
 	// Pending is set if it only looks at Path, or reads it. If true is stored here, that lasts until the call ends.
 	Pending *atomic.Bool
 	// Position is set if it Tells. It is given any that is stored here.

@@ -42,7 +42,7 @@ func (c *lazyCopy) Outdated(func() []string) bool { return c.hasOldCopies() }
 func (c *lazyCopy) Heeds(e watch.Event) bool {
 	c.linked = c.linked || e.Use == watch.Links
 	return c.linked || e.Use == watch.Escapes ||
-		within(c.root, e.Path) || within(c.root, filepath.Clean(e.Path)) || within("/proc", e.Path)
+		within(c.root, e.Path) || within(c.root, filepath.Clean(e.Path)) || isChannel(e.Path)
 }
 
 func (c *lazyCopy) Note(e watch.Event) error {
@@ -50,6 +50,9 @@ func (c *lazyCopy) Note(e watch.Event) error {
 	defer c.mu.Unlock()
 	if e.Use == watch.Escapes {
 		return c.prepareForOthers()
+	} else if e.Use == watch.Examines {
+		c.keepStatus(c.sourceOf(e.Path), e)
+		return nil
 	}
 	for range maxInterpreters {
 		path, err := c.follow(e)
@@ -72,10 +75,14 @@ func (c *lazyCopy) Note(e watch.Event) error {
 
 // keepStatus shows a process the source's, until it writes at or below a path. An overlay does the same.
 func (c *lazyCopy) keepStatus(path string, e watch.Event) {
-	if known := c.entries[path]; e.Original != nil && known != nil && !known.own && !c.written[path] {
-		if status := new(unix.Stat_t); unix.Lstat(path, status) == nil {
-			e.Original.Store(status)
-		}
+	var source unix.Stat_t
+	if known := c.entries[path]; e.Amend != nil && known != nil && !known.own && !c.written[path] &&
+		unix.Lstat(path, &source) == nil {
+		e.Amend.Store(new(func(s *watch.Status) {
+			if s.Changed, s.Blocks = source.Ctim, source.Blocks; known.kind.IsDir() {
+				s.Links, s.Size = uint64(source.Nlink), source.Size //nolint:unconvert // it differs between systems
+			}
+		}))
 	}
 	for e.Use >= watch.Creates && path != "/" {
 		if path = filepath.Dir(path); c.entries[path] != nil {

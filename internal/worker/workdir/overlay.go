@@ -24,12 +24,23 @@ const shunnedFor = 10 * time.Minute
 type Mounted interface {
 	// Layers gives the lower one, and the directory that has the "upper" and the "work".
 	Layers() (lower, others string)
+	// Attach is called before the process starts.
+	Attach(Mount)
+}
+
+// A Mount is what only the worker can do for an overlay that has been mounted.
+type Mount struct {
+	// Forget has it look names up anew, but for those that are in use.
+	Forget func() error
+	// InUse lists the paths that the program has open, or works in.
+	InUse func() []string
 }
 
 // An Overlay is a View that is Mounted at dir's own path.
 type Overlay struct {
 	exact
 	source       *Source
+	mount        Mount
 	home, layers string
 	inode        uint64 // home's
 	began        int64  // by fileClock
@@ -38,7 +49,7 @@ type Overlay struct {
 	mu     sync.Mutex
 	routes map[watch.Start]route // see writes.go
 
-	lastShown, isLarge atomic.Bool
+	lastShown atomic.Bool
 }
 
 // ShunOverlay has the program's next processes get copies. It returns why the last one's task does not count.
@@ -100,6 +111,9 @@ func (o *Overlay) Path() string { return o.home }
 
 // Layers has dir as the lower one.
 func (o *Overlay) Layers() (lower, others string) { return o.home, o.layers }
+
+// Attach keeps the Mount.
+func (o *Overlay) Attach(m Mount) { o.mount = m }
 
 // Needs none of the reads.
 func (*Overlay) Needs() watch.Extras { return watch.Extras{Writes: true, Locks: true} }

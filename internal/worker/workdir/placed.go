@@ -4,7 +4,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
@@ -12,7 +17,15 @@ import (
 // A placedOverlay is a lazyCopy with an overlay in the place of a dir that cannot be copied.
 type placedOverlay struct {
 	*Overlay
-	above *lazyCopy
+	above  *lazyCopy
+	device uint64 // scratch's
+
+	noting     sync.Mutex
+	seen       map[string]uint64     // the inodes of dir's paths, as the overlay may remember them
+	raised     sync.Map              // the stamps of the directories that takeover.own has made
+	refused    atomic.Pointer[error] // see giveUp
+	sawTooMuch atomic.Bool           // which bounds seen in a resident process
+	writesDir  atomic.Bool           // the process has written in the real dir
 }
 
 type measurement struct {
@@ -51,32 +64,91 @@ func newPlaced(s *Source, home, root string) (View, error) {
 		}
 		return place
 	}
-	return placedOverlay{o, above}, nil
+	var scratch unix.Stat_t
+	err = unix.Stat(root, &scratch)
+	device := uint64(scratch.Dev) //nolint:unconvert // the type differs between systems
+	return &placedOverlay{Overlay: o, above: above, device: device, seen: map[string]uint64{}}, err
 }
 
-func (p placedOverlay) Path() string { return p.above.Path() }
+func (p *placedOverlay) Path() string { return p.above.Path() }
 
-func (p placedOverlay) Needs() watch.Extras { return p.above.Needs() }
+func (p *placedOverlay) Needs() watch.Extras { return p.above.Needs() }
 
-func (p placedOverlay) Check() error { return p.above.Check() }
+// giveUp voids the task, but lets the process run to its end, since it may have begun lasting writes.
+func (p *placedOverlay) giveUp(why string) {
+	p.refused.Store(new(p.source.anywhere.shun(p.age(), why)))
+}
 
-func (p placedOverlay) Heeds(e watch.Event) bool {
+func (p *placedOverlay) Check() error {
+	if why := p.refused.Load(); why != nil {
+		return *why
+	}
+	return p.above.Check()
+}
+
+func (p *placedOverlay) Heeds(e watch.Event) bool {
+	if e.Use >= watch.Creates && within(p.home, e.Path) {
+		p.writesDir.Store(true)
+	}
 	return e.Use != watch.Escapes && p.above.Heeds(e)
 }
 
-func (p placedOverlay) Note(e watch.Event) error {
-	if err := p.above.Note(e); err != nil || e.Use < watch.Creates {
-		return err
+func (p *placedOverlay) Note(e watch.Event) (err error) {
+	p.noting.Lock()
+	defer p.noting.Unlock()
+	place, t := e.Path, takeover{p, e.Thread}
+	if err = p.above.Note(e); err == nil && e.Use != watch.Examines {
+		place, err = walk(p.Path(), e, t.refresh, p.above.readLink)
 	}
-	place, _ := walk(p.Path(), e, func(string) error { return nil }, p.above.readLink)
-	if path := p.above.sourceOf(place); within(p.home, path) && !isHarmless(e, path) {
-		return p.checkRefusal(e, path)
+	path := p.above.sourceOf(place)
+	switch {
+	case err != nil || !within(p.home, path):
+	case e.Amend != nil:
+		e.Amend.Store(new(p.joinScratch))
+	case e.Use >= watch.Changes && e.Use != watch.Removes:
+		t.prepare(e.Use, path)
+	}
+	return err
+}
+
+// refresh is told of each step of a path, before the overlay looks that up. So the process finds what is there now.
+func (t takeover) refresh(place string) error {
+	path := t.above.sourceOf(place)
+	if path == t.home || !within(t.home, path) {
+		return nil
+	}
+	t.followRaised(path)
+	was, known := t.seen[path]
+	now := stampOf(path).inode
+	if known && was == now {
+		return nil
+	} else if known {
+		if err := t.mount.Forget(); err != nil {
+			return err
+		}
+		if t.writesDir.Load() && slices.Contains(t.mount.InUse(), place) {
+			t.giveUp("it replaces " + path + ", which it has in use")
+		}
+	}
+	t.sawTooMuch.Store(len(t.seen) > maxPaths)
+	if t.seen[path] = now; isForeign(path) && isDir(path) {
+		t.prepare(watch.Looks, path)
 	}
 	return nil
 }
 
-func (p placedOverlay) Outdated(open func() []string) bool {
-	return p.above.Outdated(open) || p.Overlay.Outdated(p.above.sourcesOf(open))
+// joinScratch hides the overlay's edge from a search that keeps to one filesystem. No two files become the same.
+func (p *placedOverlay) joinScratch(s *watch.Status) {
+	s.Device, s.Inode = p.device, s.Inode^s.Device<<32
+}
+
+func (p *placedOverlay) Outdated(open func() []string) bool {
+	for dir := range p.raised.Range {
+		if !isDir(dir.(string)) { // a listing would still show it
+			return true
+		}
+	}
+	return p.sawTooMuch.Load() || p.above.Outdated(open) || p.Overlay.Outdated(p.above.sourcesOf(open))
 }
 
 func (t *tree) sourcesOf(places func() []string) func() []string {
@@ -111,3 +183,5 @@ func (u unwatchedOverlay) Layers() (lower, others string) { return u.overlay.Lay
 func (u unwatchedOverlay) Outdated(open func() []string) bool {
 	return u.wholeCopy.Outdated(open) || u.overlay.Outdated(u.sourcesOf(open))
 }
+
+func (u unwatchedOverlay) Attach(m Mount) { u.overlay.Attach(m) }

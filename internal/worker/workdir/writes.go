@@ -21,8 +21,8 @@ const (
 	absolute
 )
 
-// Heeds all but the running of a file.
-func (*Overlay) Heeds(e watch.Event) bool { return !e.Runs }
+// Heeds all but the running of a file, and the status of an open one.
+func (*Overlay) Heeds(e watch.Event) bool { return !e.Runs && e.Use != watch.Examines }
 
 // Note stops the process before a write that an overlay would refuse, lose or share.
 func (o *Overlay) Note(e watch.Event) error {
@@ -37,7 +37,7 @@ func (o *Overlay) Note(e watch.Event) error {
 	}
 	path, by := o.resolve(e)
 	if e.Use == watch.Reads && path != "" && path != o.home && within(path, o.home) {
-		return o.preferCopy("it lists " + path + ", and a search may stop at the overlay's edge")
+		return o.leaveHome("it lists " + path + ", and a search may stop at the overlay's edge")
 	}
 	if e.Use < watch.Creates {
 		o.noteRoute(watch.Start{Dir: path, Open: e.Use != watch.Enters}, by)
@@ -73,11 +73,13 @@ func (o *Overlay) resolve(e watch.Event) (path string, by route) {
 
 // layerOf is where the worker finds what the process has at a path.
 func (o *Overlay) layerOf(path string) string {
-	if own := o.upper() + strings.TrimPrefix(path, o.home); o.shows(path) && exists(own) {
+	if own := o.inUpper(path); o.shows(path) && exists(own) {
 		return own
 	}
 	return path
 }
+
+func (o *Overlay) inUpper(path string) string { return o.upper() + strings.TrimPrefix(path, o.home) }
 
 func exists(path string) bool { return stampOf(path) != stamp{} }
 
@@ -123,14 +125,14 @@ func (o *Overlay) checkWrite(e watch.Event, path string, by route) error {
 	return o.checkRefusal(e, path)
 }
 
-// checkRefusal foresees the writes that no overlay takes.
+// checkRefusal foresees the writes that an overlay takes only with help: see takeover.go.
 func (o *Overlay) checkRefusal(e watch.Event, path string) error {
 	if info, err := os.Lstat(path); err == nil && info.IsDir() && e.Use == watch.Moves {
-		return o.source.anywhere.shun(o.age(), "it renames the directory "+path)
+		return o.leaveHome("it renames the directory " + path)
 	}
 	for ; path != o.home; path = filepath.Dir(path) {
 		if isForeign(path) {
-			return o.source.anywhere.shun(o.age(), "it writes to "+path+", which has another owner or group")
+			return o.leaveHome("it writes to " + path + ", which has another owner or group")
 		}
 	}
 	return nil
@@ -141,22 +143,8 @@ func (o *Overlay) leaveHome(why string) error { return o.source.atHome.shun(o.ag
 
 // prepareForOthers is for a daemon, whose socket the overlay may cover, and which would take $PWD for the real dir.
 func (o *Overlay) prepareForOthers() error {
-	const why = "it calls a process that has no overlay"
-	if o.source.canPlace(o.home, o.layers) {
-		return o.leaveHome(why)
+	if s := o.source; s.canPlace(o.home, o.layers) || s.canCopy(o.home, o.layers) {
+		return o.leaveHome("it calls a process that has no overlay")
 	}
-	return o.preferCopy(why)
-}
-
-// preferCopy is for what most programs bear in an overlay, and some do not. It gives that up only for a small dir.
-func (o *Overlay) preferCopy(why string) error {
-	if o.isLarge.Load() || !o.source.isSmall(o.home) {
-		o.isLarge.Store(true)
-		return nil
-	}
-	return o.leaveHome(why)
-}
-
-func (s *Source) isSmall(home string) bool {
-	return (&tree{source: s, home: home}).fits(home, maxSmallPaths, maxSmallBytes)
+	return nil
 }
