@@ -20,7 +20,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/family"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
-	"github.com/halcyon-daq/butterfly/internal/worker/sandbox/launcher"
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 	"github.com/halcyon-daq/butterfly/program"
@@ -185,7 +184,7 @@ func (p *programs) launchInto(view sandbox.Task, proc *process) (err error) {
 		defer view.Watcher.Close()
 	}
 	defer p.sandbox.Confine(proc.cmd, view)()
-	err = proc.family.Start(proc.cmd, proc.cmd.Args[0] == launcher.Name)
+	err = proc.family.Start(proc.cmd)
 	if isShortage(err) {
 		return fmt.Errorf("%w: %w", errEnvironment, err)
 	}

@@ -14,7 +14,7 @@ import (
 func New() *Family { return &Family{} }
 
 // Start starts the first process.
-func (f *Family) Start(cmd *exec.Cmd, _ bool) error {
+func (f *Family) Start(cmd *exec.Cmd) error {
 	err := cmd.Start()
 	if err == nil {
 		f.first = cmd.Process.Pid

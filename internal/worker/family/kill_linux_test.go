@@ -12,7 +12,7 @@ import (
 func TestAStrangerWithTheFirstProcessesNumberIsSpared(t *testing.T) {
 	f, first, stranger := New(), exec.Command("true"), exec.Command("sleep", "999")
 	first.SysProcAttr, stranger.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}, &syscall.SysProcAttr{Setpgid: true}
-	assert.Must(0, f.Start(first, false))
+	assert.Must(0, f.Start(first))
 	f.Wait(first)
 	assert.Must(0, stranger.Start())
 	f.first = stranger.Process.Pid // as when the numbers wrap

@@ -21,7 +21,7 @@ import (
 // environment. But it still has its resource limits. So a family's tag is its soft RLIMIT_LOCKS, which Linux ignores.
 
 var (
-	// starting is held while a process starts, and by one alone while the worker itself wears a family's tag.
+	// starting is held while a process starts, and by Sweep alone.
 	starting sync.RWMutex
 	families sync.Map // has those as keys that have started and not ended
 	made     atomic.Uint64
@@ -44,19 +44,10 @@ func New() *Family {
 	}
 }
 
-// Start starts the first process, which must get a process group of its own.
-// One that does not set its own soft RLIMIT_LOCKS to the Tag has to inherit it, and so no other can start meanwhile.
-func (f *Family) Start(cmd *exec.Cmd, tagsItself bool) error {
-	if own := ownLimit(); tagsItself {
-		starting.RLock()
-		defer starting.RUnlock()
-	} else {
-		starting.Lock()
-		defer starting.Unlock()
-		// Without a tag, those are still known that stay in the process group.
-		_ = unix.Setrlimit(unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: f.Tag, Max: own.Max})
-		defer unix.Setrlimit(unix.RLIMIT_LOCKS, &own) //nolint:errcheck // it was so before
-	}
+// Start starts the first process, which must get a process group of its own, and set its soft RLIMIT_LOCKS to the Tag.
+func (f *Family) Start(cmd *exec.Cmd) error {
+	starting.RLock()
+	defer starting.RUnlock()
 	if err := cmd.Start(); err != nil {
 		return err
 	}

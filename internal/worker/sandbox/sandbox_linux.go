@@ -101,8 +101,6 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) (admit func()) {
 	}
 	if t.Watcher != nil {
 		t.watcher, cmd.ExtraFiles = 3+len(cmd.ExtraFiles), append(cmd.ExtraFiles, t.Watcher)
-	} else if kind == None && t.Memory == 0 {
-		return func() {}
 	}
 	if kind == Namespaces && t.Layers == "" && s.wouldPinData() { // with Layers, CanOverlay has just asked
 		kind = Landlock
