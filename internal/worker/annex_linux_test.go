@@ -160,6 +160,18 @@ func TestAJobInTheBackgroundCutsNoFileShort(t *testing.T) {
 	})
 }
 
+// Bug 1755.
+func TestABriefJobsFirstFileIsNotLost(t *testing.T) {
+	t.Parallel()
+	for _, log := range []string{"", "2>&1"} {
+		spec := script(`(while kill -0 $$; do sleep 0.01; done; sleep 0.05; echo late >$BUTTERFLY_OUTPUT_DIR/a
+			) >/dev/null ` + log + ` &`)
+		if h := newBench(t, spec, t.TempDir()).harvest(t, ""); h.files["a"] != "late\n" {
+			t.Errorf("%s with %q: %s", h.State, h.files, h.Error)
+		}
+	}
+}
+
 // TestEveryForgottenJobIsNoticed is expected to fail: see journal/bug-1752-to-1755-output-files.md.
 func TestEveryForgottenJobIsNoticed(t *testing.T) {
 	t.Parallel()

@@ -51,13 +51,39 @@ func crowdedDisk(t *testing.T) string {
 	return disk
 }
 
-// TestAProgramThatFindsNoRoomForANamelessFileIsNotFailed is expected to fail: bug 3401.
+// Bug 3401.
 func TestAProgramThatFindsNoRoomForANamelessFileIsNotFailed(t *testing.T) {
 	t.Parallel()
-	spec := script(`exec >"$TMPDIR/f"; rm "$TMPDIR/f"; head -c 600000 /dev/zero`)
+	for _, end := range []string{"close F; exit 1", "POSIX::_exit 1", "POSIX::abort"} {
+		spec := script(`ulimit -c 0; perl -MPOSIX -e 'open F, "+>", undef;
+			syswrite F, "x" x (600000 + $ENV{BUTTERFLY_PARAM_MORE}); ` + end + "'")
+		spec.Dir = t.TempDir()
+		disk := crowdedDisk(t)
+		b := newBench(t, spec, disk)
+		if report, _ := b.try(t.Context(), "p", "a", protocol.Job{}); report.Cause != work.NoRoom {
+			t.Errorf("after %s the task is %s: %s", end, report.State, report.Error)
+		}
+		assert.Must(0, os.Remove(disk+"/neighbour"))
+		larger := protocol.Job{Parameters: map[string]string{"more": "2000000"}}
+		if report, _ := b.try(t.Context(), "p", "a", larger); report.State != work.Failed {
+			t.Errorf("after %s a task that needs more than the disk is %s: %s", end, report.State, report.Error)
+		}
+	}
+}
+
+// TestAProgramThatFindsNoRoomForAMomentIsNotFailed is expected to fail: bug 3401.
+func TestAProgramThatFindsNoRoomForAMomentIsNotFailed(t *testing.T) {
+	t.Parallel()
+	disk, meet := crowdedDisk(t), t.TempDir()+"/meet"
+	assert.Must(0, unix.Mkfifo(meet, 0o600))
+	spec := script(`perl -e '<STDIN>; open F, ">$ENV{TMPDIR}/f"; syswrite F, "x" x 600000;
+		open M, "` + meet + `"; <M>; exit 1'`)
 	spec.Dir = t.TempDir()
-	b := newBench(t, spec, crowdedDisk(t))
-	if report, _ := b.try(t.Context(), "p", "a", protocol.Job{}); report.State == work.Failed {
+	go func() {
+		defer assert.Must(os.OpenFile(meet, os.O_WRONLY, 0)).Close()
+		assert.Must(0, os.Remove(disk+"/neighbour"))
+	}()
+	if report, _ := newBench(t, spec, disk).try(t.Context(), "p", "a", protocol.Job{}); report.State == work.Failed {
 		t.Skipf("expected to fail: the task has failed with %s", report.Error)
 	}
 }

@@ -35,6 +35,10 @@ func runLine(t *testing.T, p runner, line string, signal syscall.Signal) (string
 	return string(output), err
 }
 
+// withSignalfd begins a command that may read SIGTERM from a descriptor.
+const withSignalfd = `python3 -c 'import ctypes, os, signal; signal.pthread_sigmask(0, [15])
+signals = ctypes.CDLL(None).signalfd(-1, (1 << 14).to_bytes(128, "little"), 0); `
+
 // Bug 2104. The worker itself never gets the signal.
 func TestAProgramThatWasToldToStopHasNotSucceeded(t *testing.T) {
 	t.Parallel()
@@ -47,6 +51,8 @@ func TestAProgramThatWasToldToStopHasNotSucceeded(t *testing.T) {
 print(os.getpid(), flush=True); signal.sigwait([15])' >$outsider`,
 			`python3 -c 'import os, signal, time; signal.pthread_sigmask(0, [15]); print(os.getpid(), flush=True)
 while not signal.sigpending(): time.sleep(0.01)' >$outsider`,
+			withSignalfd + `print(os.getpid(), flush=True); os.read(signals, 4096)' >$outsider`, // bug 3182
+			withSignalfd + `print(os.getpid(), flush=True); os.readv(signals, [bytearray(128)])' >$outsider`,
 		} {
 			if output, err := runLine(t, p, line, syscall.SIGTERM); !errors.Is(err, errSignalled) {
 				t.Errorf("%s gave %q, %v", line, output, err)
@@ -91,6 +97,7 @@ func TestAProgramMayEndItsOwnHelpers(t *testing.T) {
 		`timeout -s KILL 0.05 sh -c 'sleep 999 | cat'`,
 		`perl -e 'alarm 1; sleep 999' & (ulimit -t 1; while :; do :; done) &
 			(ulimit -St 1; while :; do :; done); wait`, // bug 3244
+		withSignalfd + `os.kill(os.getpid(), 15); os.read(signals, 128)'`,
 		`timeout -s QUIT 0.05 sleep 999`,
 		`sh -c 'kill -ILL $$' >/dev/null`, // a trial of the processor's instructions
 		`sleep 999 & python3 -c "import os, signal; signal.pidfd_send_signal(os.pidfd_open($!), 9)"; wait`,

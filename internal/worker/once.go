@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/worker/handover"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -43,7 +42,14 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 	if len(t.Files) > 0 {
 		t.space.shown = []string{p.scratch.filesDir()}
 	}
-	proc, printed, err := p.startOnce(in, t, p.command(command, environment(t.Frame, paths)...))
+	input, err := p.newStandardInput(in.last.Load(), t)
+	if err != nil {
+		return nil, fmt.Errorf("%w: making its standard input: %w", errEnvironment, err)
+	}
+	defer input.feed(t.Data)()
+	cmd := p.command(command, environment(t.Frame, paths)...)
+	cmd.Stdin = input
+	proc, printed, err := p.startOnce(in, t, cmd)
 	if err != nil {
 		return nil, err
 	}
@@ -63,21 +69,15 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 	}
 	proc.stderr.catchUp()
 	t.log = proc.stderr.take()
-	if err = p.judge(proc, t, proc.checkEnd(t, proc.family.Losses(), err)); err != nil {
+	err = p.judge(proc, t, proc.checkEnd(t, proc.family.Losses(), err))
+	if err = proc.learnOfInput(ctx, t, err); err != nil {
 		return nil, err
 	}
 	return output, nil
 }
 
-// startOnce starts a process whose standard input is a file with its frame, as in a trial by hand.
-// If its standard output is a file too, that is returned.
-func (p *programs) startOnce(in *installation, t *task, cmd *exec.Cmd) (_ *process, printed *printFile, _ error) {
-	input, err := handover.File(t.Data)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%w: making its standard input: %w", errEnvironment, err)
-	}
-	defer input.Close()
-	cmd.Stdin = input
+// startOnce starts a process for one task. If its standard output is a file, that is returned.
+func (p *programs) startOnce(in *installation, t *task, cmd *exec.Cmd) (_ *process, printed *printFile, err error) {
 	if !in.spec.Mentions(cluster.OutputVariable) {
 		if printed, err = p.newPrintFile(in.last.Load(), filepath.Join(t.dir, outputFile)); err != nil {
 			return nil, nil, fmt.Errorf("%w: making its standard output: %w", errEnvironment, err)
@@ -99,13 +99,36 @@ func (p *process) finish(ctx context.Context, t *task, output []byte, maxOutput 
 	if used {
 		p.family.HeedAll()
 	}
-	if err = p.checkWhole(ctx, t, output); err != nil || !used {
+	if err = p.checkWhole(ctx, t, output); err != nil || !used && !p.awaitLateFiles(ctx, dir) {
 		return err
 	}
+	p.family.HeedAll()
 	if err = p.checkAlone(ctx); err == nil {
 		t.made, _, err = dir.read(ctx, p.isWritten, maxOutput-int64(len(output)))
 	}
 	return err
+}
+
+// awaitLateFiles is for a task that has no files so far. It reports whether a job that was left running makes some.
+// Once a build's job has outlasted this wait and made none, its jobs are taken for daemons.
+func (p *process) awaitLateFiles(ctx context.Context, dir outputDir) bool {
+	alone := !p.build.leavesDaemon.Load() && p.isAloneSoon(ctx)
+	used := dir.awaitWriters(ctx, p.isWritten)
+	if !alone && !used && ctx.Err() == nil {
+		p.build.leavesDaemon.Store(true)
+	}
+	return used
+}
+
+func (p *process) isAloneSoon(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, exitWithin)
+	defer cancel()
+	left := 0
+	await(ctx, func() bool {
+		left, _, _ = p.family.Orphans()
+		return left == 0
+	})
+	return left == 0
 }
 
 var errLeftJob = errors.New("a process for which the program did not wait is still running, " +
@@ -113,14 +136,7 @@ var errLeftJob = errors.New("a process for which the program did not wait is sti
 
 // checkAlone fails unless all the program's processes end soon, and well. One that lives on may have more to write.
 func (p *process) checkAlone(ctx context.Context) error {
-	soon, cancel := context.WithTimeout(ctx, exitWithin)
-	defer cancel()
-	left := 0
-	await(soon, func() bool {
-		left, _, _ = p.family.Orphans()
-		return left == 0
-	})
-	if left > 0 {
+	if !p.isAloneSoon(ctx) {
 		return p.explain(errLeftJob)
 	}
 	return p.waitForOrphans(ctx)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -17,8 +18,9 @@ import (
 // In a trial by hand, standard output is a file. A pipe needs no room, and loses nothing when a program opens
 // /dev/stdout anew. But it refuses a seek, so a process gets one only while the worker would see that.
 
-// maxSeeks is how often a process may be stopped at a seek, before its successors are spared that by a file.
-const maxSeeks = 1000
+// A process may be stopped at so many seeks, or questions for its position, before its successors are spared that by
+// a file. Python asks twice for each module.
+const maxSeeks, maxTells = 1000, 20_000
 
 type outputHabits struct{ seeksOutput, seeksMuch, reopensOutput atomic.Bool }
 
@@ -29,7 +31,7 @@ type printFile struct {
 }
 
 func (p *programs) newPrintFile(b *build, path string) (_ *printFile, err error) {
-	unseen := !p.sandbox.CanWatch || !b.watchable() || b.seeksMuch.Load()
+	unseen := !p.sandbox.CanWatch || !b.watchable() || b.seeksMuch.Load() && !b.needsPipe.Load()
 	if b.reopensOutput.Load() || !unseen && !b.seeksOutput.Load() {
 		return nil, nil
 	}
@@ -65,14 +67,17 @@ func (p *process) noteSeek(e watch.Event) {
 	case !p.isOutputPipe(e.Path):
 	case !p.build.reopensOutput.Load():
 		p.build.seeksOutput.Store(true)
-		// It runs on, since it may hold a lock.
-		p.abandoned.CompareAndSwap(nil, new(disturbed("it seeks in its standard output, which is a file from now on")))
+		p.void(disturbed("it seeks in its standard output, which is a file from now on"))
 	case e.Kind == watch.Seeks: // to truncate it is only part of opening it
 		p.abandon(errSeeksAndReopens, 0)
 	}
 }
 
 func (p *process) isOutputPipe(path string) bool {
+	// To ask a file itself could hang with its mount.
+	if name, _ := os.Readlink(path); !p.pipesOutput || !strings.HasPrefix(name, "pipe:") {
+		return false
+	}
 	ours, _ := p.stdout.Stat()
 	theirs, err := os.Stat(path)
 	return err == nil && os.SameFile(ours, theirs)
@@ -80,6 +85,9 @@ func (p *process) isOutputPipe(path string) bool {
 
 // tellPosition answers as a file would, unless a seek would then fail the task.
 func (p *process) tellPosition(e watch.Event) {
+	if p.tells++; p.tells == maxTells {
+		p.build.seeksMuch.Store(true)
+	}
 	if !p.build.reopensOutput.Load() && p.isOutputPipe(e.Path) {
 		e.Position.Store(new(p.printed.written()))
 	}

@@ -39,7 +39,8 @@ type process struct {
 	space   *workspace
 	view    workdir.View
 	overlay *sandbox.Overlay // nil unless its working directory is one
-	stdin   *os.File
+	input   *standardInput   // of a process for one task
+	stdin   *os.File         // of any other
 	stdout  *os.File
 	fresh   freshness
 	outlet  outlet
@@ -56,7 +57,8 @@ type process struct {
 	// How it was started, and whether that has turned out to be wrong. See watched.go.
 	watched, unconfined bool
 	pipesOutput         bool // its standard output is that of one task, and a pipe
-	seeks               int  // see noteSeek
+	seeks, tells        int  // see maxSeeks
+	needs               watch.Extras
 	watcher             *os.File
 	complaints          *os.File // of its launcher
 	abandoned           atomic.Pointer[error]
@@ -70,8 +72,8 @@ type process struct {
 	verdict        sync.Mutex // guards the next two, and keeps its workspace while that is judged
 	spaceClosed    bool
 	spaceErr       error
-	sawFullDisk    atomic.Bool  // see noteRoom
-	blocksWhenFull atomic.Int64 // what its workspace then took of the disk
+	lastDisk       atomic.Pointer[capacity] // see noteRoom
+	blocksWhenFull atomic.Int64             // what its workspace then took of the disk
 }
 
 // command prepares a program's process, with some more variables in its environment.
@@ -83,12 +85,15 @@ func (p *programs) command(command []string, env ...string) *exec.Cmd {
 
 // start starts a process, with pipes from its standard output and error. They stay open until stop, since
 // the first process may leave its work to others, which would die of a closed pipe.
-// It gets a pipe to its standard input too, unless the command has a file there.
+// It gets a pipe to its standard input too, unless the command has a standardInput.
 func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stopped func(*process)) (*process, error) {
 	// Our own pipes, because Wait would close the package's.
 	var theirStdin, stdin *os.File
 	var errIn error
-	if cmd.Stdin == nil {
+	input, _ := cmd.Stdin.(*standardInput)
+	if input != nil {
+		cmd.Stdin = input.File
+	} else {
 		theirStdin, stdin, errIn = os.Pipe()
 		cmd.Stdin = theirStdin
 	}
@@ -109,7 +114,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 		heard: make(chan struct{}), exited: make(chan struct{}), build: in.last.Load(), signalsBefore: p.signals.Load(),
 	}
 	proc.watched, proc.unconfined = p.sandbox.CanWatch && proc.build.watchable(), in.spec.Unconfined
-	proc.family.Watched, proc.isWritten = proc.watched, proc.family.Writes
+	proc.input, proc.family.Watched, proc.isWritten = input, proc.watched, proc.family.Writes
 	if p.scratch.leases {
 		proc.isWritten = beingWritten
 	}
@@ -128,10 +133,8 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 	proc.stderr.pipe, proc.printed.pipe = stderr, stdout
 	proc.follow(in.source, hangUp, func() { stopped(proc) })
 	if proc.watched {
-		needs := proc.view.Needs()
-		needs.Reads, proc.noexec = needs.Reads || p.scratch.noexec, p.scratch.noexec
-		needs.Seeks = proc.pipesOutput
-		go watch.Serve(cmd.Process.Pid, proc.watcher, needs, proc.note)
+		proc.noexec, proc.needs = p.scratch.noexec, proc.extras()
+		go watch.Serve(cmd.Process.Pid, proc.watcher, proc.needs, proc.note)
 	}
 	return proc, nil
 }

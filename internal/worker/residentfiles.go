@@ -57,7 +57,22 @@ func (r *resident) takeFiles(ctx context.Context, t *task, room int64) (clean bo
 	if _, earlierEnded := r.family.Jobs(); earlierEnded {
 		return false, fmt.Errorf("%w: a job of an earlier task may have written its files", errMayBeStale)
 	}
+	if stale := r.checkCount(int32(len(t.made))); stale != nil {
+		return false, stale
+	}
 	return emptyDir(r.space.out()) == nil && passedOn, err
+}
+
+// checkCount allows a task only as many files as some process has left for its first, which cannot have had another's.
+func (r *resident) checkCount(files int32) error {
+	switch most := &r.build.mostFiles; {
+	case files <= most.Load():
+	case r.tasks > 1:
+		return fmt.Errorf("%w: no fresh process has left so many files", errMayBeStale)
+	default:
+		most.Store(files)
+	}
+	return nil
 }
 
 // awaitJobs gives the threads and processes that a task has left running a moment to end, if they may be writing

@@ -93,7 +93,11 @@ const (
 // Bug 2121.
 func TestALateFileIsNotTheNextFrames(t *testing.T) {
 	t.Parallel()
-	for name, job := range map[string]string{"a thread": inAThread + toFixedPath, "a pool": inAPool + toOwnPath} {
+	for name, job := range map[string]string{
+		"a thread":                        inAThread + toFixedPath,
+		"a pool":                          inAPool + toOwnPath,
+		"a pool that uses the fixed path": inAPool + toFixedPath, // bug 3183
+	} {
 		p := residentWriter(t, job+writesDuringTheNext)
 		fileOf(t, p, "a")
 		if file, _ := fileOf(t, p, "b"); file == "a" {
@@ -113,10 +117,26 @@ func TestAFileThatComesBetweenTasksIsNotTheNextFrames(t *testing.T) {
 	}
 }
 
+// Bug 3183.
+func TestAProgramWhoseTasksDoNotAllLeaveFilesStaysResident(t *testing.T) {
+	t.Parallel()
+	p := residentWriter(t, inAPool+`def reconstruct(task):
+    if task.data: pool.submit((fixed / "hits").write_bytes, task.data).result()`)
+	fileOf(t, p, "")
+	_, first := fileOf(t, p, "a")
+	for _, frame := range []string{"", "b", "", "c"} {
+		if file, process := fileOf(t, p, frame); file != frame || process != first {
+			t.Errorf("frame %q has the file %q, from process %s after %s", frame, file, process, first)
+		}
+	}
+}
+
 // TestNoLateFileIsTheNextFrames is expected to fail: bug 3183, in journal/bug-2121-a-late-file-was-the-next-frames.md.
 func TestNoLateFileIsTheNextFrames(t *testing.T) {
 	t.Parallel()
-	p := residentWriter(t, inAPool+toFixedPath+writesDuringTheNext)
+	p := residentWriter(t, inAPool+toFixedPath+writesDuringTheNext+`late = reconstruct
+def reconstruct(task): where(task).touch() if task.data == b"in time" else late(task)`)
+	fileOf(t, p, "in time")
 	fileOf(t, p, "a")
 	if file, _ := fileOf(t, p, "b"); file == "a" {
 		t.Skip("expected to fail: frame b has the file of frame a")

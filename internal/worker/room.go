@@ -80,11 +80,15 @@ func (s *scratch) noteFull() (disk capacity, full bool) {
 }
 
 // noteRoom is called when a process has failed a task, and before it frees room. If the disk is full,
-// it counts the process's part of that, but only once while the disk stays so.
+// it counts the process's part of that, but not again until the disk is fuller.
 func (p *process) noteRoom(failed bool) {
 	disk, full := p.scratch.noteFull()
-	if wasFull := p.sawFullDisk.Swap(full); full && (failed || !wasFull) {
-		p.blocksWhenFull.Store(p.space.blocksUsed(disk))
+	before := p.lastDisk.Swap(&disk)
+	if full && (failed || before == nil || !before.full() || disk.free < before.free) {
+		var scratch syscall.Stat_t
+		_ = syscall.Stat(p.scratch.dir, &scratch)               // it has just been measured
+		nameless := p.family.NamelessBytes(uint64(scratch.Dev)) //nolint:unconvert // the type differs between systems
+		p.blocksWhenFull.Store(p.space.blocksUsed(disk) + disk.blocksFor(nameless))
 	}
 }
 

@@ -17,9 +17,12 @@ const maxDisturbed = 3
 // habits are what a build's processes have shown of that.
 type habits struct {
 	disturbed atomic.Int32
+	inputHabits
 	outputHabits
+	readsSignals, leavesDaemon atomic.Bool // see extras and awaitLateFiles
 	// A resident program leavesFiles once it has left one. One that writesLate gets a new process for each task.
 	leavesFiles, writesLate atomic.Bool
+	mostFiles               atomic.Int32 // see checkCount
 	patience                atomic.Int32 // see checkWear
 }
 
@@ -33,8 +36,19 @@ func (h *habits) noteUndisturbed() {
 
 var errDisturbed = &handBack{text: "it may not have worked as it would have by hand"}
 
+// extras says what the watch must tell of a process.
+func (p *process) extras() watch.Extras {
+	needs, piped := p.view.Needs(), p.input.isPipe()
+	needs.Reads = needs.Reads || p.scratch.noexec || piped
+	needs.Seeks, needs.InputSeeks, needs.Signals = p.pipesOutput || piped, piped, p.build.readsSignals.Load()
+	return needs
+}
+
 // note takes in what one of a program's processes does.
 func (p *process) note(e watch.Event) {
+	if p.input.isPipe() {
+		p.notePipedInput(e)
+	}
 	switch p.family.Note(e); e.Kind {
 	case watch.Uses:
 		if e.Use >= watch.Empties {
@@ -45,6 +59,12 @@ func (p *process) note(e watch.Event) {
 		p.noteSeek(e)
 	case watch.Tells:
 		p.tellPosition(e)
+	case watch.Frees:
+		p.noteRoom(false)
+	case watch.Queues:
+		if p.build.readsSignals.Store(true); !p.needs.Signals {
+			p.void(disturbed("it reads signals from a descriptor, so its reads are watched from now on"))
+		}
 	case watch.Forwards:
 		p.forwards.Store(true)
 	case watch.Wakes:
@@ -95,6 +115,9 @@ func (p *process) prepareFor(e watch.Event) {
 	case <-p.doomed.Done():
 	}
 }
+
+// void has a process's tasks repeated. It runs on, since it may hold a lock.
+func (p *process) void(why error) { p.abandoned.CompareAndSwap(nil, &why) }
 
 // abandon kills the program before any thread that is being watched goes on, and voids its tasks.
 func (p *process) abandon(why error, disturbance int32) {

@@ -58,3 +58,6 @@ func (*Family) Writes(*os.File) bool { return false }
 
 // Gone knows of none that is left here.
 func (*Family) Gone() bool { return true }
+
+// NamelessBytes knows of none.
+func (f *Family) NamelessBytes(uint64) int64 { return 0 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 // OpenFiles lists the paths that the processes have open, have mapped, or work in.
@@ -45,4 +46,22 @@ func (f *Family) Writes(file *os.File) bool {
 		}
 	}
 	return false
+}
+
+// NamelessBytes is the size of the files on a device that the processes have open, and that have no name.
+func (f *Family) NamelessBytes(device uint64) (bytes int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	counted := map[uint64]bool{}
+	for _, pid := range f.members() {
+		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // it may have gone
+		for _, link := range links {
+			var file syscall.Stat_t
+			if name, _ := os.Readlink(link); strings.HasSuffix(name, " (deleted)") &&
+				syscall.Stat(link, &file) == nil && file.Dev == device && !counted[file.Ino] {
+				bytes, counted[file.Ino] = bytes+file.Size, true
+			}
+		}
+	}
+	return bytes
 }

@@ -7,6 +7,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// fileTime is that of every File, in seconds. gzip puts it into its output, and refuses zero.
+const fileTime = 1e9
+
+// WasRead reports whether anything has read or mapped a File.
+func WasRead(file *os.File) bool {
+	var status unix.Stat_t
+	return unix.Fstat(int(file.Fd()), &status) != nil || status.Atim.Sec != fileTime
+}
+
 // File returns one in memory that has a copy of a frame, and is open only for reading.
 func File(frame []byte) (*os.File, error) {
 	fd, err := unix.MemfdCreate("frame", unix.MFD_CLOEXEC)
@@ -18,8 +27,7 @@ func File(frame []byte) (*os.File, error) {
 	if _, err := file.Write(frame); err != nil {
 		return nil, err
 	}
-	// gzip puts the time into its output, and refuses zero.
-	if err := unix.Futimes(fd, []unix.Timeval{{Sec: 1e9}, {Sec: 1e9}}); err != nil {
+	if err := unix.Futimes(fd, []unix.Timeval{{Sec: fileTime}, {Sec: fileTime}}); err != nil {
 		return nil, err
 	}
 	return os.Open("/proc/self/fd/" + strconv.Itoa(fd))

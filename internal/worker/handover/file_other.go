@@ -17,3 +17,6 @@ func File(frame []byte) (*os.File, error) {
 	}
 	return os.Open(file.Name())
 }
+
+// WasRead cannot tell here.
+func WasRead(*os.File) bool { return true }

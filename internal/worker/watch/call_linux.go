@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"unsafe"
 
@@ -36,13 +37,16 @@ func (t *tracer) calls(thread int) (request int) {
 	case failure == unix.ESRCH:
 	case n.architecture != ownArchitecture:
 		t.note(e)
-	case t.noteSending(&n), t.notePaths(&n), t.noteTelling(&n):
+	case t.noteSending(&n), t.notePaths(&n), t.noteTelling(&n), t.noteReading(&n):
 		if _, wanted := t.corrections[thread]; wanted {
 			return unix.PTRACE_SYSCALL
 		}
 	default:
 		if e = n.explain(e); e.Kind != 0 {
 			t.note(e)
+		}
+		if e.Kind == Catches && n.number == unix.SYS_SIGNALFD4 {
+			t.note(Event{Kind: Queues, Thread: thread})
 		}
 		if e.Kind == Catches && (n.number == unix.SYS_RT_SIGTIMEDWAIT || n.number == unix.SYS_RT_SIGPENDING) {
 			return unix.PTRACE_SYSCALL // only its end shows which signal it finds
@@ -75,6 +79,13 @@ func (n *call) explain(e Event) Event {
 		e.Kind, err = n.awaited(n.arguments[1])
 	case unix.SYS_LSEEK, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
 		e.Kind, e.Path = Seeks, n.descriptor()
+	case unix.SYS_EXIT_GROUP:
+		e.Kind = Frees
+	case unix.SYS_CLOSE:
+		if name, _ := os.Readlink(n.descriptor()); !strings.HasSuffix(name, " (deleted)") {
+			return Event{}
+		}
+		e.Kind = Frees
 	case unix.SYS_FTRUNCATE:
 		e.Kind, e.Path = Truncates, n.descriptor()
 	}

@@ -45,6 +45,11 @@ func ifFlag(argument, flags uint32) check {
 	return append(c, allow)
 }
 
+// ifLowDescriptor keeps to those below 1024, since some programs close a million numbers in a loop.
+func ifLowDescriptor() check {
+	return slices.Concat(check{load(argumentsAt)}, when(unix.BPF_JGE, unix.FD_SETSIZE, allow), check{tell})
+}
+
 // unlessInput is for a call whose first argument is a descriptor.
 func unlessInput(then check) check {
 	return slices.Concat(check{load(argumentsAt)}, when(unix.BPF_JEQ, 0, allow), then)
@@ -72,6 +77,14 @@ func filter(extras Extras) check {
 	add(ifAmong(0, unix.PR_SET_PDEATHSIG), unix.SYS_PRCTL)
 	add(ifFlag(0, unix.CLONE_UNTRACED), unix.SYS_CLONE)
 	add(check{tell}, unix.SYS_SPLICE, unix.SYS_TEE, unix.SYS_SENDFILE, unix.SYS_IO_URING_SETUP)
+	add(check{tell}, unix.SYS_EXIT_GROUP)
+	add(ifLowDescriptor(), unix.SYS_CLOSE)
+	if extras.Signals {
+		add(check{tell}, unix.SYS_READ, unix.SYS_READV)
+	}
+	if extras.InputSeeks {
+		add(check{tell}, unix.SYS_LSEEK)
+	}
 	if extras.Seeks {
 		add(check{tell}, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_FTRUNCATE)
 		add(unlessInput(check{tell}), unix.SYS_LSEEK)

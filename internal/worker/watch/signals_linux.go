@@ -3,6 +3,7 @@
 package watch
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -129,6 +130,9 @@ func (t *tracer) signalled(thread int, signal syscall.Signal) (deliver syscall.S
 		}
 		return 0
 	}
+	if !slices.Contains(harmless, signal) {
+		t.note(Event{Kind: Frees, Thread: thread})
+	}
 	if isStop(signal) {
 		t.gets(thread, signal, t.isOwn(thread, signal))
 	} else if !slices.Contains(harmless, signal) && !t.isOwn(thread, signal) {
@@ -167,16 +171,43 @@ func (t *tracer) gets(thread int, signal syscall.Signal, own bool) {
 	t.note(e)
 }
 
+// noteReading reports whether a call reads. If it takes signals from a signalfd, they are told at its end.
+func (t *tracer) noteReading(n *call) bool {
+	if n.number != unix.SYS_READ && n.number != unix.SYS_READV {
+		return false
+	} else if name, _ := os.Readlink(n.descriptor()); name != "anon_inode:[signalfd]" {
+		return true
+	}
+	t.corrections[n.thread] = func(r *unix.PtraceRegs) {
+		var info unix.SignalfdSiginfo
+		at, record := n.arguments[1], make([]byte, unsafe.Sizeof(info))
+		if n.number == unix.SYS_READV && n.read(at, record[:8]) == nil {
+			at = binary.NativeEndian.Uint64(record)
+		}
+		for end := at + uint64(max(lastCall(r).result, 0)); at < end && n.read(at, record) == nil; {
+			size, _ := binary.Decode(record, binary.NativeEndian, &info) // it has the right size
+			if signal := syscall.Signal(info.Signo); isStop(signal) {
+				t.gets(n.thread, signal, t.isOwnSender(n.thread, signal, info.Code, int(info.Pid)))
+			}
+			at += uint64(size)
+		}
+	}
+	return true
+}
+
 // isOwn reports whether the signal that a thread is about to get is the program's own doing.
 func (t *tracer) isOwn(thread int, signal syscall.Signal) bool {
-	const byKill, byQueue, byThreadKill = 0, -1, -6 // SI_USER, SI_QUEUE and SI_TKILL
 	var info unix.Siginfo
 	_, _, failure := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_GETSIGINFO,
 		uintptr(thread), 0, uintptr(unsafe.Pointer(&info)), 0, 0)
-	switch sender := int((*change)(unsafe.Pointer(&info)).thread); {
-	case failure != 0: // it has been killed, which is judged by itself
-		return true
-	case info.Code != byKill && info.Code != byQueue && info.Code != byThreadKill:
+	// If it has been killed, that is judged by itself.
+	return failure != 0 || t.isOwnSender(thread, signal, info.Code, int((*change)(unsafe.Pointer(&info)).thread))
+}
+
+func (t *tracer) isOwnSender(thread int, signal syscall.Signal, code int32, sender int) bool {
+	const byKill, byQueue, byThreadKill = 0, -1, -6 // SI_USER, SI_QUEUE and SI_TKILL
+	switch {
+	case code != byKill && code != byQueue && code != byThreadKill:
 		// Any other is from a timer or a terminal that the program has made.
 		return signal != unix.SIGXCPU || metOwnLimit(describe(thread, "status").innermost("Tgid"))
 	case sender == 0: // it is in an outer PID namespace

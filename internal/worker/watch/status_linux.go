@@ -28,6 +28,7 @@ func (t *tracer) noteTelling(n *call) bool {
 		return false
 	}
 	e := Event{Kind: Tells, Thread: n.thread, Path: n.descriptor(), Position: new(atomic.Pointer[int64])}
+	e.FromEnd = uint32(n.arguments[2]) != unix.SEEK_CUR
 	if t.note(e); e.Position.Load() != nil {
 		t.corrections[n.thread] = func(r *unix.PtraceRegs) {
 			setResult(r, *e.Position.Load())

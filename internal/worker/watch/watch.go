@@ -25,6 +25,7 @@ const (
 	Gets                         // it gets Signal from one of the program's processes
 	IsStopped                    // Signal comes from outside, and is of preemption or else deadly and caught
 	Catches                      // it installs a handler for Signal (never SIGINT), or asks whether one has come
+	Queues                       // it makes a descriptor from which to read signals of preemption
 	Uncatches                    // preempt.Uncatch removes the handler for Signal that Go's runtime has installed
 	Wakes                        // Signal has cut a call short. In a traced process, even an ignored one does
 	Forwards                     // it passes pages on, perhaps those of its frame, without copying them
@@ -33,6 +34,7 @@ const (
 	Seeks                        // it moves about in the open file at Path
 	Tells                        // it asks for its position in the open file at Path
 	Truncates                    // it sets the size of the open file at Path
+	Frees                        // it closes a file that has no name, or may be about to end
 	Unobservable                 // it hides its memory, has 32-bit calls, or is a debugger itself
 )
 
@@ -58,7 +60,13 @@ const (
 // Extras say whether Seeks are told, and which Uses.
 // With the Writes come the ways to the directories from which they may start:
 // each change of the working directory, and each opening of a directory as such.
-type Extras struct{ Reads, Writes, Locks, Seeks bool }
+type Extras struct {
+	Reads, Writes, Locks, Seeks bool
+	// InputSeeks adds those on standard input.
+	InputSeeks bool
+	// Signals has those told that are read from a descriptor, for which every read must stop.
+	Signals bool
+}
 
 // A Start is a directory from which relative paths lead.
 type Start struct {
@@ -93,6 +101,8 @@ type Event struct {
 	Amend *atomic.Pointer[func(*Status)]
 	// Pending is set if it only looks at Path, or reads it. If true is stored here, that lasts until the call ends.
 	Pending *atomic.Bool
+	// FromEnd says that it Tells by going to the end.
+	FromEnd bool
 	// Position is set if it Tells. It is given any that is stored here.
 	Position *atomic.Pointer[int64]
 }

@@ -1,0 +1,137 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/halcyon-daq/butterfly/internal/worker/handover"
+	"github.com/halcyon-daq/butterfly/internal/worker/watch"
+)
+
+// In a trial by hand, standard input is a file. Some programs take only a pipe, as an event loop does. So one that
+// fails before it has read anything is tried with that. The watch sees to it that a pipe misleads no process.
+
+type inputHabits struct {
+	readsFile, needsPipe atomic.Bool
+	pipeTrials           sync.Map // has as keys the attempts whose next process gets one
+}
+
+// A standardInput is that of a process for one task.
+type standardInput struct {
+	*os.File
+	size int
+
+	// The rest is for a pipe.
+	writer *os.File
+	mu     sync.Mutex // bytes are counted as they enter it
+	sent   int
+}
+
+func (p *programs) newStandardInput(b *build, t *task) (_ *standardInput, err error) {
+	in := &standardInput{size: len(t.Data)}
+	_, onTrial := b.pipeTrials.LoadAndDelete(t.Attempt)
+	if !p.sandbox.CanWatch || !b.watchable() || b.readsFile.Load() || !onTrial && !b.needsPipe.Load() {
+		in.File, err = handover.File(t.Data)
+	} else {
+		in.File, in.writer, err = os.Pipe()
+	}
+	return in, err
+}
+
+func (in *standardInput) isPipe() bool { return in != nil && in.writer != nil }
+
+// feed fills a pipe in the background. The frame is in use until end returns, which closes the input.
+func (in *standardInput) feed(frame []byte) (end func()) {
+	var feeding sync.WaitGroup
+	if conn, err := in.writer.SyscallConn(); err == nil {
+		feeding.Go(func() {
+			defer in.writer.Close()
+			_ = conn.Write(func(fd uintptr) bool { // it fails when the task is over
+				in.mu.Lock()
+				defer in.mu.Unlock()
+				n, _ := syscall.Write(int(fd), frame[in.sent:]) // it has a reader, so it can only be full
+				in.sent += max(n, 0)
+				return in.sent == len(frame)
+			})
+		})
+	}
+	return func() {
+		closeAll(in.writer, in.File)
+		feeding.Wait()
+	}
+}
+
+func (in *standardInput) position() int64 {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return int64(in.sent - unread(in.File))
+}
+
+// ownDescriptor matches the paths by which a process opens one anew.
+var ownDescriptor = regexp.MustCompile(`^/(?:dev|proc/self)/fd/`)
+
+func (in *standardInput) isAt(e watch.Event) bool {
+	path := filepath.Clean(e.Path)
+	if path == "/dev/stdin" {
+		path = "/dev/fd/0"
+	}
+	descriptors := fmt.Sprintf("/proc/%d/fd", e.Thread)
+	if path = ownDescriptor.ReplaceAllString(path, descriptors+"/"); filepath.Dir(path) != descriptors {
+		return false
+	}
+	ours, _ := in.Stat()
+	theirs, err := os.Stat(path)
+	return err == nil && os.SameFile(ours, theirs)
+}
+
+// notePipedInput answers for a pipe as a file would. Where it cannot, it voids the task.
+func (p *process) notePipedInput(e watch.Event) {
+	switch in := p.input; {
+	case e.Use == watch.Examines:
+		if own, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", in.descriptor())); own == e.Path {
+			e.Amend.Store(new(in.giveSize))
+		}
+	case !in.isAt(e):
+	case e.Amend != nil:
+		e.Amend.Store(new(in.giveSize))
+	case e.Kind == watch.Tells && !e.FromEnd:
+		e.Position.Store(new(in.position()))
+	case e.Kind != watch.Uses, e.Use == watch.Reads && in.position() > 0:
+		p.build.readsFile.Store(true)
+		p.void(disturbed("it moves about in its standard input, which is a file from now on"))
+	}
+}
+
+// descriptor is Fd, which would also change the mode that the program has set.
+func (in *standardInput) descriptor() (number uintptr) {
+	if conn, err := in.SyscallConn(); err == nil {
+		_ = conn.Control(func(fd uintptr) { number = fd }) // it fails when the task is over
+	}
+	return number
+}
+
+func (in *standardInput) giveSize(s *watch.Status) { s.Size = int64(in.size) }
+
+// learnOfInput takes what a task has ended with, and returns its error.
+func (p *process) learnOfInput(ctx context.Context, t *task, err error) error {
+	switch b := p.build; {
+	case p.input.isPipe():
+		if err == nil && p.input.position() > 0 {
+			b.needsPipe.Store(true)
+		}
+	case b.readsFile.Load() || p.input.size == 0 || !p.watched:
+	case err == nil || handover.WasRead(p.input.File):
+		b.readsFile.Store(true)
+	case ctx.Err() == nil && !errors.Is(err, errEnvironment) && !p.alive() && p.cmd.ProcessState.ExitCode() > 0:
+		b.pipeTrials.Store(t.Attempt, nil)
+		return disturbed("it failed before it read its frame, and may need that in a pipe")
+	}
+	return err
+}

@@ -1,0 +1,68 @@
+package worker
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
+)
+
+// onFrames runs a line for two tasks, and gives their outputs and how many processes that took.
+func onFrames(t *testing.T, line, frame string) (outputs string, starts int) {
+	p, tally := evaluating(t, t.TempDir()), t.TempDir()+"/tally"
+	outputOf := func() string {
+		task := frameOf(frame)
+		task.Parameters["line"] = "tally=" + tally + "; printf . >>$tally; " + line
+		output, _ := p.run(t.Context(), "p", task)
+		return string(output)
+	}
+	return outputOf() + outputOf(), len(assert.Must(os.ReadFile(tally)))
+}
+
+// Bug 3346.
+func TestAProgramThatTakesOnlyAPipeGetsOne(t *testing.T) {
+	t.Parallel()
+	for _, line := range []string{
+		`python3 -c 'import asyncio, sys
+async def main():
+    frame = asyncio.StreamReader()
+    await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(frame), sys.stdin)
+    print(len(await frame.read()))
+asyncio.run(main())'`,
+		`python3 -c 'import select, sys; select.epoll().register(0); print(len(sys.stdin.buffer.read()))'`,
+		`[ -p /dev/stdin ] && cat /dev/stdin | wc -c`,
+	} {
+		if got, starts := onFrames(t, line, strings.Repeat("x", 300_000)); got != "300000\n300000\n" || starts != 3 {
+			t.Errorf("%s gave %q in %d starts", line, got, starts)
+		}
+	}
+}
+
+func TestAPipeMisleadsNoProgramThatFailedByChance(t *testing.T) {
+	t.Parallel()
+	frame := strings.Repeat("0123456789", 30_000)
+	for _, line := range []string{
+		`stat -L -c %s /dev/stdin; perl -e 'print -s STDIN'; cksum`,
+		`cksum /dev/stdin; cksum /dev/stdin`,
+		`perl -e 'sysread STDIN, $_, 7; print sysseek STDIN, 0, 1'`,
+		`perl -e 'sysread STDIN, $_, 7; print sysseek STDIN, 0, 2'`,
+		`perl -e 'open I, "<&STDIN"; seek I, -3, 2; print <I>'`,
+		`wc -c`,
+		`tail -c 5`,
+	} {
+		got, _ := onFrames(t, `[ $(cat $tally) = . ] && exit 1; `+line, frame)
+		if want := string(byHand(t, line, frame)); got != want+want {
+			t.Errorf("%s gave %.99q, and by hand %q", line, got, want)
+		}
+	}
+}
+
+func TestAProgramThatFailsOnItsFrameIsNotTriedWithAPipe(t *testing.T) {
+	t.Parallel()
+	for _, reads := range []string{"cat", "cat /dev/stdin", "python3 -c 'import mmap; mmap.mmap(0, 0, prot=1)'"} {
+		if _, starts := onFrames(t, reads+"; exit 1", "corrupt"); starts != 2 {
+			t.Errorf("%s was started %d times for two tasks", reads, starts)
+		}
+	}
+}
