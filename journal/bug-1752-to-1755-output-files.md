@@ -12,9 +12,14 @@ a slot for ever behind a daemon. To fail every task that leaves a process would 
 The tracer sees a process lose its parent, and knows during which task. If that task has files, the job gets the same short wait, and then fails it. A wrapper's daemon is older than any task.
 `TestAJobInTheBackgroundCutsNoFileShort` shows it. A task that leaves no such process pays nothing.
 
-**Why no rule mends the rest.** Two cases stay: a job that has made no file yet, and a thread or a child that the program itself keeps. `TestEveryForgottenJobIsNoticed` is expected to fail.
+**A job's first file, mended later.** A one-frame task was judged to have no files as soon as its first process had ended. Its jobs now get the same short wait, and the directory is then read again. `TestABriefJobsFirstFileIsNotLost` failed first.
+Once a build's job has outlasted that wait and made no file, its later tasks are spared the wait.
+
+**Why no rule mends the rest.** Two cases stay: a job that has made no file by then, and a thread or a child that the program itself keeps. `TestEveryForgottenJobIsNoticed` is expected to fail.
 Take `(sleep T; write a file) &` and the daemon `(sleep T) &`, which the manual allows and `TestASecondProcessThatFailsGivesNoOutput` demands. Until T they do the same, and T may exceed the deadline by which the second must have its result.
 So a rule that passes the second passes the first. A forgotten thread and a pool's idle thread are alike in the same way. In each case the worker commits the files that a trial by hand has when the program says that it is done.
+
+[A second reader](proofs-read-again.md) found no sentence that allows a daemon. That of 0.1.0 is "The task lasts until every process has closed the output". By it, `monitor >/dev/null & reco` is a sound program, and to fail it would gain its users nothing.
 
 ## 1752: `get --dir` panicked (mended)
 

@@ -21,7 +21,11 @@ The test of a Python program that is interrupted from outside used to demand tha
 
 **Cost.** Each `kill` that a program calls now stops at the tracer. An operator's `kill -USR1`, as to `dd`, repeats the task.
 
-**Left: bug 3182.** The worker sees nothing of a program that it may not trace, of a signal that is read from a `signalfd`, or of work that a relay such as `docker` has done elsewhere.
+**Bug 3182, mended for `signalfd`.** [A second reader](proofs-read-again.md) saw that the proof below does not cover a traced program that reads its signals from a descriptor.
+A filter cannot be added once a program runs. So a process that makes such a descriptor runs to its end, and its task is repeated. That build's later processes stop at every `read`, and the tracer judges each signal that one returns by its sender.
+Two rows of `TestAProgramThatWasToldToStopHasNotSucceeded` failed first. Other programs pay nothing.
+
+**Left: bug 3182.** The worker sees nothing of a program that it may not trace, or of work that a relay such as `docker` has done elsewhere.
 Those still rest on the worker's own signal coming within 1.1 s, and a stage that they lose needs `pipefail`. `TestEveryStopAndLossIsNoticed` is expected to fail.
 
 **Why no rule mends 3182.** Linux tells of a signal only to its receiver and to a tracer, and of a process's end only to its parent and to a tracer. Its other channels, such as auditing and accounting, need root.

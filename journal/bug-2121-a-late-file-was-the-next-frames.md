@@ -22,9 +22,16 @@ To replace every process that has a second thread at its answer would end reside
 
 **Cost.** A rename and one more listing of an empty directory for each resident task. In a program that leaves files, a task during which a lasting thread starts takes a second longer. That is mostly a process's first.
 
-**Left: bug 3183.** A lasting thread, or any in a program that cannot be watched, may write by the fixed path while the next task runs. Nothing tells that from the next task's own work, until it once happens between tasks.
+**Bug 3183, partly mended.** A lasting thread, or any in a program that cannot be watched, may write by the fixed path while the next task runs. But a process's first task can have no other's file.
+So a task may now leave only as many files as some first task of its build has left. One with more is repeated by a fresh process. That catches every program whose file is always late, and a sound one is restarted once for each new highest count.
+The row for a pool with the fixed path in `TestALateFileIsNotTheNextFrames` failed first. `TestAProgramWhoseTasksDoNotAllLeaveFilesStaysResident` guards the other side.
+
+**Left: bug 3183.** Such a thread may be in time for a first task, and late for another. Nothing tells that from the next task's own work, until it once happens between tasks.
 `TestNoLateFileIsTheNextFrames` is expected to fail. A late file can also still be absent from its own task, which is bug 1755.
 
 **Why no rule mends 3183.** Take two resident programs, each with a lasting thread that writes `hits` by the fixed path during the second task. In one the bytes are of the second frame, and in the other of the first.
 They make the same calls in the same order, and differ only in bytes that the worker cannot interpret. The first is sound, and is every Go program and every pool that uses `$BUTTERFLY_OUTPUT_DIR`.
 To repeat each such task in a fresh process would make both right, but that is to have no resident programs. To do so once and compare fails too: outputs need not be the same each time, and a thread may be late only under load.
+
+[A second reader](proofs-read-again.md) objected that speed is no reason to keep a wrong output, and that a fresh process for each task would touch only programs whose lasting threads write by the fixed path.
+But most of those are sound, and follow the manual of 0.1.0. One that loads for a minute and then needs a second for each frame would need sixty times the slots, so its prompt pass would miss the deadline. Its users would lose a promise and gain nothing.

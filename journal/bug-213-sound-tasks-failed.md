@@ -30,5 +30,9 @@ The disk is measured only when the program has failed. One that removes its own 
 **Room that is freed in time, mended later still.** The tracer now stops a program before it removes, empties or replaces a file. The worker measures the disk then, and before it removes a task's directory itself.
 A failure is handed back if the disk was found full at any such moment of its task, unless the task's own files then took all of it. `TestAProgramThatFindsNoRoomAndCleansUpIsNotFailed` was expected to fail, and now passes. It costs one `statfs` for each such call.
 
-**Left: bug 3401.** A file that has no name, as from `tmpfile`, frees its room when it is closed, and another user's whenever that user likes. Only the result of each `write` would show those, and to stop a program twice at every write was rejected for its cost.
-`TestAProgramThatFindsNoRoomForANamelessFileIsNotFailed` is expected to fail.
+**Bug 3401, partly mended.** A file that has no name, as from `tmpfile`, frees its room when it is closed. The worker now measures the disk before such a file is closed, and before a process exits or gets a deadly signal.
+It counts those files as the task's own, or one that needs more than the whole disk would be handed back for ever. `TestAProgramThatFindsNoRoomForANamelessFileIsNotFailed` failed first.
+That costs a stop at each `close`. Only descriptors below 1024 stop, since some programs close a million numbers in a loop.
+
+**Left: bug 3401.** Another user frees room whenever that user likes. Only the result of each `write` would show that, or the closing of a higher descriptor, and to stop a program twice at every write was rejected for its cost.
+`TestAProgramThatFindsNoRoomForAMomentIsNotFailed` is expected to fail.

@@ -15,4 +15,6 @@ Our own libraries look for what a `setup` has written by that time. They took al
 
 **Cost.** A second stop for each `stat` of a copy.
 
-**Left: bug 3403.** An untraced program sees the copy's time, and so does `fstat` of an open file. `TestEveryTimeOfChangeIsKept` is expected to fail.
+**Bug 3403, partly mended.** `fstat` of an open file still gave the copy's time. The tracer now corrects that too, at the cost of a stop for each such call in a copy. `TestACopyKeepsTheTimeOfChange` has the case, which failed first.
+
+**Left: bug 3403.** An untraced program sees the copy's time, which nothing but the machine's clock can set. An overlay would keep it, but would give every such program [bug 3405](bug-3504-an-untraced-program-lost-its-overlay.md). `TestEveryTimeOfChangeIsKept` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** Two stops for each such call.
 
-**Left: bug 3404.** Through another descriptor the answer is still an error. Python asks that of every file that it opens, so to stop at all would slow each import. `TestEveryPositionInTheOutputIsTold` is expected to fail.
+**Later.** It left [bug 3404](bug-3404-another-descriptor-had-no-position.md).

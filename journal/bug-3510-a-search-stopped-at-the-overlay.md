@@ -12,4 +12,4 @@
 
 **Cost.** Such a program has the copy's costs.
 
-**Left: bug 3406.** Such a search still finds nothing in a large `dir`. `TestASearchFromAboveEntersALargeDir` is expected to fail.
+**Later.** It left [bug 3406](bug-3406-a-search-stopped-at-a-large-dir.md).

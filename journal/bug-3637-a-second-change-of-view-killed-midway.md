@@ -12,4 +12,4 @@
 
 **Cost.** Such a program copies what it opens, for each process.
 
-**Left: bug 3407.** With a `dir` that cannot be copied, a program is still killed at a write that its overlay would refuse. `TestNoProgramWithAHugeDirIsKilledMidway` is expected to fail.
+**Later.** It left [bug 3407](bug-3407-a-huge-dir-killed-its-program-midway.md).

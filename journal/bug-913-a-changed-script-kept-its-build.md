@@ -28,3 +28,6 @@ Nor does an open say whether the file is code, a calibration that is meant to ch
 
 **The proof.** Take `sh reco.sh`, where the script has the line `. ./fit.sh`, and let `fit.sh` be replaced during a pass. If that file is code, the pass must stall. If it holds the day's constants, the pass must go on and use them, as the manual promises of `dir`.
 The command, the files and every call are the same in both cases, so no rule of the worker's gives both answers.
+
+[A second reader](proofs-read-again.md) noted that the worker could demand `build` instead. But any command may load other code, so that would refuse nearly every cluster file of 0.1.0, the manual's own examples too.
+Nor would it close the hole: a list that leaves a module out gives two versions one ID just the same, and would no longer be called `unverified`.

@@ -28,7 +28,7 @@ A `dir` that cannot be copied is [an overlay within that copy](bug-3503-a-large-
 
 So the tracer follows how each directory was reached, be it as a working directory or by a descriptor. That is kept for each directory, and not for each process. If it was reached in both ways, the copy decides.
 A shell turns `cd ..` into an absolute path, so any write outside `dir` and scratch is in doubt too ([bug 3509](bug-3509-a-program-was-killed-holding-a-lock.md)).
-A process that calls a local daemon gets a copy if `dir` is small, as it got a mirror before: `docker -v $PWD` would see no overlay. So does one that renames a file into `$TMPDIR` or to its output, which an overlay refuses.
+A process that calls a local daemon works in scratch, as it did with the mirror: `docker -v $PWD` would see no overlay. So does one that renames a file into `$TMPDIR` or to its output, which an overlay refuses.
 
 ## Options
 
