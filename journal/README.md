@@ -664,6 +664,9 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3344](bug-3344-a-repeated-deletion-took-late-frames.md): a repeated deletion took late frames without `--force`
 - [3345](bug-3345-a-refused-restore-left-an-open-run.md): a refused restore left an open run
 - [3346](bug-3346-a-program-polled-its-frame.md): a frame in a file could not be polled, and had a time
+- [3404](bug-3404-another-descriptor-had-no-position.md): the output had no position through another descriptor
+- [3406](bug-3406-a-search-stopped-at-a-large-dir.md): a search from above found nothing in a large dir
+- [3407](bug-3407-a-huge-dir-killed-its-program-midway.md): a program with a huge dir was killed midway
 - [3421](bug-3421-keepers-key-removes-outputs.md): a keeper's key can have outputs, results and parities removed (open)
 - [3461](bug-3461-a-calibration-at-the-slow-site.md): a calibration that the slow site had made held up the next run
 - [3462](bug-3462-a-lost-first-calibration.md): a run whose first calibration is destroyed gets no prompt results (open)
@@ -703,11 +706,12 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3605](bug-3605-a-restart-forgets-the-backlog.md): a restarted buffer forgets that it has an outage's backlog (open)
 - [3632](bug-3632-a-rename-left-a-middling-dir.md): a file could not be renamed out of a dir of 5 MB
 - [3633](bug-3633-a-listing-copied-a-large-file.md): a listing had a large file copied
-- [3635](bug-3635-a-kept-file-stays-missing.md): a file that a task has just kept in a large dir stays missing (open)
+- [3635](bug-3635-a-kept-file-stays-missing.md): a file that a task had just kept in a large dir stayed missing
 - [3636](bug-3636-an-interpreter-above-dir-was-missing.md): an interpreter above a large dir was missing
 - [3637](bug-3637-a-second-change-of-view-killed-midway.md): a second change of view killed a program midway
 - [3638](bug-3638-a-seek-killed-a-program-with-a-lock.md): a seek killed a program that held a lock
 - [3639](bug-3639-a-waiting-reader-had-a-file-copied.md): a reader that waited had a large file copied
 - [3640](bug-3640-a-reader-missed-its-own-write.md): a reader of a large file missed its own write
+- [3821](bug-3821-a-stranger-inherited-a-programs-tag.md): another child of the worker was killed with a program
 - [3063](bug-3063-refusals-on-slow-machines.md): on machines with little to spare, frames are refused needlessly (open)
 - [3064](bug-3064-big-frames-outrun-one-disk.md): the reads before a drop can keep full disks from catching up (open)

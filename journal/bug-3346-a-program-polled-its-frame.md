@@ -6,8 +6,13 @@
 
 **Cause.** Since the mend of bug 2115, standard input is a file. epoll takes no file, and gzip stores a file's time.
 
-**Mend.** The file has a fixed time. The first program fails in the manual's trial by hand too, and does so loudly, so the manual and the changelog give it `cat |`.
+**Mend.** The file has a fixed time. A process that exits with an error before anything has read that file is tried again with a pipe, unless its build has ever read one. If it then reads and succeeds, the build keeps the pipe.
 
-**Test.** `TestAFrameHasOneTime`, which failed first.
+The first failure may have been chance, so a pipe must mislead nobody. The tracer gives it the frame's size and position. A process that seeks in it, or opens it anew after reading, is repeated, and its build gets files for good.
+A program that cannot be traced always gets the file, as in the trial by hand.
 
-**Cost.** One call for each task that has a process of its own.
+**Rejected.** To wait for a refused `epoll_ctl`: asyncio and `[ -p /dev/stdin ]` only ask for the file's type, as every runtime does. To go by asyncio's message would help no other program.
+
+**Tests.** `TestAFrameHasOneTime` and `TestAProgramThatTakesOnlyAPipeGetsOne` failed first. `TestAPipeMisleadsNoProgramThatFailedByChance` guards the other side.
+
+**Cost.** One call for each task that has a process of its own. A program that fails without ever reading a frame is started twice in each attempt.
