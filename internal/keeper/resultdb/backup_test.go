@@ -2,6 +2,7 @@ package resultdb_test
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -286,4 +287,34 @@ func TestEmptiedStoresGetTheirBackupAndItsPacksAgain(t *testing.T) {
 	_, err := b.restore(t, k, results.Evidence{})
 	check(t, err)
 	k.holds(t, shown)
+}
+
+// Bug 3045.
+func TestARestoreBesideFullStoresShowsWhatItBroughtBack(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.Span(0, 3))
+	shown, _ := k.list(t, "")
+	b.archive.Full.Store(true)
+	b.lose()
+	_, err := b.restore(t, k, results.Evidence{})
+	check(t, err)
+	retry(t, k.Problem)
+	if got, _ := k.list(t, ""); !slices.Equal(got, shown) {
+		t.Fatalf("the results are %+v, and were %+v", got, shown)
+	}
+	k.fill(t, frame.SetOf(3))
+	k.hides(t, 3)
+
+	// The restore may have taken its last backup from the one store that is now emptied.
+	b.lose()
+	standing := k.PrepareRestore()
+	_, err = b.restore(t, k, results.Evidence{
+		Quorum: 2, Enlisted: map[string]results.Marks{"emptied": nil},
+		Seen: []results.Marks{standing.Seen}, Stored: map[string]results.Marks{"a": standing.Stored},
+	})
+	if !errors.Is(err, results.ErrRefused) {
+		t.Fatalf("a second restore says: %v", err)
+	}
 }

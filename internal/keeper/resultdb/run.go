@@ -348,9 +348,12 @@ func (db *DB) remember(ctx context.Context) {
 		if running = clock.Tick(ctx, rememberGap); !running {
 			<-db.stopped
 		}
-		if err := db.memory.save(db.seen()); err != nil {
+		seen := db.seen()
+		if err := db.memory.save(seen); err != nil {
 			db.metrics.unsaved.Inc()
 			db.log.Debug("cannot note how far the ledger has come", "error", err)
+		} else if db.BackupProblem() != nil {
+			_ = db.update(func() ([]frame.Series, error) { db.core.Remembered(seen); return nil, nil })
 		}
 	}
 }

@@ -210,6 +210,14 @@ func (c *Core) BackupsFound(shown []Marks) {
 	}
 }
 
+// Remembered says that the keeper's disk has these marks. What a restore wrote in their ledger may then be shown,
+// since it came from backups, and stores that are full take no new one. A later restore learns of it from the marks.
+func (c *Core) Remembered(seen Marks) {
+	if l := c.backups; c.loaded && len(c.origin.Replaces) > 0 && !l.sealed {
+		l.showable = max(l.showable, seen[c.Identity()])
+	}
+}
+
 // StoredBefore reports whether a keeper of this site had stored a pack or an index of this very ledger before the mirror was loaded.
 // That a store has its name would not show that, since a restored ledger uses names again.
 func (c *Core) StoredBefore(object frame.Key) bool { return object.N < c.backups.found[passOf(object)] }

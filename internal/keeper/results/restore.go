@@ -64,7 +64,7 @@ func PlanRestore(e Evidence, incarnation uint64) (*RestorePlan, error) {
 			replay(keys, r)
 		}
 	}
-	p.Doubts = slices.Concat(p.Doubts, e.beyondTheChain(backups, newest), e.untraceable())
+	p.Doubts = slices.Concat(p.Doubts, e.beyondTheChain(backups, newest), e.untraceable(), e.neverBackedUp(newest))
 	records := sortedByKey(keys)
 	// Every Place rests on the old ledger's origin, which no lasting key has.
 	head := Record{Key: nodeKey(kindHead, identityMark), Value: encode(newest.Origin)}
@@ -168,6 +168,19 @@ func (e Evidence) untraceable() (doubts []string) {
 	}
 	return []string{fmt.Sprintf("the newest backups may have been on stores that are new or were emptied (%s), and "+
 		"keepers have restarted (%s)", strings.Join(stores, ", "), strings.Join(keepers, ", "))}
+}
+
+// neverBackedUp doubts a ledger that was restored, and lost again before its first backup. Keepers may have shown all
+// that its restore found, of which the last may have been on one store alone.
+func (e Evidence) neverBackedUp(newest *Backup) (doubts []string) {
+	known := append([]string{"", newest.Identity()}, newest.Origin.Replaces...)
+	later := func(seen Marks) bool { return !slices.Contains(known, seen.identity()) }
+	stores := without(e.Enlisted)
+	if len(stores) == 0 || newest.Identity() == "" || !slices.ContainsFunc(e.Seen, later) {
+		return nil
+	}
+	return []string{"the ledger was not backed up after its last restore, whose backups may have been on stores " +
+		"that are new or were emptied (" + strings.Join(stores, ", ") + ")"}
 }
 
 // read returns the backups but for those of ledgers that were replaced, by a wipe or an earlier restore.
