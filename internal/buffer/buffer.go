@@ -249,18 +249,19 @@ func (b *buffer) follow(ctx context.Context, store *cluster.Node) {
 	b.followed[store] = stop
 	b.tasks.Go(func() {
 		answered := false
-		protocol.Follow(following, b.Client, store, func(boot uint64) {
+		protocol.Follow(following, b.Client, store, func(life protocol.Life) {
 			b.tell(func(c *custody.Custody) {
 				if following.Err() != nil {
 					return
 				}
-				c.StoreIs(store, boot)
+				c.StoreIs(store, life.Boot)
+				c.Withdrawn(store, life.Withdrawn)
 				// Connecting before there is an order saves the first frames after an outage two round trips.
-				if conn := b.connect(ctx, store); answered && boot == 0 {
+				if conn := b.connect(ctx, store); answered && life.Boot == 0 {
 					conn.hangUp()
 				}
 			})
-			answered = boot != 0
+			answered = life.Boot != 0
 		})
 	})
 }

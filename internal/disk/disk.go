@@ -51,6 +51,8 @@ type Options struct {
 	// Changed is called after each durable change to a holding, in order, and
 	// before the call that made the change returns. It must not call the Disk.
 	Changed func(frame.Series, frame.Holding)
+	// SetAside, if set, is called once a corrupt copy has left its holding.
+	SetAside func(frame.Key)
 	// ReadSoon says that most copies are read just after they are written, as a
 	// buffer's are. They then stay in memory for two seconds, as far as they fit.
 	// Otherwise, they stay for less, and only while such reads have lately been seen.
@@ -70,16 +72,17 @@ type Options struct {
 // A Disk is the copies and notes in one directory. It is safe for concurrent
 // use. A change that returned an error may still show after the next Open.
 type Disk struct {
-	fs        filesystem
-	logger    *slog.Logger
-	changed   func(frame.Series, frame.Holding)
-	lag       *lagMeter
-	limits    limits
-	allowance *allowance
-	corrupt   *atomic.Int64
-	probes    Group[struct{}]
-	failed    atomic.Pointer[error]
-	release   func() error // gives up the directory
+	fs         filesystem
+	logger     *slog.Logger
+	changed    func(frame.Series, frame.Holding)
+	onSetAside func(frame.Key)
+	lag        *lagMeter
+	limits     limits
+	allowance  *allowance
+	corrupt    *atomic.Int64
+	probes     Group[struct{}]
+	failed     atomic.Pointer[error]
+	release    func() error // gives up the directory
 
 	// These do not change once Open has returned.
 	opened   bool

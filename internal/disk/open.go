@@ -88,6 +88,7 @@ func open(fs filesystem, opt Options, limits limits) (*Disk, error) {
 		d.forgetLostPage(at)
 	}
 	d.measureRoom()
+	d.onSetAside = opt.SetAside
 	if opt.Changed != nil {
 		d.changed = opt.Changed
 	}

@@ -84,7 +84,9 @@ func (d *Disk) setAside(s suspect, cause error) {
 		err = d.fs.SyncDir(damagedDir)
 	}
 	err = errors.Join(err, d.commit(s.change(opSuspect)))
-	d.corrupt.Add(1)
+	if d.corrupt.Add(1); d.onSetAside != nil {
+		d.onSetAside(s.id().key)
+	}
 	d.logger.Error("corrupt copy set aside", "key", s.id().key, "cause", cause, "in", s.name(), "error", err)
 }
 

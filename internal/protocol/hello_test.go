@@ -15,15 +15,15 @@ func TestANodeThatWasAnsweringIsAskedAgainAtOnceAndThenAfterPauses(t *testing.T)
 		defer stop()
 		var asked []time.Duration
 		began := time.Now()
-		follow(ctx, func(uint64) (uint64, error) {
+		follow(ctx, func(Heard) (Life, error) {
 			switch asked = append(asked, time.Since(began)); len(asked) {
 			case 1:
-				return 7, nil
+				return Life{Boot: 7}, nil
 			case 5:
 				stop()
 			}
-			return 0, io.ErrUnexpectedEOF
-		}, func(uint64) {})
+			return Life{}, io.ErrUnexpectedEOF
+		}, func(Life) {})
 		if want := []time.Duration{0, 0, 0, Redial, 2 * Redial}; !slices.Equal(asked, want) {
 			t.Errorf("it is asked at %v, and not at %v", asked, want)
 		}

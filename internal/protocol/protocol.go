@@ -27,7 +27,7 @@
 //	keeper         store          ReadBack read this bundle from the archive, and check it
 //	buffer         keeper         Recall   what is known of my streams
 //	buffer         keeper         Lookup   the checksum of a frame that I have forgotten
-//	any            store keeper   Hello    tell me when you restart
+//	any            store keeper   Hello    tell me when you restart, or find a frame corrupt
 //
 // Workers send none of these. They have Poll and Weigh for keepers, and GetInput and PutOutput for stores.
 package protocol
@@ -69,7 +69,7 @@ var (
 	Shown   = method[Done, [][]byte]("shown", cluster.Keeper)
 	Recall  = method[RecallRequest, Recalled]("recall", cluster.Buffer)
 	Lookup  = method[frame.Key, []frame.Copy]("lookup", cluster.Buffer)
-	Hello   = method[uint64, uint64]("hello", cluster.Buffer, cluster.Store, cluster.Keeper)
+	Hello   = method[Heard, Life]("hello", cluster.Buffer, cluster.Store, cluster.Keeper)
 
 	Offer    = method[BundleOffer, string]("offer", cluster.Keeper)
 	ReadBack = method[bundle.ReadBack, Done]("read-back", cluster.Keeper)

@@ -17,11 +17,13 @@ import (
 type service struct {
 	// boot changes when a disk goes out of service. Others then forget
 	// what this node has acknowledged, as they do when it restarts.
-	boot    uint64
-	disks   int
-	out     []inventory.DiskProblem
-	unread  bool
-	changed chan struct{} // closed at the next change
+	boot uint64
+	// withdrawn is the frames whose copies were found corrupt during this boot, in order.
+	withdrawn []frame.Key
+	disks     int
+	out       []inventory.DiskProblem
+	unread    bool
+	changed   chan struct{} // closed at the next change
 }
 
 // serviceChanged publishes a disk's coming or going in one step, so that no keeper sees copies vanish without the reason.
@@ -36,14 +38,34 @@ func (h *Host) serviceChanged(c disk.ServiceChange) {
 			h.hold(inv, s, c.Holdings[s])
 		}
 		if c.Left {
-			h.service.boot = protocol.NewBoot()
+			h.service.reboot()
 		}
 		h.service.out, h.service.unread = nil, c.Unread
 		for _, dir := range slices.Sorted(maps.Keys(c.Problems)) {
 			h.service.out = append(h.service.out, inventory.DiskProblem{Dir: dir, Problem: c.Problems[dir].Error()})
 		}
-		close(h.service.changed)
-		h.service.changed = make(chan struct{})
+		h.service.announce()
+	})
+}
+
+func (s *service) reboot() { s.boot, s.withdrawn = protocol.NewBoot(), nil }
+
+func (s *service) announce() {
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// withdraw takes back a store's word for one frame, which a buffer may still have. If there are more such frames than
+// fit a message, it takes back its word for all.
+func (h *Host) withdraw(key frame.Key) {
+	if h.role != cluster.Store || !key.Series().Raw() {
+		return
+	}
+	h.change(func(*inventory.Inventory) {
+		if h.service.withdrawn = append(h.service.withdrawn, key); len(h.service.withdrawn) > protocol.MaxSelection {
+			h.service.reboot()
+		}
+		h.service.announce()
 	})
 }
 
@@ -55,14 +77,15 @@ func (h *Host) Boot() uint64 {
 	return h.service.boot
 }
 
-// Hello is the Boot, or 0 with no disk in service, and a channel that is closed when a disk next enters or leaves service.
-func (h *Host) Hello() (boot uint64, changed <-chan struct{}) {
+// Hello is the node's Life, which is empty with no disk in service. The channel is closed when that next changes, or a
+// disk enters or leaves service.
+func (h *Host) Hello() (life protocol.Life, changed <-chan struct{}) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.service.out) < h.service.disks {
-		boot = h.service.boot
+		life = protocol.Life{Boot: h.service.boot, Withdrawn: h.service.withdrawn}
 	}
-	return boot, h.service.changed
+	return life, h.service.changed
 }
 
 // SpreadRecords keeps every record on several disks as they come and go, until ctx ends.

@@ -90,6 +90,7 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 	h.Disk, err = disk.OpenArray(ctx, dirs, disk.ArrayOptions{
 		Options: disk.Options{
 			Log: n.Log, Claim: n.ClaimDisk, Cluster: n.DiskLabel, ReadSoon: n.Self.Role == cluster.Buffer,
+			SetAside: h.withdraw,
 			Changed: func(s frame.Series, holding frame.Holding) {
 				h.change(func(inv *inventory.Inventory) { h.hold(inv, s, holding) })
 			},

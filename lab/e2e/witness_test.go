@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -34,4 +36,27 @@ func TestARottenCopyIsNoWitnessToADrop(t *testing.T) {
 	if aside := must(os.ReadDir(filepath.Join(witness.Dir, "damaged"))); len(aside) == 0 {
 		t.Error("a copy was dropped on the word of a rotten one")
 	}
+}
+
+// Bug 3861. Otherwise the buffer would let go of its pin as soon as Corbel had the only other copy.
+func TestASiteThatFindsAPinnedFrameCorruptGetsItAgain(t *testing.T) {
+	s := &shift{user: newUser(t, leanShape())}
+	s.expect(0, "run start 1")
+	s.kill(s.Config.Select("corbel", cluster.Store)...)
+	data := s.send(1, "s000", 0, 1)
+	store := s.Config.Select("ridgeway", cluster.Store)[0]
+	s.eventually(0, "where 1 s000 0", store.Name)
+	flipBit(t, store.Dir, data[:1000])
+	// Keepers would fetch it too, unless the buffer is crowded. Here they get no chance.
+	until(t, func() error {
+		s.pipe(nil, "get 1 s000 0 --local --site ridgeway --patience 1ms")
+		return check(len(must(os.ReadDir(filepath.Join(store.Dir, "damaged")))) > 0, "the copy is not set aside")
+	})
+	s.kill(s.Config.Select("", cluster.Keeper)...)
+	until(t, func() error {
+		return check(slices.ContainsFunc(must(filepath.Glob(filepath.Join(store.Dir, "data/*"))), func(path string) bool {
+			content, _ := os.ReadFile(path) // the store may have removed it since
+			return bytes.Contains(content, data[:1000])
+		}), "the store has no sound copy")
+	})
 }

@@ -82,6 +82,9 @@ func (v *volume) learnParity(c frame.Copy) {
 func (v *volume) checkParityDrop(c frame.Copy) {
 	w := v.world
 	w.trace(v.machine, "erased parity", c.Key)
+	if slices.ContainsFunc(v.disks, func(twin *volume) bool { return twin.has(c.Key, c.Sum) && !twin.rotten[c.Key] }) {
+		return // its store still has it, on another disk
+	}
 	for _, member := range slices.Concat(w.parities.groups[c.Sum].Rows...) {
 		if !ofDetector(member.Key) || v.rotten[c.Key] {
 			continue

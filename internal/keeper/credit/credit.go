@@ -58,7 +58,7 @@ func (s *server) giveCredit(_ context.Context, from wire.Peer, report link.Repor
 // ping times one call across the link.
 func (s *server) ping(far *cluster.Node) {
 	began := time.Now()
-	_, err := protocol.Hello.Call(s.life, s.Client, far, 0)
+	_, err := protocol.Hello.Call(s.life, s.Client, far, protocol.Heard{})
 	took := time.Since(began)
 	if err != nil {
 		clock.Sleep(s.life, protocol.Redial)

@@ -38,7 +38,7 @@ func (w *Watcher) followMap(ctx context.Context) {
 			w.Unlock()
 			w.watch(ctx, source)
 		} else if n != w.Self {
-			protocol.Follow(ctx, w.Client, n, func(boot uint64) { w.peerIs(n, boot != 0) })
+			protocol.Follow(ctx, w.Client, n, func(life protocol.Life) { w.peerIs(n, life.Boot != 0) })
 		}
 	})
 }

@@ -106,7 +106,9 @@ func (w *Watcher) Connect(db *resultdb.DB, listeners Listeners) { w.db, w.listen
 // ServePeers answers what buffers and other keepers ask about the view.
 func (w *Watcher) ServePeers() {
 	boot := protocol.NewBoot()
-	protocol.ServeHello(w.Life, w.Server, func() (uint64, <-chan struct{}) { return boot, nil })
+	protocol.ServeHello(w.Life, w.Server, func() (protocol.Life, <-chan struct{}) {
+		return protocol.Life{Boot: boot}, nil
+	})
 	protocol.Recall.Serve(w.Server, w.recall)
 	shown.Serve(w.Server, w.shown)
 	commanded.Serve(w.Server, w.commanded)
