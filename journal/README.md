@@ -689,6 +689,8 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3533](bug-3533-a-doubt-stopped-at-a-rolling-calibration.md): a doubt stopped at a rolling calibration
 - [3534](bug-3534-a-halted-pass-stops-every-copy.md): a halted pass that had lost an output stopped every copy of its run
 - [3535](bug-3535-a-summary-starved-physicists.md): a summary of the cluster file starved physicists' passes
+- [3536](bug-3536-a-corrected-end-widened-an-input.md): a corrected end widened a merge through its input
+- [3539](bug-3539-a-redo-for-each-task.md): one late frame asked for more redos than a run may have
 - [3540](bug-3540-a-slow-calibration-skipped-a-whole-run.md): a slow calibration made a run pass over all of the last run's
 - [3561](bug-3561-a-lost-manifest-denied-its-frames.md): a lost manifest had sound frames recorded as destroyed
 - [3562](bug-3562-twins-were-counted-twice.md): a restore counted a frame's twin as another frame

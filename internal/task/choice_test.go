@@ -22,7 +22,7 @@ func TestALaterEndAddsNoFrameThatWasNotChosen(t *testing.T) {
 		if err := plan.CheckUndivided(3); err != nil {
 			t.Fatal(err)
 		}
-		plan.Omits = plan.Unchosen()
+		plan.Omits = plan.Unchosen(3)
 		if got := listed(plan, "a0", ended(8), map[string]Supply{"a0": {Here: set("0-7")}}); got != c.want {
 			t.Errorf("the frames %s give the tasks %s", plan.Frames, got)
 		}

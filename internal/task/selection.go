@@ -18,8 +18,29 @@ func (p Plan) CheckUndivided(length uint32) error {
 	return nil
 }
 
-// Unchosen is the Omits of a pass that is about to begin.
-func (p Plan) Unchosen() frame.Set { return p.Omits.Union(p.unchosen(wholeRun)) }
+// Unchosen is the Omits of a pass that is about to begin, in a run of some length. A choice that names every frame
+// that it reads is one of frames and not of outputs, so it also omits the rest of an input which the end cuts short.
+func (p Plan) Unchosen(length uint32) frame.Set {
+	omits := p.Omits.Union(p.unchosen(wholeRun))
+	read := p.covered(frame.Span(0, length))
+	if p.input == nil || p.Redoes != "" || !read.Minus(p.Frames).Empty() {
+		return omits
+	}
+	return omits.Union(p.covered(p.input.Spans(p.input.TasksOf(read))).Minus(p.Frames))
+}
+
+// ShortInput finds the task of the input pass, if there is one, that the pass reads only up to some end.
+func (p Plan) ShortInput() (task, end uint32, ok bool) {
+	if p.input == nil {
+		return 0, 0, false
+	}
+	for _, omitted := range p.Omits {
+		if task, _ = p.input.Task(omitted.From); !p.Omits.Has(p.input.First(task)) {
+			return task, omitted.From, true
+		}
+	}
+	return 0, 0, false
+}
 
 // unchosen is the frames that whole tasks would read beside the chosen ones, in a run of some length.
 func (p Plan) unchosen(length uint32) frame.Set {

@@ -59,3 +59,34 @@ func (q *Inquiry) groupsToRedo(ctx context.Context, key frame.Key) ([]string, er
 	}
 	return inventory.Union(groups, []string{own}), nil
 }
+
+// maxRow bounds the results that are looked up for the sake of one. Ten hours of one-second tasks are 36 such rows.
+const maxRow = 1000
+
+// rowToRedo is a task and its neighbours, as far as they all await a redo. A late buffer spoils many tasks in a row,
+// and so does a rolling file.
+func (q *Inquiry) rowToRedo(ctx context.Context, key frame.Key) (_ frame.Set, err error) {
+	outputs := key.Series()
+	if row := q.dueRows[outputs]; row.Has(key.N) {
+		return row, nil
+	}
+	awaits := func(n uint32) (yes bool) {
+		if err == nil {
+			yes, err = q.awaitsRedo(ctx, outputs.At(n))
+			q.Forget()
+		}
+		return yes
+	}
+	from, to := key.N, key.N+1
+	for from%maxRow != 0 && awaits(from-1) {
+		from--
+	}
+	for to%maxRow != 0 && awaits(to) {
+		to++
+	}
+	if err != nil {
+		return nil, err
+	}
+	q.dueRows[outputs] = frame.Span(from, to)
+	return q.dueRows[outputs], nil
+}

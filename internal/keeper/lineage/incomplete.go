@@ -51,9 +51,10 @@ type Inquiry struct {
 	conflicts func() map[string]frame.Set
 	doubted   map[doubtedAlike][]Doubt
 
-	families  map[string][]results.Pass // by the name of each member
-	distrusts map[string]distrust       // by pass
-	dueGroups map[frame.Key][]string    // see groupsToRedo
+	families  map[string][]results.Pass  // by the name of each member
+	distrusts map[string]distrust        // by pass
+	dueGroups map[frame.Key][]string     // see groupsToRedo
+	dueRows   map[frame.Series]frame.Set // the last that rowToRedo found
 	// lastTask has the results of the task that resultsOf was last asked about.
 	lastTask struct {
 		key     frame.Key
@@ -87,6 +88,7 @@ func (j *Judge) Inquire(run uint64) *Inquiry {
 		passes:    j.db.Passes(run), plans: map[string]task.Plan{}, Judged: map[frame.Key]soundness{},
 		Files: map[FileSource]fileVerdict{}, doubted: map[doubtedAlike][]Doubt{},
 		families: map[string][]results.Pass{}, distrusts: map[string]distrust{}, dueGroups: map[frame.Key][]string{},
+		dueRows: map[frame.Series]frame.Set{},
 	}
 }
 
@@ -198,7 +200,7 @@ func (q *Inquiry) withInputs(ctx context.Context, s soundness, plan task.Plan, r
 		return s, err
 	}
 	for _, in := range inputs {
-		good, next, err := q.judgeInput(ctx, in)
+		good, next, err := q.judgeInputOf(ctx, plan, in)
 		if err != nil {
 			return s, err
 		}
@@ -437,13 +439,18 @@ func (q *Inquiry) nextRedo(ctx context.Context, next FrameSets) (string, error) 
 	if s.Stream == "" {
 		return fmt.Sprintf("butterfly reprocess %d NEW-PASS --redoes %s", s.Run, redoes), err
 	}
-	var firsts frame.Set
-	for _, r := range next[s] {
-		firsts = append(firsts, frame.Range{From: plan.First(r.From), To: plan.First(r.To-1) + 1})
+	groups, tasks := []string{s.Stream}, next[s]
+	if err == nil && s.Run == q.run && (plan.Gathers() || plan.Rolls()) {
+		var row frame.Set
+		if row, err = q.rowToRedo(ctx, s.At(tasks[0].From)); err != nil {
+			return "", err
+		}
+		tasks = tasks.Union(row)
+		groups, err = q.groupsToRedo(ctx, s.At(tasks[0].From))
 	}
-	groups := []string{s.Stream}
-	if err == nil && s.Run == q.run && plan.Gathers() {
-		groups, err = q.groupsToRedo(ctx, s.At(next[s][0].From))
+	var firsts frame.Set
+	for _, r := range tasks {
+		firsts = append(firsts, frame.Range{From: plan.First(r.From), To: plan.First(r.To-1) + 1})
 	}
 	return RedoCommand(s.Run, redoes, strings.Join(groups, ","), firsts), err
 }
@@ -456,13 +463,13 @@ func (j *Judge) RedoneInputs(ctx context.Context, p results.Pass) (map[string]ma
 	if err := j.db.CatchUp(ctx); err != nil { // the input's redo may have just ended at another keeper
 		return nil, err
 	}
-	q := j.Inquire(p.Run)
+	q, plan := j.Inquire(p.Run), j.db.PlanOf(p)
 	if p.Input != "" {
-		return q.redone(ctx, p.Input, p.Redoes != "")
+		return q.redone(ctx, plan, p.Input)
 	}
 	instead, rolling := map[string]map[string]frame.Set{}, j.db.Rolling(p)
 	for _, name := range slices.Sorted(maps.Keys(rolling)) {
-		redone, err := q.redone(ctx, rolling[name].Source.Name, true)
+		redone, err := q.redone(ctx, plan, rolling[name].Source.Name)
 		if err != nil {
 			return nil, err
 		}
@@ -472,9 +479,9 @@ func (j *Judge) RedoneInputs(ctx context.Context, p results.Pass) (map[string]ma
 }
 
 // redone lists the tasks of a pass that have been replaced, by their group and the redo's name. Sound outputs
-// that only cannot be read are among them if that is asked for. Otherwise each attempt gets whichever can be read then.
-func (q *Inquiry) redone(ctx context.Context, pass string, unreadable bool) (map[string]map[string]frame.Set, error) {
-	instead := map[string]map[string]frame.Set{}
+// that only cannot be read are among them if the reader is a redo. Otherwise each attempt gets whichever it can read.
+func (q *Inquiry) redone(ctx context.Context, reader task.Plan, pass string) (map[string]map[string]frame.Set, error) {
+	instead, unreadable := map[string]map[string]frame.Set{}, reader.Redoes != ""
 	for _, redo := range familyOf(pass, q.passes) {
 		if redo.Name == pass {
 			continue
@@ -484,7 +491,7 @@ func (q *Inquiry) redone(ctx context.Context, pass string, unreadable bool) (map
 			if !found || r.Failed {
 				return err
 			}
-			w, err := q.wholenessOf(ctx, input)
+			w, err := q.asReadBy(reader, input.Key).wholenessOf(ctx, input)
 			if group := r.Key.Stream; w.replacedIn == redo.Name && (unreadable || w.incomplete || input.Failed) {
 				if instead[group] == nil {
 					instead[group] = map[string]frame.Set{}

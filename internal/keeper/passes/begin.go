@@ -85,7 +85,7 @@ func (m *Manager) BeginPass(w http.ResponseWriter, r *http.Request, t request.Ta
 	if err := m.checkAgainstRun(wanted); err != nil {
 		return err
 	}
-	wanted.Omits = m.db.PlanOf(wanted).Unchosen()
+	wanted.Omits = m.db.PlanOf(wanted).Unchosen(lineage.LengthOf(m.watch.RunRecord(t.Run))(""))
 	begun, fresh, err := m.beginFor(r.Context(), wire.Bearer(r), wanted)
 	if err != nil {
 		return err
@@ -145,7 +145,7 @@ func (m *Manager) noteRedone(r *http.Request, p *results.Pass) (err error) {
 	if p.Redoes != "" && p.Owner == wire.Bearer(r) && m.Server.Allows(r, auth.Admin, r.URL.Path) != nil {
 		p.Optional = !m.lineage.Inquire(p.Run).OnlyMends(r.Context(), *p)
 	}
-	return nil
+	return m.lineage.Inquire(p.Run).CheckShortInputs(r.Context(), *p)
 }
 
 // takeReplacements has a new redo read the replacements of its files.
