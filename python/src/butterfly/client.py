@@ -30,6 +30,7 @@ from .errors import (
 from .sender import Sender
 from .spans import outside, some
 from .types import Bundle, Catalog, Frame, OutputFile, Owner, Pass, PassKeys, Recall, Result, Run, StreamCatalog
+from .values import as_bytes, as_numbers
 
 if TYPE_CHECKING:
     import pyarrow
@@ -50,7 +51,8 @@ def _task_path(run: int, stream: str, frame: int, pass_name: str, kind: str) -> 
 
 
 def _recall_path(run: int, streams: Iterable[str]) -> str:
-    return f"{_run_path(run)}/recall?{urlencode([('stream', stream) for stream in streams])}"
+    names = [streams] if isinstance(streams, str) else streams
+    return f"{_run_path(run)}/recall?{urlencode([('stream', name) for name in names])}"
 
 
 def _run_path(run: int, pass_name: str | None = None) -> str:
@@ -222,6 +224,7 @@ class Client:
 
     def upload(self, data: bytes) -> str:
         """Stores a file at both sites, and returns the path by which passes can name it among their `files`."""
+        data = as_bytes(data)
         path = f"files/{_checksum('files', data)}"
         self._connection.ask(lambda keeper: self._connection.request("PUT", f"{keeper}/v1/{path}", data).drain_conn())
         return path
@@ -232,7 +235,7 @@ class Client:
         After a RevokedError the frame may or may not be durable. A readout should use `sender`, which neither waits nor gives up.
         """
         path_of(run, stream, frame)  # refuses a bad name
-        Delivery(self._connection, run, stream, frame, data, wait).deliver(Backoff(self._connection.patience))
+        Delivery(self._connection, run, stream, frame, as_bytes(data), wait).deliver(Backoff(self._connection.patience))
 
     def sender(
         self,
@@ -500,7 +503,7 @@ class Client:
         **keys: Unpack[PassKeys],
     ) -> list[Pass]:
         """`begin_pass` for each of some runs. It stops at the first error, and can be called again."""
-        frames = None if frames is None else list(frames)
+        frames = None if frames is None else as_numbers(frames, "frames")
         return [self.begin_pass(run, name, streams=streams, frames=frames, every=every, **keys) for run in _numbers(runs)]
 
     def passes(self, run: int) -> list[Pass]:
@@ -658,7 +661,7 @@ def _has_suspects(state: Pass) -> str:
 
 def _ranges(frames: Iterable[int]) -> list[dict[str, int]]:
     ranges: list[dict[str, int]] = []
-    for n in sorted(set(map(int, frames))):
+    for n in sorted(set(as_numbers(frames, "frames"))):
         if ranges and ranges[-1]["to"] == n:
             ranges[-1]["to"] += 1
         else:
@@ -668,11 +671,11 @@ def _ranges(frames: Iterable[int]) -> list[dict[str, int]]:
 
 def _numbers(runs: int | Iterable[int | Run]) -> list[int]:
     """A Run that was deleted is left out, so that a listing can be passed on as it is. No run at all is most likely a mistake."""
-    given = runs if isinstance(runs, Iterable) else [runs]
+    given = runs if isinstance(runs, Iterable) and not isinstance(runs, str | bytes) else [runs]
     numbers = [run.run if isinstance(run, Run) else run for run in given if not (isinstance(run, Run) and run.deleted)]
     if not numbers:
         raise ValueError("no run was given")
-    return numbers
+    return as_numbers(numbers, "runs")
 
 
 def _instant(at: date, days_later: int) -> str:

@@ -14,6 +14,7 @@ from .delivery import Delivery
 from .ending import Ending, reprieve
 from .errors import Error, QueueFullError, UnreachableError, Unsent, UnsentError
 from .kept import SHORT_PAUSE, Kept
+from .values import as_bytes
 
 _log = logging.getLogger("butterfly")
 _CLOSED = "the sender is closed"
@@ -83,7 +84,7 @@ class Sender:
         if os.getpid() != self._process:
             raise Error("a forked process must make a sender of its own")
         run, frame = operator.index(run), operator.index(frame)
-        data = data if isinstance(data, bytes) else memoryview(data).tobytes()
+        data = as_bytes(data)
         size = len(data)
         with self._changed:
             while not self._closed.is_set() and not self._make_room(size, block):

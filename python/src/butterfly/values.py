@@ -1,0 +1,38 @@
+"""Takes what users give as bytes or as numbers, and refuses what Python would convert into something else."""
+
+import re
+from collections.abc import Iterable
+from numbers import Number
+from typing import Any
+
+# A buffer's format names a record's fields between colons. Z is a pointer unless it begins a complex number.
+_FIELD_NAME = re.compile(":[^:]*:")
+_POINTER = re.compile("[OPXz&]|Z(?![efdg])")
+
+
+def as_bytes(value: Any) -> bytes:
+    """The value's bytes, which are copied unless it is `bytes`. Raises TypeError if they are not its contents."""
+    if type(value) is bytes:
+        return value
+    with memoryview(value) as view:
+        if _POINTER.search(_FIELD_NAME.sub("", view.format)):
+            raise TypeError(f"this {type(value).__name__} holds only the addresses of objects: give it a numeric type, or serialize it")
+        return view.tobytes()
+
+
+def as_numbers(values: Iterable[Any], what: str) -> list[int]:
+    """Raises TypeError for a text, a boolean mask or a fraction."""
+    if isinstance(values, str | bytes | bytearray):
+        raise TypeError(f"{what} must be numbers, such as [12] or range(10, 20), and not the text {values!r}")
+    return [_as_number(value, what) for value in values]
+
+
+def _as_number(value: Any, what: str) -> int:
+    if type(value) is int:
+        return value
+    if isinstance(value.item() if hasattr(value, "item") else value, bool):
+        raise TypeError(f"{what} must be numbers, and not a boolean mask: index the numbers with it")
+    number = int(value)
+    if value != number and isinstance(value, Number):
+        raise TypeError(f"{what} must be whole numbers, and not {value}")
+    return number
