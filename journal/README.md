@@ -36,6 +36,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [The scheduler of copies](scheduler.md) | Both sites take every frame in one order, and only a leader holds | Four stories of overload stuck with the old scheduler, and none does now |
 | [Standby buffers](standbys.md) | A hash chooses among the buffers that inherit least | dead-buffer.yaml saves 2,160 of 2,160 frames |
 | [Senders fail over](senders-fail-over.md) | A sender keeps frames, and asks about all of them at once | Kept frames hold no connection open |
+| [A fence for standbys](a-fence-for-standbys.md) | A standby tells another machine before it stands in, so the others can answer for it | A dead buffer held up the gaps of other buffers' streams |
 | [One rule for denials](one-rule-for-denials.md) | Every machine that could have had a frame denies it, or its buffers are witnesses | Four places had each decided in their own way |
 | [Runs in the ledger](runs-in-the-ledger.md) | One record, changed by compare-and-swap. It replaces the merging of the entries above | Different histories had left the same merged records |
 | [The founding](founding.md) | The ledger draws it, and a disk of another stays out of service. It replaces setting aside | The installation needs no new command |
@@ -485,6 +486,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [2305](bug-2305-a-frame-was-never-tried-again.md): a frame was never tried again
 - [2310](bug-2310-a-discard-stopped-the-live-run.md): discarding a rolling calibration stopped the live run
 - [2311](bug-2311-clients-and-a-silent-name-server.md): clients could not connect while a name server was silent
+- [2312](bug-2312-a-dead-standby-kept-gaps-open.md): a dead standby kept other buffers' gaps unknown
 - [2313](bug-2313-stalled-pass-blocks-recalls.md): a stalled pass kept other passes from their evicted frames
 - [2314](bug-2314-accepted-parameters-started-no-program.md): parameters that were accepted started no program
 - [2317](bug-2317-no-task-ended-on-nfs.md): with scratch on NFS, no task with files ended

@@ -32,7 +32,7 @@ A stream that the run never had needs no store's denial.
 **Tests that are expected to fail.** `TestOneDeadBufferHoldsNothingUp` in lab/e2e shows bug 1366,
 and that a gap holds up its run while its standby is dead (bug 1364).
 
-## Why 1364, 1366 and 2312 have no mend
+## Why a silent buffer holds gaps up
 
 Take two histories. In one, a standby is dead, and frame 9 was never sent. In the other, the standby is cut off from every node, but the detector reaches it, and it has acknowledged frame 9.
 Every other machine hears the same in both, for as long as the cut lasts. So it must answer the same. A loss record, a 404 or a run that is called whole is false in the second history, and so cannot be given in the first.
@@ -46,7 +46,8 @@ Only a rule that forbids the second history would help.
 | Its lease comes from any one node that it can reach | The keepers would then need every node's word that none has given one, and a lone buffer would still refuse frames |
 | The own buffer's word is enough if it has the frames before and after | A sender turns to the standby for a single frame, if one request fails |
 
-So the knowledge must come from outside, and does: an operator gives the machine up. At f8cda1f these gaps closed only because the frames of a dead buffer's streams were all lost.
+We later built the third after all, for clusters of three buffers or more: see [a fence for standbys](a-fence-for-standbys.md).
+Where that proves nothing, the knowledge must come from outside, and does: an operator gives the machine up. At f8cda1f these gaps closed only because the frames of a dead buffer's streams were all lost.
 
 ## What a keeper asks before it answers
 

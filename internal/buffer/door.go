@@ -31,6 +31,7 @@ type door struct {
 	// shedding is set from when there are maxUploads until half of them have ended. Giving each free place to the next
 	// frame would cut every stream into short gaps, and all records and inventories cost as much as they have gaps.
 	shedding bool
+	fence    fence
 
 	turnedAway  int64
 	lastRefusal string
@@ -88,5 +89,7 @@ func (d *door) gauges() inventory.Gauges {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	arriving := slices.Collect(maps.Keys(d.arriving))
-	return inventory.Gauges{Arriving: arriving, TurnedAway: d.turnedAway, LastRefusal: d.lastRefusal}
+	return inventory.Gauges{
+		Arriving: arriving, TurnedAway: d.turnedAway, LastRefusal: d.lastRefusal, Fenced: d.fence.closed(),
+	}
 }

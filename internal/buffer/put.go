@@ -134,6 +134,9 @@ func (b *buffer) take(ctx context.Context, u *upload) (status int, sum frame.Sum
 		return 0, sum, err
 	}
 	defer leave()
+	if err := b.passFence(ctx, u); err != nil {
+		return 0, sum, err
+	}
 
 	status, sum, err = b.receiveIfOpen(ctx, u)
 	switch run := b.storage.Run(u.key.Run); {

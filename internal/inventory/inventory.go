@@ -106,6 +106,10 @@ type Gauges struct {
 	// Witness is a buffer's, and StandingIn is the streams of which it has lately taken frames as a standby.
 	Witness    Witness
 	StandingIn []string
+	// Fenced says that a buffer will let in no frame of another's stream until it has given notice of that.
+	// Notices counts those that this process has had from each buffer.
+	Fenced  bool
+	Notices map[string]uint64
 }
 
 // A DiskProblem is why a disk is out of service.

@@ -62,6 +62,7 @@ type Host struct {
 	membership membership
 	parities   parityIndex
 	consents   consents
+	notices    notices
 	// spared has the runs with purged copies that are still here, and the leaves that did not cover those.
 	// Only Purge replaces it, under mu.
 	spared map[uint64]*leaves
@@ -140,6 +141,7 @@ func (h *Host) ReadRecords() {
 
 // Serve answers keepers' Watch, Note, Found, Survey, ReadRun and Saved.
 func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
+	h.notices.serve(s)
 	protocol.Note.Serve(s, func(_ context.Context, _ wire.Peer, records inventory.Records) (protocol.Done, error) {
 		if h.Told != nil {
 			h.Remember(inventory.Records{Series: records.Series})
@@ -163,7 +165,7 @@ func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 		}
 		// Only now, so that the incarnation covers every disk that the update tells of.
 		update.Incarnation, update.Gauges.ForeignDisks = h.reportedIncarnation(), h.foreignDisks()
-		update.Unreadable = h.unreadable()
+		update.Unreadable, update.Gauges.Notices = h.unreadable(), h.notices.all()
 		return update, nil
 	})
 	protocol.Found.Serve(s, func(_ context.Context, _ wire.Peer, i inventory.Incarnation) (protocol.Done, error) {

@@ -66,5 +66,5 @@ func TestOneRedoMendsARowOfTasks(t *testing.T) {
 	s.expect(0, "reprocess 1 slices --group all=*")
 	s.eventually(0, "wait 1 --pass slices")
 	s.send(1, "s001", 1, 4)
-	s.atBothSites(exitUnfinished, "wait 1 --pass slices", "--redoes slices --streams all --frames 1-4")
+	s.atBothSites(exitUnfinished, "get 1 all 2 --pass slices", "--redoes slices --streams all --frames 1-4")
 }

@@ -55,6 +55,7 @@ func (v *View) Conclude(now, wall time.Time) {
 	v.outdated = v.Outdated() != nil
 	v.review()
 	v.passTime(now)
+	v.dateNotices(now)
 	v.continueRollCalls()
 	answered := v.upStoresAnswered(now)
 	catchingUp := slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.Up && !s.CaughtUp })

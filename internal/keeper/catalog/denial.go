@@ -15,7 +15,7 @@ import (
 //
 // Those machines are the buffers that may have taken it, and every store. But every frame enters through a buffer.
 // So if those buffers are witnesses, and none has ever had it, the stores need not be asked. The ledger must then
-// confirm that no newer map has named other buffers.
+// confirm that no newer map has named other buffers. fence.go says when the others can answer for a silent standby.
 
 // Deniers lists the stores and the buffers that must deny a frame or an output. neverCame says that its buffers are
 // witnesses, and have never had it. Nothing can be denied unless known is true: some machine may be missing here.

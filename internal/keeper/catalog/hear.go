@@ -63,6 +63,7 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 			clear(v.passedOn)
 		}
 		from.boot, from.stale, from.recordVersions = u.Boot, from.held, map[uint64]uint64{}
+		from.notices = notices{last: map[string]time.Time{}}
 	}
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(u.Runs))) { // the newest is reviewed first
 		record := u.Runs[id]
@@ -94,6 +95,7 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 	// A store with no working disk has said that it has nothing, so there is no grace to wait out.
 	diskless := from.Role == cluster.Store && u.Gauges.Diskless()
 	v.setState(from, !diskless, diskless)
+	from.hearFence(u)
 	from.hearMap(asked, u)
 	from.Asked, from.tried, from.Gauges = asked, asked, u.Gauges
 	if !u.Gauges.Unread {

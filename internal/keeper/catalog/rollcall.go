@@ -49,6 +49,15 @@ func (v *View) callRoll(id uint64, r *run) {
 	if slices.ContainsFunc(machines, func(b *Source) bool { return !v.isWitness(b) }) {
 		machines = append(machines, v.stores()...)
 	}
+	for _, b := range machines {
+		unspoken := func(stream string) bool {
+			return r.record.Joins(stream) && !v.spokenFor(b, frame.Series{Run: id, Stream: stream})
+		}
+		if !b.Up && b.Role == cluster.Buffer && !slices.ContainsFunc(v.StreamsOf(b.Name), unspoken) {
+			machines = v.allBut(b)
+			break
+		}
+	}
 	awaited := ""
 	for _, s := range slices.Backward(machines) {
 		arriving := slices.ContainsFunc(s.Gauges.Arriving, func(key frame.Key) bool { return key.Run == id })

@@ -80,6 +80,9 @@ func (v *View) advance(now, wall time.Time, s *series, q *search) (over bool) {
 		return true
 	}
 	stores, buffers := v.knownDeniers(s.name, q.neverCame)
+	if standby := v.SpokenFor(s.name); standby != nil {
+		buffers = v.allBut(standby)
+	}
 	arriving := func(key frame.Key) bool { return key.Series() == s.name && q.frames.Has(key.N) }
 	if slices.ContainsFunc(buffers, func(b *Source) bool { return slices.ContainsFunc(b.Gauges.Arriving, arriving) }) {
 		return true // and a new one begins

@@ -109,6 +109,10 @@ type Source struct {
 
 	unreadable []inventory.SeriesFrames
 
+	// fenced is its last word on that; see fence.go.
+	fenced  bool
+	notices notices
+
 	// paging says that only a part of its last answer has been heard.
 	paging bool
 

@@ -3,7 +3,9 @@ package locate
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
@@ -14,9 +16,13 @@ import (
 // denied asks a frame's catalog.View.Deniers, and reports whether all have answered, and none has news of it.
 // The stores come second, since a frame moves from its buffer to them.
 func (l *Locator) denied(ctx context.Context, key frame.Key, news func(protocol.Stated) bool) bool {
+	standby, lacks := l.silentStandby(ctx, key)
+	if !lacks {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, watch.CatchUpWait)
 	defer cancel()
-	neverCame := true
+	neverCame := standby == nil
 	deniers := func() (stores, buffers []*catalog.Source, known bool) {
 		l.watch.Lock()
 		defer l.watch.Unlock()
@@ -36,7 +42,8 @@ func (l *Locator) denied(ctx context.Context, key frame.Key, news func(protocol.
 		return len(silent) == 0 && !slices.ContainsFunc(machines, hasUnreadDisk)
 	}
 	_, asked, known := deniers()
-	if !known || !deny(asked) {
+	others := slices.DeleteFunc(slices.Clone(asked), func(b *catalog.Source) bool { return b == standby })
+	if !known || !deny(others) {
 		return false
 	}
 	stores, _, _ := deniers()
@@ -48,6 +55,28 @@ func (l *Locator) denied(ctx context.Context, key frame.Key, news func(protocol.
 	}
 	_, buffersNow, known := deniers()
 	return known && !slices.ContainsFunc(buffersNow, func(b *catalog.Source) bool { return !slices.Contains(asked, b) })
+}
+
+// silentStandby finds the standby for which the others answer, if there is one. It waits for their next answers, and
+// reports false if those leave open that the standby has a frame.
+func (l *Locator) silentStandby(ctx context.Context, key frame.Key) (standby *catalog.Source, lacks bool) {
+	asked := time.Now()
+	l.watch.Lock()
+	standby = l.watch.View.SpokenFor(key.Series())
+	l.watch.Unlock()
+	if standby == nil {
+		return nil, true
+	}
+	ctx, cancel := context.WithTimeout(ctx, watch.CatchUpWait)
+	defer cancel()
+	for {
+		l.watch.Lock()
+		upTo := l.watch.View.LackedUpTo(time.Now(), standby, key)
+		l.watch.Unlock()
+		if upTo.IsZero() || upTo.After(asked) || !clock.Sleep(ctx, watch.Tick) {
+			return standby, upTo.After(asked)
+		}
+	}
 }
 
 func (l *Locator) allStores() []*catalog.Source {
