@@ -40,6 +40,10 @@ func check(t *testing.T, config cluster.Archive, a answers, f File) error {
 		case "/api/archiveinfo":
 			io.WriteString(w, a.where)
 		case "/raw/" + f.Path:
+			if config.S3Region != "" && r.Method == http.MethodHead { // so that only the reading can show a fault
+				w.Header().Set("Content-Length", fmt.Sprint(f.Size))
+				return
+			}
 			for name, values := range a.header {
 				w.Header()[name] = values
 			}

@@ -29,25 +29,28 @@ type Standing struct {
 	OnDisk bool
 	// Troubled says that it is Unsafe only for an error that the archive remembers, and that staging it may clear.
 	Troubled bool
+	// Unproven says that the archive's word does not show its bytes to be right, so this Version must be read back.
+	Unproven bool
+	Version  Version
 }
 
 // Judge asks for the size, the checksum and the locality of each file. That recalls none from tape.
 // All that the archive's word counts for goes through here.
 func (a *Archive) Judge(ctx context.Context, files []File) (map[File]Standing, error) {
-	return a.judge(ctx, files, a.checkListed)
+	return a.judge(ctx, files, a.checkProven)
 }
 
 // A listing succeeds if the archive's namespace has a file. That outlasts the loss of its tape.
-type listing func(context.Context, File) (mayBeOnDisk bool, _ error)
+type listing func(context.Context, File) (Standing, error)
 
 func (a *Archive) judge(ctx context.Context, files []File, listed listing) (map[File]Standing, error) {
 	var mu sync.Mutex
 	found := map[File]Standing{}
 	if err := checkEach(ctx, files, func(ctx context.Context, f File) error {
-		onDisk, err := listed(ctx, f)
+		st, err := listed(ctx, f)
 		mu.Lock()
 		defer mu.Unlock()
-		if found[f] = (Standing{OnDisk: onDisk}); IsLost(err) {
+		if found[f] = st; IsLost(err) {
 			found[f], err = Standing{Lost: fmt.Errorf("%s: %w", f.Path, err)}, nil
 		}
 		return err
@@ -69,21 +72,18 @@ func (a *Archive) judge(ctx context.Context, files []File, listed listing) (map[
 	return found, err
 }
 
-func (a *Archive) checkListed(ctx context.Context, f File) (mayBeOnDisk bool, _ error) {
+func (a *Archive) checkListed(ctx context.Context, f File) (Standing, error) {
 	if a.config.S3Region != "" {
 		return a.checkObject(ctx, f)
 	}
-	return true, a.checkDigest(ctx, f)
+	return Standing{OnDisk: true}, a.checkDigest(ctx, f)
 }
 
 // Check returns nil if the archive has all the files, and otherwise the first thing that it finds wrong. An archive may
 // only remember a checksum, so every file that can be read without a recall from tape is given to readBack.
+// It is ErrStaging while one that is Unproven cannot be read yet.
 func (a *Archive) Check(ctx context.Context, files []File, readBack func(context.Context, ReadBack) error) error {
-	unasked, listed := func(context.Context, File) (bool, error) { return true, nil }, a.checkListed
-	if a.config.S3Region != "" { // it knows no checksum that Butterfly does, and the reading shows the size
-		listed = unasked
-	}
-	onDisk, err := a.safeOnDisk(ctx, files, listed)
+	onDisk, err := a.safeOnDisk(ctx, files, a.checkProven)
 	if err != nil {
 		return err
 	}
@@ -97,19 +97,27 @@ func (a *Archive) Check(ctx context.Context, files []File, readBack func(context
 		return err
 	}
 	// Tape comes last too. Otherwise a bad file on tape could be replaced by a good one on disk in between.
+	unasked := func(context.Context, File) (Standing, error) { return Standing{}, nil }
 	_, err = a.safeOnDisk(ctx, onDisk, unasked)
 	return err
 }
 
-// safeOnDisk picks the files that are on disk, if none is lost or unsafe.
+// safeOnDisk picks the files that are on disk, if none is lost or unsafe. It has the Unproven ones brought there.
 func (a *Archive) safeOnDisk(ctx context.Context, files []File, listed listing) (onDisk []File, _ error) {
 	found, err := a.judge(ctx, files, listed)
+	var cold []File
 	for _, f := range files {
 		if err = cmp.Or(err, found[f].Lost, found[f].Unsafe); found[f].OnDisk {
 			onDisk = append(onDisk, f)
+		} else if found[f].Unproven {
+			cold = append(cold, f)
 		}
 	}
-	return onDisk, err
+	if err != nil {
+		return nil, err
+	}
+	come, err := a.stage(ctx, cold)
+	return append(onDisk, come...), err
 }
 
 func checkEach(ctx context.Context, files []File, check func(context.Context, File) error) error {

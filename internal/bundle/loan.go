@@ -46,7 +46,7 @@ func (l Loan) Confirm(ctx context.Context, config cluster.Archive, f File) error
 	}
 	a.loan, a.http = &l, newClient(ca)
 	defer a.Close()
-	found, err := a.Judge(ctx, []File{f})
+	found, err := a.judge(ctx, []File{f}, a.checkListed)
 	if err = cmp.Or(err, found[f].Lost, found[f].Unsafe); err != nil {
 		return fmt.Errorf("%s: %w", config.URL, err)
 	}

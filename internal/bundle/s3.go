@@ -31,12 +31,15 @@ func (o object) cold() bool {
 
 func (o object) tiered() bool { return o.Get("X-Amz-Archive-Status") != "" }
 
-func (a *Archive) checkObject(ctx context.Context, f File) (onDisk bool, _ error) {
+func (a *Archive) checkObject(ctx context.Context, f File) (Standing, error) {
 	header, err := a.do(ctx, http.MethodHead, f.Path, nil)
-	if err == nil && header.Get("Content-Length") != strconv.FormatInt(f.Size, 10) {
-		return false, ErrDiffers
+	if err != nil {
+		return Standing{}, err
 	}
-	return !object{header}.cold(), err
+	if size := header.Get("Content-Length"); size != strconv.FormatInt(f.Size, 10) {
+		return Standing{}, fmt.Errorf("%w: the archive has %s bytes, not %d", ErrDiffers, size, f.Size)
+	}
+	return Standing{OnDisk: !object{header}.cold(), Unproven: true, Version: Version{f, header.Get("ETag")}}, nil
 }
 
 // thaw is stage for S3. A restored copy lapses by itself.

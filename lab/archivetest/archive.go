@@ -1,4 +1,4 @@
-// Package archivetest stands in for a site's archive: WebDAV in memory, in front of a tape that a test controls.
+// Package archivetest stands in for a site's archive: WebDAV or S3 in memory, before a tape that a test controls.
 package archivetest
 
 import (
@@ -134,6 +134,8 @@ func (a *Archive) serveFile(w http.ResponseWriter, r *http.Request, name string,
 		w.WriteHeader(http.StatusNotFound)
 	case r.Method == http.MethodDelete:
 		delete(a.Files, name)
+	case a.S3Region != "":
+		a.serveObject(w, r, f)
 	case r.Method == "MOVE":
 		to := strings.SplitN(r.Header.Get("Destination"), "/", 4)[3]
 		delete(a.Files, name)

@@ -24,7 +24,7 @@ func (s *Service) forDeletion(ctx context.Context, name frame.Series) (*bundle.A
 	}
 	archived := s.watch.RunRecord(name.Run).Retention.Archived[s.Self.Location][name.Stream]
 	switch {
-	case settings.DiskOnly: // the deletion reads it all
+	case settings.DiskOnly: // the deletion reads it all, but for cold objects that have a receipt
 		return v.archive, nil
 	case archived.Read && !s.moved(archived):
 		s.mu.Lock()

@@ -76,14 +76,24 @@ func withinExcess(shipped []*shipment, excess int64) (needed []*shipment) {
 	return needed
 }
 
-// sendUnreadAgain replaces a stream's files if they were never read back, and reads the new ones from the archive's
-// disk. Pressed stores cannot wait for a tape to stage the old ones.
+// sendUnreadAgain replaces a stream's files if they were never read back as they are, and reads the new ones from the
+// archive's disk. Pressed stores cannot wait for a tape to stage the old ones.
 func (v *visit) sendUnreadAgain(ctx context.Context, sh *shipment) error {
-	if sh.next.Read || !sh.next.Frames.Minus(sh.stored).Empty() {
+	if !sh.next.Frames.Minus(sh.stored).Empty() {
 		return nil
 	}
-	err := v.deliver(ctx, sh.parcels, sh.stored, demand{read: func(parcel, bundle.Standing) bool { return true }})
-	sh.next.Read = err == nil
+	unread := sh.parcels
+	if sh.next.Read {
+		standings, err := v.archive.Judge(ctx, filesOf(unread))
+		if err != nil {
+			return err
+		}
+		unread = slices.DeleteFunc(slices.Clone(unread), func(p parcel) bool {
+			return !standings[p.File].Unproven || standings[p.File].OnDisk
+		})
+	}
+	err := v.deliver(ctx, unread, sh.stored, demand{read: func(parcel, bundle.Standing) bool { return true }})
+	sh.next.Read = sh.next.Read || err == nil
 	return err
 }
 

@@ -46,3 +46,26 @@ func TestANamedPassWithSuspectFailuresStopsADeletion(t *testing.T) {
 		}
 	}
 }
+
+// Bug 3722. The object was read back once, and has since changed and gone cold.
+func TestPressedStoresReplaceAChangedColdObject(t *testing.T) {
+	s3 := archivetest.StartS3(t)
+	v := &visit{archive: assert.Must(bundle.OpenArchive(s3.Archive)), notes: &notes{}, transfers: make(transfers, 1)}
+	defer v.archive.Close()
+	sh := &shipment{parcels: v.parcels(frame.Series{Run: 1, Stream: "s000"}, bundle.Manifest{}, nil)}
+	sh.stored, sh.next.Frames, sh.parcels[0].frames = frame.SetOf(0), frame.SetOf(0), frame.SetOf(0)
+	assert.Must(0, v.sendUnreadAgain(t.Context(), sh))
+	v.notes = &notes{} // the eviction is another job than the copy
+	s3.Do(func() {
+		s3.Busy, s3.Files[sh.parcels[0].Path].Locality = true, "TAPE"
+		s3.Files[sh.parcels[0].Path].Spoil()
+	})
+
+	if err := v.prove(t.Context(), sh, false); err == nil {
+		t.Fatal("an object with other bytes passed")
+	}
+	assert.Must(0, v.sendUnreadAgain(t.Context(), sh))
+	if err := v.prove(t.Context(), sh, false); err != nil {
+		t.Errorf("it was sent again, and still: %v", err)
+	}
+}

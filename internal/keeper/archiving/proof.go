@@ -23,6 +23,13 @@ type parcel struct {
 	read   func(context.Context) error
 }
 
+func filesOf(parcels []parcel) (files []bundle.File) {
+	for _, p := range parcels {
+		files = append(files, p.File)
+	}
+	return files
+}
+
 // bundles makes a parcel of each. The holders are those of their frames, if they may have to be sent.
 func (v *visit) bundles(m bundle.Manifest, holders map[uint32][]string) (parcels []parcel) {
 	for _, c := range m.Bundles {
@@ -58,6 +65,7 @@ func fromStore(err error) error {
 // notes is what a job remembers between its tries.
 type notes struct {
 	files    sync.Map // true for one that has been read back, and false for one that was sent and has not
+	versions sync.Map // the last of each file that was read back for being Unproven
 	finished sync.Map // when a scrub has checked each part of its run
 }
 
@@ -66,10 +74,17 @@ func (n *notes) of(p parcel) (read, known bool) {
 	return note == true, known
 }
 
+// owesReading reports whether only a reading can show that a file has the right bytes now.
+func (n *notes) owesReading(p parcel, st bundle.Standing) bool {
+	read, _ := n.versions.Load(p.File)
+	return st.Unproven && read != st.Version
+}
+
 // forget has the next proof begin anew.
 func (n *notes) forget(parcels []parcel) {
 	for _, p := range parcels {
 		n.files.Delete(p.File)
+		n.versions.Delete(p.File)
 	}
 }
 
@@ -98,11 +113,7 @@ func (l *loss) add(p parcel, cause error) {
 // examine is the one judge of archived files: for a copy, an eviction, a scrub and a check. Unless it fails, every file
 // that is not among the lost has met the demand. A loss stands even if it fails.
 func (v *visit) examine(ctx context.Context, parcels []parcel, d demand) (lost loss, _ error) {
-	var files []bundle.File
-	for _, p := range parcels {
-		files = append(files, p.File)
-	}
-	standings, err := v.archive.Judge(ctx, files)
+	standings, err := v.archive.Judge(ctx, filesOf(parcels))
 	if err != nil {
 		return lost, err
 	}
@@ -110,7 +121,7 @@ func (v *visit) examine(ctx context.Context, parcels []parcel, d demand) (lost l
 	if failure != nil || len(unread) == 0 {
 		return lost, failure
 	}
-	if err := v.readBack(ctx, unread, &lost); err != nil || lost.cause != nil || !d.onTape {
+	if err := v.readBack(ctx, unread, standings, &lost); err != nil || lost.cause != nil || !d.onTape {
 		return lost, err
 	}
 	// The archive's word comes last too. A bad file on tape could have been replaced by a good one on disk in between.
@@ -132,14 +143,16 @@ func (v *visit) sift(
 			if failure = gravest(failure, st.Unsafe); st.Troubled {
 				v.notes.forget([]parcel{p})
 			}
-		case !read && d.read(p, st):
+		case !read && d.read(p, st), v.notes.owesReading(p, st):
 			unread = append(unread, p)
 		}
 	}
 	return unread, failure
 }
 
-func (v *visit) readBack(ctx context.Context, parcels []parcel, lost *loss) error {
+func (v *visit) readBack(
+	ctx context.Context, parcels []parcel, standings map[bundle.File]bundle.Standing, lost *loss,
+) error {
 	var files []bundle.File
 	byFile := map[bundle.File]parcel{}
 	for _, p := range parcels {
@@ -149,6 +162,11 @@ func (v *visit) readBack(ctx context.Context, parcels []parcel, lost *loss) erro
 	judged := 0
 	err := v.archive.Fetch(ctx, files, func(ctx context.Context, f bundle.File) error {
 		err := v.transfer(ctx, http.MethodGet, f, func() error { return byFile[f].read(ctx) })
+		if st := standings[f]; err == nil && st.Unproven {
+			if err = v.archive.NoteRead(ctx, st.Version); err == nil {
+				v.notes.versions.Store(f, st.Version)
+			}
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		if bundle.IsLost(err) {

@@ -144,10 +144,8 @@ func (m *Manager) prove(ctx context.Context, _ wire.Peer, req proofRequest) (non
 	if err == nil {
 		manifest, err = archive.Manifest(ctx, req.Series, req.Manifest)
 	}
-	if errors.Is(err, bundle.ErrStaging) {
-		return none, wire.Errorf(http.StatusLocked, "%v", err)
-	} else if err != nil {
-		return none, wire.Errorf(http.StatusConflict, "%v", err)
+	if err != nil {
+		return none, unproven(err)
 	}
 	absent := req.Frames.Minus(manifest.Frames()).Union(bundle.Contents{Copies: manifest.Lacking(req.Copies)}.Frames())
 	if !absent.Empty() {
@@ -158,13 +156,21 @@ func (m *Manager) prove(ctx context.Context, _ wire.Peer, req proofRequest) (non
 			"streams and losses", req.Series)
 	}
 	if err := archive.Check(ctx, manifest.Files(), m.ReadBack); err != nil {
-		return none, wire.Errorf(http.StatusConflict, "%v", err)
+		return none, unproven(err)
 	}
 	if req.Outputs {
 		if err := m.ArchiveOutputs(ctx, req.Series.Run); err != nil {
-			return none, wire.Errorf(http.StatusConflict, "it lacks outputs: %v", err)
+			return none, unproven(fmt.Errorf("it lacks outputs: %w", err))
 		}
 	}
 	_, proven := distinct(req.Series.Stream, manifest.Copies())
 	return proven, nil
+}
+
+// unproven tells the asker whether a check has failed, or only waits for the tape.
+func unproven(err error) error {
+	if errors.Is(err, bundle.ErrStaging) {
+		return wire.Errorf(http.StatusLocked, "%v", err)
+	}
+	return wire.Errorf(http.StatusConflict, "%v", err)
 }

@@ -1,0 +1,40 @@
+package archivetest
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// StartS3 serves an empty bucket until the test ends. A file whose Locality is TAPE is in a cold storage class.
+func StartS3(t testing.TB) *Archive {
+	a := Start(t, false)
+	a.Do(func() { a.S3Region, a.Credential = "test", filepath.Join(t.TempDir(), "key") })
+	if err := os.WriteFile(a.Credential, []byte("access:secret"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return a
+}
+
+func (a *Archive) serveObject(w http.ResponseWriter, r *http.Request, f *File) {
+	cold := f.Locality == "TAPE"
+	if cold {
+		w.Header().Set("X-Amz-Storage-Class", "GLACIER")
+	}
+	switch {
+	case r.URL.Query().Has("restore"):
+		if w.WriteHeader(http.StatusAccepted); !a.Busy {
+			f.Locality = "DISK_AND_TAPE"
+		}
+	case r.Method == http.MethodGet && cold:
+		w.WriteHeader(http.StatusForbidden)
+	default:
+		w.Header().Set("ETag", fmt.Sprintf(`"%.16x"`, sha256.Sum256(f.Data))) // no MD5, as under some encryptions
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(f.Data))
+	}
+}

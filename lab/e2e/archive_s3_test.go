@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"bytes"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/lab/archivetest"
+)
+
+const frameBundles, outputBundles = "1/*/*.tar", "1/passes/*/*/*.tar"
+
+// evictedToS3 has run 1 and its outputs in both sites' buckets.
+func evictedToS3(t *testing.T, scrubPeriod time.Duration) curator {
+	shape, here, there := leanShape(), archivetest.StartS3(t), archivetest.StartS3(t)
+	shape.Tune = func(c *cluster.Config) {
+		c.ScrubPeriod, c.Retention.Outputs = scrubPeriod, []string{client.Prompt}
+		*c.Retention.Archives[local.Ridgeway], *c.Retention.Archives[local.Corbel] = here.Archive, there.Archive
+	}
+	c := newCurator(t, shape, false, 0)
+	c.ridgeway, c.corbel = here, there
+	c.takeWhole(1)
+	c.awaitAllEvicted(1, 8)
+	c.awaitFiles(here, outputBundles, 4)
+	c.awaitFiles(there, outputBundles, 4)
+	c.eventually(0, "verify 1")
+	return c
+}
+
+// chill moves the bundles to a cold class, from which none comes back for now.
+func chill(a *archivetest.Archive) {
+	a.Busy = true
+	for path, f := range a.Files {
+		if strings.HasSuffix(path, ".tar") {
+			f.Locality = "TAPE"
+		}
+	}
+}
+
+// Bug 3722.
+func TestTheScrubReadsJustTheS3ObjectsThatHaveChanged(t *testing.T) {
+	c := evictedToS3(t, 2*time.Second)
+	a, watched := c.ridgeway, "/"+c.corbel.Glob(frameBundles)[3]
+	var looks, reads atomic.Int32
+	a.Do(func() {
+		a.Before = func(r *http.Request) int {
+			if r.URL.Path == watched && r.Method == http.MethodGet {
+				reads.Add(1)
+			} else if r.URL.Path == watched {
+				looks.Add(1)
+			}
+			return 0
+		}
+	})
+	c.await("the run is scrubbed twice", func() bool { return looks.Load() >= 2 })
+	if reads.Load() > 0 {
+		t.Error("the scrub read an object that had not changed")
+	}
+	for _, damage := range [][2]string{{"1/s000/*.tar", "DISK"}, {"1/s001/*.tar", "TAPE"}, {outputBundles, "DISK"}} {
+		var good []byte
+		path := a.Glob(damage[0])[0]
+		a.Do(func() {
+			f := a.Files[path]
+			good, f.Locality = f.Data, damage[1]
+			f.Spoil()
+		})
+		c.await(path+" is replaced", func() (sound bool) {
+			a.Do(func() { sound = bytes.Equal(a.Files[path].Data, good) })
+			return sound
+		})
+	}
+}
+
+// Bug 3724.
+func TestARunInColdS3IsDeletedWithoutARestore(t *testing.T) {
+	c := evictedToS3(t, time.Hour)
+	c.both(chill)
+	c.expect(0, "run delete 1")
+}
+
+// Bugs 3722 and 3724. An earlier release left no receipts.
+func TestADeletionRestoresTheColdObjectsThatWereNotReadAsTheyAre(t *testing.T) {
+	c := evictedToS3(t, time.Hour)
+	lose(c.ridgeway, "manifests/read/*")
+	c.both(chill)
+	var good []byte
+	path := c.corbel.Glob(frameBundles)[0]
+	c.corbel.Do(func() {
+		good = c.corbel.Files[path].Data
+		c.corbel.Files[path].Spoil()
+	})
+	c.expect(exitRefused, "run delete 1", "delete the run again later")
+	c.both(func(a *archivetest.Archive) { a.Busy = false })
+	c.eventually(exitRefused, "run delete 1", "not safe in corbel's archive", path)
+	c.corbel.Do(func() { c.corbel.Files[path].Data = good })
+	c.eventually(0, "run delete 1")
+}
