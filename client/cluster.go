@@ -30,6 +30,8 @@ type MapStatus struct {
 	Refusal string `json:"refusal,omitempty"`
 	// Unwarranted says how the map could destroy data, if no admin has vouched for that. The keeper does not follow it.
 	Unwarranted string `json:"unwarranted,omitempty"`
+	// Missigned says that another authority signed the map. Workers run only the programs that their own files have too.
+	Missigned bool `json:"missigned,omitempty"`
 }
 
 // An ApplyRequest makes a cluster file the cluster's own.

@@ -115,10 +115,17 @@ func (s Settings) sorted() []setting {
 }
 
 // Programs is the part that is about programs.
-func (s Settings) Programs() Settings {
-	programs := maps.Clone(s)
-	maps.DeleteFunc(programs, func(at setting, _ string) bool { return !strings.HasPrefix(at.key, "programs.") })
-	return programs
+func (s Settings) Programs() Settings { return s.under("programs.") }
+
+func (s Settings) under(prefix string) Settings {
+	part := maps.Clone(s)
+	maps.DeleteFunc(part, func(at setting, _ string) bool { return !strings.HasPrefix(at.key+".", prefix) })
+	return part
+}
+
+// SameProgram reports whether two files say the same of one program.
+func (s Settings) SameProgram(other Settings, name string) bool {
+	return maps.Equal(s.under("programs."+name+"."), other.under("programs."+name+"."))
 }
 
 // SamePrograms reports whether two files say the same of programs.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,7 @@ type state struct {
 	Memory
 	shared      *cluster.Config // the map's file
 	unwarranted string
+	missigned   bool
 	edited      bool
 	replaced    chan struct{}
 }
@@ -145,9 +147,17 @@ func (h *Holder) goBy(m *Map, memory Memory) error {
 	next := &state{Map: m, Memory: memory, shared: shared, replaced: make(chan struct{})}
 	origin := cluster.Origin{Serial: m.Serial, EverTook: m.EverTook, BufferLeft: m.BufferLeft}
 	origin.Takes = h.streams(m, shared)
-	config := h.Own.Under(shared, origin, h.self)
+	var safeguards *cluster.Config
 	if h.self.Role == cluster.Keeper || h.self.Role == cluster.Store {
-		config.TakeSafeguards(h.judge(next))
+		safeguards = h.judge(next)
+	}
+	origin.Unwarranted = next.unwarranted != ""
+	config := h.Own.Under(shared, origin, h.self)
+	if safeguards != nil {
+		config.TakeSafeguards(safeguards)
+	}
+	if _, err := h.signedFile(m); m.Signature != nil {
+		next.missigned = err != nil
 	}
 	if slices.Contains(m.Digests, h.OwnDigest()) {
 		next.Spent = h.OwnDigest()
@@ -172,9 +182,13 @@ func (h *Holder) programs(s *state) map[string]cluster.Program {
 	}
 	signed, err := h.signedFile(s.Map)
 	if err != nil {
-		h.log.Error("the map's programs are not signed for this cluster; running those of this worker's own file",
-			"error", err)
-		return h.Own.Programs
+		h.log.Error("the map's programs are not signed for this cluster; running only those that this worker's own "+
+			"file has too", "error", err)
+		agreed, settings := maps.Clone(h.Own.Programs), s.shared.Settings()
+		maps.DeleteFunc(agreed, func(name string, _ cluster.Program) bool {
+			return !h.OwnSettings().SameProgram(settings, name)
+		})
+		return agreed
 	}
 	return signed.Programs
 }

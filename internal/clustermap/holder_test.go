@@ -53,10 +53,13 @@ func TestAWorkerRunsOnlyWhatTheAuthorityHasSigned(t *testing.T) {
 		file      *cluster.Config
 		signature []byte
 		runs      string
-	}{{forged, nil, "first"}, {signed, signature, "signed"}, {forged, nil, "signed"}, {forged, signature, "first"}} {
+	}{
+		{forged, nil, "first"}, {signed, signature, "signed"}, {forged, nil, "signed"},
+		{forged, signature, ""}, {h.Own, signature, "first"}, // bug 3741
+	} {
 		m = m.Next(step.file, step.signature, time.Now())
 		assert.Must(0, h.Take(m))
-		if got := h.identity.Cluster.Now().Programs["prompt"].Command[0]; got != step.runs {
+		if got := strings.Join(h.identity.Cluster.Now().Programs["prompt"].Command, " "); got != step.runs {
 			t.Errorf("after step %d the worker runs %q, not %q", i, got, step.runs)
 		}
 	}

@@ -27,6 +27,9 @@ func (h *Holder) Unwarranted() (string, *cluster.Config) {
 	return s.unwarranted, s.shared
 }
 
+// Missigned reports whether the map has a signature that is not this cluster's, as after the authority was replaced.
+func (h *Holder) Missigned() bool { return h.state.Load().missigned }
+
 // signedFile is the last file of a map that the authority has signed.
 func (h *Holder) signedFile(m *Map) (*cluster.Config, error) {
 	if m.Signature == nil {

@@ -88,6 +88,7 @@ type Service struct {
 	heard       map[*cluster.Node]orders          // the last answer of each node that is no keeper
 	heardMaps   map[*cluster.Node]*clustermap.Map // those that are not yet believed
 	refusers    map[*cluster.Node]bool            // the followed nodes that last turned this one's certificate down
+	unreached   map[*cluster.Node]bool            // the followed nodes whose last call failed
 	refused     chan struct{}
 	refusedOnce sync.Once
 
@@ -104,7 +105,7 @@ func New(
 		config: identity.Cluster, maps: maps, self: self, identity: identity, client: client, log: log,
 		complain: rate.Sometimes{Interval: hold}, heardMaps: map[*cluster.Node]*clustermap.Map{},
 		signed: orders{}, heard: map[*cluster.Node]orders{},
-		refusers: map[*cluster.Node]bool{}, refused: make(chan struct{}),
+		refusers: map[*cluster.Node]bool{}, unreached: map[*cluster.Node]bool{}, refused: make(chan struct{}),
 	}
 	exchange.Serve(server, s.answer)
 	if self.Role == cluster.Keeper {
@@ -322,7 +323,7 @@ func (s *Service) Refused() <-chan struct{} { return s.refused }
 func (s *Service) noteOutcome(n *cluster.Node, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err == nil {
+	if s.unreached[n] = err != nil; err == nil {
 		delete(s.refusers, n)
 		s.otherProtocol.Store(nil)
 	}

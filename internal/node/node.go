@@ -112,6 +112,9 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go n.Gossip.Run(ctx)
+	if n.Self.Role == cluster.Worker {
+		go n.Gossip.Seek(ctx, env.Network)
+	}
 	if n.issuerKeys != nil {
 		go n.issuerKeys.Follow(ctx, n.Log)
 	}

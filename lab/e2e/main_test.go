@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -40,6 +41,8 @@ type user struct {
 	*local.Cluster
 	t   *testing.T
 	dir string
+	// token, if set, replaces the one with which the cluster began.
+	token string
 }
 
 // smallShape has two streams, and a prompt pass whose output is the frame itself.
@@ -70,7 +73,7 @@ func inParallel(t *testing.T) {
 
 func newUser(t *testing.T, shape local.Shape) user {
 	inParallel(t)
-	return user{localtest.Start(t, shape), t, t.TempDir()}
+	return user{Cluster: localtest.Start(t, shape), t: t, dir: t.TempDir()}
 }
 
 // need skips a test without its tools, except in CI, which installs them.
@@ -101,7 +104,8 @@ func until(t *testing.T, problem func() error) {
 func (u user) command(line string) *exec.Cmd {
 	cmd := exec.CommandContext(u.t.Context(), localtest.Binary(u.t), strings.Fields(line)...)
 	cmd.Dir = u.dir
-	cmd.Env = append(os.Environ(), "BUTTERFLY_CONNECT="+u.InfoPath(), "BUTTERFLY_SITE=", "BEARER_TOKEN="+u.Info().Token)
+	cmd.Env = append(os.Environ(), "BUTTERFLY_CONNECT="+u.InfoPath(), "BUTTERFLY_SITE=",
+		"BEARER_TOKEN="+cmp.Or(u.token, u.Info().Token))
 	return cmd
 }
 

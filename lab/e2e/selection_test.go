@@ -16,7 +16,7 @@ func TestAPassReadsNoMoreThanWasChosen(t *testing.T) {
 	s.takeAndEnd(1, 10)
 
 	t.Run("bug 2119", func(t *testing.T) {
-		u := user{s.Cluster, t, s.dir}
+		u := user{Cluster: s.Cluster, t: t, dir: s.dir}
 		u.expect(exitUsage, "reprocess 1 half --span 0 --frames 5-9", "would also read the frames 0-4")
 		u.expect(exitUsage, "reprocess 1 fifth --span 4 --every 5", "would also read the frames 1-4,6-7")
 		u.expect(0, "reprocess 1 tail --span 4 --frames 4-9")
@@ -25,7 +25,7 @@ func TestAPassReadsNoMoreThanWasChosen(t *testing.T) {
 		u.expect(0, "reprocess 1 sum --input tail --span 0 --frames 4-9")
 	})
 	t.Run("bug 2217", func(t *testing.T) {
-		u := user{s.Cluster, t, s.dir}
+		u := user{Cluster: s.Cluster, t: t, dir: s.dir}
 		u.expect(0, "reprocess 1 sample --streams s000 --every 2")
 		for name, redo := range map[string]struct {
 			flags string

@@ -14,7 +14,7 @@ func (v *View) Archived(name frame.Series) (here, there inventory.Archived) {
 		bySite := r.record.Retention.Archived
 		at := func(site string) inventory.Archived {
 			a := bySite[site][name.Stream]
-			if v.config.Retention.Archives[site] == nil { // it has been given up
+			if v.gaveUpArchive(site) {
 				a.Lacks, a.Astray = a.Frames, nil
 			}
 			return a
@@ -22,6 +22,11 @@ func (v *View) Archived(name frame.Series) (here, there inventory.Archived) {
 		return at(v.site), at(v.OtherSite())
 	}
 	return here, there
+}
+
+// gaveUpArchive reports whether the map has no archive at a site. Settings that stand in for the map's do not count.
+func (v *View) gaveUpArchive(site string) bool {
+	return v.config.Retention.Archives[site] == nil && !v.config.Origin().Unwarranted && !v.lacksMap()
 }
 
 // noteArchives amends a summary, and returns all that the archives may have. A copy that turns up under an evicted

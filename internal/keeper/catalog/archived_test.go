@@ -37,6 +37,24 @@ func TestAFrameThatBothArchivesLackIsNotSaved(t *testing.T) {
 	s.after(1, "known 2")
 }
 
+// Bug 3744.
+func TestOnlyTheMapGivesAnArchiveUp(t *testing.T) {
+	s, record := pairedScene(t), inventory.RunRecord{Ended: true, Frames: 2, Streams: []string{"s"}}
+	goBy := func(origin cluster.Origin) { s.SetMap(s.now, s.config.Under(s.config, origin, s.config.Nodes[0])) }
+	for _, site := range s.config.Sites {
+		evicted := inventory.Archived{Frames: frame.Span(0, 2), Evicted: true}
+		record.Retention = record.Retention.With(site, map[string]inventory.Archived{"s": evicted})
+	}
+	record.Version = inventory.RunVersion{Ledger: 1, Revision: 1}
+	goBy(cluster.Origin{Serial: 1, Unwarranted: true})
+	s.MergeRun(stream.Run, record)
+	s.has("r0", frame.Primary)
+	s.has("c0", frame.Primary)
+	s.after(30, "known 2")
+	goBy(cluster.Origin{Serial: 2})
+	s.after(30, "known 2, 0-1 lost destroyed")
+}
+
 // Bug 1633.
 func TestAGroupIsNeededWhileItsParitysStoreIsSilent(t *testing.T) {
 	r := newStoreroom(3)

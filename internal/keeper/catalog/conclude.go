@@ -52,7 +52,7 @@ func earlier(a, b time.Time) time.Time {
 // sites become saved, and frames that are nowhere become lost. It measures time by
 // now, and only stamps loss records with the wall clock.
 func (v *View) Conclude(now, wall time.Time) {
-	v.outdated = v.Outdated() != nil
+	v.outdated = v.MayLackMachines()
 	v.review()
 	v.passTime(now)
 	v.dateNotices(now)

@@ -21,7 +21,7 @@ import (
 // witnesses, and have never had it. Nothing can be denied unless known is true: some machine may be missing here.
 func (v *View) Deniers(name frame.Series, neverCame bool) (stores, buffers []*Source, known bool) {
 	stores, buffers = v.knownDeniers(name, neverCame)
-	return stores, buffers, v.Outdated() == nil
+	return stores, buffers, !v.MayLackMachines()
 }
 
 func (v *View) knownDeniers(name frame.Series, neverCame bool) (stores, buffers []*Source) {
@@ -77,7 +77,7 @@ func answeredBy(now time.Time, machines []*Source) time.Time {
 // HeardStoresSince reports whether every store has listed all that it had, or had begun to take, by a time.
 func (v *View) HeardStoresSince(since time.Time) bool {
 	unheard := func(s *Source) bool { return s.listedUpTo.Before(since) }
-	return v.Outdated() == nil && !slices.ContainsFunc(v.stores(), unheard)
+	return !v.MayLackMachines() && !slices.ContainsFunc(v.stores(), unheard)
 }
 
 // refusedForGood is the frames that a buffer has refused, and that no other can have taken. Where there is a standby,

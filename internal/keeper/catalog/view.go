@@ -50,8 +50,10 @@ type View struct {
 	informed bool
 	// recorded says that a store was catching up at the last Conclude, and that the site's stores had recorded all that is shown.
 	recorded bool
-	// outdated says that a source was Outdated when the last Conclude began.
+	// outdated is what MayLackMachines said when the last Conclude began.
 	outdated bool
+	// HadLedger says that the cluster is known to have had a ledger, and so a map.
+	HadLedger bool
 	// mapConfirmed is when the ledger's majority last had no newer map than the view.
 	mapConfirmed time.Time
 

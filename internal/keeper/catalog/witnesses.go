@@ -24,6 +24,12 @@ func (v *View) Outdated() *Source {
 	return nil
 }
 
+// MayLackMachines reports whether the cluster may have machines that the view does not know. That is so too if all
+// have lost their maps, as under a new authority, and a run's record shows that a ledger has one.
+func (v *View) MayLackMachines() bool { return v.Outdated() != nil || v.lacksMap() }
+
+func (v *View) lacksMap() bool { return v.config.Origin().Serial == 0 && v.HadLedger }
+
 // MayHaveTaken lists the buffers that must deny a frame before it is called lost, or said never to have been sent.
 // Outputs have none. They are those that any map has let take the stream, and those that may go by no map at all.
 // For a run that is older than the first map, they are all.

@@ -39,6 +39,10 @@ func (f *facts) checkClusterFiles(d *draft) {
 		d.raise(client.Warning, headline, filesDiffer, "The map %s, and is not signed. Until the right file is "+
 			"applied, %s keeps its earlier settings, and leaves the archive alone.", how, f.status.Keeper)
 	}
+	if f.status.Map.Missigned {
+		d.raise(client.Warning, headline, filesDiffer, "Another authority signed the map. Until the file is applied "+
+			"again, workers run only the programs that their own files have too.")
+	}
 	if m := f.status.Map; m.Refusal != "" {
 		d.raise(client.Warning, headline, filesDiffer, "The changes in that of %s are not made: %s.",
 			f.status.Keeper, m.Refusal)

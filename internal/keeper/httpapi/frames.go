@@ -95,7 +95,7 @@ func (a *API) checkStream(t request.Target) error {
 	if slices.Contains(a.watch.Streams(t.Run), t.Stream) || slices.Contains(a.Config.Streams(), t.Stream) {
 		return nil
 	}
-	if a.watch.View.Outdated() != nil {
+	if a.watch.View.MayLackMachines() {
 		return wire.Errorf(http.StatusServiceUnavailable, "this keeper's map is old, and has no stream %s", t.Stream)
 	}
 	return wire.Errorf(http.StatusNotFound, "run %d has no stream %s", t.Run, t.Stream)

@@ -42,7 +42,7 @@ func (l *Locator) LocateFile(r *http.Request, file frame.Key) (Copy, error) {
 	}
 	copies, silent := l.search(r.Context(), protocol.StatRequest{Key: file, Reader: wire.Bearer(r)}, stores)
 	l.watch.Lock()
-	if silent == nil && l.watch.View.Outdated() != nil {
+	if silent == nil && l.watch.View.MayLackMachines() {
 		silent = errors.New("this keeper's cluster file lacks machines that have been added")
 	}
 	l.watch.Unlock()

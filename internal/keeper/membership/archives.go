@@ -14,13 +14,23 @@ import (
 func (m *Manager) checkArchives(next *cluster.Config, givenUp []string) error {
 	var problems []error
 	for _, site := range m.Config.Sites {
-		stays := m.Config.Now().Retention.Archives[site].Place() == next.Retention.Archives[site].Place()
-		if !stays && !slices.Contains(givenUp, site+"-archive") && m.hasEvicted(site) {
+		if !m.archiveStays(site, next) && !slices.Contains(givenUp, site+"-archive") && m.hasEvicted(site) {
 			problems = append(problems, fmt.Errorf("the file removes %s's archive or changes its address, and frames "+
 				"have been evicted to it. If that is meant, add `--give-up %[1]s-archive`", site))
 		}
 	}
 	return errors.Join(problems...)
+}
+
+// archiveStays reports whether a file has a site's archive where it is. A keeper that has trusted no map cannot tell
+// whether its own file or the map is right about that, so either will do.
+func (m *Manager) archiveStays(site string, next *cluster.Config) bool {
+	place := func(file *cluster.Config) uint32 { return file.Retention.Archives[site].Place() }
+	_, memory := m.Maps.Memory()
+	if _, mapped := m.Maps.Unwarranted(); memory.Trusted == nil && mapped != nil && place(mapped) != 0 {
+		return place(next) == place(mapped) || place(next) != 0 && place(next) == place(m.Config.Now())
+	}
+	return place(next) == place(m.Config.Now())
 }
 
 // hasEvicted goes by the ledger's mirror too, so that it can be the premise of a new map.

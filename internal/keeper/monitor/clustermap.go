@@ -8,7 +8,7 @@ import (
 // mapStatus says which map the keeper goes by. The caller holds the view's lock.
 func (mo *Monitor) mapStatus() client.MapStatus {
 	current, _ := mo.Maps.Current()
-	status := client.MapStatus{Epoch: current.Epoch, Refusal: mo.FileRefusal()}
+	status := client.MapStatus{Epoch: current.Epoch, Refusal: mo.FileRefusal(), Missigned: mo.Maps.Missigned()}
 	if status.Refusal == "" && current.Epoch > 0 && mo.Maps.Edited() {
 		status.Refusal = "another file has become the map"
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/node"
@@ -91,7 +92,11 @@ func New(life context.Context, n *node.Node) *Watcher {
 		dividesApart: map[string]bool{},
 		reachedAlike: now, awake: now, ticked: now,
 	}
-	w.commands.latest, w.View.RecordChanged = map[Subject]heardVersion{}, w.commands.hearRun
+	w.commands.latest = map[Subject]heardVersion{}
+	w.View.RecordChanged = func(run uint64, record inventory.RunRecord) {
+		w.View.HadLedger = w.View.HadLedger || record.FromLedger()
+		w.commands.hearRun(run, record)
+	}
 	w.setMap(time.Time{}, n.Config.Now())
 	w.keepers.Store(&[]*cluster.Node{n.Self})
 	w.shares.Store(&[]bool{true})
