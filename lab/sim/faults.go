@@ -213,6 +213,7 @@ func (m *machine) apply(f Fault, by int) {
 // destroy takes copies off disks, and has the checker look at what is left.
 func (w *world) destroy(f Fault, hit []*machine, old map[*machine]disks) {
 	w.figures.Damages++
+	w.noteOutputs(hit)
 	w.damage = damage{at: w.now(), silent: f.Kind == Corrupt, disks: map[*machine]disks{}}
 	for _, m := range hit {
 		if f.Kind == Wipe {

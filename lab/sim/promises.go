@@ -251,6 +251,30 @@ func (w *world) checkGaps(k *process, s *stream, said shown, asOf time.Time) {
 	s.lost = s.lost.Union(said.lost)
 }
 
+type output struct {
+	key frame.Key
+	sum frame.Sum
+}
+
+// noteOutputs remembers which outputs are on two machines before a fault hits some. Their results may have just been
+// committed, and may first be seen after further faults.
+func (w *world) noteOutputs(hit []*machine) {
+	for _, m := range hit {
+		for _, v := range m.disks {
+			for key, copies := range v.copies {
+				if key.Pass == "" || w.byName[key.Stream] == nil {
+					continue
+				}
+				for _, c := range copies {
+					if at := w.copies(key, w.now()); at[0]+at[1] >= 2 {
+						w.twiceBeforeDamage[output{key, c.Sum}] = true
+					}
+				}
+			}
+		}
+	}
+}
+
 // checkWinner is promise 4 as a keeper lists an output, or a store keeps one: there is only one, and it was on two machines.
 func (w *world) checkWinner(m *machine, key frame.Key, sum frame.Sum) {
 	s := w.byName[key.Stream]
@@ -261,7 +285,7 @@ func (w *world) checkWinner(m *machine, key frame.Key, sum frame.Sum) {
 		return
 	}
 	s.sums[key], s.done = sum, s.done.With(key.N)
-	if at := w.copies(key, 0); at[0]+at[1] < 2 {
+	if at := w.copies(key, 0); at[0]+at[1] < 2 && !w.twiceBeforeDamage[output{key, sum}] {
 		w.broken(4, "%s is committed with its output on %d machines", key, at[0]+at[1])
 	} else if !w.exists(key) {
 		s.doomedOutputs = s.doomedOutputs.With(key.N)
