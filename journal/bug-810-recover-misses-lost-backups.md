@@ -39,3 +39,7 @@ One case was left: with the ledger, a keeper loses its disk, one store with its 
 
 **Why the rest has no mend.** If the outputs are also only on the lost and the old disks, or the results had none, every disk that is left is as it would be had those tasks never run. In that history the restore is whole, and has lost only one store, so it must succeed.
 A run that an earlier `--accept-loss` has marked is passed over, since it has such outputs already.
+
+**An attempt on the rest, which failed.** A second reader proposed that the restore refuse whenever a keeper and a store are both emptied. That closes the case.
+But the manual promises that a restore outlasts one lost store, and `TestARestoreOutlastsOneLostStoreAndNoticesTwo` demands it with that very keeper destroyed too. The two histories leave the same disks, so a rule can keep only one of the two promises.
+We kept the one that takes fewer faults.
