@@ -551,7 +551,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3042](bug-3042-a-failing-pass-blocked-a-drain.md): one failing pass kept every drain from ending
 - [3043](bug-3043-a-share-kept-out-committed-outputs.md): replaced stores refused the outputs that their predecessors had
 - [3044](bug-3044-purge-takes-twins.md): frames that had gone through a failover came back after a purge (mended)
-- [3045](bug-3045-a-restore-beside-full-stores.md): after a restore beside full stores, no result can be read (open)
+- [3045](bug-3045-a-restore-beside-full-stores.md): after a restore beside full stores, no result could be read
 - [3061](bug-3061-late-results-on-slow-machines.md): results are late on machines with little to spare (open)
 - [3128](bug-3128-order-of-bundles-chooses-a-content.md): the order of its files chose which of two contents a restore sent first
 - [3141](bug-3141-restarts-kept-the-scrubber-in-one-place.md): restarts kept the scrubber in one place
@@ -723,3 +723,8 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3724](bug-3724-a-cold-run-could-not-be-deleted.md): a run whose S3 objects were cold could not be deleted
 - [3881](bug-3881-addresses-were-sent-as-a-frame.md): Python sent an object array's addresses as a frame
 - [3882](bug-3882-a-text-or-a-mask-chose-other-frames.md): in Python, a text or a boolean mask chose other frames than were meant
+- [3861](bug-3861-a-buffer-counted-a-corrupt-copy.md): a buffer counted on a copy that its store had found corrupt
+- [3741](bug-3741-workers-ran-a-replaced-program.md): under a new authority, workers ran a program that had been replaced
+- [3742](bug-3742-workers-lost-a-moved-keeper.md): running workers never found a site's only keeper after it had moved
+- [3743](bug-3743-saved-frames-were-called-destroyed.md): under a new authority, saved frames were called destroyed
+- [3744](bug-3744-evicted-frames-were-called-destroyed.md): a keeper with an old file called all evicted frames destroyed
