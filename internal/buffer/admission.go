@@ -101,7 +101,7 @@ func (b *buffer) reserve(ctx context.Context, u *upload, size int64) error {
 		b.waitOn(ctx, w)
 	}
 	if !clock.Signalled(w.granted) {
-		b.asNewcomer(func() { b.lastTry(queued) })
+		b.asNewcomer(func() { b.lastTry(ctx, queued) })
 	}
 	if !clock.Signalled(w.granted) {
 		return cmp.Or(ctx.Err(), errNoRoom)
@@ -123,9 +123,9 @@ func (b *buffer) waitOn(ctx context.Context, w *waiter) {
 }
 
 // lastTry ends a wait. The upload takes whatever room there is, whoever is before it. The caller holds mu.
-func (b *buffer) lastTry(queued *list.Element) {
+func (b *buffer) lastTry(ctx context.Context, queued *list.Element) {
 	if w := queued.Value.(*waiter); !clock.Signalled(w.granted) {
-		if !b.grant(w) {
+		if !b.grant(w) && (ctx.Err() != nil || !b.overdraw(w)) {
 			b.custody.NoteRefusal(w.size)
 		}
 		b.admission.queue.Remove(queued)
@@ -175,6 +175,20 @@ func (b *buffer) grant(w *waiter) bool {
 		return false
 	}
 	b.place(w.upload, w.size)
+	close(w.granted)
+	return true
+}
+
+// overdraw is grant for a frame that would otherwise be refused for good.
+func (b *buffer) overdraw(w *waiter) bool {
+	u := w.upload
+	if u.elsewhere || !b.owns(u.key.Stream) || !u.placed && !b.fewFrames(1) {
+		return false
+	}
+	if !b.custody.Overdraw(time.Now(), w.wait, w.size) {
+		return false
+	}
+	b.place(u, w.size)
 	close(w.granted)
 	return true
 }

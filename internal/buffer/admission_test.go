@@ -150,3 +150,42 @@ func TestAFrameWaitsLongerOnlyWhileTheBufferKeepsUp(t *testing.T) {
 		})
 	}
 }
+
+// Bugs 301 and 304. The buffer is full, and a frame of 10 bytes comes each second.
+func TestOnlyADrainingBufferTakesItsOwnFramesBeyondItsCapacity(t *testing.T) {
+	for name, c := range map[string]struct {
+		outage, elsewhere, guest bool
+		free, taken              int64
+	}{
+		"draining":         {free: 1000, taken: 8},
+		"on a small disk":  {free: 25, taken: 2},
+		"in an outage":     {free: 1000, outage: true},
+		"beside a standby": {free: 1000, elsewhere: true},
+		"as a standby":     {free: 1000, guest: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := lonelyBuffer(100)
+			if !c.guest {
+				b.Self.Streams = []string{"s"}
+			}
+			b.custody.Reserve(100)
+			b.custody.DiskHas(c.free)
+			var taken atomic.Int64
+			for range 30 {
+				if !c.outage {
+					b.tell(func(k *custody.Custody) { k.Read(time.Now(), frame.Key{}, 0, nil) })
+				}
+				go func() {
+					u := &upload{key: frame.Key{Stream: "s"}, size: 10, wait: custody.RoomWait, elsewhere: c.elsewhere}
+					if b.admit(t.Context(), u) == nil {
+						taken.Add(1)
+					}
+				}()
+				time.Sleep(time.Second)
+			}
+			if time.Sleep(time.Minute); taken.Load() != c.taken {
+				t.Errorf("%s, it took %d frames, and not %d", name, taken.Load(), c.taken)
+			}
+		})
+	}
+}

@@ -25,27 +25,26 @@ func expectLateRefusals(t *testing.T, s Setup, entry string) {
 func TestAnImpatientDetectorIsNotRefused(t *testing.T) {
 	needs(t, full, takesAMinute)
 	t.Parallel()
-	const bug301, bug304 = "bug-301-overload-outlasts-its-outage.md", "bug-304-a-full-buffer-drains-late.md"
-	playTimings := func(name string, s Setup, timings int, entry string) {
+	playTimings := func(name string, s Setup, timings int) {
 		s.Wait = 4 * time.Second
 		for i := range uint64(timings) {
 			timing := s
 			timing.Seed += i
 			t.Run(fmt.Sprint(name, "/", timing.Seed), func(t *testing.T) {
 				t.Parallel()
-				expectLateRefusals(t, timing, entry)
+				play(t, timing)
 			})
 		}
 	}
 	for _, path := range value(filepath.Glob("testdata/open/*.json")) {
 		var s Setup
 		must(json.Unmarshal(value(os.ReadFile(path)), &s))
-		playTimings("304/"+filepath.Base(path), s, 40, bug304)
+		playTimings("304/"+filepath.Base(path), s, 40)
 	}
 	busy := BadDisks(19)
 	busy.DiskSpeed = [2]float64{2, 2}
-	playTimings("301/busy", busy, 20, bug301)
-	playTimings("301/slow", SlowDisks(12), 1, bug301)
+	playTimings("301/busy", busy, 20)
+	playTimings("301/slow", SlowDisks(12), 1)
 }
 
 // These machines carry usual running, which needs 1.63 times the data rate, but not a site that is alone.

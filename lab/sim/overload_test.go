@@ -142,13 +142,6 @@ func TestFullBuffersAtTheEdge(t *testing.T) {
 				timing := s
 				t.Run(fmt.Sprint(s.Seed), func(t *testing.T) {
 					t.Parallel()
-					if filepath.Base(path) == "random-1679.json" && timing.Seed == 1701 {
-						patient := timing
-						patient.Wait = 30 * time.Second
-						play(t, patient)
-						expectLateRefusals(t, timing, "bug-1639-copies-stall-after-a-cut.md")
-						return
-					}
 					play(t, timing)
 				})
 				s.Seed++

@@ -9,6 +9,7 @@ package custody
 import (
 	"container/list"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -34,8 +35,8 @@ type Custody struct {
 	capacity, used, pinned int64
 	// guests is the part of used that the buffer took as a standby. Its own streams have their capacity beside that.
 	guests int64
-	// short is how much of the capacity the disk has no room for.
-	short    int64
+	// disk is the most that the disk has room for.
+	disk     int64
 	pinShare float64
 	hold     cluster.Hold
 	// pinsOut is set when the pins have run out, until all have cleared. Handing
@@ -114,7 +115,7 @@ func Crossing(size int64) time.Duration { return time.Duration(size) * time.Seco
 // New makes the custody of an empty buffer.
 func New(config *cluster.Config, self *cluster.Node) *Custody {
 	c := &Custody{
-		sites: config.Sites, capacity: int64(self.Capacity),
+		sites: config.Sites, capacity: int64(self.Capacity), disk: math.MaxInt64,
 		stores: map[*cluster.Node]*store{}, byKey: map[frame.Key]*entry{}, gaps: map[string]gap{},
 	}
 	c.SetConfig(config, self)
@@ -177,7 +178,7 @@ func (c *Custody) NoteRefusal(size int64) { c.split.refused += size }
 
 // DiskHas says how many bytes the disk has free. On one that is smaller than it should be,
 // or that something else is filling, pins must still leave room for frames to pass through.
-func (c *Custody) DiskHas(free int64) { c.short = max(c.capacity-c.used-free, 0) }
+func (c *Custody) DiskHas(free int64) { c.disk = c.used + min(free, math.MaxInt64-c.used) }
 
 // Retake keeps the room of a frame whose relay has just ended, for its write to the disk. A buffer that
 // has found frames on its disk may be over its capacity, and would not give that room again.
@@ -432,7 +433,7 @@ func Crowded(used, capacity int64) bool { return used > capacity/2 }
 func (c *Custody) crowded() bool { return Crowded(c.used, c.room()) }
 
 // room is as much of the capacity as the disk has room for.
-func (c *Custody) room() int64 { return c.capacity - c.short }
+func (c *Custody) room() int64 { return min(c.capacity, c.disk) }
 
 func (c *Custody) forget(e *entry, actions *Actions) {
 	c.used -= e.Size

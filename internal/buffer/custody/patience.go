@@ -77,8 +77,30 @@ func (c *Custody) senderHolds(now time.Time, from tally) time.Duration {
 
 // untilBehind is how soon the sites will have lost so much time since a moment, at their pace since then.
 func (c *Custody) untilBehind(now time.Time, from tally, by time.Duration) time.Duration {
-	pace := float64(c.cleared-from.cleared) / float64(max(c.asked-from.asked, 1))
-	return time.Duration(float64(by)/max(1-pace, 1e-3)) - now.Sub(from.at)
+	return time.Duration(float64(by)/max(1-c.pace(from), 1e-3)) - now.Sub(from.at)
+}
+
+// pace is what the sites have cleared since a moment, as a share of what has asked for room.
+func (c *Custody) pace(from tally) float64 {
+	return float64(c.cleared-from.cleared) / float64(max(c.asked-from.asked, 1))
+}
+
+// Overdraw makes room beyond the capacity, for a frame of the buffer's own whose sender can wait no longer.
+//
+// Sites that take frames free their room only seconds later, and in lumps. So a buffer that stands at its limit needs
+// slack which the outage or overload that brought it there could not use up. It gets none while nothing drains, and
+// otherwise as much of a second capacity as the sites' pace is of the detector's.
+func (c *Custody) Overdraw(now time.Time, w *Wait, size int64) bool {
+	pace := min(c.pace(w.began), 1)
+	if c.untilBehind(now, c.level, unsteady) > 0 {
+		pace = 1
+	}
+	limit := c.Limit() + int64(pace*float64(c.capacity))
+	if c.Patience(now) == 0 || c.used+size > min(limit, 2*c.capacity, c.disk) {
+		return false
+	}
+	c.used += size
+	return true
 }
 
 // credit counts so many of a frame's bytes as cleared. Its first copy frees no room, but is half of the work.

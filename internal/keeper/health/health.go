@@ -381,7 +381,7 @@ func (m *Monitor) buffers(h *client.Health) {
 			continue
 		}
 		window := m.last(rateWindow)
-		capacity, free := float64(max(n.CapacityBytes, 1)), float64(n.CapacityBytes-n.UsedBytes)
+		capacity, free := float64(max(n.CapacityBytes, 1)), float64(max(n.CapacityBytes-n.UsedBytes, 1))
 		b := client.BufferHealth{Name: n.Name, Fill: float64(n.UsedBytes) / capacity, Pinned: float64(n.PinnedBytes) / capacity}
 		intake := window.rate(i, func(n client.NodeStatus) int64 { return n.LiveBytes })
 		h.IntakeRate += intake

@@ -75,7 +75,7 @@ func fillBuffer(s *stage, _, _ string) {
 
 	// So the buffer has just let a frame go. These are more than it can hold.
 	var answers []<-chan offer
-	for range Capacity/large + 2 {
+	for range 2*Capacity/large + 2 {
 		answers = append(answers, s.offer(large, ""))
 	}
 	refused := 0
