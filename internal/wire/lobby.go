@@ -7,6 +7,7 @@ import (
 	"errors"
 	"maps"
 	"net"
+	"net/http"
 	"net/netip"
 	"slices"
 	"sync"
@@ -19,6 +20,12 @@ import (
 // also between its requests. A full lobby never turns a newcomer away, who may be the detector. It closes another.
 const (
 	lobbySize = 64 << 20
+	// A closed connection can cost the detector a frame. So the machines from which frames have come may keep
+	// this share for connections that are ready for their first request.
+	sendersShare = lobbySize * 3 / 4
+	// Until its headers are parsed, a frame's bytes count as the worst headers. Only maxParsing connections are in that
+	// state at once, or the first frames of a hundred streams would fill the lobby.
+	maxParsing = 8
 
 	// What a connection may cost: until its handshake is answered, from then on, and for each byte beyond a usual
 	// handshake and request. The worst bytes are very short header lines.
@@ -38,15 +45,20 @@ type lobby struct {
 	net.Listener
 	handshakes handshakes
 	serverName string // which nodes ask for, and other callers do not
+	parsing    chan struct{}
 
 	mu       sync.Mutex
 	waiting  map[*visitor]struct{}
 	bySource map[string]int
 	cost     int
+	senders  map[string]bool // the addresses from which frames have come
 }
 
 func newLobby(l net.Listener) *lobby {
-	return &lobby{Listener: l, waiting: map[*visitor]struct{}{}, bySource: map[string]int{}}
+	return &lobby{
+		Listener: l, parsing: make(chan struct{}, maxParsing),
+		waiting: map[*visitor]struct{}{}, bySource: map[string]int{}, senders: map[string]bool{},
+	}
 }
 
 // A visitor is a connection that came through a lobby. It lies beneath TLS.
@@ -57,11 +69,15 @@ type visitor struct {
 
 	answered atomic.Bool // something has been written to it
 	greeted  bool        // something has been read. TLS makes one read at a time
+	records  records
+	parsing  atomic.Bool // it has one of the lobby's turns
+	routed   atomic.Bool // it has made a request
 
 	// The rest is guarded by lobby.mu.
 	source   string // its address, or else its reader or worker
 	since    time.Time
 	read     int64   // bytes that may belong to a request that has not been accounted for
+	headers  int     // what those of its request take, once they are parsed
 	cost     int     // 0 unless it is in the lobby
 	held     float64 // scratch for evict
 	requests int     // in progress, and accounted for
@@ -125,7 +141,11 @@ func (l *lobby) add(v *visitor) {
 	if v.answered.Load() {
 		v.cost = talkingCost
 	}
-	v.cost += byteCost * int(min(max(v.read-usualBytes, 0), keptBytes))
+	if v.headers > 0 {
+		v.cost += max(v.headers-usualBytes, 0)
+	} else {
+		v.cost += byteCost * int(min(max(v.read-usualBytes, 0), keptBytes))
+	}
 	l.waiting[v] = struct{}{}
 	l.cost += v.cost
 	l.bySource[v.source] += v.cost
@@ -151,7 +171,8 @@ func (l *lobby) evict() (evicted []*visitor) {
 	worstFirst := slices.SortedFunc(maps.Keys(l.waiting), func(a, b *visitor) int {
 		return cmp.Compare(b.held, a.held)
 	})
-	for l.cost > lobbySize-lobbySize/16 {
+	spared, sparedCost := l.spare(worstFirst)
+	for l.cost+sparedCost > lobbySize-lobbySize/16 {
 		greedy := l.greedy()
 		worst := worstFirst[slices.IndexFunc(worstFirst, func(v *visitor) bool {
 			return v.cost > 0 && (greedy == "" || v.source == greedy)
@@ -160,7 +181,23 @@ func (l *lobby) evict() (evicted []*visitor) {
 		worst.gone.Store(true)
 		evicted = append(evicted, worst)
 	}
+	for _, v := range spared {
+		l.add(v)
+	}
 	return evicted
+}
+
+// spare takes the senders' newest unused connections out of the lobby, for the length of an eviction.
+func (l *lobby) spare(worstFirst []*visitor) (spared []*visitor, cost int) {
+	for _, v := range slices.Backward(worstFirst) {
+		ready := v.cost == talkingCost || v.parsing.Load()
+		if l.senders[v.source] && ready && cost+v.cost <= sendersShare {
+			cost += v.cost
+			l.remove(v)
+			spared = append(spared, v)
+		}
+	}
+	return spared, cost
 }
 
 // greedy is the source that has the most of the lobby, if that is more than a quarter.
@@ -175,16 +212,49 @@ func (l *lobby) greedy() (greedy string) {
 }
 
 func (v *visitor) Read(p []byte) (int, error) {
+	v.endParsing()
 	n, err := v.Conn.Read(p)
-	if n == 0 {
+	if n == 0 || v.gone.Load() {
 		return n, err
 	}
 	if !v.greeted && !v.awaitTurn(p[:n]) {
 		v.Close()
 		return 0, errTooManyHandshakes
 	}
-	v.change(func() { v.read += int64(n) })
+	if whole := v.records.complete(p[:n]); whole > 0 {
+		v.beginParsing()
+		v.change(func() { v.read += int64(whole) })
+	}
 	return n, err
+}
+
+// beginParsing waits for a turn, if a first request is long. A turn ends before anything that waits for the caller.
+func (v *visitor) beginParsing() {
+	if v.records.total <= usualBytes || v.routed.Load() {
+		return
+	}
+	v.lobby.parsing <- struct{}{}
+	if v.parsing.Store(true); v.gone.Load() || v.routed.Load() {
+		v.endParsing()
+	}
+}
+
+func (v *visitor) endParsing() {
+	if v.parsing.CompareAndSwap(true, false) {
+		<-v.lobby.parsing
+	}
+}
+
+// parsed has a request's headers count in the place of the bytes that were read, which may be mostly its body.
+func (v *visitor) parsed(r *http.Request) (end func()) {
+	v.routed.Store(true)
+	defer v.endParsing()
+	if r.ProtoMajor != 1 || v.gone.Load() { // a channel goes on parsing other requests
+		return func() {}
+	}
+	size := headerSize(r, lineSize)
+	v.change(func() { v.headers = size })
+	return func() { v.change(func() { v.headers = 0 }) }
 }
 
 // awaitTurn reports whether the handshake that begins with some bytes may go on. Nodes have a line of their
@@ -202,6 +272,7 @@ func (v *visitor) awaitTurn(hello []byte) bool {
 var errTooManyHandshakes = errors.New("too many connections are waiting for their handshakes")
 
 func (v *visitor) Write(p []byte) (int, error) {
+	v.endParsing()
 	if !v.answered.Swap(true) {
 		v.change(func() {})
 	}
@@ -209,7 +280,13 @@ func (v *visitor) Write(p []byte) (int, error) {
 }
 
 // leave takes a connection out of the lobby for good.
-func (v *visitor) leave() { v.change(func() { v.gone.Store(true) }) }
+func (v *visitor) leave() {
+	v.change(func() { v.gone.Store(true) })
+	v.endParsing()
+}
+
+// vouch says that a connection has the right to send frames, which speaks for the others of its machine.
+func (v *visitor) vouch() { v.change(func() { v.lobby.senders[sourceOf(v.RemoteAddr())] = true }) }
 
 // attend takes a connection out of the lobby while a request of some size has places. From then on it counts as their holder's.
 func (v *visitor) attend(holder string, size int64) (end func()) {

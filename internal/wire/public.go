@@ -43,6 +43,9 @@ func (s *Server) Public(pattern string, scope auth.Scope, fn func(http.ResponseW
 				return err
 			}
 		} else {
+			if scope == auth.Write {
+				w.(*response).visitor.vouch()
+			}
 			w.(*response).visitor.leave()
 		}
 		return fn(w, r.WithContext(context.WithValue(r.Context(), bearerKey{}, bearer.Name)))

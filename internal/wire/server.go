@@ -129,6 +129,7 @@ func (s *Server) handle(pattern string, fn func(http.ResponseWriter, *http.Reque
 func (s *Server) route(w http.ResponseWriter, r *http.Request) {
 	watched, r := watchExchange(w, r)
 	defer watched.finish()
+	defer watched.visitor.parsed(r)()
 	if !s.welcome(watched, r) {
 		hangUp(r)
 		return
