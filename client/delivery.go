@@ -27,6 +27,8 @@ type delivery struct {
 	sum    string
 	wait   time.Duration
 	query  url.Values
+
+	declining []string // the buffers that have declined it in this round
 }
 
 // A receipt says which buffer has a frame, and whether a second machine has it too.
@@ -40,7 +42,7 @@ func (c *Client) newDelivery(name Name, data []byte, wait time.Duration, query u
 		query.Set("wait", wait.String())
 	}
 	query.Set("progress", "true")
-	return &delivery{c, c.route(name.Stream), name, data, frame.SumOf(data).String(), wait, query}
+	return &delivery{c, c.route(name.Stream), name, data, frame.SumOf(data).String(), wait, query, nil}
 }
 
 // run goes round the buffers until the frame has a final answer.
@@ -82,6 +84,7 @@ func (d *delivery) round(ctx context.Context, silence time.Duration, ownIsFull b
 	var verdict error = &Error{
 		Status: http.StatusNotFound, Detail: fmt.Sprintf("the cluster has no stream %q", d.name.Stream),
 	}
+	d.declining = nil
 	for _, buffer := range p.order {
 		limit := silence
 		if buffer == p.own && !hasty {
@@ -95,7 +98,25 @@ func (d *delivery) round(ctx context.Context, silence time.Duration, ownIsFull b
 			verdict = err
 		}
 	}
+	if !hasty || !isBusy(verdict) { // or else the stream's own buffer is first to be asked to wait
+		if taken, err := d.insist(ctx, silence, verdict); err == nil || isFinal(err) {
+			return taken, false, err
+		}
+	}
 	return receipt{}, hasty, verdict
+}
+
+// insist offers the frame again to the buffers that have declined it. One that is draining, or without its disk,
+// now takes it. If none has declined, it returns the error so far.
+func (d *delivery) insist(ctx context.Context, silence time.Duration, err error) (taken receipt, _ error) {
+	d.query.Set("declined", "true")
+	defer d.query.Del("declined")
+	for _, buffer := range d.declining {
+		if taken, err = d.offer(ctx, buffer, silence); err == nil || isFinal(err) {
+			break
+		}
+	}
+	return taken, err
 }
 
 func (d *delivery) plan(ctx context.Context, ownIsFull bool) plan {
@@ -133,6 +154,9 @@ func (d *delivery) offer(ctx context.Context, buffer string, silence time.Durati
 		d.route.trust(buffer)
 	} else if ctx.Err() == nil {
 		d.route.shun(buffer)
+	}
+	if StatusOf(err) == http.StatusInsufficientStorage && silence > 0 && !d.query.Has("declined") {
+		d.declining = append(d.declining, buffer)
 	}
 	return taken, err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -283,21 +282,14 @@ func (d *delivery) sendAgain(ctx context.Context, silent string, silence time.Du
 	if silent != "" {
 		d.route.shun(silent)
 	}
-	var declining []string
+	d.declining = nil
 	for _, buffer := range without(d.route.plan().order, silent) {
 		if taken, err = d.offer(ctx, buffer, silence); err == nil || isFinal(err) {
 			return taken, err
-		} else if StatusOf(err) == http.StatusInsufficientStorage {
-			declining = append(declining, buffer)
 		}
 	}
-	d.query.Set("declined", "true")
-	defer d.query.Del("declined")
-	for _, buffer := range declining { // one that is draining, or without its disk, now takes it
-		if taken, err = d.offer(ctx, buffer, silence); err == nil || isFinal(err) {
-			return taken, err
-		}
+	if taken, err = d.insist(ctx, silence, cmp.Or(err, ErrUnreachable)); err != nil && !isFinal(err) {
+		d.askTheWay(ctx)
 	}
-	d.askTheWay(ctx)
-	return taken, cmp.Or(err, ErrUnreachable)
+	return taken, err
 }

@@ -76,11 +76,16 @@ class Courier {
     // The limit grows, so that buffers which are all slow still get the frame.
     const Clock::duration silence = std::clamp<Clock::duration>(tried_for, turn_after, longest);
     Verdict own;
+    std::vector<std::string> declining;
     for (const std::string& buffer : plan.order) {
       const bool hasty = buffer != plan.own || (plan.has_choice && !own_is_full);
       const Verdict verdict = offer(buffer, frame, hasty ? "&elsewhere=true" : "", hasty ? silence : longest);
       if (verdict.is_final()) return verdict;
       if (buffer == plan.own) own = verdict;
+      if (hasty && verdict.status == 507) declining.push_back(buffer);
+    }
+    if (own_is_full || !own.is_busy()) {  // or else the stream's own buffer is first to be asked to wait
+      if (const Verdict verdict = insist(declining, frame, silence, own); verdict.is_final()) return verdict;
     }
     if (!own.outcome && !own.is_busy()) ask_the_way(frame.run);
     return own;
@@ -95,9 +100,7 @@ class Courier {
       verdict = offer(buffer, frame, "&elsewhere=true", silence);
       if (verdict.status == 507) declining.push_back(buffer);
     }
-    for (const std::string& buffer : declining) {  // one that is draining, or without its disk, now takes it
-      if (!verdict.is_final()) verdict = offer(buffer, frame, "&elsewhere=true&declined=true", silence);
-    }
+    verdict = insist(declining, frame, silence, verdict);
     if (!verdict.outcome) ask_the_way(frame.run);
     return verdict;
   }
@@ -114,6 +117,14 @@ class Courier {
   }
 
  private:
+  // Offers a frame again to the buffers that have declined it. One that is draining, or without its disk, now takes it.
+  Verdict insist(const std::vector<std::string>& declining, const Frame& frame, Clock::duration silence, Verdict verdict) {
+    for (const std::string& buffer : declining) {
+      if (!verdict.is_final()) verdict = offer(buffer, frame, "&elsewhere=true&declined=true", silence);
+    }
+    return verdict;
+  }
+
   // Lets some other buffer say which ones take the stream now.
   void ask_the_way(std::uint64_t run) {
     if (const auto other = cluster_.route.any_other()) ask_copies(*other, run, "[]", turn_after);

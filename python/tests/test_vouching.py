@@ -222,9 +222,10 @@ def test_pythons_sender_hands_back_a_frame_for_which_no_buffer_vouches(buffers: 
     assert [(unsent.frame, unsent.data) for unsent in failure.value.frames] == [(0, data)]
 
 
-def test_a_standby_without_its_disk_relays_a_dead_buffers_frames(buffers: Buffers) -> None:
+@every_sender
+def test_a_standby_without_its_disk_relays_a_dead_buffers_frames(buffers: Buffers, readout: Readout) -> None:
+    """Bug 3483."""
     buffers.own.mood, buffers.standby.mood = "dead", "diskless"
-    try:
-        butterfly.Client(buffers.file(), patience=1).send(1, "s000", 0, b"new")
-    except butterfly.UnreachableError:
-        pytest.xfail("bug 3483: only a frame that is sent again is offered with `declined`")
+    readout.send()
+    until(lambda: buffers.standby.frames == readout.sent)
+    readout.ends()

@@ -62,7 +62,7 @@ class Delivery:
             own, order, has_choice = self._route.plan()
             hasty = has_choice and not own_is_full
             try:
-                return self._round(own, order, silence, hasty)
+                return self._round(own, order, silence, hasty, may_wait=hasty)
             except Denied as denial:
                 self._connection.await_renewal(denial, renewal)
             except Error as error:
@@ -81,7 +81,25 @@ class Delivery:
                     raise
                 backoff.wait(UnreachableError(f"no answer: {error}"))
 
-    def _round(self, own: str, order: list[str], silence: float, hasty: bool, terms: str = "") -> Receipt:
+    def _round(self, own: str, order: list[str], silence: float, hasty: bool, may_wait: bool) -> Receipt:
+        """Offers the frame to each buffer, and then again to those that declined it.
+
+        One that is draining, or without its disk, then takes it. If the frame `may_wait` at its own buffer, that comes first.
+        """
+        self._declining.clear()
+        try:
+            return self._offer_to_each(own, order, silence, hasty)
+        except Error as verdict:
+            if is_final(verdict) or (may_wait and _answer_in(verdict).status in (429, 507)):
+                raise
+            try:
+                return self._offer_to_each(own, [buffer for buffer in order if buffer in self._declining], silence, True, "&declined=true")
+            except Error as error:
+                if is_final(error):
+                    raise
+            raise
+
+    def _offer_to_each(self, own: str, order: list[str], silence: float, hasty: bool, terms: str = "") -> Receipt:
         """Offers the frame to each buffer once. Unless it is `hasty`, it first waits for room at the stream's own."""
         verdict: Error = Transient("no other buffer takes the stream")
         for buffer in order if hasty else sorted(order, key=lambda buffer: buffer != own):
@@ -92,7 +110,7 @@ class Delivery:
                     self._route.trust(buffer)
                     raise
                 self._route.shun(buffer)
-                if _answer_in(error).status == 507:
+                if _answer_in(error).status == 507 and (hasty or buffer != own):
                     self._declining.add(buffer)
                 if buffer == own or own not in order:
                     verdict = error
@@ -106,15 +124,8 @@ class Delivery:
         if silent:
             self._route.shun(silent)
         own, order, _ = self._route.plan()
-        self._declining.clear()
         try:
-            try:
-                return self._round(own, [buffer for buffer in order if buffer != silent], silence, hasty=True)
-            except Error as error:
-                if is_final(error) or not self._declining:
-                    raise
-            # One that is draining, or without its disk, now takes it.
-            return self._round(own, [buffer for buffer in order if buffer in self._declining], silence, True, "&declined=true")
+            return self._round(own, [buffer for buffer in order if buffer != silent], silence, hasty=True, may_wait=False)
         except Transient:
             self._ask_the_way()
             raise
