@@ -125,3 +125,5 @@ When it ends, the sites have different frames half finished, and the copies that
 ## The end
 
 [A wait that follows the sites' pace](bug-304-a-full-buffer-drains-late.md#a-wait-that-follows-the-sites-pace) mended it. All twenty seeds of `TestAFullBufferOnBusyDisks` and all thirty of `TestSlowDisks` pass.
+
+That held only for a detector that can wait 30 s. With a wait of 4 s, all twenty seeds still refused a frame late. [Slack that an outage cannot use up](bug-304-a-full-buffer-drains-late.md#slack-that-an-outage-cannot-use-up) mended that, and none does now.

@@ -1,6 +1,6 @@
 # Bug 304: a full buffer drained too slowly after a cut
 
-**It is mended,** in the end by [a wait that follows the sites' pace](#a-wait-that-follows-the-sites-pace). The sections are in the order of the work.
+**It is mended,** in the end by [slack that an outage cannot use up](#slack-that-an-outage-cannot-use-up). The sections are in the order of the work.
 
 **How it showed.** An independent review found it. Four random schedules refused a frame after the sites had been able to take frames for eight seconds.
 
@@ -88,3 +88,24 @@ two seconds of the second link wherever links are the limit. With this wait it l
 
 **Tests.** The expected failures of both bugs are now ordinary tests, and `TestTheRefusalsOfAFullBufferOnBusyDisksEnd` has lost its allowance of 45 s. In `TestAFrameWaitsLongerOnlyWhileTheBufferKeepsUp`,
 the case of a lone large frame that was refused after four seconds became one of a frame with more behind it, since the lone one is now taken.
+
+## Slack that an outage cannot use up
+
+**That wait did nothing for a detector that can hold a frame for only 4 s,** as a review of the mends pointed out. With `?wait=4s`, 55 of the 101 plays of `TestAnImpatientDetectorIsNotRefused` refused a frame 8 to 18 s after the sites were back.
+
+**The cause.** An outage fills both the buffer and the detector's four seconds. Sites that return at once work at the detector's pace, but a frame's room comes only after two writes, and in lumps. So the buffer needs some seconds of slack just when it has none. The longer wait had taken that slack from the detector's memory.
+
+**The mend** takes it from the buffer's disk, which is sized at twice its `capacity`. A frame whose wait has run out is taken beyond the capacity, if the buffer is draining (`custody.Overdraw`). An outage gets none of that room. Sites that have lost twelve seconds get only the share of it that their pace is of the detector's, so an overload does not use it all up either.
+We had rejected this above, since "the capacity would no longer be one". Standbys have since made twice the capacity the bound, and that still holds. It is never more than the disk has free, and it is not for a standby's guests, nor for a frame that has another buffer to try.
+
+| The most beyond the capacity | Plays with a late refusal: busy disks, of 20 | 1615, of 40 | 1679, of 40 |
+|---|---|---|---|
+| Nothing | 20 | 6 | 29 |
+| Three quarters of it | 0 | 1 | 0 |
+| **All of it** | 0 | 0 | 0 |
+
+In 1615, 38 frames come at once to a buffer of 23.
+
+**Cost.** A buffer can show over 100% full. While it does, each new frame spends its whole wait before it is taken, and a second outage finds no room. The first room after a return comes no sooner than before.
+
+**Tests.** That test is now an ordinary one. `TestOnlyADrainingBufferTakesItsOwnFramesBeyondItsCapacity` has the bounds. The verification's `full-buffer` now offers twice the capacity to get its refusal.

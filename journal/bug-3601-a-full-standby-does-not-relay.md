@@ -12,5 +12,4 @@
 
 **Cost.** If the stores answer but take nothing, such a frame waits about ten seconds before it is declined.
 
-**Left.** A standby that is draining, or whose disk is out of service, has always declined a dead buffer's new frames. That is open as bug 3483. Each round of a first delivery should end as one of sending again does, with `declined=true`.
-`test_a_standby_without_its_disk_relays_a_dead_buffers_frames` is expected to fail.
+A standby that was draining, or whose disk was out of service, still declined a dead buffer's new frames. That was [bug 3483](bug-3483-a-declining-standby-takes-no-new-frames.md).

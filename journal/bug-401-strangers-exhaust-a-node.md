@@ -22,6 +22,15 @@ Letting a node out of the lobby when its certificate is checked would be wrong: 
 **An independent tester** reran the review's script, and the store grew by 153 MiB. After 5,000 connections from eight addresses, a buffer took a frame of 50 MB on a used connection, and another on a new one.
 The flood did close an unused one, as `lab/known/access/flood_closes_an_unused_connection.py` shows. Until its first request nothing but its address tells the detector's connection from a stranger's, so only a list of addresses or a certificate for the detector would mend that.
 
+## Sparing the machines that have sent frames
+
+A buffer can learn that list itself. It now remembers each address from which a request with the right to send frames has come. A full lobby spares the newest 768 connections of those addresses that have had their handshakes and sent nothing long. That holds also if the stranger is on the same machine, unless it opens as many such connections.
+`TestAFloodSparesASendersUnusedConnection` failed without it.
+
+We did not give those machines room beyond the 64 MiB, since a stranger on one would have it too. Nor does a lobby that is full of their connections stop accepting: unused ones last two minutes, and the stores would wait behind them.
+
+**What is left (open).** Until a machine's first frame since the buffer started, nothing tells it from a stranger. The script now plays that case. Connections beyond the 768 can be closed too.
+
 ## All bounds on connections, requests and definitions
 
 This is the detail behind [docs/security.md](../docs/security.md).

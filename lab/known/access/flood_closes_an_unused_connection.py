@@ -1,6 +1,6 @@
 """A detector opens a connection to its buffer ahead of its first frame. Meanwhile a stranger opens
 5,000 from eight other addresses, or with the argument `same` from the detector's.
-The frame must be taken on that connection, as must one of 50 MB on a used one. With the
+The frame must be taken on that connection, though its machine has sent none before. With the
 argument `control`, the flood comes from one other address."""
 
 import contextlib
@@ -13,7 +13,6 @@ import time
 import urllib.parse
 
 from access.common import Site, main, shape, verdict
-from cluster import need
 
 
 def play():
@@ -41,16 +40,15 @@ def play():
                 answer.read()
                 return answer.status
 
-        used, unused = opened(), opened()
-        need(put(used, 0, 1000) == 201, "the first frame was not taken")
+        unused = opened()
         flood = [socket.create_connection((address.hostname, address.port), 20, (sources[i % len(sources)], 0)) for i in range(5000)]
         time.sleep(3)
-        old, pooled, new = put(used, 1, 50_000_000), put(unused, 2, 1000), put(opened(), 3, 1000)
+        pooled, new = put(unused, 0, 1000), put(opened(), 1, 1000)
         return verdict(
-            {old, pooled, new} != {201},
+            {pooled, new} != {201},
             (
                 f"after {len(flood)} connections from {len(sources)} addresses, frames got "
-                f"{old} on a used connection, {pooled} on an unused one and {new} on a new one"
+                f"{pooled} on an unused connection and {new} on a new one"
             ),
         )
 
