@@ -719,6 +719,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3821](bug-3821-a-stranger-inherited-a-programs-tag.md): another child of the worker was killed with a program
 - [3063](bug-3063-refusals-on-slow-machines.md): on machines with little to spare, frames are refused needlessly (open)
 - [3064](bug-3064-big-frames-outrun-one-disk.md): the reads before a drop can keep full disks from catching up (open)
+- [3483](bug-3483-a-declining-standby-takes-no-new-frames.md): a standby that was draining, or had no disk, took none of a dead buffer's new frames
 - [3722](bug-3722-the-scrub-of-s3-checked-only-sizes.md): the scrub of an S3 archive checked only sizes
 - [3724](bug-3724-a-cold-run-could-not-be-deleted.md): a run whose S3 objects were cold could not be deleted
 - [3881](bug-3881-addresses-were-sent-as-a-frame.md): Python sent an object array's addresses as a frame
@@ -728,3 +729,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3742](bug-3742-workers-lost-a-moved-keeper.md): running workers never found a site's only keeper after it had moved
 - [3743](bug-3743-saved-frames-were-called-destroyed.md): under a new authority, saved frames were called destroyed
 - [3744](bug-3744-evicted-frames-were-called-destroyed.md): a keeper with an old file called all evicted frames destroyed
+- [3781](bug-3781-first-frames-close-each-others-connections.md): the first frames of many streams closed each other's connections
