@@ -16,8 +16,8 @@ type Limit struct {
 	// OwnPasses bounds those of a run's passes that the identity owns. If it is 0, only Passes does.
 	// While neither is set, one identity leaves a fifth of a run's passes to the others.
 	OwnPasses int `yaml:"own_passes,omitempty"`
-	// OutputBytes bounds the outputs of the passes that it owns, in all runs together. If it is 0, only the stores'
-	// reserves do, since no figure suits every cluster. See journal/fair-shares.md.
+	// OutputBytes bounds the outputs of the passes that it owns, in all runs together. If it is 0, stores keep it
+	// to a share of their room, since no figure suits every cluster. See journal/fair-shares.md.
 	OutputBytes Size `yaml:"output_bytes,omitempty"`
 	// Weight is its passes' part of the slots that prompt passes leave.
 	Weight int `yaml:"weight,omitempty"`

@@ -40,6 +40,8 @@ type Permit struct {
 	MaxOutput int64     `cbor:"5,keyasint"`
 	// ReadOnly is set for a canary, whose output is thrown away.
 	ReadOnly bool `cbor:"6,keyasint,omitempty"`
+	// OwnersPart is how much of all later passes' outputs belongs to the owner of this pass, from 0 to 1.
+	OwnersPart float32 `cbor:"7,keyasint,omitempty"`
 }
 
 // An Input is some frames of one series.

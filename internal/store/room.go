@@ -17,6 +17,9 @@ import (
 // So one alone stops at four fifths of their room, and the next at four fifths of the rest.
 const passShare = 4
 
+// ownerShare is the same for all of one owner's passes together, which so stop at half.
+const ownerShare = 1
+
 // room is what a store knows of its room beyond what its disks do. The zero value is ready for use.
 type room struct {
 	mu sync.Mutex
@@ -25,6 +28,13 @@ type room struct {
 	// byPass is the bytes of each pass, in all runs together. It was last counted afresh at counted.
 	byPass  map[string]int64
 	counted time.Time
+	later   int64 // the sum of byPass, but for data taking's passes
+}
+
+func (r *room) count(pass string, reserve float64, bytes int64) {
+	if r.byPass[pass] += bytes; reserve == cluster.PromptReserve {
+		r.later += bytes
+	}
 }
 
 // promise keeps room for a copy before any of it is fetched, until release is called. What is
@@ -75,7 +85,7 @@ func (s *store) allocateAs(mark frame.Mark, key frame.Key, reserve float64, size
 	}
 	writer, err := s.storage.Disk.CreateWhere(key, size, func(v *disk.Volume) bool { return leaves(v, reserve, size) })
 	if err == nil && s.room.byPass != nil {
-		s.room.byPass[key.Pass] += size
+		s.room.count(key.Pass, reserve, size)
 	}
 	return writer, err
 }
@@ -98,9 +108,24 @@ func (s *store) checkReserve(key frame.Key, reserve float64, size int64) error {
 // that once, and must be at both sites. The caller holds room.mu.
 func (s *store) checkShare(mark frame.Mark, key frame.Key, size int64) error {
 	isNew := mark == frame.Pending && s.Config.Now().Reserve(key.Series()) == cluster.PromptReserve
-	if isNew && s.hasItsShare(key.Pass, size) {
+	if isNew && s.exceedsShare(passShare, size, func() int64 { return s.room.byPass[key.Pass] }) {
 		const text = "%s: the pass %s has its share of %s, which keeps the rest for other passes"
 		return wire.Errorf(http.StatusInsufficientStorage, text, cluster.StoreFull, key.Pass, s.Self.Name)
+	}
+	return nil
+}
+
+// checkOwnersShare refuses a new output to an owner whose passes have their share together. A store does not know who
+// owns a pass, so it goes by the owner's part of the whole cluster's later outputs.
+func (s *store) checkOwnersShare(part float32, size int64) error {
+	if part == 0 {
+		return nil
+	}
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
+	if s.exceedsShare(ownerShare, size, func() int64 { return int64(float64(part) * float64(s.room.later)) }) {
+		const text = "%s: the pass's owner has their share of %s, which keeps the rest for others and for data taking"
+		return wire.Errorf(http.StatusInsufficientStorage, text, cluster.StoreFull, s.Self.Name)
 	}
 	return nil
 }
@@ -113,21 +138,28 @@ func (s *store) errFull(reserve float64) error {
 	return wire.Errorf(http.StatusInsufficientStorage, text, cluster.StoreFull, s.Self.Name, 100*reserve)
 }
 
-// hasItsShare reports whether so many more bytes would take a later pass beyond passShare. The caller holds room.mu.
-func (s *store) hasItsShare(pass string, size int64) bool {
+// exceedsShare reports whether so many more bytes would take a holder beyond its share. The caller holds room.mu.
+func (s *store) exceedsShare(share, size int64, held func() int64) bool {
 	used, free := s.storage.Disk.Usage()
 	capacity := used + free + s.storage.Disk.Promised()
-	limit := passShare * (free - size - int64(cluster.PromptReserve*float64(capacity)))
+	limit := share * (free - size - int64(cluster.PromptReserve*float64(capacity)))
 	if capacity-free < limit {
 		return false // which spares a store with much room the count of every series
 	}
 	if r := &s.room; time.Since(r.counted) > tidyEvery {
-		r.byPass, r.counted = map[string]int64{}, time.Now()
+		r.byPass, r.later, r.counted = map[string]int64{}, 0, time.Now()
 		for series, holding := range s.storage.Disk.Holdings() {
-			r.byPass[series.Pass] += holding.Bytes
+			if series.Discardable() {
+				r.byPass[series.Pass] += holding.Bytes
+			}
+		}
+		for pass, bytes := range r.byPass {
+			if !s.Config.Now().TakesData(pass) {
+				r.later += bytes
+			}
 		}
 	}
-	return s.room.byPass[pass]+size > limit
+	return held()+size > limit
 }
 
 // leaves reports whether a copy would leave a share of a disk free.

@@ -81,6 +81,9 @@ func (s *store) putOutput(from wire.Peer, token permit.Token, c frame.Copy, body
 	if c.Size > p.MaxOutput {
 		return wire.Errorf(http.StatusRequestEntityTooLarge, "this program's output may have at most %d bytes", p.MaxOutput)
 	}
+	if err := s.checkOwnersShare(p.OwnersPart, c.Size); err != nil {
+		return err
+	}
 	if !s.outputs.begin(p.Attempt, c) {
 		return wire.Errorf(http.StatusConflict, "the lease %s has already sent an output", p.Attempt)
 	}

@@ -195,6 +195,8 @@ func (s *site) Inputs(context.Context, tasks.Plan, work.Lease) []protocol.Input 
 func (s *site) Urgent() []uint64            { return nil }
 func (s *site) Halts(uint64, string) string { return "" }
 
+func (s *site) OwnersPart(uint64, string) float32 { return 0 }
+
 func (*site) Reports() []dispatch.Report { return nil }
 
 func (s *site) Votes() map[string]dispatch.Vote {

@@ -75,6 +75,8 @@ type Site interface {
 	Reports() []dispatch.Report
 	// Halts says why a run's state keeps one of its passes from being processed, or is empty.
 	Halts(run uint64, pass string) string
+	// OwnersPart is as in a permit.
+	OwnersPart(run uint64, pass string) float32
 }
 
 // A DB is what a Dispatcher needs of a resultdb.DB.

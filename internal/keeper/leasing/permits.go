@@ -21,12 +21,13 @@ func (d *Dispatcher) PermitKey() permit.Key { return d.permits.Key(time.Now()) }
 func (d *Dispatcher) permit(to wire.Peer, job protocol.Job) permit.Token {
 	lease, key := job.Lease, job.Lease.Key
 	return d.permits.Issue(time.Now(), permit.Permit{
-		Worker:    to.String(),
-		Attempt:   lease.Attempt,
-		Inputs:    readBy(job),
-		Output:    key,
-		MaxOutput: d.node.Config.Now().MaxOutput(job.Program),
-		ReadOnly:  lease.Canary,
+		Worker:     to.String(),
+		Attempt:    lease.Attempt,
+		Inputs:     readBy(job),
+		Output:     key,
+		MaxOutput:  d.node.Config.Now().MaxOutput(job.Program),
+		ReadOnly:   lease.Canary,
+		OwnersPart: d.site.OwnersPart(key.Run, key.Pass),
 	})
 }
 

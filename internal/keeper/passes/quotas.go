@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
@@ -43,9 +44,16 @@ func (m *Manager) GetOwners(w http.ResponseWriter, r *http.Request, _ request.Ta
 }
 
 // EnforceQuotas keeps the passes of owners who have reached their quota of bytes from going on.
+// It also lets stores keep the owners who have none to a share of their room.
 func (m *Manager) EnforceQuotas(ctx context.Context) {
 	for clock.Tick(ctx, watch.ChoreEvery) {
 		m.tasks.SetAtQuota(m.atQuota(func(string) bool { return true }))
+		parts := m.progress.OwnersParts()
+		maps.DeleteFunc(parts, func(owner string, _ float32) bool {
+			return owner == "" || owner == auth.TokenPrefix+auth.AdminToken ||
+				m.Config.Now().Limit(owner).OutputBytes > 0
+		})
+		m.tasks.SetOwnersParts(parts)
 	}
 }
 

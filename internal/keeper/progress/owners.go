@@ -35,6 +35,26 @@ func (tr *Tracker) Owners(wanted func(name string) bool) map[string]client.Owner
 	return owners
 }
 
+// OwnersParts gives how much of all later passes' outputs belongs to each owner, from 0 to 1. While there are none,
+// each has all.
+func (tr *Tracker) OwnersParts() map[string]float32 {
+	config, owned, total := tr.Config.Now(), map[string]int64{}, int64(0)
+	for _, run := range tr.db.Runs() {
+		sizes := sync.OnceValue(func() map[string]int64 { return tr.outputBytes(run) })
+		for _, p := range tr.db.Passes(run) {
+			if !config.TakesData(p.Name) {
+				owned[p.Owner] += sizes()[p.Name]
+				total += sizes()[p.Name]
+			}
+		}
+	}
+	parts := map[string]float32{}
+	for owner, bytes := range owned {
+		parts[owner] = float32(bytes+1) / float32(total+1)
+	}
+	return parts
+}
+
 // outputBytes gives, by pass, the size of one copy of each of a run's outputs that the stores have. It goes by the mean
 // size of all copies, so it is exact only while each output has equally many. The map must not be changed.
 func (tr *Tracker) outputBytes(run uint64) map[string]int64 {

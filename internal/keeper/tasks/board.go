@@ -32,7 +32,8 @@ type Board struct {
 	urgent  atomic.Pointer[[]uint64]                 // runs; see dispatch.Urgent
 	votes   atomic.Pointer[map[string]dispatch.Vote] // by program
 	reports atomic.Pointer[[]dispatch.Report]
-	atQuota atomic.Pointer[map[string]bool] // by owner
+	atQuota atomic.Pointer[map[string]bool]    // by owner
+	parts   atomic.Pointer[map[string]float32] // by owner
 
 	// These change in the same step as the view, so the view's lock guards them.
 	unposted     map[frame.Series]struct{} // see post
@@ -56,6 +57,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB, judge *lineage.Judge) (*Board,
 	b.SetUrgent(nil)
 	b.SetReports(nil)
 	b.atQuota.Store(new(map[string]bool))
+	b.parts.Store(new(map[string]float32))
 	b.SetVotes(map[string]dispatch.Vote{})
 	var err error
 	b.Dispatcher, err = leasing.New(b.Node, site{b}, unpurged{db})

@@ -28,10 +28,28 @@ func (b *Board) HeldByQuota(run uint64, pass string) string {
 	if len(owners) == 0 {
 		return ""
 	}
-	if p, _ := b.db.Pass(run, pass); owners[p.Owner] && (p.Redoes == "" || p.Optional) {
-		return QuotaReached(p.Owner)
+	if owner := b.limitedOwner(run, pass); owners[owner] {
+		return QuotaReached(owner)
 	}
 	return ""
+}
+
+// limitedOwner is the owner whose limits bind a pass. A redo that mends results has none.
+func (b *Board) limitedOwner(run uint64, pass string) string {
+	if p, _ := b.db.Pass(run, pass); p.Redoes == "" || p.Optional {
+		return p.Owner
+	}
+	return ""
+}
+
+// SetOwnersParts says how much of all later passes' outputs belongs to each owner.
+func (b *Board) SetOwnersParts(parts map[string]float32) { b.parts.Store(&parts) }
+
+func (s site) OwnersPart(run uint64, pass string) float32 {
+	if pass == frame.Prompt {
+		return 0
+	}
+	return (*s.parts.Load())[s.limitedOwner(run, pass)]
 }
 
 // QuotaReached is what an owner at that quota is told.
