@@ -42,3 +42,21 @@ Somebody who uses many names can still come near 85%.
 ## A run's passes
 
 One token could begin all 100 of a run's passes. Unless `passes` is set, `own_passes` is now 80. Half was rejected, since many people may share the physicist's token. `TestByDefaultOneTokenLeavesPassesToOthers` shows it.
+
+## One share for each owner
+
+Under eight names, one token still filled the stores to the reserve. All of an owner's passes may now hold only as much as they leave free above it, so one token stops at half of the room. The admin, and an owner with `output_bytes`, are exempt, and so is a redo that mends results.
+
+A store does not know who owns a pass. So each permit says what part of the cluster's later outputs is the owner's, and the store takes that part of its own. Keepers work that out twice a second.
+
+| Tried or weighed | Outcome |
+|---|---|
+| Four times what the owner leaves, as for a pass | On stores of 64 MB, the outputs under way took the sites to between 70 and 84%, in two plays. That is little gain for data taking |
+| As much as the owner leaves | Kept. The same case ends at 48 and 51% |
+| A default quota that keepers enforce | Not built. It acts a second or two late, and would make owners' new passes fail to begin |
+| Stores remember the owners that permits name | Not built. A store never sees a permit of a pass that ran at the other site |
+
+`TestOneTokensPassesLeaveRoomForOthers` shows it.
+
+**Cost.** A physicist's pass stalls sooner: beside stores that are 75% full, a token has 5% of them. People who share a token share that. A permit has up to six more bytes.
+Several owners together can still reach 85%, which is the reserve's purpose.

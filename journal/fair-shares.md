@@ -21,7 +21,7 @@ A step takes 2 µs with 3 owners, and 0.55 ms with 900. See also [bug 1690](bug-
 
 - **Nothing is stored.** Keepers add up the stores' inventories twice a second, and only if somebody has a quota. A counter in the ledger would be exact, but every commit would contend for it.
 - **So a quota is soft.** Tasks that end together all count: four outputs of 50 MB passed a quota of 100 MB.
-- **There is no default quota.** Any figure would break a script that works today. The stores' reserves already keep later passes from the room of frames.
+- **There is no default quota,** but stores now keep an owner to [a share](bug-406-a-later-pass-fills-the-stores.md#one-share-for-each-owner). Any figure would break a script that works today. The stores' reserves already keep later passes from the room of frames.
 - **`passes` still bounds a run's passes from everybody,** since [a hundred already cost a keeper much](bug-402-costly-passes.md). `own_passes` keeps one owner from taking them all.
 
 ## Discarding
