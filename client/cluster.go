@@ -30,7 +30,7 @@ type MapStatus struct {
 	Refusal string `json:"refusal,omitempty"`
 	// Unwarranted says how the map could destroy data, if no admin has vouched for that. The keeper does not follow it.
 	Unwarranted string `json:"unwarranted,omitempty"`
-	// Missigned says that another authority signed the map. Workers run only the programs that their own files have too.
+	// Missigned says that another authority signed the map. Workers then run a program only if their files agree.
 	Missigned bool `json:"missigned,omitempty"`
 }
 

@@ -55,3 +55,5 @@ We played the 4,000 seeds from 31,000,000, in batches of 200 that were in turn o
 | 31000204 | The judge's fault. A store dropped one of two copies of a parity on its own disks, after a hung disk had returned. The judge allowed that only for frames |
 | 31003197 | The judge's fault. An output was on two stores when their site was destroyed, and its result was first seen after two more wipes. The judge remembered only the last |
 | 31000859 | A restore is refused, which is [bug 867](bug-867-backups-lost-with-the-ledger.md) |
+
+The judge's two faults were read from the plays' traces. Both seeds pass with the mended judge, which proves little, since that shifts their timing too.

@@ -54,7 +54,8 @@ func TestASiteThatFindsAPinnedFrameCorruptGetsItAgain(t *testing.T) {
 	})
 	s.kill(s.Config.Select("", cluster.Keeper)...)
 	until(t, func() error {
-		return check(slices.ContainsFunc(must(filepath.Glob(filepath.Join(store.Dir, "data/*"))), func(path string) bool {
+		files := must(filepath.Glob(filepath.Join(store.Dir, "data/*")))
+		return check(slices.ContainsFunc(files, func(path string) bool {
 			content, _ := os.ReadFile(path) // the store may have removed it since
 			return bytes.Contains(content, data[:1000])
 		}), "the store has no sound copy")

@@ -45,7 +45,7 @@ var plantedBugs = []plantedBug{{
 	"a buffer believes a store's earlier life", 2,
 	[]lockstep.Edit{
 		{File: "internal/buffer/orders.go", Old: "o, receipt.Boot)", New: "o, min(receipt.Boot, 1))"},
-		{File: "internal/buffer/buffer.go", Old: "c.StoreIs(store, boot)", New: "c.StoreIs(store, 1)"},
+		{File: "internal/buffer/buffer.go", Old: "c.StoreIs(store, life.Boot)", New: "c.StoreIs(store, 1)"},
 	},
 	[]Fault{
 		corbelDark,
