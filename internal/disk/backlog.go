@@ -65,6 +65,15 @@ func (b *backlog) timeFor(bytes int64) time.Duration {
 	return time.Duration(seconds * float64(time.Second))
 }
 
+// Writing reports whether the disk has been given bytes that it has yet to write.
+func (v *Volume) Writing() bool {
+	if v.Problem() != nil {
+		return false
+	}
+	bytes, _ := v.disk.backlog.read()
+	return bytes > 0
+}
+
 // Backlogs tells of each disk in service how many bytes wait to be written, and how many it writes in a second.
 func (a *Array) Backlogs(tell func(dir string, bytes int64, rate float64)) {
 	for _, v := range a.volumes {

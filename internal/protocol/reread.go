@@ -10,7 +10,13 @@ var Reread = method[RereadRequest, Rereading]("reread", cluster.Keeper)
 
 // Vouch is List for a store that is about to delete a copy. It gives only primary copies, and reads each from its
 // device first.
-var Vouch = method[Selection, []frame.Copy]("vouch", cluster.Store)
+var Vouch = method[VouchRequest, []frame.Copy]("vouch", cluster.Store)
+
+// A VouchRequest names the copies. They are read in their disks' spare time, unless the drop is pressing.
+type VouchRequest struct {
+	Selection
+	Pressing bool
+}
 
 // A RereadRequest names the copies, and the identity whose limit their bytes count against.
 type RereadRequest struct {

@@ -15,11 +15,25 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// proofBytes is about how much a witness reads for one answer, so that the answer is still fresh when it is used.
+// proofBytes is about how much a witness reads for one answer, so that room is freed as the reading goes on.
 const proofBytes = 256 * frame.MiB
 
-// A question to a witness is protocol.List or protocol.Vouch.
-type question = wire.Method[protocol.Selection, []frame.Copy]
+// A question asks a witness which of some copies it has.
+type question func(context.Context, *wire.Client, *cluster.Node, protocol.Selection) ([]frame.Copy, error)
+
+// askToVouch is the question for which a witness reads its copies.
+func (s *store) askToVouch(
+	ctx context.Context, client *wire.Client, witness *cluster.Node, of protocol.Selection,
+) ([]frame.Copy, error) {
+	return protocol.Vouch.Call(ctx, client, witness, s.vouchRequest(of))
+}
+
+// vouchRequest calls a drop pressing if someone waits for it: the store is to be emptied, or is short of room.
+func (s *store) vouchRequest(of protocol.Selection) protocol.VouchRequest {
+	used, free := s.storage.Disk.Usage()
+	cramped := float64(free) < cluster.PromptReserve*float64(used+free)
+	return protocol.VouchRequest{Selection: of, Pressing: cramped || s.Self.Now().Draining}
+}
 
 // drop deletes the copies that two witnesses, one at each site, have just read from their devices as primary ones.
 func (s *store) drop(ctx context.Context, _ wire.Peer, req protocol.DropRequest) (done protocol.Done, _ error) {
@@ -28,7 +42,7 @@ func (s *store) drop(ctx context.Context, _ wire.Peer, req protocol.DropRequest)
 		return done, err
 	}
 	// A listing costs nothing, and spares both witnesses their reads unless each has the same bytes.
-	here, there, err := s.askBoth(ctx, protocol.List, req)
+	here, there, err := s.askBoth(ctx, protocol.List.Call, req)
 	for own = retention.Needless(own, here, there, true); err == nil && len(own) > 0; {
 		count := 0
 		for bytes := int64(0); count < len(own) && bytes < proofBytes; count++ {
@@ -52,7 +66,10 @@ func (s *store) dropProven(ctx context.Context, req protocol.DropRequest, own []
 	for _, c := range own {
 		req.Frames = req.Frames.With(c.Key.N)
 	}
-	here, there, err := s.askBoth(ctx, protocol.Vouch, req)
+	here, there, err := s.askBoth(ctx, s.askToVouch, req)
+	if err == nil {
+		here, err = s.stillAt(ctx, req.Here, req.Selection, here)
+	}
 	if err != nil {
 		return err
 	}
@@ -75,6 +92,18 @@ func (s *store) askBoth(ctx context.Context, q question, req protocol.DropReques
 	return here, there, err
 }
 
+// stillAt gives those of its copies that this site's witness still has, since the other's may have taken long.
+func (s *store) stillAt(
+	ctx context.Context, witness string, of protocol.Selection, vouched []frame.Copy,
+) (listed []frame.Copy, err error) {
+	if witness == s.Self.Name {
+		listed, err = s.list(ctx, wire.Peer{}, of)
+	} else {
+		listed, err = s.ask(ctx, protocol.List.Call, witness, s.Self.Location, of)
+	}
+	return slices.DeleteFunc(listed, func(c frame.Copy) bool { return !slices.Contains(vouched, c) }), err
+}
+
 // ask puts a question to another store, which must be of the given site.
 func (s *store) ask(ctx context.Context, q question, name, site string, of protocol.Selection) ([]frame.Copy, error) {
 	witness := s.Config.Node(name)
@@ -82,30 +111,25 @@ func (s *store) ask(ctx context.Context, q question, name, site string, of proto
 		witness.Now().Draining {
 		return nil, wire.Errorf(http.StatusBadRequest, "%q cannot be the witness for %s", name, site)
 	}
-	return q.Call(ctx, s.Client, witness, of)
+	return q(ctx, s.Client, witness, of)
 }
 
 // vouch lists the primary copies that it has just read from their devices. A rotten one is set aside.
-func (s *store) vouch(ctx context.Context, from wire.Peer, req protocol.Selection) ([]frame.Copy, error) {
-	copies, err := s.list(ctx, from, req)
+func (s *store) vouch(ctx context.Context, from wire.Peer, req protocol.VouchRequest) ([]frame.Copy, error) {
+	copies, err := s.list(ctx, from, req.Selection)
 	if err != nil {
 		return nil, err
 	}
+	turn := s.inSpareTime
+	if req.Pressing {
+		turn = s.readScheduler.inTurn
+	}
 	sound := map[frame.Copy]bool{}
 	for _, c := range copies {
-		sound[c] = c.Mark == frame.Primary && s.readWhole(ctx, c) == nil
+		reread := func() (*disk.Reader, error) { return s.storage.Disk.Reread(c.Key, c.Sum) }
+		volume := s.storage.Disk.VolumeOf(c.Key)
+		sound[c] = c.Mark == frame.Primary && s.readWhole(ctx, turn, volume, io.Discard, reread) == nil
 	}
-	copies, err = s.list(ctx, from, req) // a mark may have changed meanwhile
+	copies, err = s.list(ctx, from, req.Selection) // a mark may have changed meanwhile
 	return slices.DeleteFunc(copies, func(c frame.Copy) bool { return !sound[c] }), err
-}
-
-func (s *store) readWhole(ctx context.Context, c frame.Copy) error {
-	reread := func() (*disk.Reader, error) { return s.storage.Disk.Reread(c.Key, c.Sum) }
-	source, err := s.openInBackground(ctx, c.Key, false, reread)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	_, err = source.WriteTo(io.Discard)
-	return err
 }

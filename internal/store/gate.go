@@ -225,6 +225,13 @@ func (g *gate) yields(class link.Class) bool {
 	return slices.ContainsFunc(g.late[:class], func(late int) bool { return late > 0 })
 }
 
+// anyLate reports whether any work is late that the background yields to.
+func (g *gate) anyLate() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.yields(link.BackgroundClass)
+}
+
 // hasSlice reports whether a flow is the one that its class moves now. The caller holds mu.
 func (g *gate) hasSlice(now time.Time, f *flow, firstInLine bool) bool {
 	if g.buffersHeld > 0 && f.lane != link.FrameClass {

@@ -32,6 +32,7 @@ func (s *store) readPiece(_ wire.Peer, p protocol.Piece) (protocol.PieceSource, 
 		defer f.end()
 		f.await(max(min(p.Length, c.Size-p.Offset), 0))
 	}
+	defer s.readScheduler.beginWork(p.Rank.Class())()
 	return s.storage.ReadPiece(p)
 }
 

@@ -113,14 +113,17 @@ func (s *store) confirmAtBoth(ctx context.Context, c frame.Copy, found parity.Fo
 	one := protocol.Selection{Series: c.Key.Series(), Frames: frame.SetOf(c.Key.N)}
 	var here []frame.Copy
 	if found.Here == s.Self.Name { // repair has put it beside its parity
-		here, err = s.vouch(ctx, wire.Peer{}, one)
+		here, err = s.vouch(ctx, wire.Peer{}, s.vouchRequest(one))
 	} else {
-		here, err = s.ask(ctx, protocol.Vouch, found.Here, s.Self.Location, one)
+		here, err = s.ask(ctx, s.askToVouch, found.Here, s.Self.Location, one)
 	}
 	if err != nil {
 		return err
 	}
-	there, err := s.ask(ctx, protocol.Vouch, found.There, s.Config.OtherSite(s.Self.Location), one)
+	there, err := s.ask(ctx, s.askToVouch, found.There, s.Config.OtherSite(s.Self.Location), one)
+	if err == nil {
+		here, err = s.stillAt(ctx, found.Here, one, here)
+	}
 	if c.Mark = frame.Extra; err == nil && len(retention.Needless([]frame.Copy{c}, here, there, false)) == 0 {
 		return wire.Errorf(http.StatusConflict, "%s still needs its parity", c.Key)
 	}

@@ -115,13 +115,10 @@ func (s *store) notePlace(v *disk.Volume, key frame.Key) {
 
 // verify reads a copy from the device. The disk takes a corrupt one out of the inventory, and repair does the rest.
 func (s *store) verify(v *disk.Volume, c frame.Copy) error {
-	reader, err := v.Reread(c.Key, c.Sum)
-	if err == nil {
-		defer reader.Close()
-		flow := s.gate.begin(s.life, link.Background)
-		defer flow.end()
-		_, err = reader.WriteTo(gatedWriter{io.Discard, flow})
-	}
+	flow := s.gate.begin(s.life, link.Background)
+	defer flow.end()
+	reread := func() (*disk.Reader, error) { return v.Reread(c.Key, c.Sum) }
+	err := s.readWhole(s.life, s.inSpareTime, v, gatedWriter{io.Discard, flow}, reread)
 	if err != nil && !errors.Is(err, disk.ErrNotFound) && !errors.Is(err, disk.ErrOutOfService) {
 		s.Log.Error("bad copy", "key", c.Key.String(), "error", err)
 	}

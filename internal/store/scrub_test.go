@@ -44,6 +44,7 @@ func newScrubRig(t *testing.T, period time.Duration, disks ...string) scrubRig {
 	host := assert.Must(storage.Open(t.Context(), n))
 	t.Cleanup(host.Disk.Close)
 	s := &store{Node: n, life: t.Context(), storage: host, gate: newGate(len(disks))}
+	s.readScheduler = newReadScheduler(host.Disk.Volumes())
 	gauge := prometheus.NewGaugeVec(prometheus.GaugeOpts{Name: "scrub"}, []string{"disk"})
 	s.metrics = &metrics{scrubBegan: gauge, scrubProgress: gauge}
 	for _, v := range host.Disk.Volumes() {

@@ -40,13 +40,20 @@ type readScheduler struct {
 type readQueue struct {
 	turn      chan struct{} // holds a token while a piece has its turn
 	restUntil time.Time     // guarded by turn
+	// These are the same for checks, of which one at a time waits for a turn.
+	checking chan struct{}
+	checkDue time.Time
+}
+
+func newReadQueue() *readQueue {
+	return &readQueue{turn: make(chan struct{}, 1), checking: make(chan struct{}, 1)}
 }
 
 func newReadScheduler(volumes []*disk.Volume) *readScheduler {
-	s := &readScheduler{queues: map[*disk.Volume]*readQueue{nil: {turn: make(chan struct{}, 1)}}} // nil is for copies that no disk has
+	s := &readScheduler{queues: map[*disk.Volume]*readQueue{nil: newReadQueue()}} // nil is for copies that no disk has
 	s.pieces = make(chan struct{}, piecesForADisk*(3+len(volumes)))
 	for _, v := range volumes {
-		s.queues[v] = &readQueue{turn: make(chan struct{}, 1)}
+		s.queues[v] = newReadQueue()
 	}
 	return s
 }
@@ -109,11 +116,20 @@ func (s *store) readInBackground(ctx context.Context, key frame.Key, sum frame.S
 	return s.openInBackground(ctx, key, ranged, func() (*disk.Reader, error) { return s.storage.Reader(key, sum) })
 }
 
+// An opening opens a copy on its disk.
+type opening func() (*disk.Reader, error)
+
 func (s *store) openInBackground(
-	ctx context.Context, key frame.Key, ranged bool, open func() (*disk.Reader, error),
+	ctx context.Context, key frame.Key, ranged bool, open opening,
 ) (protocol.Source, error) {
-	b, volume := &backgroundSource{ranged: ranged, pieces: s.readScheduler.pieces, giveBack: func() {}}, s.storage.Disk.VolumeOf(key)
-	b.inTurn = func(read func() error) error { return s.readScheduler.inTurn(ctx, volume, read) }
+	return s.openInTurns(ctx, s.readScheduler.inTurn, s.storage.Disk.VolumeOf(key), ranged, open)
+}
+
+func (s *store) openInTurns(
+	ctx context.Context, turn turnTaker, v *disk.Volume, ranged bool, open opening,
+) (protocol.Source, error) {
+	b := &backgroundSource{ranged: ranged, pieces: s.readScheduler.pieces, giveBack: func() {}}
+	b.inTurn = func(read func() error) error { return turn(ctx, v, read) }
 	err := b.inTurn(func() (err error) {
 		b.Reader, err = open()
 		return err
