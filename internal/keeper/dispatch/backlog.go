@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"container/heap"
 	"hash/crc32"
 	"slices"
@@ -195,6 +196,8 @@ type candidate struct {
 	rank   rank
 }
 
+func (c candidate) key() frame.Key { return c.series.id.At(c.n) }
+
 // choose picks up to count frames: this keeper's own, from a window of the
 // oldest, and then the others'. The window is wide enough to hold every keeper's
 // next claim, so in a backlog they seldom race. The frames of a keeper that is
@@ -202,10 +205,40 @@ type candidate struct {
 //
 // The others' claims that are on their way still look open, and are about as many as its own.
 func (t *Table) choose(p *pass, count, claiming int) []candidate {
-	width := (2*count + claiming) * 2 * max(t.self.Keepers, 1) // for each keeper of two sites
+	own := 2*count + claiming
+	width := own * 2 * max(t.self.Keepers, 1) // for each keeper of two sites
 	window := slices.DeleteFunc(t.oldest(p, width), func(c candidate) bool { return c.series.barred(t.now, c.n, c.rank) })
-	slices.SortStableFunc(window, func(a, b candidate) int { return int(a.rank) - int(b.rank) })
-	return window[:min(count, len(window))]
+	p.passedOver.note(window, min(2*own, len(window)))
+	slices.SortStableFunc(window, func(a, b candidate) int {
+		return cmp.Or(p.passedOver.laps[b.key()]-p.passedOver.laps[a.key()], int(a.rank)-int(b.rank))
+	})
+	window = window[:min(count, len(window))]
+	p.passedOver.left -= len(window)
+	return window
+}
+
+// passedOver knows the frames that have stayed in the window for a lap, in which this keeper chose twice its part
+// of one. They go first. Too few to fill the window would otherwise wait for as long as there is any backlog,
+// as when their first choice is a site that lacks them.
+type passedOver struct {
+	laps map[frame.Key]int // of the window's frames when the present lap began
+	left int               // how many more frames are to be chosen in that
+}
+
+// note begins a lap of some length, if the last is over.
+func (o *passedOver) note(window []candidate, length int) {
+	if o.left > 0 || len(window) == 0 {
+		return
+	}
+	laps := make(map[frame.Key]int, len(window))
+	for _, c := range window {
+		count, stayed := o.laps[c.key()]
+		if stayed {
+			count++
+		}
+		laps[c.key()] = count
+	}
+	o.laps, o.left = laps, length
 }
 
 // oldest lists a pass's oldest wanted frames, across its streams.

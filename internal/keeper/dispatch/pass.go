@@ -29,9 +29,10 @@ type pass struct {
 	moved      time.Time // when it last got an output here, or a result at any keeper
 	produced   time.Time // when it last got an output here, even one that is unlikely to be copied
 
-	backlog []*series // those with frames that nobody has taken up
-	items   int
-	waiting []*item // those that need something of this keeper
+	backlog    []*series // those with frames that nobody has taken up
+	passedOver passedOver
+	items      int
+	waiting    []*item // those that need something of this keeper
 
 	slots    int       // those that its attempts fill
 	claiming int       // the attempts that wait for its claims to come back, in this Step
