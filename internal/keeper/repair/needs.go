@@ -33,6 +33,8 @@ type needs struct {
 	pending frame.Set
 	// A frame that no store has is rebuilt from its parity, and that goes once both sites have all its frames.
 	rebuild, dropParity frame.Set
+	// arrived is no need: a store that is up has the site's primary copy.
+	arrived frame.Set
 }
 
 func (n needs) empty() bool {
@@ -148,6 +150,7 @@ func needsOf(view *catalog.View, name frame.Series) needs {
 		double:      wantedTwice.Minus(here.upTwice).Minus(inHand).Minus(lacking),
 		drop:        here.spare.Union(surplus).Intersect(here.primaryUp).Intersect(there.primaryUp),
 		pending:     here.pending,
+		arrived:     here.primaryUp,
 		rebuild:     cover.Rebuildable,
 		dropParity:  cover.Needless,
 	}

@@ -29,6 +29,9 @@ const (
 	kinds
 )
 
+// Fetches reports whether requests of this kind bring a frame to the site.
+func (k Kind) Fetches() bool { return k < Restore }
+
 // budget is how many requests of each kind one of a site's live keepers has in flight.
 //
 // Most fetches wait for credit, which sets their pace, but there must be enough to fill
@@ -125,10 +128,11 @@ type Planner struct {
 	siteStores int
 	budget     [kinds]int
 
-	series   map[frame.Series]*work    // only those with something to do
-	stale    map[frame.Series]struct{} // their needs must be worked out again
-	inFlight [kinds]int
-	decided  time.Time
+	series    map[frame.Series]*work    // only those with something to do
+	stale     map[frame.Series]struct{} // their needs must be worked out again
+	inFlight  [kinds]int
+	decided   time.Time
+	overtaken []frame.Key
 	// failedTo and failedFrom are the nodes whose latest request failed, as its target and as its source.
 	failedTo   map[*cluster.Node]backoff
 	failedFrom map[*cluster.Node]time.Time
@@ -221,7 +225,12 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Request {
 	return requests
 }
 
+// Overtaken is the frames that the last Plan found at the site while they were still being fetched. Their buffer has
+// chosen another store. Those requests should be called off, or a busy site would write the frames twice.
+func (p *Planner) Overtaken() []frame.Key { return p.overtaken }
+
 func (p *Planner) refresh(mine func(frame.Series) bool) {
+	p.overtaken = nil
 	for name := range p.stale {
 		if !mine(name) {
 			continue
@@ -232,6 +241,11 @@ func (p *Planner) refresh(mine func(frame.Series) bool) {
 		}
 		if w := p.series[name]; w != nil {
 			w.needs = n
+			for _, fetching := range w.inFlight[:Restore] {
+				for number := range fetching.Intersect(n.arrived).All() {
+					p.overtaken = append(p.overtaken, name.At(number))
+				}
+			}
 		} else if !n.empty() {
 			p.series[name] = &work{needs: n}
 		}

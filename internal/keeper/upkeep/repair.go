@@ -22,17 +22,20 @@ const (
 
 // repair carries out the planner's requests.
 func (u *Service) repair(ctx context.Context) {
+	fetches := fetches{}
 	for planned := time.Now(); clock.SleepUntil(ctx, u.replan, clock.UntilTick(planEvery)); planned = time.Now() {
 		clock.Pace(ctx, planned, planGap)
 		var requests []repair.Request
 		u.watch.Lock()
 		for _, f := range u.outcomes.takeFinished() {
 			u.planner.Finished(time.Now(), f.request, f.failed)
+			fetches.end(f.request)
 		}
 		if u.watch.Current() {
 			requests = u.planner.Plan(time.Now(), func(s frame.Series) bool {
 				return u.watch.Mine(s) && !u.db.IsDiscarded(s)
 			})
+			fetches.callOff(u.planner.Overtaken())
 		}
 		u.watch.Unlock()
 		decisions := map[*cluster.Node][]repair.Request{}
@@ -40,12 +43,22 @@ func (u *Service) repair(ctx context.Context) {
 			if request.Kind == repair.Decide {
 				decisions[request.To] = append(decisions[request.To], request)
 			} else {
-				u.watch.Background.Go(func() { u.finish(u.perform(ctx, request), request) })
+				wanted := fetches.begin(ctx, request)
+				u.watch.Background.Go(func() { u.carryOut(wanted, request) })
 			}
 		}
 		for store, requests := range decisions {
 			u.watch.Background.Go(func() { u.decide(ctx, store, requests) })
 		}
+	}
+}
+
+// carryOut performs a request and reports its end. One that was called off has not failed.
+func (u *Service) carryOut(ctx context.Context, r repair.Request) {
+	if err := u.perform(ctx, r); err != nil && ctx.Err() != nil {
+		u.outcomes.postFinished(finished{r, false})
+	} else {
+		u.finish(err, r)
 	}
 }
 
