@@ -49,7 +49,7 @@ func (b *buffer) send(ctx context.Context, o *custody.Order) {
 func (b *buffer) cancel(orders []*custody.Order) {
 	for _, o := range orders {
 		if conn := b.orders[o.To]; conn != nil {
-			conn.Send(protocol.Order{Number: o.Number})
+			conn.Send(protocol.Order{Number: o.Number, Needless: o.Needless()})
 		}
 	}
 }

@@ -22,6 +22,8 @@ type Order struct {
 	_      struct{} `cbor:",toarray"`
 	Number uint64
 	Take   *TakeRequest
+	// Needless has a copy that is called off stop even if it has begun.
+	Needless bool
 }
 
 // A Receipt ends an Order, also one that was called off. With the number 0, it only says that the store is at work.

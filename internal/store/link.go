@@ -200,7 +200,7 @@ func (r *receiver) receive(ctx context.Context, in *incoming, write func(frame.C
 	defer context.AfterFunc(r.life, func() { r.stop(in, r.life.Err()) })()
 	defer context.AfterFunc(ctx, func() {
 		r.change(func() {
-			if !in.transfer.Begun() {
+			if !in.transfer.Begun() || needless(ctx) {
 				r.end(in, ctx.Err())
 			}
 		})

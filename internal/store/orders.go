@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"sync"
 
@@ -16,16 +17,21 @@ import (
 // maxOpenOrders is several times what a buffer has on order at a whole site.
 const maxOpenOrders = 8192
 
+// errNeedless is the one cause of a request's end that also ends a copy which has begun.
+var errNeedless = errors.New("its buffer no longer needs it")
+
+func needless(ctx context.Context) bool { return errors.Is(context.Cause(ctx), errNeedless) }
+
 // openOrders are those of one connection that have no receipt yet.
 type openOrders struct {
 	begun chan struct{} // there are some
 
 	mu      sync.Mutex
-	callOff map[uint64]context.CancelFunc
+	callOff map[uint64]context.CancelCauseFunc
 }
 
 func newOpenOrders() *openOrders {
-	return &openOrders{begun: make(chan struct{}, 1), callOff: map[uint64]context.CancelFunc{}}
+	return &openOrders{begun: make(chan struct{}, 1), callOff: map[uint64]context.CancelCauseFunc{}}
 }
 
 // serveOrders carries out a buffer's orders, until its connection ends.
@@ -42,8 +48,10 @@ func (s *store) serveOrders(ctx context.Context, buffer wire.Peer, receipts *pro
 		switch {
 		case err != nil:
 			return
+		case order.Take == nil && order.Needless:
+			open.cancel(order.Number, errNeedless)
 		case order.Take == nil:
-			open.cancel(order.Number)
+			open.cancel(order.Number, nil)
 		case order.Take.Check() != nil || open.count() >= maxOpenOrders:
 			receipts.Send(protocol.Receipt{Number: order.Number, Status: http.StatusBadRequest})
 		default:
@@ -91,21 +99,21 @@ func (o *openOrders) count() int {
 func (o *openOrders) begin(ctx context.Context, number uint64) context.Context {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	ctx, o.callOff[number] = context.WithCancel(ctx)
+	ctx, o.callOff[number] = context.WithCancelCause(ctx)
 	clock.Wake(o.begun)
 	return ctx
 }
 
-func (o *openOrders) cancel(number uint64) {
+func (o *openOrders) cancel(number uint64, cause error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if callOff := o.callOff[number]; callOff != nil {
-		callOff()
+		callOff(cause)
 	}
 }
 
 func (o *openOrders) end(number uint64) {
-	o.cancel(number)
+	o.cancel(number, nil)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	delete(o.callOff, number)

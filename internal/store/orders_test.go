@@ -14,7 +14,7 @@ func TestAStoreIsSilentOnlyWhileItHasNoOrders(t *testing.T) {
 		go open.beat(t.Context(), func() { beats.Add(1) })
 		time.Sleep(time.Minute)
 		order := open.begin(t.Context(), 1)
-		open.cancel(1) // it stays open until it has its receipt
+		open.cancel(1, nil) // it stays open until it has its receipt
 		time.Sleep(10500 * time.Millisecond)
 		if order.Err() == nil {
 			t.Error("the order was not called off")

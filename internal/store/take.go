@@ -68,12 +68,14 @@ func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequ
 
 	boot := s.storage.Boot()
 	kept, err := s.storage.Find(req.Key, req.Sum)
-	if err == nil && asker.Role == cluster.Buffer { // which may free its own copy on this answer
+	if err == nil && asker.Role == cluster.Buffer && kept.Sum != t.fetched { // which may free its own copy on this answer
 		err = s.proveKept(kept)
 	}
 	if errors.Is(err, disk.ErrNotFound) {
 		kept, err = s.fetch(ctx, t, from, req)
-		s.metrics.fetched(err)
+		if s.metrics.fetched(err); err == nil {
+			t.fetched = kept.Sum
+		}
 	}
 	found := kept
 	kept.Mark, kept.Closed = retention.Raised(kept.Mark, req.Mark), max(kept.Closed, req.Closed)
@@ -109,6 +111,8 @@ type turn struct {
 	done  chan struct{}
 	began time.Time
 	first link.Rank // that of the request which fetches
+	// fetched names the bytes that this turn, or one that it waited for, has just verified and written.
+	fetched frame.Sum
 	// The rest is guarded by store.mu.
 	askers   [link.Ranks]int // how many are waiting for the copy, by the rank that they asked for
 	hurry    func()          // ends its wait at the gate, if it has come to that
@@ -143,11 +147,12 @@ var errNearer = errors.New("a store of this site has it now")
 // awaitTurn waits until no other request is busy with the key, and meanwhile lends that one its rank.
 // But a copy that a neighbour can give does not wait for the link: it goes on from where that has got to.
 func (s *store) awaitTurn(ctx context.Context, req protocol.TakeRequest) (*turn, error) {
+	var fetched frame.Sum
 	for ctx.Err() == nil {
 		s.mu.Lock()
 		t, busy := s.taking[req.Key]
 		if !busy {
-			t = &turn{done: make(chan struct{}), began: time.Now(), first: req.Rank}
+			t = &turn{done: make(chan struct{}), began: time.Now(), first: req.Rank, fetched: fetched}
 			s.taking[req.Key] = t
 		}
 		if in := t.incoming; in != nil && in.nearby == nil && s.isNeighbour(req.From) {
@@ -158,7 +163,9 @@ func (s *store) awaitTurn(ctx context.Context, req protocol.TakeRequest) (*turn,
 		if !busy {
 			return t, nil
 		}
-		clock.Await(ctx, t.done)
+		if clock.Await(ctx, t.done) {
+			fetched = t.fetched
+		}
 		s.countAsker(t, req.Rank, -1)
 	}
 	return nil, ctx.Err()
@@ -203,7 +210,7 @@ func (s *store) fetch(ctx context.Context, t *turn, from *cluster.Node, req prot
 		err = s.fetchOverLink(ctx, t, from, req, p)
 	}
 	if err != nil {
-		s.park(req.Key, p)
+		s.park(req.Key, p, !needless(ctx))
 		if p.diskErr != nil {
 			return frame.Copy{}, p.diskErr
 		}
@@ -262,7 +269,14 @@ func (s *store) fetchNearby(ctx context.Context, t *turn, from *cluster.Node, re
 		return err
 	}
 	defer flow.end()
-	source, body, err := protocol.GetAtRank(s.life, s.Client, from, s.rankOf(t), req.Key, p.source.Sum, p.size())
+	wanted, stop := context.WithCancel(s.life)
+	defer stop()
+	defer context.AfterFunc(ctx, func() {
+		if needless(ctx) {
+			stop()
+		}
+	})()
+	source, body, err := protocol.GetAtRank(wanted, s.Client, from, s.rankOf(t), req.Key, p.source.Sum, p.size())
 	if err != nil {
 		return err
 	}
@@ -354,13 +368,13 @@ func (s *store) resume(key frame.Key, sum frame.Sum) *partial {
 	return &partial{source: frame.Copy{Sum: sum}}
 }
 
-// park keeps a partial copy if it is resumable and there is room, and otherwise discards it.
-func (s *store) park(key frame.Key, p *partial) {
+// park keeps a partial copy if it is wanted and resumable and there is room, and otherwise discards it.
+func (s *store) park(key frame.Key, p *partial, wanted bool) {
 	if p.writer == nil {
 		return
 	}
 	s.mu.Lock()
-	resumable := p.diskErr == nil && len(s.partials) < maxPartials
+	resumable := wanted && p.diskErr == nil && len(s.partials) < maxPartials
 	if resumable {
 		p.broke, s.partials[key] = time.Now(), p
 	}

@@ -63,8 +63,10 @@ type slot struct {
 
 // crossing reports whether the site is reading the frame, or has read all of it and has yet to answer.
 func (s *slot) crossing(now time.Time) bool {
-	return now.Sub(s.read) < timing.FrameLate || s.order != nil && s.readToEnd
+	return now.Sub(s.read) < timing.FrameLate || s.beingWritten()
 }
+
+func (s *slot) beingWritten() bool { return s.order != nil && s.readToEnd }
 
 func (s *slot) live() bool { return s.order != nil && s.order.kind == liveCopy }
 
@@ -78,10 +80,14 @@ type Order struct {
 	Rank   link.Rank
 	Insist bool
 
-	kind kind
-	slot *slot
-	sent time.Time
+	kind  kind
+	slot  *slot
+	sent  time.Time
+	moved bool // to another store
 }
+
+// Needless reports whether an order that is called off is not worth finishing. A site's only copy always is.
+func (o *Order) Needless() bool { return o.moved || o.kind == extraCopy }
 
 // A lane is the copies of one kind at one site.
 type lane struct {
@@ -125,7 +131,7 @@ func (c *Custody) want(now time.Time, s *slot, why kind, actions *Actions) {
 	case !s.moved && !s.crossing(now) && c.waitsForItsStore(now, o):
 		c.cancel(s, actions)
 		c.avoid(now, o.To)
-		s.asked, s.moved = nil, true
+		s.asked, s.moved, o.moved = nil, true, true
 	}
 	switch {
 	case why == noCopy:
@@ -239,6 +245,7 @@ func (c *Custody) Read(now time.Time, key frame.Key, end int64, by *cluster.Node
 // Taken records that an order's copy is durable, in the given life of its store.
 func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 	if !c.end(o) {
+		c.takenAfterAll(now, o, boot)
 		return
 	}
 	s, l := o.slot, c.laneOf(o)
@@ -251,6 +258,15 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 	c.move(now)
 	if o.sent.After(l.front) {
 		l.front = o.sent
+	}
+}
+
+// takenAfterAll counts a copy whose order was called off too late, so that it is not made a second time.
+func (c *Custody) takenAfterAll(now time.Time, o *Order, boot uint64) {
+	if s := o.slot; o.kind != parityCopy && s.frame.place != nil && !c.has(s) {
+		s.store, s.boot, s.taken = o.To, boot, now
+		c.touch(s.frame)
+		c.move(now)
 	}
 }
 

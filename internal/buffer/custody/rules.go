@@ -83,6 +83,9 @@ func (c *Custody) linkIsShort(now time.Time, site int) bool {
 	return !r.down() && now.Sub(r.returned) > gapLength && !c.split.on && !c.storesSetThePace()
 }
 
+// longLead is for how long a site is waited for, if holding the frame at the other would gain little.
+const longLead = 4 * timing.SecondSite
+
 // tooFarBehind goes by how long the other site has had the frame, or in a small buffer by how much more it has.
 func (c *Custody) tooFarBehind(now time.Time, mine, other *slot) bool {
 	switch lead := c.ahead(other.site) - c.ahead(mine.site); {
@@ -90,10 +93,12 @@ func (c *Custody) tooFarBehind(now time.Time, mine, other *slot) bool {
 		return c.crowded() || mine.frame.relayed || now.Sub(mine.frame.since) > timing.FrameLate
 	case c.awaits(now, mine):
 		return false
+	case mine.beingWritten() && !mine.frame.relayed: // an extra copy would begin later, and mostly end later
+		return now.Sub(other.taken) > longLead
 	case c.split.on:
 		return c.crowded() || now.Sub(mine.frame.since) > timing.SecondSite
 	case c.bothStrained(): // the other site has little time to spare either, so only a long lead is worth it
-		return now.Sub(other.taken) > 4*timing.SecondSite || lead > c.room()/2 && !mine.crossing(now)
+		return now.Sub(other.taken) > longLead || lead > c.room()/2 && !mine.crossing(now)
 	default:
 		return now.Sub(other.taken) > timing.SecondSite || lead > c.room()/2
 	}
