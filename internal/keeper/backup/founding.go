@@ -92,10 +92,12 @@ func (rs *Restorer) chooseIncarnation(ctx context.Context, join bool) error {
 	if err := rs.noteJoin(ctx); err != nil {
 		return err
 	}
+	// The unstamped machines are foreign from now on, until they have been heard with their stamps.
+	unstamped := slices.DeleteFunc(watch.AskFounding(rs.watch, (*catalog.Founding).Unfounded), rs.unheard)
 	rs.watch.TellFounding(func(f *catalog.Founding) { f.Confirm(found[0]) })
 	ctx, cancel := context.WithTimeout(ctx, timing.LedgerSession)
 	defer cancel()
-	for rs.anyDown(apart) {
+	for slices.ContainsFunc(slices.Concat(apart, unstamped), rs.unheard) {
 		if !clock.Sleep(ctx, watch.Tick) {
 			return errors.New("the machines are joined, and not all have been heard yet; run it again")
 		}
@@ -103,8 +105,11 @@ func (rs *Restorer) chooseIncarnation(ctx context.Context, join bool) error {
 	return nil
 }
 
-func (rs *Restorer) anyDown(machines []*cluster.Node) bool {
+func (rs *Restorer) unheard(n *cluster.Node) bool {
+	if rs.watch.Foreign(n) {
+		return true
+	}
 	rs.watch.Lock()
 	defer rs.watch.Unlock()
-	return slices.ContainsFunc(machines, func(n *cluster.Node) bool { return !rs.watch.View.Source(n).Up })
+	return !rs.watch.View.Source(n).Up
 }
