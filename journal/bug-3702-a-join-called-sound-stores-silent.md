@@ -8,4 +8,4 @@
 
 **Mend.** It waits for both.
 
-**Test.** `TestADisastersSurvivorIsJoinedOnRequest`.
+**Test.** `TestAJoinCallsNoSoundStoreSilent`.
