@@ -730,3 +730,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3743](bug-3743-saved-frames-were-called-destroyed.md): under a new authority, saved frames were called destroyed
 - [3744](bug-3744-evicted-frames-were-called-destroyed.md): a keeper with an old file called all evicted frames destroyed
 - [3781](bug-3781-first-frames-close-each-others-connections.md): the first frames of many streams closed each other's connections
+- [3702](bug-3702-a-join-called-sound-stores-silent.md): a join said that sound stores did not answer
