@@ -38,7 +38,7 @@ Reading the manifest was rejected, since that may need a tape, and says nothing 
 | Purge, at a store or a buffer | The warrant. A buffer also keeps delivering a frame, and has its sender keep it, until then |
 | Evict | The archive |
 | Drop a copy | A store at each site, or one of its own site if the other is said to have evicted the frame. A draining store drops nothing if the map changed while it asked, since maps could make two stores each other's witnesses |
-| Drop a parity | The same, but it believes that a frame is evicted, or when it drains, that one is beyond rebuilding |
+| Drop a parity | A store at each site, or one to which its archive has confirmed the frame. A draining store leaves any other parity to a neighbour |
 | Discard or decide outputs, replace the ledger's backups | Nothing |
 
-The last two rows are open [bug 3421](bug-3421-keepers-key-removes-outputs.md).
+The last row, and the word that the other site has evicted a frame, are open [bug 3421](bug-3421-keepers-key-removes-outputs.md).

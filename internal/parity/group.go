@@ -136,6 +136,8 @@ type Whereabouts struct {
 	Key      frame.Key // the parities'
 	Parities []Stored
 	Frames   []Found // those that any store has
+	// Heir, if set, has taken a copy of the parity that a draining store is asked to drop.
+	Heir string
 }
 
 // Stored says where a parity is.

@@ -16,6 +16,9 @@ var (
 	Retrieve = method[bundle.Retrieval, Done]("retrieve", cluster.Keeper)
 )
 
+// Archived asks a store whether its archive has ever told it that it has a frame.
+var Archived = method[frame.Key, bool]("archived", cluster.Store)
+
 // An EvictRequest names some frames of one bundle, and lets the store ask the archive for that.
 // With no frames, the store only asks.
 type EvictRequest struct {

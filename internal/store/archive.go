@@ -37,8 +37,8 @@ func (s *store) upload(ctx context.Context, _ wire.Peer, req protocol.UploadRequ
 // evictedAt reports whether a site has evicted a frame to the archive that it has now.
 func (s *store) evictedAt(site string, key frame.Key) bool {
 	archived := s.storage.Run(key.Run).Retention.Archived[site][key.Stream]
-	return key.Series().Raw() && archived.Dropped().Has(key.N) &&
-		archived.Place == s.Config.Now().Retention.Archives[site].Place()
+	archive := s.Config.Now().Retention.Archives[site]
+	return archive != nil && key.Series().Raw() && archived.Dropped().Has(key.N) && archived.Place == archive.Place()
 }
 
 // retrieve takes frames back from the site's archive, with the times and origins that they had.

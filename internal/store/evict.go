@@ -30,6 +30,9 @@ func (s *store) evict(ctx context.Context, _ wire.Peer, req protocol.EvictReques
 	if err != nil || len(own) == 0 {
 		return done, err
 	}
+	if err := s.noteArchived(req.Bundle); err != nil { // a full store must evict all the same
+		s.Log.Warn("cannot note what the archive has confirmed", "error", err)
+	}
 	return done, s.storage.Disk.Delete(own...)
 }
 

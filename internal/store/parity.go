@@ -78,8 +78,8 @@ func (s *store) opener(ctx context.Context, where parity.Whereabouts, rank link.
 	}
 }
 
-// dropParity deletes a parity, once a store of each site has vouched for each of its frames.
-// Only a draining store takes a keeper's word that a frame is beyond rebuilding, or it could never become empty.
+// dropParity deletes a parity, once other stores have vouched that each of its frames is at both sites, or archived.
+// Nobody can vouch that a frame is beyond rebuilding, so a draining store leaves such a parity to an heir.
 func (s *store) dropParity(ctx context.Context, _ wire.Peer, where parity.Whereabouts) (done protocol.Done, _ error) {
 	at := slices.IndexFunc(where.Parities, func(p parity.Stored) bool { return p.Store == s.Self.Name })
 	if at < 0 || !where.Key.Series().Parity() {
@@ -89,13 +89,15 @@ func (s *store) dropParity(ctx context.Context, _ wire.Peer, where parity.Wherea
 	if err != nil {
 		return done, storage.Explain(where.Key, err)
 	}
+	if where.Heir != "" {
+		return done, s.bequeath(ctx, own, where.Heir)
+	}
 	header, err := s.storage.ParityHeader(own.Key, own.Sum)
 	if err != nil {
 		return done, err
 	}
 	for _, member := range slices.Concat(header.Rows...) {
-		found, exists := where.Find(member.Key)
-		if (exists || !s.Self.Now().Draining) && !s.inAnArchive(member.Key) {
+		if found, _ := where.Find(member.Key); !s.inAnArchive(ctx, member.Key) {
 			if err := s.confirmAtBoth(ctx, member, found); err != nil {
 				return done, err
 			}
@@ -104,9 +106,19 @@ func (s *store) dropParity(ctx context.Context, _ wire.Peer, where parity.Wherea
 	return done, s.storage.Disk.Delete(own)
 }
 
-// inAnArchive reports whether either site has evicted a frame, and so has proven that its archive has it.
-func (s *store) inAnArchive(key frame.Key) bool {
-	return s.evictedAt(s.Config.Sites[0], key) || s.evictedAt(s.Config.Sites[1], key)
+// bequeath deletes a draining store's parity, once a neighbour has vouched for its own copy of that.
+func (s *store) bequeath(ctx context.Context, own frame.Copy, heir string) error {
+	config, one := s.Config.Now(), protocol.Selection{Series: own.Key.Series(), Frames: frame.SetOf(own.Key.N)}
+	vouched, err := s.ask(ctx, s.askToVouch, heir, s.Self.Location, one)
+	if err != nil {
+		return err
+	}
+	// Under a map in between, this store may have been an heir itself.
+	draining := s.Self.Now().Draining && s.Config.Now() == config
+	if !draining || !slices.ContainsFunc(vouched, func(c frame.Copy) bool { return c.Sum == own.Sum }) {
+		return wire.Errorf(http.StatusConflict, "%s cannot leave %s to %s", s.Self.Name, own.Key, heir)
+	}
+	return s.storage.Disk.Delete(own)
 }
 
 func (s *store) confirmAtBoth(ctx context.Context, c frame.Copy, found parity.Found) (err error) {

@@ -244,6 +244,9 @@ func TestAStoreEvictsOnlyWhatItsOwnArchiveHas(t *testing.T) {
 	if err := evictTo("/true"); err != nil || v.has(v.frame) {
 		t.Errorf("a frame that the archive has is kept: %v", err)
 	}
+	if !v.dropsParity("") {
+		t.Error("the evicted frame's parity is kept")
+	}
 }
 
 func TestAKeepersWordAloneDiscardsNoOutput(t *testing.T) {

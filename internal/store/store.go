@@ -65,6 +65,7 @@ type store struct {
 	partials map[frame.Key]*partial
 
 	backupParts sync.Mutex // held while a part of a large backup is stored
+	noting      sync.Mutex // see noteArchived
 }
 
 // Run is a store, until ctx ends.
@@ -129,6 +130,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.ReadBack.Serve(n.Server, s.readBack)
 	protocol.Upload.Serve(n.Server, s.upload)
 	protocol.Evict.Serve(n.Server, s.evict)
+	protocol.Archived.Serve(n.Server, s.archived)
 	protocol.Retrieve.Serve(n.Server, s.retrieve)
 	n.Server.Public("GET /v1/runs/{run}/bundles/{stream}/{bundle}", auth.None, s.downloadBundle)
 	n.Server.Public("GET /v1/runs/{run}/passes/{pass}/bundles/{stream}/{bundle}", auth.None, s.downloadBundle)

@@ -18,7 +18,7 @@ var parityBugs = []plantedBug{{
 	name: "drops the parity", promise: 2,
 	edits: []lockstep.Edit{
 		{File: "internal/keeper/catalog/cover.go", Old: "primaries == [2]bool{true, true}", New: "primaries[0]"},
-		{File: "internal/store/parity.go", Old: "(exists || !s.Self.Now().Draining) &&", New: "!exists &&"},
+		{File: "internal/store/parity.go", Old: "!s.inAnArchive(ctx, member.Key)", New: "found.Key != member.Key"},
 	},
 }}
 

@@ -25,19 +25,21 @@ type Cover struct {
 	Needless frame.Set
 
 	grouped frame.Set
+	// spent frames have a parity that has outlasted an eviction. It stays if its store finds no witness to that.
+	spent frame.Set
 	// recoverable frames could be rebuilt if every silent store came back. They are not lost.
 	recoverable frame.Set
 }
 
-func (c *Cover) sets() [9]*frame.Set {
+func (c *Cover) sets() [10]*frame.Set {
 	return [...]*frame.Set{
 		&c.Here, &c.There, &c.Rebuildable, &c.Mending, &c.Weakened, &c.Needless, &c.grouped, &c.recoverable,
-		&c.Needed,
+		&c.Needed, &c.spent,
 	}
 }
 
 // InUse is the frames whose groups at this site are of use. Each of them may be needed to rebuild another.
-func (c Cover) InUse() frame.Set { return c.Here.Union(c.Mending) }
+func (c Cover) InUse() frame.Set { return c.Here.Minus(c.spent).Union(c.Mending) }
 
 // add takes in what a group does for one of its members. Frames must be added in order.
 func (c *Cover) add(g *group, place int) {
@@ -54,6 +56,7 @@ func (c *Cover) add(g *group, place int) {
 	add(&c.Needed, g.needs(m))
 	add(&c.Weakened, g.own && g.weakened)
 	add(&c.Needless, g.own && g.needless && place == 0)
+	add(&c.spent, g.own && g.spent)
 	add(&c.grouped, true)
 	add(&c.recoverable, g.recoverable)
 }
@@ -85,6 +88,7 @@ type worth struct {
 	lacksFrames bool
 	recoverable bool
 	needless    bool
+	spent       bool
 }
 
 // A rowSet has a bit for each of a group's rows, and then for each of its parities.
@@ -146,7 +150,7 @@ func (v *View) assess(g *group) worth {
 		own: g.site == v.site, safe: spare >= 0, recoverable: recoverable, lacksFrames: lacksFrames,
 		weakened: spare == 0 && !lacksFrames && v.config.Hold == cluster.HoldByTwoParities,
 		mendable: lacksFrames && e.lacking.count() <= len(parities),
-		needless: needless && (destroyed&^evicted == 0 || !recoverable),
+		needless: needless && (destroyed&^evicted == 0 || !recoverable), spent: needless && evicted != 0,
 	}
 }
 
@@ -176,10 +180,10 @@ func (g *group) doneWith(m member, found finding) bool {
 	return found.primaries == [2]bool{true, true} || !found.kept && g.givenUp(m)
 }
 
-// givenUp reports whether a frame is on record as destroyed, and all that has its parities is being drained.
+// givenUp reports whether a frame is on record as destroyed, and a store with one of its parities is being drained.
 func (g *group) givenUp(m member) bool {
 	return destroyedIn(m.series.record).Has(m.n) &&
-		!slices.ContainsFunc(g.parities, func(p storedParity) bool { return !p.Now().Draining })
+		slices.ContainsFunc(g.parities, func(p storedParity) bool { return p.Now().Draining })
 }
 
 func destroyedIn(r inventory.Record) frame.Set {

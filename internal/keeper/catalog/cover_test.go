@@ -144,8 +144,14 @@ func TestADrainingStoreDropsAParityWhoseFramesAreThenFoundDestroyed(t *testing.T
 func TestAKeeperThatFollowsEachChangeAgreesWithANewOne(t *testing.T) {
 	r, random := newStoreroom(6), rand.New(rand.NewPCG(1, 1))
 	r.config.Hold = cluster.HoldByTwoParities
-	seen := [9]bool{}
-	for step := range 5000 {
+	r.config.Retention.Archives = map[string]*cluster.Archive{"ridgeway": {}}
+	evicted := map[string]inventory.Archived{"s": {Frames: frame.Span(0, 2), Evicted: true}}
+	eviction := inventory.RunRecord{
+		Version: inventory.RunVersion{Revision: 1}, Retention: inventory.Retention{}.With("ridgeway", evicted),
+	}
+	const evictedAt = 5000
+	seen := [10]bool{}
+	for step := range evictedAt + 1000 {
 		store, first := random.IntN(len(r.stocks)), random.Uint32N(3)
 		listing := listingOf(random.IntN(2), grouped.At(first), grouped.At(first+1))
 		switch s, draw := r.stocks[store], random.IntN(20); {
@@ -166,6 +172,12 @@ func TestAKeeperThatFollowsEachChangeAgreesWithANewOne(t *testing.T) {
 		for i, s := range r.stocks {
 			fresh.stocks = append(fresh.stocks, &stock{Inventory: s.Inventory, boot: s.boot, silent: s.silent})
 			fresh.hear(i)
+		}
+		if step >= evictedAt {
+			for _, each := range []storeroom{r, fresh} {
+				each.MergeRun(1, eviction)
+				each.hear(store)
+			}
 		}
 		got, want := r.Cover(grouped), fresh.Cover(grouped)
 		for i, set := range got.sets() {

@@ -39,13 +39,17 @@ func (p *Planner) targetApart(now time.Time, r Request, groups ...parity.Whereab
 }
 
 // dropParities suggests that stores drop the parities of the groups that begin with a frame.
-func (p *Planner) dropParities(key frame.Key) (requests []Request) {
+// For a draining store, the Witness is a neighbour that could take the parity over.
+func (p *Planner) dropParities(now time.Time, key frame.Key) (requests []Request) {
 	for _, group := range p.view.ToDrop(key) {
 		for _, stored := range group.Parities {
 			if to := p.config.Node(stored.Store); to != nil {
-				requests = append(requests, Request{
-					Kind: DropParity, Series: key.Series(), Frames: frame.SetOf(key.N), To: to, Group: group,
-				})
+				r := Request{Kind: DropParity, Series: key.Series(), Frames: frame.SetOf(key.N), To: to, Group: group}
+				if to.Now().Draining {
+					r.Size = p.view.Summary(r.Series).MeanSize
+					r.Witness, r.Insist = p.targetApart(now, r, group)
+				}
+				requests = append(requests, r)
 			}
 		}
 	}

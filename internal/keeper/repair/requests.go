@@ -61,7 +61,7 @@ func (p *Planner) forFrame(now time.Time, kind Kind, key frame.Key) []Request {
 	case Rebuild:
 		return p.rebuild(now, key)
 	case DropParity:
-		return p.dropParities(key)
+		return p.dropParities(now, key)
 	}
 	if r, ok := p.copy(now, kind, key); ok {
 		return []Request{r}

@@ -72,7 +72,7 @@ func (u *Service) perform(ctx context.Context, r repair.Request) (err error) {
 		}
 		_, err = protocol.Drop.Call(ctx, u.Client, r.To, drop)
 	case repair.DropParity:
-		_, err = protocol.DropParity.Call(ctx, u.Client, r.To, r.Group)
+		err = u.dropParity(ctx, r)
 	case repair.Rebuild:
 		req := protocol.RebuildRequest{Frame: key, Size: r.Size, Whereabouts: r.Group}
 		_, err = protocol.Rebuild.Call(ctx, u.Client, r.To, req)
