@@ -22,3 +22,10 @@ An independent tester played it with seven jobs and tasks of 1,600 inputs. The k
 An answer of up to 1 MiB, which lists about 2,700 inputs, now turns to a spare budget of 24 MiB when others have filled the main one. `TestJobsThatReadNoAnswersHoldUpNoOtherWorker` failed before that, and is now an ordinary test
 in which the answer may not wait at all. Larger answers still take turns. So do all, if some 24 more jobs fill the spare budget too, each of which loses its connection within 3 s.
 `TestJobsThatReadNoAnswersHoldUpNoLongAnswer` is expected to fail.
+
+## A third mend
+
+The budget was shared by job, and a worker's key can sign any number of jobs. All the jobs of one worker now leave one share of it, and of the spare one, to the others. The budget grew from 160 to 192 MiB, so that those jobs have what they had.
+`TestJobsThatReadNoAnswersHoldUpNoLongAnswer` now demands that the longest answer does not wait beside eight such jobs, and fails without the mend.
+
+Jobs of the same worker still take turns with the hostile ones, as do all if two workers have such jobs. `TestJobsThatReadNoAnswersHoldUpNoJobOfTheirOwnWorker` is expected to fail.

@@ -3,6 +3,8 @@ package wire
 import (
 	"context"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,7 +18,7 @@ const (
 	metricsShare                = 16 << 20
 	// Workers' messages are decoded within a budget of their own, and their long answers are made and wait to be read within another.
 	decodingBudget, decodingShare = 64 << 20, 32 << 20
-	answersBudget, answersShare   = 160 << 20, 32 << 20
+	answersBudget, answersShare   = 192 << 20, 32 << 20
 	// When others have used up the budget for readers, or for answers, modest requests still find room in a spare one.
 	spareBudget, spareShare = 24 << 20, 1 << 20
 
@@ -27,28 +29,50 @@ const (
 )
 
 // A budget is memory that holders take in turn. None gets more than a share, so one alone cannot keep the others waiting.
+// The jobs of one worker, of which there can be any number, together leave a share to the others.
 type budget struct {
-	all   *semaphore.Weighted
-	share int64
-	spare *budget // may be nil
+	all         *semaphore.Weighted
+	size, share int64
+	spare       *budget // may be nil
 
 	mu      sync.Mutex
 	holders map[string]*holder
 	shared  map[any]*shared
+	jobs    map[string]*semaphore.Weighted // by their worker; nil unless holders are workers
 }
 
 type holder struct {
-	*semaphore.Weighted
 	users int
+	pools []*semaphore.Weighted // all that its claims count against, the narrowest first
 }
 
 func newBudget(all, share int64) *budget {
-	return &budget{all: semaphore.NewWeighted(all), share: share, holders: map[string]*holder{}, shared: map[any]*shared{}}
+	return &budget{
+		all: semaphore.NewWeighted(all), size: all, share: share,
+		holders: map[string]*holder{}, shared: map[any]*shared{},
+	}
 }
 
 func (b *budget) withSpare() *budget {
 	b.spare = newBudget(spareBudget, spareShare)
 	return b
+}
+
+func (b *budget) forWorkers() *budget {
+	b.jobs, b.spare.jobs = map[string]*semaphore.Weighted{}, map[string]*semaphore.Weighted{}
+	return b
+}
+
+// newHolder needs b.mu to be held.
+func (b *budget) newHolder(name string) *holder {
+	pools := []*semaphore.Weighted{semaphore.NewWeighted(b.share)}
+	if worker, _, isJob := strings.Cut(name, "/"); isJob && b.jobs != nil {
+		if b.jobs[worker] == nil {
+			b.jobs[worker] = semaphore.NewWeighted(b.size - b.share)
+		}
+		pools = append(pools, b.jobs[worker])
+	}
+	return &holder{pools: append(pools, b.all)}
 }
 
 // A claim is what one user has of a budget.
@@ -74,18 +98,22 @@ func (c *claim) resize(ctx context.Context, bytes int64, wait bool) bool {
 		c.shrink(0)
 	}
 	c.join()
-	take := func(s *semaphore.Weighted) bool {
-		return s.TryAcquire(bytes-c.bytes) || wait && s.Acquire(ctx, bytes-c.bytes) == nil
-	}
-	if take(c.holder.Weighted) {
-		if take(b.all) {
-			c.bytes = bytes
-			return true
+	more := bytes - c.bytes
+	for i, pool := range c.holder.pools {
+		if !pool.TryAcquire(more) && (!wait || pool.Acquire(ctx, more) != nil) {
+			release(c.holder.pools[:i], more)
+			c.shrink(c.bytes)
+			return false
 		}
-		c.holder.Release(bytes - c.bytes)
 	}
-	c.shrink(c.bytes)
-	return false
+	c.bytes = bytes
+	return true
+}
+
+func release(pools []*semaphore.Weighted, bytes int64) {
+	for _, pool := range slices.Backward(pools) {
+		pool.Release(bytes)
+	}
 }
 
 func (c *claim) join() {
@@ -94,7 +122,7 @@ func (c *claim) join() {
 	defer b.mu.Unlock()
 	if c.holder == nil {
 		if b.holders[c.name] == nil {
-			b.holders[c.name] = &holder{Weighted: semaphore.NewWeighted(b.share)}
+			b.holders[c.name] = b.newHolder(c.name)
 		}
 		c.holder = b.holders[c.name]
 		c.holder.users++
@@ -106,8 +134,7 @@ func (c *claim) shrink(bytes int64) {
 		return
 	}
 	b := c.budget
-	b.all.Release(c.bytes - bytes)
-	c.holder.Release(c.bytes - bytes)
+	release(c.holder.pools, c.bytes-bytes)
 	if c.bytes = bytes; bytes == 0 {
 		b.mu.Lock()
 		defer b.mu.Unlock()

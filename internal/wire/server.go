@@ -63,7 +63,7 @@ func NewServer(identity *auth.Identity, tokens *auth.Tokens, log *slog.Logger) *
 		admin:      newBudget(readersShare, readersShare),
 		monitoring: newBudget(2*metricsShare, metricsShare),
 		decodings:  newBudget(decodingBudget, decodingShare),
-		answers:    newBudget(answersBudget, answersShare).withSpare(),
+		answers:    newBudget(answersBudget, answersShare).withSpare().forWorkers(),
 	}
 }
 

@@ -32,14 +32,24 @@ func TestTwoReadersCannotKeepAThirdOut(t *testing.T) {
 }
 
 func TestJobsThatReadNoAnswersHoldUpNoOtherWorker(t *testing.T) {
-	if err := answerBesideUnreadOnes(t, 2*petty); err != nil {
+	if err := answerBesideUnreadOnes(t, 2*petty, ""); err != nil {
 		t.Errorf("an answer of 64 KiB had to wait for the jobs: %v", err)
 	}
 }
 
-// What is left of bug 853.
+// Bug 853.
 func TestJobsThatReadNoAnswersHoldUpNoLongAnswer(t *testing.T) {
-	if err := answerBesideUnreadOnes(t, 2*spareShare); err != nil {
+	if err := answerBesideUnreadOnes(t, answersShare, ""); err != nil {
+		t.Errorf("the longest answer had to wait for the jobs: %v", err)
+	}
+}
+
+// What is left of bug 853.
+func TestJobsThatReadNoAnswersHoldUpNoJobOfTheirOwnWorker(t *testing.T) {
+	if err := answerBesideUnreadOnes(t, 2*petty, "honest"); err != nil {
+		t.Fatalf("an answer of 64 KiB had to wait for the jobs: %v", err)
+	}
+	if err := answerBesideUnreadOnes(t, 2*spareShare, "honest"); err != nil {
 		t.Skipf("expected to fail: an answer of 2 MiB had to wait for the jobs: %v", err)
 	}
 }
@@ -55,15 +65,17 @@ func TestAWorkersPlacesAtAKeeperDoNotGrowWithItsSlots(t *testing.T) {
 	}
 }
 
-// answerBesideUnreadOnes fails if an answer of some size has to wait for five jobs that do not read theirs.
-func answerBesideUnreadOnes(t *testing.T, size int64) error {
+// answerBesideUnreadOnes fails if an answer of some size has to wait for eight jobs that do not read theirs.
+func answerBesideUnreadOnes(t *testing.T, size int64, toJob string) error {
 	p := newPair(t)
 	long := Method[bool, []byte]{Name: "long", Callers: []cluster.Role{cluster.Worker}}
-	made := make(chan context.Context, 5)
+	made := make(chan context.Context, 8)
 	answer := make([]byte, answersShare-1024)
 	long.Serve(p.server, func(ctx context.Context, _ Peer, _ bool) ([]byte, error) {
 		defer func() { made <- ctx }()
-		return answer, Reserve(ctx, answersShare)
+		impatient, cancel := context.WithCancel(ctx)
+		cancel()
+		return answer, Reserve(impatient, answersShare)
 	})
 	modest := Method[bool, bool]{Name: "modest", Callers: long.Callers}
 	modest.Serve(p.server, func(ctx context.Context, _ Peer, _ bool) (bool, error) {
@@ -73,10 +85,13 @@ func answerBesideUnreadOnes(t *testing.T, size int64) error {
 	})
 	p.serve()
 
+	newJob := func(name string) *auth.Identity {
+		credential := assert.Must(p.identity("worker").IssueJob(name, time.Hour))
+		return assert.Must(auth.LoadJob(p.config, p.config.Node("worker"), credential))
+	}
 	var conns []net.Conn
 	for i := range cap(made) {
-		credential := assert.Must(p.identity("worker").IssueJob(fmt.Sprint("job", i), time.Hour))
-		job := assert.Must(auth.LoadJob(p.config, p.config.Node("worker"), credential))
+		job := newJob(fmt.Sprint("job", i))
 		conn := assert.Must(job.Connect(t.Context(), assert.Must(net.Dial("tcp", p.store.Addr)), p.store))
 		defer conn.Close()
 		conns = append(conns, conn)
@@ -92,6 +107,11 @@ func answerBesideUnreadOnes(t *testing.T, size int64) error {
 			t.Fatal("the jobs' requests did not all arrive")
 		}
 	}
-	_, err := modest.Call(t.Context(), p.clientOf("worker"), p.store, true)
+	asker := p.clientOf("worker")
+	if toJob != "" {
+		asker = NewClient(newJob(toJob), TCP{})
+		defer asker.Close()
+	}
+	_, err := modest.Call(t.Context(), asker, p.store, true)
 	return err
 }
