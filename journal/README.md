@@ -669,7 +669,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3404](bug-3404-another-descriptor-had-no-position.md): the output had no position through another descriptor
 - [3406](bug-3406-a-search-stopped-at-a-large-dir.md): a search from above found nothing in a large dir
 - [3407](bug-3407-a-huge-dir-killed-its-program-midway.md): a program with a huge dir was killed midway
-- [3421](bug-3421-keepers-key-removes-outputs.md): a keeper's key can have outputs, results and parities removed (open)
+- [3421](bug-3421-keepers-key-removes-outputs.md): a keeper's key can have outputs, results and extra copies removed (open in part)
 - [3461](bug-3461-a-calibration-at-the-slow-site.md): a calibration that the slow site had made held up the next run
 - [3462](bug-3462-a-lost-first-calibration.md): a run whose first calibration is destroyed gets no prompt results (open)
 - [3481](bug-3481-verdicts-under-a-real-cut.md): under a real cut, verdicts called sound machines dead
