@@ -29,6 +29,15 @@ func TestATokenGetsNoMoreThroughPassesThanItsScopesGive(t *testing.T) {
 	s.atBothSites(exitDenied, "pass cancel 1 cal"+physicist)
 	s.atBothSites(exitDenied, "reprocess 1 again --redoes cal"+physicist)
 
+	// Bug 3731.
+	shift := " --token " + iam.token("storage.read:/ compute.create butterfly.control:/runs", time.Hour)
+	s.atBothSites(exitDenied, "pass discard 1 cal"+shift)
+	s.atBothSites(exitDenied, "reprocess 1 again --redoes cal"+shift)
+	s.eventually(0, "reprocess 1 again --redoes cal")
+	s.expect(0, "run start 3"+shift)
+	s.eventually(0, "pass pause 3 gains"+shift)
+	s.eventually(0, "pass pause 3 prompt"+shift)
+
 	// Bug 2505.
 	guest := iam.token("storage.read:/runs/1/passes/mine storage.read:/runs/1/streams/s000 compute.create", time.Hour)
 	o.put(guest, "runs/1/passes/mine", client.PassSpec{Input: client.Prompt}, http.StatusForbidden)

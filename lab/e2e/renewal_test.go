@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -52,6 +55,45 @@ func TestWorkOutlastsItsTokenAndItsIssuer(t *testing.T) {
 	u.expect(exitUnreachable, "send 1 s001 token --first 1 --patience 0s --token "+
 		iam.token("storage.create:/", time.Hour), "503", "issuer")
 	u.expect(0, "send 1 s001 token --first 1 --token "+token)
+}
+
+// Bug 3730.
+func TestAFollowerGoesOnOnlyIfItsTokenIsRenewed(t *testing.T) {
+	iam, shape := startIssuer(t), leanShape()
+	shape.Tune = func(c *cluster.Config) { c.OIDC = &iam.OIDC }
+	u := newUser(t, shape)
+	u.expect(0, "run start 1")
+	u.send(1, "s000", 0, 1)
+	u.eventually(0, "results 1 --json", "s000")
+
+	token := iam.token("storage.read:/", 20*time.Second)
+	follow := func(file string) *bufio.Scanner {
+		must(0, os.WriteFile(file, []byte(token), 0o600))
+		follower := u.command("results 1 --follow --json --patience 10s")
+		follower.Env, follower.Stdout = append(follower.Env, "BEARER_TOKEN=", "BEARER_TOKEN_FILE="+file), nil
+		lines := bufio.NewScanner(must(follower.StdoutPipe()))
+		must(0, follower.Start())
+		t.Cleanup(func() { _ = follower.Wait() }) // the test's end kills it
+		if !lines.Scan() {
+			t.Fatal("a follower did not get the first result")
+		}
+		return lines
+	}
+	leaked, renewed := follow(u.dir+"/leaked"), follow(u.dir+"/renewed")
+	must(0, renameio.WriteFile(u.dir+"/renewed", []byte(iam.token("storage.read:/", time.Hour)), 0o600))
+	u.eventually(exitDenied, "run list --token "+token)
+	var ended atomic.Bool
+	go func() { ended.Store(!leaked.Scan()) }()
+	until(t, func() error {
+		if !ended.Load() {
+			return errors.New("an expired token still follows the pass")
+		}
+		return nil
+	})
+	u.send(1, "s001", 0, 1)
+	if !renewed.Scan() || !strings.Contains(renewed.Text(), "s001") {
+		t.Errorf("the follower with a renewed token got %q", renewed.Text())
+	}
 }
 
 func TestAJobGoesOnWithARenewedCredentialAndNodesOutliveSIGHUP(t *testing.T) {

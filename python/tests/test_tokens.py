@@ -89,3 +89,20 @@ def test_a_frame_whose_token_cannot_be_checked_is_repeated(build: Path, own_clus
         finally:
             readout.kill()
     own_cluster.client().send(3, "s000", 0, b"a frame")  # it has no loss record
+
+
+def test_a_new_client_keeps_to_a_file_that_is_being_rewritten(
+    own_cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Bug 3729. fsspec makes a client for each address."""
+    secrets, held = own_cluster.directory / "secrets", tmp_path / "token"
+    held.write_text((secrets / "tokens/reader").read_text())
+    (tmp_path / f"bt_u{os.geteuid()}").write_text("for-another-service")
+    monkeypatch.setenv("BEARER_TOKEN_FILE", str(held))
+    monkeypatch.setenv("XDG_RUNTIME_DIR", str(tmp_path))
+    for change in (lambda: None, lambda: held.write_text(""), held.unlink):
+        change()
+        butterfly.Client(secrets / "connect.json", patience=0).runs()
+    monkeypatch.setenv("BEARER_TOKEN_FILE", str(tmp_path / "never-written"))
+    with pytest.raises(butterfly.StatusError, match="401"):
+        butterfly.Client(secrets / "connect.json").runs()

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
@@ -40,6 +41,7 @@ func (a *API) listResults(w http.ResponseWriter, r *http.Request, t request.Targ
 	l := &listing{
 		API: a, target: t, w: w, cursor: after, inputs: r.URL.Query().Get("inputs") == "true",
 		beyondEnd: r.URL.Query().Get("beyond_end") == "true", written: make(chan struct{}, 1),
+		allowed: func() error { return a.Server.Allows(r, auth.Read, r.URL.Path) },
 	}
 	if err := l.list(r.Context(), false); err != nil || !follow {
 		return err
@@ -72,6 +74,8 @@ type listing struct {
 	// end would bring back. It is off because they are no part of the pass. Turn it on to audit a worker. See
 	// journal/bug-879-redo-passes-over-hidden-results.md.
 	beyondEnd bool
+	// allowed checks the reader's token again, since a followed listing can outlast it.
+	allowed func() error
 
 	writing sync.Mutex
 	w       http.ResponseWriter
@@ -200,8 +204,8 @@ func (l *listing) checkEnd() error {
 	return nil
 }
 
-// flushUntilOver flushes a followed listing until its pass is over, its reader has gone, its run is deleted, or the
-// keeper has fallen behind.
+// flushUntilOver flushes a followed listing until its pass is over, its reader has gone, its token has expired, its run
+// is deleted, or the keeper has fallen behind.
 func (l *listing) flushUntilOver(ctx context.Context) {
 	var checked time.Time
 	marked := l.w.Header().Get(client.BehindHeader) != ""
@@ -211,7 +215,7 @@ func (l *listing) flushUntilOver(ctx context.Context) {
 			pass, _ := l.Progress.Pass(ctx, l.target)
 			// The header has gone, so breaking off is the only way left to refuse. The reader asks again, and is told
 			// why.
-			if l.watch.RunRecord(l.target.Run).Deleted() {
+			if l.watch.RunRecord(l.target.Run).Deleted() || l.allowed() != nil {
 				return
 			}
 			if !marked &&

@@ -44,12 +44,15 @@ func (m *Manager) mayChange(r *http.Request, t request.Target, redoes string) er
 	return m.checkOwner(r, t.Run, first)
 }
 
-// checkOwner keeps a pass and its redos to whoever began it, and to admins. One with no owner is data taking's,
-// whatever the cluster file calls its passes by now, or is from before passes had owners.
+// checkOwner keeps a pass and its redos to whoever began it, and to admins. One with no owner is data taking's
+// for as long as the cluster file names it. Otherwise it is for admins alone.
 func (m *Manager) checkOwner(r *http.Request, run uint64, name string) error {
 	pass, begun := m.db.Pass(run, name)
 	if begun && pass.Owner == "" {
-		return m.Server.Allows(r, auth.Control, r.URL.Path)
+		if _, listed := m.Config.Now().Passes[name]; listed || name == frame.Prompt {
+			return m.Server.Allows(r, auth.Control, r.URL.Path)
+		}
+		return m.Server.Allows(r, auth.Admin, r.URL.Path)
 	}
 	if !begun || pass.Owner == wire.Bearer(r) || m.Server.Allows(r, auth.Admin, r.URL.Path) == nil {
 		return nil

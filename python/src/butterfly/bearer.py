@@ -5,19 +5,22 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-# The token files that have worked, each with its connection file. It is the process's, since fsspec makes a client for each address.
-_accepted: set[tuple[Path | None, Path]] = set()
+# The last token that has worked, by its file and its connection file. It is the process's, since fsspec makes a client for each address.
+_accepted: dict[tuple[Path | None, Path], str] = {}
 
 
-def _discover() -> tuple[str, Path | None] | None:
-    """Finds the user's token, and its file, by WLCG bearer token discovery."""
+def _discover(connection_file: Path) -> tuple[str, Path | None] | None:
+    """Finds the user's token, and its file, by WLCG bearer token discovery. A file that has worked counts while it is rewritten."""
     if token := os.environ.get("BEARER_TOKEN", "").strip():
         return token, None
     name = f"bt_u{os.geteuid()}"
     runtime = os.environ.get("XDG_RUNTIME_DIR")
-    for path in (os.environ.get("BEARER_TOKEN_FILE"), runtime and f"{runtime}/{name}", f"/tmp/{name}"):
-        if path and os.path.exists(path) and (token := Path(path).read_text().strip()):
-            return token, Path(path).absolute()
+    for path in filter(None, (os.environ.get("BEARER_TOKEN_FILE"), runtime and f"{runtime}/{name}", f"/tmp/{name}")):
+        file = Path(path).absolute()
+        with suppress(FileNotFoundError):  # its writer may remove it at any moment
+            token = file.read_text().strip() if os.path.exists(file) else ""
+        if token := token or _accepted.get((file, connection_file), ""):
+            return token, file
     return None
 
 
@@ -34,11 +37,12 @@ class Bearer:
     def __init__(self, given: str | None, connection_file: Path, its_token: str | None) -> None:
         self._token: str | None
         self._file: Path | None  # None if the token is fixed
-        self._token, self._file = (given, None) if given else _discover() or (its_token, connection_file.absolute())
-        self._source = (self._file, connection_file.absolute())
+        connection_file = connection_file.absolute()
+        self._token, self._file = (given, None) if given else _discover(connection_file) or (its_token, connection_file)
+        self._source = (self._file, connection_file)
 
     def note_accepted(self) -> None:
-        _accepted.add(self._source)
+        _accepted[self._source] = self._token or ""
 
     def header(self) -> dict[str, str]:
         """Has the last token while the file has none, as when it is being written."""
