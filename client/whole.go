@@ -17,8 +17,7 @@ func (c *Client) Whole(ctx context.Context, pass Pass) error {
 
 // whole has the caller check each result that it looks at, too.
 func (c *Client) whole(ctx context.Context, pass Pass, check func(Result) error) error {
-	mayBeMarked := pass.Gathers() || pass.Distrusted || pass.FileIncomplete || pass.Rolls() || pass.Recovered > 0
-	if err := cmp.Or(pass.Check(), pass.CheckSuspect()); err != nil || !mayBeMarked {
+	if err := cmp.Or(pass.Check(), pass.CheckSuspect()); err != nil || !pass.MayAwaitRedo() {
 		return cmp.Or(err, pass.CheckDoubt())
 	}
 	// One command redoes many tasks of a group, so the first is given the frames of all that differ from it only in those.
@@ -44,6 +43,11 @@ func (c *Client) whole(ctx context.Context, pass Pass, check func(Result) error)
 		first.Redo = command + flag + frames.String()
 	}
 	return cmp.Or(first.Check(pass.Name), objection, pass.CheckDoubt())
+}
+
+// MayAwaitRedo reports whether any of the pass's results could be incomplete.
+func (p Pass) MayAwaitRedo() bool {
+	return p.Gathers() || p.Distrusted || p.FileIncomplete || p.Rolls() || p.Recovered > 0
 }
 
 // CheckSuspect returns an ErrIncomplete that says what to do, if the pass has suspect failures.

@@ -1072,6 +1072,18 @@ paths:
           description: The first failed tasks, and how many more there are
           content: {application/json: {schema: {type: object}}}
 
+  /v1/overview/runs/{run}/passes/{pass}/objection:
+    parameters: [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/pass"}]
+    get:
+      operationId: getObjection
+      summary: Why the dashboard does not call a pass complete. Its form changes with the dashboard
+      security: *read
+      responses:
+        <<: *ofRun
+        "200":
+          description: The reason and its cure, or an empty text if the pass is whole
+          content: {application/json: {schema: {type: string}}}
+
   /v1/cluster:
     get:
       operationId: getClusterMap

@@ -24,9 +24,17 @@ import (
 
 // GetPass answers with a pass's definition and progress.
 func (m *Manager) GetPass(w http.ResponseWriter, r *http.Request, t request.Target) error {
-	pass, err := m.progress.Pass(r.Context(), t)
+	pass, err := m.describe(r, t)
 	if err != nil {
 		return err
+	}
+	return wire.WriteJSON(w, http.StatusOK, pass)
+}
+
+func (m *Manager) describe(r *http.Request, t request.Target) (client.Pass, error) {
+	pass, err := m.progress.Pass(r.Context(), t)
+	if err != nil {
+		return pass, err
 	}
 	begun, _ := m.db.Pass(t.Run, t.Pass)
 	if pass.Abridged {
@@ -38,19 +46,19 @@ func (m *Manager) GetPass(w http.ResponseWriter, r *http.Request, t request.Targ
 	inquiry := m.lineage.Inquire(t.Run)
 	files, err := inquiry.SoundnessOfFiles(r.Context(), begun)
 	if err != nil {
-		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether the pass's files are incomplete: %v",
-			err)
+		return pass, wire.Errorf(http.StatusServiceUnavailable,
+			"cannot tell whether the pass's files are incomplete: %v", err)
 	}
 	pass.FileIncomplete, pass.UnknownFiles = !files.Sound, inquiry.UnknownFiles()
 	doubts, err := m.doubts(r, t)
 	if err != nil {
-		return err
+		return pass, err
 	}
 	if len(doubts) > 0 {
 		pass.Doubt = doubts[0].String()
 	}
 	pass.BuildUnverified = len(m.Config.Now().Programs[pass.Program].Build) == 0
-	return wire.WriteJSON(w, http.StatusOK, pass)
+	return pass, nil
 }
 
 // BeginPass begins the pass that a request defines, unless it has begun already.

@@ -57,6 +57,14 @@ func TestAnOldRunLeadsToItsFailures(t *testing.T) {
 	b.enter("#find-frame", "3")
 	b.opens(b.clicks("#find > button"), "all is a group", "PASS EVENTS", "Processed by", "without 1 of its inputs")
 
+	// Bug 3883. The lost frame comes late, and a calibration's frame gets a second content.
+	check(t, site.Send(ctx, client.Name{Run: 1, Stream: "s000", Frame: 3}, []byte("late"), hangLimit))
+	b.sees("#passes", "not whole, with 2", "all/2 is incomplete", "--redoes events")
+	gains := map[string]string{"gains": "runs/3/passes/prompt/streams/s000/frames/0"}
+	persist(t, func() error { return site.BeginPass(ctx, 1, "fit", client.PassSpec{Files: gains}) })
+	_ = site.Send(ctx, client.Name{Run: 3, Stream: "s000"}, []byte("other"), hangLimit) // it is kept even if refused
+	b.sees("#passes", "not whole, with 4", "may be wrong", "accept-doubt")
+
 	b.do(chromedp.Navigate(page + "?run=77"))
 	b.sees("#run-state", "has not heard of run 77")
 	b.enter("#run", "2")

@@ -4,6 +4,7 @@ import {$, el, isRun, moment, show, span, title, SIGNS} from './dom.js';
 import {drawCharts} from './charts.js';
 import {drawMachines} from './machines.js';
 import {FrameMap} from './map.js';
+import {withObjections} from './objections.js';
 import {drawLists, drawRun, drawVerdicts} from './panels.js';
 import {ask, forgetToken, signedIn, signIn} from './session.js';
 import {listFailures, tell} from './story.js';
@@ -38,7 +39,7 @@ async function refresh() {
   clearTimeout(timer);
   if (!signedIn()) return askForToken('');
   const turn = ++asked;
-  const answer = await ask('/v1/overview?' + query()).then(explainStuck).catch(error => error);
+  const answer = await ask('/v1/overview?' + query()).then(explainStuck).then(withObjections).catch(error => error);
   // Only a later outcome overrules this one. If a later request did, clicks would hide a keeper's silence.
   if (turn <= settled) return;
   settled = turn;

@@ -55,19 +55,21 @@ const failures = p => p.failed + (p.suspect ?? 0);
 
 function pass(name, p) {
   const failed = [p.failed && `${number(p.failed)} failed`, p.suspect && `${number(p.suspect)} suspect`].filter(Boolean).join(', ');
-  const why = p.stalled ?? p.waiting ?? (p.outputs_unreadable > 0 && `${number(p.outputs_unreadable)} of its outputs cannot be read`);
+  const why = p.stalled ?? p.waiting ?? p.objection ?? p.unchecked ?? (p.outputs_unreadable > 0 && `${number(p.outputs_unreadable)} of its outputs cannot be read`);
   return el('div', {},
     row(name, bar(p.done / p.due),
       el('span', {}, progress(p), failed && ', ', failed && el('button', {className: 'link', name: p.name, value: p.run}, failed))),
     el('small', {}, [p.owner && `begun by ${p.owner}`, p.lost && `${number(p.lost)} of its frames lost`, why].filter(Boolean).join(' · ')));
 }
 
-// A pass is complete even if every task has failed, so that word is kept for one that has no failure.
+// A pass is complete even if every task has failed, so that word is kept for one that is whole and has no failure.
 function progress(p) {
   const counts = `${number(p.done)} of ${number(p.due)}`;
   if (p.stalled) return `${SIGNS.warning} stalled at ${counts}`;
   if (p.discarded) return 'outputs discarded';
-  if (p.complete) return failures(p) ? `${SIGNS.warning} ${number(p.done - failures(p))} ok` : `complete, with ${number(p.done)}`;
+  if (p.complete && failures(p)) return `${SIGNS.warning} ${number(p.done - failures(p))} ok`;
+  if (p.objection) return `${SIGNS.warning} not whole, with ${number(p.done)}`;
+  if (p.complete) return p.objection === '' ? `complete, with ${number(p.done)}` : `${number(p.done)} done, unchecked`;
   return p.state === 'running' ? counts : `${p.state} at ${counts}`;
 }
 

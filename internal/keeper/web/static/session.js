@@ -14,10 +14,10 @@ export const forgetToken = () => sessionStorage.removeItem('token');
 const refusal = (status, message) => Object.assign(new Error(message), {status});
 
 // get fails with a status unless the keeper gave no answer.
-async function get(path) {
+async function get(path, patience = PATIENCE) {
   if (!/^[!-~]+$/.test(sessionStorage.token ?? '')) throw refusal(401, 'a token has no spaces, accents or curly quotes');
   const headers = {Authorization: 'Bearer ' + sessionStorage.token};
-  const response = await fetch(path, {headers, cache: 'no-store', signal: AbortSignal.timeout(PATIENCE)});
+  const response = await fetch(path, {headers, cache: 'no-store', signal: AbortSignal.timeout(patience)});
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({}));
   throw refusal(response.status, problem.detail ?? `HTTP ${response.status}`);
@@ -26,5 +26,5 @@ async function get(path) {
 // A run's number is kept as text, since it may have more digits than JavaScript's numbers.
 const exactRuns = (key, value, context) => key === 'run' && typeof value === 'number' ? context?.source ?? String(value) : value;
 
-export const askText = async path => (await get(path)).text();
-export const ask = async path => JSON.parse(await askText(path), exactRuns);
+export const askText = async (path, patience) => (await get(path, patience)).text();
+export const ask = async (path, patience) => JSON.parse(await askText(path, patience), exactRuns);

@@ -64,6 +64,7 @@ const caveats = r => [
   r.missing > 0 && `It had to do without ${number(r.missing)} of its inputs.`,
   r.conflict && 'Different bytes were sent under the name of one of its frames.',
   r.incomplete && 'This result is incomplete.' + (r.redo ? ` To redo it: ${r.redo}` : ''),
+  r.doubt && `This result may be wrong: ${r.doubt}`,
   r.replaced_in && `It was replaced in pass ${r.replaced_in}.`,
 ].filter(Boolean);
 
