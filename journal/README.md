@@ -731,3 +731,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3744](bug-3744-evicted-frames-were-called-destroyed.md): a keeper with an old file called all evicted frames destroyed
 - [3781](bug-3781-first-frames-close-each-others-connections.md): the first frames of many streams closed each other's connections
 - [3702](bug-3702-a-join-called-sound-stores-silent.md): a join said that sound stores did not answer
+- [3729](bug-3729-fsspec-failed-while-a-token-was-rewritten.md): fsspec failed at once while a token's file was being rewritten
+- [3730](bug-3730-an-expired-token-went-on-following.md): an issuer's token went on getting results after it had expired
+- [3731](bug-3731-a-retired-pass-was-not-for-admins-alone.md): a pass that the cluster file no longer named was not for admins alone
+- [3883](bug-3883-the-dashboard-called-any-finished-pass-complete.md): the dashboard said only "complete" of a pass that was incomplete or in doubt
