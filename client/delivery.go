@@ -29,6 +29,8 @@ type delivery struct {
 	query  url.Values
 
 	declining []string // the buffers that have declined it in this round
+	// revoked are the buffers that have acknowledged the frame with a revoked key.
+	revoked []string
 }
 
 // A receipt says which buffer has a frame, and whether a second machine has it too.
@@ -42,7 +44,7 @@ func (c *Client) newDelivery(name Name, data []byte, wait time.Duration, query u
 		query.Set("wait", wait.String())
 	}
 	query.Set("progress", "true")
-	return &delivery{c, c.route(name.Stream), name, data, frame.SumOf(data).String(), wait, query, nil}
+	return &delivery{c, c.route(name.Stream), name, data, frame.SumOf(data).String(), wait, query, nil, nil}
 }
 
 // run goes round the buffers until the frame has a final answer.
@@ -59,6 +61,8 @@ func (d *delivery) run(ctx context.Context) (receipt, error) {
 		switch {
 		case err == nil:
 			return taken, nil
+		case len(d.revoked) > 0 && !isFinal(err) && !ownIsFull:
+			return d.lookBeyond(ctx, silence)
 		case isRefusal(err):
 			return taken, givenUp(err)
 		case StatusOf(err) == http.StatusServiceUnavailable && !repeated:
@@ -119,6 +123,17 @@ func (d *delivery) insist(ctx context.Context, silence time.Duration, err error)
 	return taken, err
 }
 
+// lookBeyond is for a frame that only revoked keys have acknowledged. Their buffers hear of no new map.
+func (d *delivery) lookBeyond(ctx context.Context, silence time.Duration) (receipt, error) {
+	d.askTheWay(ctx)
+	for _, buffer := range without(d.route.plan().order, d.revoked...) {
+		if taken, err := d.offer(ctx, buffer, silence); err == nil || isFinal(err) {
+			return taken, err
+		}
+	}
+	return receipt{}, ErrRevoked
+}
+
 func (d *delivery) plan(ctx context.Context, ownIsFull bool) plan {
 	p := d.route.plan()
 	if p.own == "" { // the stream may be newer than the connection file
@@ -148,7 +163,9 @@ func (d *delivery) offer(ctx context.Context, buffer string, silence time.Durati
 		d.client.http.CloseIdleConnections()
 		anew := *d.client
 		anew.http = anew.fresh
-		taken, err = d.put(ctx, &anew, buffer, silence)
+		if taken, err = d.put(ctx, &anew, buffer, silence); errors.Is(err, ErrRevoked) {
+			d.revoked = append(d.revoked, buffer)
+		}
 	}
 	if err == nil || isFinal(err) {
 		d.route.trust(buffer)
@@ -204,7 +221,7 @@ func isFinal(err error) bool {
 	case http.StatusBadRequest, http.StatusForbidden, http.StatusConflict, http.StatusRequestEntityTooLarge:
 		return true
 	}
-	return errors.Is(err, ErrRevoked)
+	return false
 }
 
 // isBusy reports whether a buffer might take the frame if it were asked to wait.

@@ -45,7 +45,7 @@ struct Verdict {
   std::string detail;
 
   // Whether it ends the frame's delivery, whichever buffer gave it.
-  bool is_final() const { return outcome && status != 401 && status != 404 && status != 410; }
+  bool is_final() const { return outcome && outcome != Outcome::revoked && status != 401 && status != 404 && status != 410; }
   // Whether the buffer might take the frame if it were asked to wait.
   bool is_busy() const { return status == 507 || status == 429; }
   bool is_only_copy() const { return outcome == Outcome::durable && status == 202; }
@@ -76,6 +76,7 @@ class Courier {
     // The limit grows, so that buffers which are all slow still get the frame.
     const Clock::duration silence = std::clamp<Clock::duration>(tried_for, turn_after, longest);
     Verdict own;
+    revoked_.clear();
     std::vector<std::string> declining;
     for (const std::string& buffer : plan.order) {
       const bool hasty = buffer != plan.own || (plan.has_choice && !own_is_full);
@@ -87,6 +88,7 @@ class Courier {
     if (own_is_full || !own.is_busy()) {  // or else the stream's own buffer is first to be asked to wait
       if (const Verdict verdict = insist(declining, frame, silence, own); verdict.is_final()) return verdict;
     }
+    if (!revoked_.empty() && !own.is_busy()) return look_beyond(frame, silence);
     if (!own.outcome && !own.is_busy()) ask_the_way(frame.run);
     return own;
   }
@@ -101,7 +103,7 @@ class Courier {
       if (verdict.status == 507) declining.push_back(buffer);
     }
     verdict = insist(declining, frame, silence, verdict);
-    if (!verdict.outcome) ask_the_way(frame.run);
+    if (!verdict.is_final()) ask_the_way(frame.run);
     return verdict;
   }
 
@@ -125,6 +127,16 @@ class Courier {
     return verdict;
   }
 
+  // Is for a frame that only revoked keys have acknowledged. Their buffers hear of no new map.
+  Verdict look_beyond(const Frame& frame, Clock::duration silence) {
+    ask_the_way(frame.run);
+    for (const std::string& buffer : cluster_.route.plan().order) {
+      if (revoked_.count(buffer) > 0) continue;
+      if (Verdict verdict = offer(buffer, frame, "&elsewhere=true", silence); verdict.is_final()) return verdict;
+    }
+    return revoked_.begin()->second;
+  }
+
   // Lets some other buffer say which ones take the stream now.
   void ask_the_way(std::uint64_t run) {
     if (const auto other = cluster_.route.any_other()) ask_copies(*other, run, "[]", turn_after);
@@ -144,6 +156,7 @@ class Courier {
       if (verdict.outcome != Outcome::durable || !cluster_.lookout.is_revoked(to(buffer).certificate())) break;
       verdict = {buffer, answer.status, Outcome::revoked, "it was acknowledged with a revoked key, perhaps by a thief"};
     }
+    if (verdict.outcome == Outcome::revoked) revoked_[buffer] = verdict;
     verdict.is_final() ? cluster_.route.trust(buffer) : cluster_.route.shun(buffer);
     return verdict;
   }
@@ -158,6 +171,7 @@ class Courier {
 
   Cluster& cluster_;
   std::map<std::string, Connection> connections_;
+  std::map<std::string, Verdict> revoked_;  // the buffers that have acknowledged this round's frame with a revoked key
 };
 
 }  // namespace butterfly::detail

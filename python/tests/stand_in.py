@@ -41,6 +41,7 @@ class Buffer(ThreadingTCPServer):
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 18)
         self.tls, self.url = tls, f"https://127.0.0.1:{self.server_address[1]}"
         self.mood, self.map, self.question_status = "well", [], 200
+        self.revoked = ""  # a certificate
         self.frames, self.refused, self.copied = {}, set(), set()
         self.offers, self.questions = [], []  # each PUT's frame and query; each question's frames
         threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
@@ -123,6 +124,11 @@ class _Handler(BaseHTTPRequestHandler):
         time.sleep(1.5 * (mood == "sluggish"))
         buffer.frames[frame] = data
         self.answer(202 if query.get("until") == "copied" else 201, Butterfly_Checksum=xxhash.xxh3_128_hexdigest(data))
+
+    def do_GET(self) -> None:
+        """Answers a lookout, as a keeper would."""
+        certificate = dict(parse_qsl(urlsplit(self.path).query))["certificate"]
+        self.answer(200, certificate.split() == self.server.revoked.split())
 
     def do_POST(self):
         buffer, asked = self.server, json.loads(self.read())

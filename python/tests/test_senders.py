@@ -25,8 +25,11 @@ PLAIN = ["go-plain", "python-plain"]
 
 @pytest.fixture(scope="module")
 def certificate(tmp_path_factory):
-    path = tmp_path_factory.mktemp("tls") / "ca.pem"
-    request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=buffer"
+    return new_certificate(tmp_path_factory.mktemp("tls") / "ca.pem", "buffer")
+
+
+def new_certificate(path: Path, name: str) -> Path:
+    request = f"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={name}"
     request += " -addext subjectAltName=IP:127.0.0.1,DNS:slow.invalid"
     subprocess.run([*request.split(), "-out", path, "-keyout", path.with_suffix(".key")], check=True)
     return path
@@ -57,6 +60,15 @@ class Buffers:
         streams, standbys = {"s000": self.own.url, "s001": self.other.url}, {"s000": [self.standby.url]}
         self.connection = {"ca": str(certificate), "token": "secret", "sites": {}, "streams": streams, "standbys": standbys}
         self._file = file
+
+    def revoke(self, buffer: Buffer) -> None:
+        """Gives a buffer a certificate of its own, which a keeper calls revoked."""
+        path = new_certificate(self._file.with_suffix(".pem"), "revoked")
+        buffer.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        buffer.tls.load_cert_chain(path, path.with_suffix(".key"))
+        self.other.revoked = path.read_text()
+        path.write_text(self.other.revoked + Path(self.connection["ca"]).read_text())
+        self.connection |= {"ca": str(path), "sites": {"corbel": [self.other.url]}}
 
     def file(self):
         self._file.write_text(json.dumps(self.connection))
@@ -275,6 +287,29 @@ def test_an_old_connection_file_does_so_though_its_buffer_never_answered(buffers
     buffers.own.mood, buffers.other.map = "hung", [buffers.own, buffers.standby]
     assert readout.send_to(buffers.standby) < 10
     readout.ends()
+
+
+@every_sender
+@pytest.mark.parametrize("moved", [False, True])
+def test_it_leaves_a_revoked_buffer(buffers: Buffers, readout: Readout, moved: bool) -> None:
+    """Bug 3747."""
+    buffers.revoke(buffers.own)
+    if moved:
+        del buffers.connection["standbys"]
+        buffers.other.map = [buffers.other]
+    for _ in range(3):
+        readout.send_to(buffers.other if moved else buffers.standby)
+    readout.ends()
+
+
+@every_sender
+def test_a_revoked_standby_is_the_last_resort(buffers: Buffers, readout: Readout) -> None:
+    buffers.revoke(buffers.standby)
+    buffers.own.mood = "crowded"
+    readout.send_to(buffers.own)
+    buffers.own.mood = 500
+    readout.send_to(buffers.standby)
+    readout.ends(complaining="revoked")
 
 
 def test_it_outwaits_a_slow_lookup(commands: dict, buffers: Buffers, tmp_path: Path) -> None:

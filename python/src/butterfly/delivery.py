@@ -31,7 +31,7 @@ def _answer_in(error: Error) -> StatusError:
 
 def is_final(error: Error) -> bool:
     """Whether an answer ends a delivery, whichever buffer gave it."""
-    return isinstance(error, RevokedError) or _answer_in(error).status in (400, 403, 409, 413)
+    return _answer_in(error).status in (400, 403, 409, 413)
 
 
 def is_refusal(error: Error) -> bool:
@@ -47,6 +47,7 @@ class Delivery:
         self._connection, self._stream, self._route, self._wait = connection, stream, connection.route(stream), wait
         self._series, self._query = f"v1/runs/{run:d}/streams/{stream}", f"wait={wait:f}s&progress=true{query}"
         self._declining: set[str] = set()  # the buffers that have answered 507
+        self._revoked: set[str] = set()  # those that have acknowledged the frame with a revoked key
 
     def deliver(self, backoff: Backoff) -> Receipt:
         """Goes round the buffers until the frame has a final answer."""
@@ -68,6 +69,8 @@ class Delivery:
             except Error as error:
                 answer = _answer_in(error)
                 own_is_full = answer.status in (429, 507)
+                if self._revoked and not is_final(error) and not own_is_full:
+                    return self._look_beyond(silence)
                 if is_refusal(error):
                     raise RefusedError(answer.status, answer.detail) from None
                 if answer.status == 503 and not repeated:
@@ -119,6 +122,18 @@ class Delivery:
         finally:
             del verdict  # or its traceback would keep the frame's bytes until the next garbage collection
 
+    def _look_beyond(self, silence: float) -> Receipt:
+        """Is for a frame that only revoked keys have acknowledged. Their buffers hear of no new map."""
+        self._ask_the_way()
+        own, order, _ = self._route.plan()
+        try:
+            return self._offer_to_each(own, [buffer for buffer in order if buffer not in self._revoked], silence, hasty=True)
+        except Error as error:
+            if is_final(error):
+                raise
+        name = f"frame {self.frame} of {self._stream} in run {self.run}"
+        raise RevokedError(f"{name} was acknowledged with a revoked key, perhaps by a thief: keep it until it is saved") from None
+
     def send_again(self, silent: str | None, silence: float) -> Receipt:
         """Offers the frame to each buffer but a silent one. It never waits for room, and so never causes a loss record."""
         if silent:
@@ -137,8 +152,8 @@ class Delivery:
             self._connection.close()  # the socket may be older than the buffer's new certificate
             status, certificate = self._put(buffer, silence, terms)
             if self._connection.is_revoked(certificate):
-                name = f"frame {self.frame} of {self._stream} in run {self.run}"
-                raise RevokedError(f"{name} was acknowledged with a revoked key, perhaps by a thief: keep it until it is saved")
+                self._revoked.add(buffer)
+                raise RevokedError(f"the key of {buffer} is revoked")
         self._route.trust(buffer)
         return Receipt(buffer, status != 202)
 
