@@ -19,6 +19,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -108,7 +109,8 @@ type Identity struct {
 	self          *cluster.Node // nil for a job
 	authority     *x509.Certificate
 	roots         *x509.CertPool
-	issuedAtStart Serials // see Doubt
+	issuedAtStart Serials      // see Doubt
+	turnedDown    atomic.Int64 // the serial of a certificate that the cluster refuses, or 0
 
 	mu   sync.Mutex
 	cert *tls.Certificate
@@ -206,13 +208,25 @@ func (id *Identity) isRenewal(cert *x509.Certificate) bool {
 	return checkFit(cert, id.config, id.self, id.roots) == nil
 }
 
-// Revoked fails while this node knows that its own certificate is revoked.
+// Revoked fails while this node knows that its own certificate is revoked, or is turned down as if it were.
 func (id *Identity) Revoked() error {
-	revoked, _ := id.Revocations.List()
-	if revoked[id.name] == 0 || revoked[id.name] < id.Leaf().SerialNumber.Int64() {
-		return nil
+	const cure = "run `butterfly init --renew %[1]s`, and copy the new node.pem to its machine"
+	covers := func(serial int64) bool { return serial != 0 && serial >= id.Leaf().SerialNumber.Int64() }
+	switch revoked, _ := id.Revocations.List(); {
+	case covers(revoked[id.name]):
+		return fmt.Errorf("the certificate of %s was revoked: "+cure, id.name)
+	case covers(id.turnedDown.Load()):
+		return fmt.Errorf("the cluster takes the certificate of %s for revoked or expired: "+cure, id.name)
 	}
-	return fmt.Errorf("the certificate of %s was revoked: run `butterfly init --renew %[1]s`, and copy the new node.pem to its machine", id.name)
+	return nil
+}
+
+// SetTurnedDown notes whether the cluster refuses this node's certificate with a serial.
+func (id *Identity) SetTurnedDown(serial int64, refused bool) {
+	if !refused {
+		serial = 0
+	}
+	id.turnedDown.Store(serial)
 }
 
 // Identify verifies a static token, or a node's certificate in PEM, and says which it is.

@@ -126,6 +126,9 @@ func (b *buffer) take(ctx context.Context, u *upload) (status int, sum frame.Sum
 	if u.hasChoice() && (b.Self.Now().Draining || b.storage.Disk.Problem() != nil) {
 		return 0, sum, decline(u, errors.New("the buffer is draining, or its disk is out of service"))
 	}
+	if err := b.Identity.Revoked(); err != nil && u.hasChoice() {
+		return 0, sum, decline(u, err)
+	}
 	if u.size > int64(b.Self.Capacity) { // see frameLimit
 		return 0, sum, decline(u, errors.New("the frame is larger than this standby"))
 	}

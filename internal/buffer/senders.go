@@ -35,7 +35,7 @@ func (b *buffer) namingBuffers(answer handler) handler {
 		for _, n := range current.takers[r.PathValue("stream")] {
 			addresses = append(addresses, "https://"+n.Now().Addr)
 		}
-		if len(addresses) > 0 {
+		if len(addresses) > 0 && b.Identity.Revoked() == nil { // a revoked buffer hears of no new map
 			w.Header().Set(client.BuffersHeader, strings.Join(addresses, " "))
 			w.Header().Set(client.BufferHeader, "https://"+b.Self.Now().Addr)
 		}

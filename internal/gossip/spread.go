@@ -14,7 +14,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -87,7 +86,7 @@ type Service struct {
 	signed      orders                            // replaced, never changed
 	heard       map[*cluster.Node]orders          // the last answer of each node that is no keeper
 	heardMaps   map[*cluster.Node]*clustermap.Map // those that are not yet believed
-	refusers    map[*cluster.Node]bool            // the followed nodes that last turned this one's certificate down
+	refusers    map[*cluster.Node]int64           // the serial of ours that each followed node last turned down
 	unreached   map[*cluster.Node]bool            // the followed nodes whose last call failed
 	refused     chan struct{}
 	refusedOnce sync.Once
@@ -105,7 +104,7 @@ func New(
 		config: identity.Cluster, maps: maps, self: self, identity: identity, client: client, log: log,
 		complain: rate.Sometimes{Interval: hold}, heardMaps: map[*cluster.Node]*clustermap.Map{},
 		signed: orders{}, heard: map[*cluster.Node]orders{},
-		refusers: map[*cluster.Node]bool{}, unreached: map[*cluster.Node]bool{}, refused: make(chan struct{}),
+		refusers: map[*cluster.Node]int64{}, unreached: map[*cluster.Node]bool{}, refused: make(chan struct{}),
 	}
 	exchange.Serve(server, s.answer)
 	if self.Role == cluster.Keeper {
@@ -218,7 +217,9 @@ func undisputed(reports []report) (count int) {
 
 // credible leaves out the reports whose senders are revoked according to most of the others.
 func credible(reports []report) []report {
-	return slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return 2*r.accusers(reports) > len(reports)-1 })
+	return slices.DeleteFunc(slices.Clone(reports), func(r report) bool {
+		return 2*r.accusers(reports) > len(reports)-1
+	})
 }
 
 // sample chooses the nodes that a starting node asks. A worker keeps to its own site.
@@ -276,7 +277,7 @@ func (s *Service) Run(ctx context.Context) {
 
 // follow keeps a call open to a node, and makes it anew whenever either side has news.
 func (s *Service) follow(ctx context.Context, n *cluster.Node) {
-	for lacksMap := false; ctx.Err() == nil; {
+	for lacksMap, failed := false, false; ctx.Err() == nil; {
 		known, changed := s.orders()
 		held, replaced := s.maps.Current()
 		call, hangUp := context.WithCancel(ctx)
@@ -284,17 +285,22 @@ func (s *Service) follow(ctx context.Context, n *cluster.Node) {
 			defer hangUp()
 			awaitNews(call, changed, replaced, nil)
 		}()
-		req := request{Known: known.serials(), Wait: true, MapSerial: held.Serial}
-		if s.self.Role == cluster.Keeper {
+		// After a failure, one call only finds out whether the node answers again.
+		req := request{Known: known.serials(), Wait: !failed, MapSerial: held.Serial}
+		if s.self.Role == cluster.Keeper && !failed {
 			req.Orders = known
 		}
 		if lacksMap && s.self.Role == cluster.Keeper {
 			req.Map, req.Confirmed = held, s.maps.Confirms(held)
 		}
+		serial := s.identity.Leaf().SerialNumber.Int64()
 		reply, err := exchange.Call(call, s.client, n, req)
+		if err == nil || call.Err() == nil { // or else this node has hung up
+			failed = err != nil
+			s.noteOutcome(n, serial, err)
+		}
 		s.hear(n, s.genuine(reply.News))
 		s.hearMap(n, reply.Map, reply.Confirmed)
-		s.noteOutcome(n, err)
 		// A node answers every call at once while either side does not believe what the other has.
 		known, _ = s.orders()
 		doubted := len(reply.News.beyond(known.serials())) > 0
@@ -313,26 +319,6 @@ func awaitNews(ctx context.Context, revoked, replaced <-chan struct{}, timeout <
 	case <-replaced:
 	case <-timeout:
 	case <-ctx.Done():
-	}
-}
-
-// Refused is closed once most of the nodes that this one follows have turned its certificate down.
-// That is all that a revoked worker ever learns.
-func (s *Service) Refused() <-chan struct{} { return s.refused }
-
-func (s *Service) noteOutcome(n *cluster.Node, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.unreached[n] = err != nil; err == nil {
-		delete(s.refusers, n)
-		s.otherProtocol.Store(nil)
-	}
-	// Package tls gives an alert no type of its own.
-	if err != nil && strings.Contains(err.Error(), "remote error: tls: bad certificate") {
-		s.refusers[n] = true
-		if 2*len(s.refusers) > len(s.followed()) {
-			s.refusedOnce.Do(func() { close(s.refused) })
-		}
 	}
 }
 
