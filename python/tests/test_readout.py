@@ -104,7 +104,7 @@ def test_every_frame_becomes_durable_through_a_restart_of_all_buffers(build, own
 
 def test_no_sender_takes_a_revoked_keys_word_and_none_stops(build, own_cluster):
     """The senders' sockets outlast the revocation and the renewal."""
-    [buffer] = [node["name"] for node in own_cluster.nodes(role="buffer") if node["addr"] in own_cluster.info["streams"]["s000"]]
+    buffers = [node["name"] for node in own_cluster.nodes(role="buffer")]  # all, or a standby would take the frames
     client, numbers = own_cluster.client(), itertools.count()
 
     def python_outcome():
@@ -123,9 +123,10 @@ def test_no_sender_takes_a_revoked_keys_word_and_none_stops(build, own_cluster):
 
         try:
             both_come_to("durable")
-            own_cluster.command("revoke", buffer)
+            for buffer in buffers:
+                own_cluster.command("revoke", buffer)
             both_come_to("revoked")
-            subprocess.run([own_cluster.binary, "init", "--renew", buffer, "--cluster", own_cluster.directory / "cluster.yaml"], check=True)
+            subprocess.run([own_cluster.binary, "init", "--renew", *buffers, "--cluster", own_cluster.directory / "cluster.yaml"], check=True)
             both_come_to("durable")
         finally:
             readout.kill()
