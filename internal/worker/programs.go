@@ -172,6 +172,7 @@ func (p *programs) maintain(ctx context.Context) {
 		p.retire(retireAfter)
 		if p.standIn == nil {
 			family.Sweep()
+			p.protectNeighbours()
 		}
 		p.trim()
 	}

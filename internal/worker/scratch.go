@@ -38,7 +38,7 @@ func openScratch(parent string) (*scratch, error) {
 	host, boot := thisMachine()
 	left, _ := filepath.Glob(filepath.Join(parent, scratchPrefix+"*"))
 	for _, dir := range left {
-		if name := filepath.Base(dir); !strings.Contains(name, host) && !strings.Contains(name, boot) {
+		if !isOfThisMachine(dir) {
 			continue // on a network filesystem, another machine's lock does not show
 		}
 		if lock, err := lockDir(dir); err == nil {
@@ -95,6 +95,12 @@ func thisMachine() (host, boot string) {
 	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // either will do
 	mark := func(text string) string { return fmt.Sprintf("%06x-", xxh3.HashString(text)>>40) }
 	return mark(name), mark(cmp.Or(string(id), name))
+}
+
+func isOfThisMachine(scratchDir string) bool {
+	host, boot := thisMachine()
+	name := filepath.Base(scratchDir)
+	return strings.Contains(name, host) || strings.Contains(name, boot)
 }
 
 func lockDir(dir string) (*os.File, error) {

@@ -90,6 +90,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		}
 		w.programs.scratch = scratch
 		defer scratch.close()
+		w.programs.protectNeighbours()
 		defer w.programs.hearSignals()()
 	}
 	defer w.programs.close()

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -20,6 +21,22 @@ func (s *Sandbox) wouldPinData() bool {
 	}
 	_, would := s.readMounts()
 	return would
+}
+
+// Protect makes some directories read-only to the programs that start from now on, if they get Namespaces.
+// It leaves out the worker's own scratch, and any directory whose mount would keep a disk from being unmounted.
+func (s *Sandbox) Protect(dirs []string, scratch string) {
+	points, _ := s.readMounts()
+	own := existing([]string{scratch})
+	inUse := append(existing(s.hidden), own...)
+	s.readOnly.Store(new(slices.DeleteFunc(existing(dirs), func(dir string) bool {
+		disk := dir
+		for disk != "/" && !slices.Contains(points, disk) {
+			disk = filepath.Dir(disk)
+		}
+		stays := slices.ContainsFunc(inUse, func(path string) bool { return launcher.Within(disk, path) })
+		return slices.Contains(own, dir) || disk != dir && !stays
+	})))
 }
 
 // HasMounts reports whether anything is mounted below a directory.

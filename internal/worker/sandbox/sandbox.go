@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // A Kind is the kernel feature that keeps a program from the secrets.
@@ -32,7 +33,8 @@ type Sandbox struct {
 	// CanWatch says that this machine allows a Task to have a Watcher.
 	CanWatch bool
 	hidden   []string
-	data     []string // see KeepUnmountable
+	data     []string                 // see KeepUnmountable
+	readOnly atomic.Pointer[[]string] // see Protect
 
 	mounts struct { // see readMounts
 		sync.Mutex

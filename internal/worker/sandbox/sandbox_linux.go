@@ -110,6 +110,9 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) (admit func()) {
 		Tag: int(t.Tag), Memory: int(t.Memory), Holder: t.holder, Watcher: t.watcher, Seccomp: unix.SYS_SECCOMP,
 		Lower: t.Lower, Hidden: existing(s.hidden), Command: append([]string{cmd.Path}, cmd.Args...),
 	}
+	if dirs := s.readOnly.Load(); dirs != nil {
+		plan.ReadOnly = *dirs
+	}
 	if t.Complaints != nil {
 		plan.Complaints, cmd.ExtraFiles = 3+len(cmd.ExtraFiles), append(cmd.ExtraFiles, t.Complaints)
 	}

@@ -53,3 +53,6 @@ func (*Overlay) Close() {}
 
 // HidesBelow is never so here.
 func (*Sandbox) HidesBelow(string) bool { return false }
+
+// Protect does nothing here.
+func (*Sandbox) Protect([]string, string) {}

@@ -29,6 +29,7 @@ type Plan struct {
 	Lower                string
 	WorkIn               string // with Namespaces, its working directory, which root may reach only once it is mapped
 	Own, Hidden          []string
+	ReadOnly             []string
 	Tag, Memory          int
 	Holder, Watcher      int // descriptors, or 0
 	Complaints           int // likewise
@@ -41,7 +42,7 @@ type Plan struct {
 func (p *Plan) fields() ([]*bool, []*int, []*string, []*[]string) {
 	return []*bool{&p.Namespaces, &p.Landlock, &p.Thrifty},
 		[]*int{&p.Tag, &p.Memory, &p.Holder, &p.Watcher, &p.Complaints, &p.Mapped, &p.Seccomp},
-		[]*string{&p.Layers, &p.Lower, &p.Scratch, &p.WorkIn}, []*[]string{&p.Own, &p.Hidden, &p.Command}
+		[]*string{&p.Layers, &p.Lower, &p.Scratch, &p.WorkIn}, []*[]string{&p.Own, &p.Hidden, &p.ReadOnly, &p.Command}
 }
 
 // Arguments are those of a launcher that carries the plan out.

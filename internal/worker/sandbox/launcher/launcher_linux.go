@@ -109,6 +109,9 @@ func shutIn(p Plan) error {
 			return err
 		}
 	}
+	for _, dir := range p.ReadOnly {
+		makeReadOnly(dir)
+	}
 	if err := os.Chdir(p.WorkIn); p.WorkIn != "" && err != nil {
 		return err
 	}

@@ -34,6 +34,25 @@ func cover(hidden []string) error {
 	return nil
 }
 
+// makeReadOnly leaves the mounts below a directory as they are. A disk that has gone or failed must stop no program.
+func makeReadOnly(dir string) {
+	if errors.Is(remountReadOnly(dir), syscall.EINVAL) && // it is no mount point
+		syscall.Mount(dir, dir, "", syscall.MS_BIND|syscall.MS_REC, "") == nil {
+		_ = remountReadOnly(dir)
+	}
+}
+
+// remountReadOnly must repeat the mount's other restrictions. It tries each set, since to ask its disk could hang.
+func remountReadOnly(point string) (err error) {
+	for kept := range uintptr(syscall.MS_NOSUID|syscall.MS_NODEV|syscall.MS_NOEXEC) + 1 {
+		err = syscall.Mount("", point, "", syscall.MS_REMOUNT|syscall.MS_BIND|syscall.MS_RDONLY|kept, "")
+		if !errors.Is(err, syscall.EPERM) {
+			break
+		}
+	}
+	return err
+}
+
 // mountOwn gives the program its overlay, and its own part of scratch. That comes second, since it may lie in dir.
 func mountOwn(p Plan) error {
 	// From here, relative paths lead to the real scratch, whatever covers it.
