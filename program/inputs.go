@@ -36,10 +36,13 @@ func (in Input) Read() ([]byte, error) {
 
 // File is the path of one of the pass's files, or empty if the pass has none of that name.
 func (f Frame) File(name string) string {
-	if path, ok := f.Files[name]; ok {
-		return path
+	variable := Variable("FILE", name)
+	for given, path := range f.Files {
+		if Variable("FILE", given) == variable {
+			return path
+		}
 	}
-	return os.Getenv(Variable("FILE", name))
+	return os.Getenv(variable)
 }
 
 // OutputPath is where to write a file that is to be committed with the output. Close it before the task ends.

@@ -100,7 +100,10 @@ func Serve(process func(Frame) ([]byte, error)) {
 		err = serveShared(process)
 		runtime.KeepAlive(out) // or it would be closed when it is collected
 	case os.Getenv("BUTTERFLY_RESIDENT") == "1":
-		err = serveResident(os.Stdin, out, process)
+		var frames *os.File
+		if frames, err = takeStandardInput(); err == nil {
+			err = serveResident(frames, out, process)
+		}
 	default:
 		err = errors.Join(serveOne(os.Stdin, out, process), announce())
 	}
@@ -108,6 +111,22 @@ func Serve(process func(Frame) ([]byte, error)) {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
+}
+
+// takeStandardInput returns that, and leaves an empty pipe in its place for any tool that reads it.
+// With /dev/null there, the worker would take the program for a job in a shell's background.
+func takeStandardInput() (*os.File, error) {
+	empty, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer empty.Close()
+	defer writer.Close()
+	fd, err := unix.FcntlInt(os.Stdin.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), "frames"), unix.Dup2(int(empty.Fd()), int(os.Stdin.Fd()))
 }
 
 // takeStandardOutput returns where the outputs go, and puts standard error in the place of standard output.

@@ -104,7 +104,10 @@ func TestAFileThatMayNotBeWholeFailsItsTask(t *testing.T) {
 	// The shell ends once its child has the file open, and the child fails once the shell has gone.
 	orphan := script(`cd $BUTTERFLY_OUTPUT_DIR; (exec 3>a; while kill -0 $$; do sleep 0.01; done; exit 7) >/dev/null &
 		until [ -e a ]; do sleep 0.01; done`)
-	for why, spec := range map[string]cluster.Program{"still open": unclosed, "did not wait": orphan} {
+	shared := unclosed // bug 3723
+	shared.Resident, shared.Shared = false, true
+	programs := map[string]cluster.Program{"still open": unclosed, "open for writing": shared, "did not wait": orphan}
+	for why, spec := range programs {
 		h := newBench(t, spec, t.TempDir()).harvest(t, "")
 		if h.State != work.Failed || !strings.Contains(h.Error, why) {
 			t.Errorf("%s: %s: %s", why, h.State, h.Error)

@@ -66,7 +66,7 @@ type process struct {
 	doom                func()
 	noexec              bool                   // its scratch is
 	couldNotRun         atomic.Pointer[string] // see noteRun
-	forwards            atomic.Bool
+	forwards, killed    atomic.Bool
 
 	signalsBefore  uint64     // programs.signals when it started
 	verdict        sync.Mutex // guards the next two, and keeps its workspace while that is judged
@@ -242,6 +242,7 @@ func (p *process) hearLauncher(source *workdir.Source) {
 
 // killAll goes on until none is left, since one may be starting another. One that hangs in the kernel is given up.
 func (p *process) killAll() {
+	p.killed.Store(true)
 	ctx, cancel := context.WithTimeout(context.Background(), exitWithin)
 	defer cancel()
 	await(ctx, func() bool {

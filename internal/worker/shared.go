@@ -107,13 +107,8 @@ func (p *programs) feedShared(ctx context.Context, h *sharedProcess, t *task, se
 	})
 	hasDir, hasLog := false, false
 	if err == nil {
-		if err = outputDir(dir).awaitLeftJobs(ctx, leftJobs); err != nil { // it may be a neighbour's
-			err = fmt.Errorf("%w: %w", errLostProcess, err)
-		}
-		line.Close()
-	}
-	if err == nil {
-		t.made, hasDir, err = outputDir(dir).read(ctx, h.isWritten, p.maxOutput(name)-int64(len(output)))
+		hasDir, err = h.takeFiles(ctx, t, leftJobs, p.maxOutput(name)-int64(len(output)))
+		line.Close() // not sooner, since the program may then kill a process that has a file open
 	}
 	common, err := printed(), h.checkEnd(t, losses(), err)
 	if t.log, hasLog = readLog(logFile); !hasLog {
@@ -125,6 +120,19 @@ func (p *programs) feedShared(ctx context.Context, h *sharedProcess, t *task, se
 		remove()
 	}
 	return output, err
+}
+
+// takeFiles reads those of a task that has been answered, and reports whether it has made their directory.
+func (h *sharedProcess) takeFiles(
+	ctx context.Context, t *task, leftJobs func() bool, room int64,
+) (exists bool, err error) {
+	if err = outputDir(t.OutputDir).awaitLeftJobs(ctx, leftJobs); err != nil { // it may be a neighbour's
+		return true, fmt.Errorf("%w: %w", errLostProcess, err)
+	}
+	if t.made, exists, err = outputDir(t.OutputDir).read(ctx, h.isWritten, room); len(t.made) > 0 && h.killed.Load() {
+		t.made, err = nil, fmt.Errorf("%w before the task's files were read", errSharedDied)
+	}
+	return exists, err
 }
 
 // givenUp hangs up on a task, and reports whether the program closes its end too by the time that the task was due.
@@ -202,6 +210,8 @@ func (p *programs) startShared(in *installation) (*sharedProcess, error) {
 		control.Close()
 		return nil, err
 	}
+	proc.stdin.Close() // or a tool that reads it would wait for ever
+
 	go io.Copy(&proc.stderr, proc.stdout) //nolint:errcheck // it carries no answers, and must not fill
 	return &sharedProcess{process: proc, control: control.(*net.UnixConn), answered: time.Now()}, nil
 }

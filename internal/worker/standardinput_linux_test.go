@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
 // onFrames runs a line for two tasks, and gives their outputs and how many processes that took.
@@ -65,4 +66,14 @@ func TestAProgramThatFailsOnItsFrameIsNotTriedWithAPipe(t *testing.T) {
 			t.Errorf("%s was started %d times for two tasks", reads, starts)
 		}
 	}
+}
+
+// Bug 3728.
+func TestAToolMayReadStandardInputToItsEnd(t *testing.T) {
+	t.Parallel()
+	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
+		if got := outputOf(t, allowing(t, spec), "timeout 20 wc -c"); got != "0\n" {
+			t.Errorf("it gave %q", got)
+		}
+	})
 }

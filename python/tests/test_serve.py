@@ -118,6 +118,58 @@ butterfly.serve(lambda task: str([each.random() for each in [*made, task.loaded]
     assert [a == b for a, b in zip(first, second, strict=True)] == [True, True, True, False, False, False, False]
 
 
+@pytest.mark.parametrize(
+    ("making", "is_chosen"),
+    [
+        ("random.seed(42); made = random", True),
+        ("random.setstate(random.Random(7).getstate()); made = random", True),
+        ("made = copy.deepcopy(random.Random(7))", True),
+        ("made = Generator(PCG64(42).jumped())", True),
+        ("made = Generator(Philox(42).jumped())", True),
+        ("made = default_rng(); made.bit_generator.state = PCG64(42).state", True),
+        pytest.param("made = Generator(MT19937(42).jumped())", True, marks=pytest.mark.xfail(reason="bug 3725")),
+        ("state = random.getstate(); random.seed(42); random.setstate(state); made = random", False),
+        ("random.seed(42); random.seed(); made = random", False),
+        ("made = copy.deepcopy(random.Random())", False),
+        ("made = pickle.loads(pickle.dumps(random.uniform)).__self__", False),
+        ("made = copy.deepcopy(default_rng())", False),
+        ("made = Generator(PCG64().jumped())", False),
+        ("made = default_rng().spawn(2)[1]; made.random(9)", False),
+        ("made = Generator(SFC64()); made.random(9)", False),
+    ],
+)
+def test_shared_tasks_keep_only_a_state_that_the_script_chose(making: str, is_chosen: bool, tmp_path: Path) -> None:
+    """Bug 3725."""
+    script = f"from numpy.random import *\nimport copy, pickle, random\n{making}\n"
+    by_hand = subprocess.check_output([sys.executable, "-c", script + "print(made.random(), end='')"], text=True)
+    with started("shared", script + "butterfly.serve(lambda _: str(made.random()).encode(), setup=id)", tmp_path) as give:
+        assert len({by_hand, give()(), give()()}) == (1 if is_chosen else 3)
+
+
+def test_a_shared_tasks_thread_may_finish_its_file(tmp_path: Path) -> None:
+    """Bug 3723."""
+    script = """import concurrent.futures, threading
+pool = concurrent.futures.ThreadPoolExecutor()
+butterfly.serve(lambda _: threading.Timer(0.05, os.mkdir, ['late']).start() or pool.submit(bytes).result())"""
+    with started("shared", script, tmp_path) as give:
+        assert give()() == "" and (tmp_path / "late").exists()
+
+
+def test_addresses_are_no_output(tmp_path: Path) -> None:
+    """Bug 3726."""
+    script = "import numpy; butterfly.serve(lambda task: numpy.zeros(1, eval(task.parameters['kind'])))"
+    with started("resident", script, tmp_path) as give:
+        assert all("TypeError" in give(kind=kind)() for kind in ["object", "[('n', 'u1'), ('hits', object)]"])
+        assert give(kind="[('Oz', 'u1')]")() == "\0"
+
+
+def test_a_tool_finds_a_resident_programs_standard_input_empty(tmp_path: Path) -> None:
+    """Bug 3728."""
+    script = "import subprocess; butterfly.serve(lambda _: subprocess.check_output(['wc', '-c'], timeout=20))"
+    with started("resident", script, tmp_path) as give:
+        assert give()().strip() == "0"
+
+
 UNPACKING = """import pathlib, time
 notes = open('notes', 'w', buffering=1)
 def stop_at(gate):

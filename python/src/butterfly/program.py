@@ -12,6 +12,7 @@ import gc
 import json
 import os
 import random
+import re
 import select
 import shutil
 import signal
@@ -19,6 +20,7 @@ import socket
 import stat
 import sys
 import tempfile
+import threading
 import time
 import traceback
 import weakref
@@ -36,10 +38,13 @@ _TICK = 0.01
 _STARTED = time.time() - _TICK
 # The descriptors that a shared program's forks are meant to have in common.
 _common: set[int] = {0, 1, 2}
+# A buffer's format names a record's fields between colons. Z is a pointer unless it begins a complex number.
+_FIELD_NAME = re.compile(":[^:]*:")
+_POINTER = re.compile("[OPXz&]|Z(?![efdg])")
 
 
 def _variable(name: str) -> str:
-    return name.upper().replace("-", "_")
+    return re.sub("[^A-Z0-9]", "_", name.upper())
 
 
 @dataclass(frozen=True)
@@ -141,7 +146,8 @@ def serve(process: Process, *, setup: Setup | None = None) -> None:
             _serve_shared(process, setup)
         elif os.environ.get("BUTTERFLY_RESIDENT") == "1":
             _flush()
-            _serve_resident(process, sys.stdin.buffer, outputs)
+            with _take_standard_input() as tasks:
+                _serve_resident(process, tasks, outputs)
         else:
             _serve_one(process, outputs)
 
@@ -325,6 +331,16 @@ def _open_logs() -> set[int]:
 
 
 @contextlib.contextmanager
+def _take_standard_input() -> Iterator[BinaryIO]:
+    """Leaves an empty pipe for any tool that reads it. With /dev/null, the worker would take the program for a shell's background job."""
+    with open(os.dup(sys.stdin.fileno()), "rb") as tasks:
+        empty, writer = os.pipe()
+        os.close(writer)
+        _put_at(sys.stdin.fileno(), empty)
+        yield tasks
+
+
+@contextlib.contextmanager
 def _take_standard_output() -> Iterator[BinaryIO]:
     """Gives the worker's pipe for outputs, to which nothing prints, and announces that before and after its use.
 
@@ -358,9 +374,19 @@ def _output(process: Process, task: Task) -> bytes:
     if os.getpid() != pid:
         _end_fork("a fork of a program's function must exit, and this one returned\n")
     try:
-        return output if type(output) is bytes else memoryview(output).tobytes()
-    except TypeError:
-        raise TypeError(f"a program's function must return bytes, not {type(output).__name__}") from None
+        return as_bytes(output)
+    except TypeError as error:
+        raise TypeError(f"a program's function must return bytes, not {type(output).__name__}") from error
+
+
+def as_bytes(value: Any) -> bytes:
+    """The value's bytes, which are copied unless it is `bytes`. Raises TypeError if they are not its contents."""
+    if type(value) is bytes:
+        return value
+    with memoryview(value) as view:
+        if _POINTER.search(_FIELD_NAME.sub("", view.format)):
+            raise TypeError(f"this {type(value).__name__} holds only the addresses of objects: give it a numeric type, or serialize it")
+        return view.tobytes()
 
 
 def _end_fork(why: str) -> None:
@@ -569,7 +595,7 @@ def _fork_for_each_task(process: Process, control: socket.socket, load: Callable
             if loaded and loaded is not (loaded := load()):
                 reseedings = _reseedings()
             _flush()
-            if os.fork() != 0:
+            if _fork() != 0:
                 continue
             status = 1  # it matters only to a fork of the function, which comes this way when it exits
             try:
@@ -586,6 +612,29 @@ def _fork_for_each_task(process: Process, control: socket.socket, load: Callable
                 os._exit(status)
 
 
+def _fork() -> int:
+    """Python seeds `random`'s own generator anew in a fork, even if the script has chosen its seed."""
+    chosen = None if vars(random)["_inst"] in _unseeded else random.getstate()
+    if (child := os.fork()) == 0 and chosen:
+        random.setstate(chosen)
+    return child
+
+
+def _await_threads() -> None:
+    """Gives those that a shared task has left running a second, as the worker gives a resident task's."""
+    left = [thread for thread in threading.enumerate() if not thread.daemon and thread is not threading.current_thread()]
+
+    def join() -> None:
+        if pools := sys.modules.get("concurrent.futures.thread"):
+            pools._python_exit()  # they end once they are idle
+        for thread in left:
+            thread.join()
+
+    if left:
+        (joiner := threading.Thread(target=join, daemon=True)).start()
+        joiner.join(1)
+
+
 def _apart(process: Process, reseedings: list[Callable[[], object]], task: Task) -> bytes:
     """Runs a task without what its fork would have in common with other tasks'."""
     _reopen_files()
@@ -593,14 +642,18 @@ def _apart(process: Process, reseedings: list[Callable[[], object]], task: Task)
         _put_at(descriptor, os.open("/", os.O_RDONLY))  # a directory can be neither read nor written
     for reseed in reseedings:
         reseed()
+    pid = os.getpid()
     try:
-        return process(task)
+        output = process(task)
     except Exception as error:
         if channels:
             error.add_note(
                 "A shared program's task cannot use a pipe, a connection or a pool that was made before it: make it in the task."
             )
         raise
+    if os.getpid() == pid:
+        _await_threads()
+    return output
 
 
 def _channels() -> list[int]:
@@ -646,30 +699,63 @@ def _is_connection(descriptor: int) -> bool:
         return borrowed.type != socket.SOCK_DGRAM
 
 
-# The generators of `random` that the system has seeded, and the hashes of the seeds that it may have given to numpy's.
+# The generators of `random` that the system has seeded, the hashes of the states that were read from those,
+# and the seeds that it may have given to numpy's.
 _unseeded: "weakref.WeakSet[random.Random]" = weakref.WeakSet()
+_unseeded_states: set[int] = set()
 _entropies: set[int] = set()
+
+
+def _watch_generators(kind: Any) -> None:
+    seed, getstate, setstate = kind.seed, kind.getstate, kind.setstate
+
+    def noting_seed(self: random.Random, a: object = None, *more: int, **named: int) -> None:
+        seed(self, a, *more, **named)
+        (_unseeded.add if a is None else _unseeded.discard)(self)
+
+    def noting_getstate(self: random.Random) -> object:
+        state = getstate(self)
+        if self in _unseeded:
+            _unseeded_states.add(hash(state))
+        return state
+
+    def noting_setstate(self: random.Random, state: Iterable[object]) -> None:
+        setstate(self, state)
+        (_unseeded.add if hash(tuple(state)) in _unseeded_states else _unseeded.discard)(self)
+
+    kind.seed, kind.getstate, kind.setstate = noting_seed, noting_getstate, noting_setstate
 
 
 def _watch_seeds(module: Any) -> None:
     """A generator does not remember who chose its seed, and one that the script chose must stay."""
-    seed, urandom = module.Random.seed, module._urandom
-
-    def noting_seed(self: random.Random, a: object = None, version: int = 2) -> None:
-        (_unseeded.add if a is None else _unseeded.discard)(self)
-        seed(self, a, version)
+    urandom = module._urandom
 
     def noting_urandom(size: int) -> bytes:
         drawn: bytes = urandom(size)
         if size == 16:
-            _entropies.add(hash(int.from_bytes(drawn)))
+            _entropies.add(int.from_bytes(drawn))
         return drawn
 
-    module.Random.seed, module._urandom = noting_seed, noting_urandom
+    # The module's functions are bound already, and may have been imported by name. But each goes on to the class above.
+    above = type("Above", module.Random.__bases__, {})
+    _watch_generators(above)
+    _watch_generators(module.Random)
+    module._inst.__class__, module._urandom = type("Random", (module.Random, above), {"__reduce__": _reduce_as_plain}), noting_urandom
+    _unseeded.add(module._inst)
+
+
+def _reduce_as_plain(generator: random.Random) -> object:
+    return random.Random, (), generator.getstate()
 
 
 if os.environ.get("BUTTERFLY_SHARED") == "1":
     _watch_seeds(random)
+
+
+def _sequence(generator: Any) -> str:
+    """The part of a numpy generator's state that its seed gives, and that no draw or jump changes. Not all kinds have one."""
+    state = generator.state.get("state")
+    return str(state.get("key" if "counter" in state else "inc") if isinstance(state, dict) else None)
 
 
 def _reseedings() -> list[Callable[[], object]]:
@@ -682,14 +768,17 @@ def _reseedings() -> list[Callable[[], object]]:
     if was_frozen:
         gc.freeze()
 
-    def is_unseeded(generator: Any) -> bool:
-        if isinstance(generator, random.Random):
-            return generator in _unseeded
+    def was_made_unseeded(generator: Any) -> bool:
         entropy = getattr(generator._seed_seq, "entropy", None)  # numpy.random.seed leaves none
         is_global = numpy_random is not None and generator is numpy_random.mtrand._rand._bit_generator
-        return isinstance(entropy, int) and (is_global or hash(entropy) in _entropies)
+        return isinstance(entropy, int) and (is_global or entropy in _entropies)
 
-    return [each.seed if isinstance(each, random.Random) else each.__init__ for each in generators if is_unseeded(each)]
+    # Such a one may since have been given another's state, as by `jumped`.
+    numpys = [each for each in generators if not isinstance(each, random.Random) and was_made_unseeded(each)]
+    seeds = {(type(each), each._seed_seq) for each in numpys} | {(kind, seed) for kind in set(map(type, numpys)) for seed in _entropies}
+    systems = {_sequence(kind(seed)) for kind, seed in seeds}
+    reseedings = [each.seed for each in generators if isinstance(each, random.Random) and each in _unseeded]
+    return reseedings + [each.__init__ for each in numpys if _sequence(each) in systems]
 
 
 def _serve_guarded(process: Process, worker: socket.socket) -> None:
@@ -699,7 +788,7 @@ def _serve_guarded(process: Process, worker: socket.socket) -> None:
     """
     os.setpgid(0, 0)  # so that this outlives a kill of the program's group, which would miss the task's
     ended, running = os.pipe()
-    if (task := os.fork()) == 0:
+    if (task := _fork()) == 0:
         os.setpgid(0, 0)
         os.close(ended)
         _serve_resident(process, worker.makefile("rb"), worker.makefile("wb"))
@@ -756,7 +845,7 @@ def _start(
     serve: Callable[[socket.socket, Settings | None], None], settings: Settings | None, not_its_own: list[socket.socket]
 ) -> socket.socket:
     ours, theirs = socket.socketpair()
-    if os.fork() != 0:
+    if _fork() != 0:
         theirs.close()
         return ours
     try:

@@ -1,23 +1,10 @@
 """Takes what users give as bytes or as numbers, and refuses what Python would convert into something else."""
 
-import re
 from collections.abc import Iterable
 from numbers import Number
 from typing import Any
 
-# A buffer's format names a record's fields between colons. Z is a pointer unless it begins a complex number.
-_FIELD_NAME = re.compile(":[^:]*:")
-_POINTER = re.compile("[OPXz&]|Z(?![efdg])")
-
-
-def as_bytes(value: Any) -> bytes:
-    """The value's bytes, which are copied unless it is `bytes`. Raises TypeError if they are not its contents."""
-    if type(value) is bytes:
-        return value
-    with memoryview(value) as view:
-        if _POINTER.search(_FIELD_NAME.sub("", view.format)):
-            raise TypeError(f"this {type(value).__name__} holds only the addresses of objects: give it a numeric type, or serialize it")
-        return view.tobytes()
+from .program import as_bytes as as_bytes  # that file must work outside the package
 
 
 def as_numbers(values: Iterable[Any], what: str) -> list[int]:
