@@ -721,7 +721,12 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3064](bug-3064-big-frames-outrun-one-disk.md): the reads before a drop can keep full disks from catching up (open)
 - [3483](bug-3483-a-declining-standby-takes-no-new-frames.md): a standby that was draining, or had no disk, took none of a dead buffer's new frames
 - [3722](bug-3722-the-scrub-of-s3-checked-only-sizes.md): the scrub of an S3 archive checked only sizes
+- [3723](bug-3723-a-shared-tasks-unclosed-file-was-ok.md): a shared task's unclosed file was committed empty
 - [3724](bug-3724-a-cold-run-could-not-be-deleted.md): a run whose S3 objects were cold could not be deleted
+- [3725](bug-3725-a-shared-task-lost-its-seed.md): a shared task lost a seed that the script chose (partly mended)
+- [3726](bug-3726-addresses-were-an-output.md): an array of objects had its addresses committed
+- [3727](bug-3727-a-files-name-depended-on-the-convention.md): Go found a pass's file only when started for one frame
+- [3728](bug-3728-a-tool-waited-on-standard-input.md): a tool that read standard input hung its task
 - [3881](bug-3881-addresses-were-sent-as-a-frame.md): Python sent an object array's addresses as a frame
 - [3882](bug-3882-a-text-or-a-mask-chose-other-frames.md): in Python, a text or a boolean mask chose other frames than were meant
 - [3861](bug-3861-a-buffer-counted-a-corrupt-copy.md): a buffer counted on a copy that its store had found corrupt

@@ -45,3 +45,17 @@ The launcher covers the whole scratch directory, and binds back the workspace an
 `TestAProgramCannotReachAnotherTasksFiles` shows it, and the script that showed the bug holds.
 
 Landlock and unconfined programs are as before. So is the scratch of a second worker of the same user, and a program can still rename a directory above scratch that its user owns.
+
+## Neighbours are read-only
+
+Under namespaces, the launcher now makes two more kinds of directory read-only: the data of the cluster's other nodes on this machine, and other workers' scratch.
+The worker looks for those once a second, beside its own scratch and in every worker's `dir`. A data directory counts only once a node has claimed it, since its path may mean something else on this machine.
+`TestViewLetsNoProgramChangeItsNeighboursFiles` and `TestAProtectedDataDiskCanBeUnmounted` failed first. Each such directory costs a process's start up to three calls of `mount`, and some that fail at once.
+
+| Rejected | Why |
+|---|---|
+| To have the tracer refuse such writes | A program can have the watch given up, by hiding its memory |
+| One parent for the scratch of all of a user's workers | Its name in `/tmp` would be known beforehand, so another user could take it first |
+| To protect a directory within a disk that the worker does not use | That takes a mount below the disk's, which would keep the disk from being unmounted |
+
+**Left.** That last kind of directory, the scratch of a worker that starts after the process or has another `$TMPDIR`, and all of it under Landlock. `TestAProgramCannotReachAnotherWorkersScratch` is still expected to fail.

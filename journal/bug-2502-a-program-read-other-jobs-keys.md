@@ -15,4 +15,5 @@ To ask `scontrol show config` for the socket: a worker's start would then wait f
 
 **Cost.** A sandboxed program of such a job can no longer run `srun` or `sbatch`, either of which would have led out of the sandbox.
 
-**Left: bug 3402.** Landlock can forbid a connection only from its version 9 on. With an older one and no user namespaces, the socket stays open. The same test is expected to fail on such a machine.
+**Left: bug 3402.** Landlock can forbid a connection only from its version 9 on. With an older one and no user namespaces, the socket stays open. `TestAnOldLandlockHidesSlurmsSocket` hides Landlock's version from the launcher, and is expected to fail.
+A filter cannot read a socket's path, and to forbid all local sockets would break Python's `multiprocessing`. The tracer can read it, but a program can have the watch given up.
