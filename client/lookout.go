@@ -21,6 +21,9 @@ const (
 	verdictWait = time.Second
 )
 
+// revokedHeader is in any answer about a revoked certificate, even one that refuses the sender's token.
+const revokedHeader = "Butterfly-Revoked"
+
 // A lookout remembers what the keepers have said of the buffers' certificates.
 type lookout struct {
 	keepers []*keeper
@@ -99,6 +102,9 @@ func (l *lookout) ask(ctx context.Context, via *http.Client, address string) (re
 		return false, false
 	}
 	defer resp.Body.Close()
+	if resp.Header.Get(revokedHeader) != "" {
+		return true, true
+	}
 	body, err := io.ReadAll(io.LimitReader(resp.Body, 4096))
 	answered = err == nil && resp.StatusCode == http.StatusOK && json.Unmarshal(body, &revoked) == nil
 	return revoked, answered

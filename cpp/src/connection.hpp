@@ -74,7 +74,9 @@ class Connection {
     const std::unique_ptr<char, decltype(&curl_free)> escaped(curl_easy_escape(curl_.get(), certificate.c_str(), 0), curl_free);
     if (!escaped) return std::nullopt;
     set(CURLOPT_URL, (keeper_url + "/v1/revoked?certificate=" + escaped.get()).c_str());
-    const auto answer = nlohmann::json::parse(perform({}, connect_timeout).body, nullptr, false);
+    const Answer said = perform({}, connect_timeout);
+    if (!said.header("Butterfly-Revoked").empty()) return true;  // even a refusal of the token has it
+    const auto answer = nlohmann::json::parse(said.body, nullptr, false);
     return answer.is_boolean() ? std::optional(answer.get<bool>()) : std::nullopt;
   }
 

@@ -16,6 +16,9 @@ import (
 // basePath is what the paths in WLCG scopes are relative to.
 const basePath = "/v1"
 
+// RevokedPath is where a sender checks who acknowledges its frames, wherever it may send them.
+const RevokedPath = basePath + "/revoked"
+
 // wlcgScopes says what each scope in an issuer's token allows here. The WLCG
 // profile has no scope for run control, so that one is our own.
 // None of them gives Admin, so no outside issuer can have a run deleted.
@@ -89,8 +92,9 @@ func (c wlcgClaims) check() error {
 }
 
 // grants reports whether a scope claim, such as "storage.read:/runs/12", allows
-// a scope at a URL's path. A claim covers its own path and all below it.
+// a scope at a URL's path. A claim covers its own path and all below it, and also RevokedPath.
 func grants(claim string, scope Scope, path string) bool {
+	anywhere := path == RevokedPath
 	if below, ok := strings.CutPrefix(path, basePath+"/"); ok {
 		path = "/" + below
 	}
@@ -100,7 +104,7 @@ func grants(claim string, scope Scope, path string) bool {
 			root = "/" // the profile gives its compute scopes no path
 		}
 		if slices.Contains(wlcgScopes[name], scope) && strings.HasPrefix(root, "/") &&
-			strings.HasPrefix(path+"/", strings.TrimSuffix(root, "/")+"/") {
+			(anywhere || strings.HasPrefix(path+"/", strings.TrimSuffix(root, "/")+"/")) {
 			return true
 		}
 	}

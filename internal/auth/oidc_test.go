@@ -172,6 +172,8 @@ func TestGrants(t *testing.T) {
 		{"storage.read:/ storage.create:/runs/2", Write, "/v1/runs/1/streams/a/frames/0", false},
 		{"storage.read:/ storage.create:/runs/2", Write, "/v1/runs/2/streams/a/frames/0", true},
 		{"storage.create:/ storage.modify:/ compute.create", Control, "/v1/runs/2/end", false},
+		{"storage.create:/runs/2", Write, "/v1/revoked", true}, // bug 3721
+		{"storage.read:/", Write, "/v1/revoked", false},
 		{"butterfly.control:/runs", Control, "/v1/runs/2/end", true},
 		{"storage.create:/ storage.modify:/", Process, "/v1/runs/2/passes/p", false},
 		{"compute.create", Process, "/v1/runs/2/passes/p", true},

@@ -1123,6 +1123,7 @@ paths:
     get:
       operationId: checkCertificate
       summary: Whether a certificate is revoked. A sender asks this of the one with which its frame was acknowledged
+      description: The write scope at any path will do. If the certificate is revoked, even a refusal has the header Butterfly-Revoked.
       security: [{token: [write]}]
       parameters: [{name: certificate, in: query, schema: {type: string}, description: A node's certificate in PEM. Any other text is not revoked}]
       responses:

@@ -15,6 +15,7 @@ from .bearer import Bearer
 VERDICT_LIFE = 5
 VERDICT_WAIT = 1
 ANSWER_WAIT = 3
+REVOKED_HEADER = "Butterfly-Revoked"  # even a refusal of the token has it
 
 
 @dataclass
@@ -55,7 +56,7 @@ class Lookout:
         try:
             url = f"{keeper}/v1/revoked?{urlencode({'certificate': certificate})}"
             answer = self._pool().urlopen("GET", url, headers=self._bearer.header(), timeout=ANSWER_WAIT, retries=False, redirect=False)
-            revoked = json.loads(answer.data) is True if answer.status == 200 else None
+            revoked = REVOKED_HEADER in answer.headers or (json.loads(answer.data) is True if answer.status == 200 else None)
         except (urllib3.exceptions.HTTPError, ValueError):
             revoked = None
         with self._lock:
