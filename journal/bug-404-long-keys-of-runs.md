@@ -18,3 +18,5 @@
 1,100 such runs do no harm. So that bound went, with its test, and the script's demand was too strict. That test was the only one that showed the refusal over HTTP.
 
 **What stays.** A run also begins with a frame, or with an end, and then has a small record with no parameters. Nothing bounds those, since a buffer takes frames of any run. Keepers count separately, so each may let in a few more.
+
+A bound at the buffers was weighed again, and not built. It would have to refuse frames, so a sender with a wrong run number, such as a time, would lose raw data where it now costs memory.
