@@ -63,7 +63,7 @@ type Facts struct {
 	Due frame.Set
 	// Scope is set if the pass's tasks gather inputs. It fixes those of an attempt at a task that is Due.
 	Scope func(n uint32) work.Scope
-	// Skipped is set if the pass has rolling files. It gives that part of an attempt's Scope.
+	// Skipped is set if the pass has rolling files or spares. It gives that part of an attempt's Scope.
 	Skipped func(n uint32) string
 	// Coming is the frames that the pass selects, and that this site expects to have before the other does.
 	Coming frame.Set

@@ -15,18 +15,28 @@ import (
 
 // keepToFiles leaves out the tasks whose files this site cannot read. The caller holds mu.
 func (d *Dispatcher) keepToFiles(p results.Pass, f *dispatch.Facts) {
-	if d.lacksFile(p) {
+	spares := d.spares(p)
+	if p.Rolls() || len(spares) > 0 {
+		f.Skipped = func(n uint32) string { return d.skipped(p.Run, p.Name, n, len(spares)) }
+	}
+	if d.lacksFile(results.WithSpares(p, spares)) {
 		f.Due, f.Coming = nil, nil
 	} else if p.Rolls() {
 		served := d.site.Served(p.Run, p.Name)
 		f.Due, f.Coming = f.Due.Intersect(served), f.Coming.Intersect(served)
-		f.Skipped = func(n uint32) string { return d.skipped(p.Run, p.Name, n) }
 	}
 }
 
-// skipped is the withdrawn outputs that an attempt at a task does without, as its Scope has them.
-func (d *Dispatcher) skipped(run uint64, pass string, n uint32) string {
-	plan, skipped := d.plan(run, pass), map[string]frame.Set{}
+func (d *Dispatcher) spares(p results.Pass) []results.Spare {
+	if len(p.Newest) == 0 {
+		return nil
+	}
+	return d.resultDB.Control(p.Run, frame.Prompt).SpareList()
+}
+
+// skipped is the withdrawn outputs and files that an attempt at a task does without, as its Scope has them.
+func (d *Dispatcher) skipped(run uint64, pass string, n uint32, spares int) string {
+	plan, skipped := d.plan(run, pass), map[string]frame.Set{work.FirstFiles: frame.Span(0, uint32(spares))}
 	for name, file := range d.resultDB.Rolling(plan.Pass) {
 		skipped[name] = file.Skipped(plan.First(n))
 	}
@@ -49,6 +59,7 @@ func (d *Dispatcher) files(
 	ctx context.Context, p results.Pass, first uint32, scope work.Scope,
 ) map[string]protocol.Input {
 	files := map[string]protocol.Input{}
+	p = results.AsGiven(p, d.spares(p), scope)
 	for name := range p.Files {
 		key := p.File(name)
 		sum, _ := frame.ParseSum(key.Stream)

@@ -55,11 +55,13 @@ func (q *Inquiry) doubts(ctx context.Context, pass string, conflict bool) (all [
 		return nil, err
 	}
 	for _, p := range q.family(first) {
-		ofFiles, err := q.doubtsOfFiles(ctx, p)
-		if err != nil {
-			return nil, err
+		for _, given := range q.db.AsEverGiven(p) {
+			ofFiles, err := q.doubtsOfFiles(ctx, given)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, ofFiles...)
 		}
-		all = append(all, ofFiles...)
 	}
 	for _, p := range q.family(first) {
 		all = slices.DeleteFunc(all, func(d Doubt) bool { return q.db.Control(q.run, p.Name).Accepts(d.ID) })

@@ -176,7 +176,8 @@ func (q *Inquiry) soundnessOf(ctx context.Context, r results.Result) (s soundnes
 		return s, nil
 	}
 	plan := q.planNow(r.Key.Pass)
-	if s, err = q.soundnessWith(ctx, plan.Pass, func(name string, file task.Rolling) []frame.Key {
+	given := []results.Pass{q.db.AsGiven(plan.Pass, r.Scope)}
+	if s, err = q.soundnessWith(ctx, given, func(name string, file task.Rolling) []frame.Key {
 		return file.GivenTo(plan.First(r.Key.N), r.Scope.SkippedOf(name))
 	}); err != nil {
 		return s, err
@@ -223,7 +224,8 @@ func (q *Inquiry) doubtfulInputs(
 	if plan.Input == "" {
 		return nil, nil
 	}
-	files, err := q.soundnessWith(ctx, q.planNow(plan.Input).Pass, func(_ string, file task.Rolling) []frame.Key {
+	given := q.db.AsEverGiven(q.planNow(plan.Input).Pass)
+	files, err := q.soundnessWith(ctx, given, func(_ string, file task.Rolling) []frame.Key {
 		return file.Over(plan.Spans(frame.SetOf(r.Key.N))[0])
 	})
 	family := q.family(plan.Input)

@@ -48,8 +48,23 @@ func (v fileVerdict) gist() string {
 	return fmt.Sprint(facts)
 }
 
-// SoundnessOfFiles is that of all of a pass's files together.
+// SoundnessOfFiles is that of all the files together that any of a pass's attempts may have had.
 func (q *Inquiry) SoundnessOfFiles(ctx context.Context, p results.Pass) (soundness, error) {
+	return q.soundnessOfAll(ctx, q.db.AsEverGiven(p))
+}
+
+func (q *Inquiry) soundnessOfAll(ctx context.Context, given []results.Pass) (soundness, error) {
+	all := soundness{Sound: true}
+	for _, p := range given {
+		s, err := q.soundnessOfGiven(ctx, p)
+		if all = all.with(s); err != nil {
+			return all, err
+		}
+	}
+	return all, nil
+}
+
+func (q *Inquiry) soundnessOfGiven(ctx context.Context, p results.Pass) (soundness, error) {
 	all := soundness{Sound: true}
 	for _, name := range slices.Sorted(maps.Keys(p.Files)) {
 		v, err := q.VerdictOn(ctx, FileSource{p.Files[name], p.FileChecksums[name]})
@@ -68,7 +83,8 @@ func (q *Inquiry) SoundnessOfFiles(ctx context.Context, p results.Pass) (soundne
 func (q *Inquiry) replacer(p results.Pass, file string) *results.Pass {
 	sum := p.FileChecksums[file]
 	for _, redo := range familyOf(cmp.Or(p.Redoes, p.Name), q.passes) {
-		if redo.Redoes != "" && redo.FileChecksums[file] != sum && q.planNow(redo.Redoes).FileChecksums[file] == sum {
+		had := func(given results.Pass) bool { return given.FileChecksums[file] == sum }
+		if redo.Redoes != "" && !had(redo) && slices.ContainsFunc(q.db.AsEverGiven(q.planNow(redo.Redoes).Pass), had) {
 			return &redo
 		}
 	}
@@ -155,6 +171,7 @@ func (j *Judge) RedoneFiles(ctx context.Context, p results.Pass) (map[string]str
 	if begun, known := j.db.Pass(p.Run, p.Name); known && begun.Redoes == p.Redoes { // the request is being repeated
 		return maps.Clone(begun.Files), nil
 	}
+	p = j.db.AsLeased(p)
 	q, files := j.Inquire(p.Run), maps.Clone(p.Files)
 	for name := range p.Files {
 		var err error
@@ -194,7 +211,11 @@ func (j *Judge) CheckNoMarkRestsOn(ctx context.Context, run uint64) error {
 			first = fmt.Sprintf(
 				"run %d is deleted, but can still be undeleted. Wait until it is purged, or undelete it and", other)
 		}
+		var given []results.Pass
 		for _, p := range q.passes {
+			given = append(given, j.db.AsEverGiven(p)...)
+		}
+		for _, p := range given {
 			if len(p.Files) == 0 {
 				continue
 			}

@@ -86,6 +86,9 @@ func (q *Inquiry) text(asked question) string {
 		for _, p := range q.family(asked.Pass) {
 			control := q.db.Control(q.run, p.Name)
 			facts = append(facts, p.Name, control.AcceptConflict, control.AcceptedDoubts)
+			if control.Spares != "" { // stored proofs have digests without it
+				facts = append(facts, control.Spares)
+			}
 		}
 	default:
 		return ""

@@ -22,11 +22,12 @@ func (q *Inquiry) sourceOf(ctx context.Context, output frame.Key) (FileSource, e
 	return FileSource{path, r.Output().Sum.String()}, err
 }
 
-// soundnessWith is that of a pass's files, together with some outputs of each rolling one.
+// soundnessWith is that of a pass's files as they were given, together with some outputs of each rolling one.
 func (q *Inquiry) soundnessWith(
-	ctx context.Context, p results.Pass, outputs func(name string, file task.Rolling) []frame.Key,
+	ctx context.Context, given []results.Pass, outputs func(name string, file task.Rolling) []frame.Key,
 ) (soundness, error) {
-	all, err := q.SoundnessOfFiles(ctx, p)
+	p := given[0]
+	all, err := q.soundnessOfAll(ctx, given)
 	if err != nil || !p.Rolls() {
 		return all, err
 	}
@@ -52,10 +53,10 @@ func (q *Inquiry) newestFiles(ctx context.Context, plan task.Plan, r results.Res
 	if len(plan.Newest) == 0 {
 		return nil, nil
 	}
-	files := map[string]client.Input{}
+	files, given := map[string]client.Input{}, q.db.AsGiven(plan.Pass, r.Scope)
 	for name := range plan.Newest {
-		if path, had := plan.Files[name]; had {
-			files[name] = client.Input{Path: path, Checksum: plan.FileChecksums[name]}
+		if path, had := given.Files[name]; had {
+			files[name] = client.Input{Path: path, Checksum: given.FileChecksums[name]}
 		}
 	}
 	rolling := q.db.Rolling(plan.Pass)

@@ -179,8 +179,9 @@ func (m *Manager) runsToLearnFrom(run uint64) []placedRun {
 
 // A choice says how a calibration is to be chosen.
 type choice struct {
-	mayWait  bool // for the last run's, if that is unfinished
-	onlyHere bool // the other site's outputs would be too slow to come
+	mayWait  bool   // for the last run's, if that is unfinished
+	onlyHere bool   // the other site's outputs would be too slow to come
+	notSum   string // of a file that is out of reach
 }
 
 func (m *Manager) inReach(output frame.Key, c choice) bool {
@@ -195,7 +196,7 @@ func (m *Manager) inReach(output frame.Key, c choice) bool {
 func (m *Manager) findNewest(
 	ctx context.Context, earlier []placedRun, name, pass string, c choice,
 ) (path, note string, err error) {
-	kept, err := m.lastUsed(ctx, earlier, name)
+	kept, err := m.lastUsed(ctx, earlier, name, c)
 	if err != nil {
 		return "", "", err
 	}
@@ -216,11 +217,12 @@ func (m *Manager) findNewest(
 }
 
 // lastUsed is the path of the newest file that a prompt pass has had under a name, and that still stands, or is empty.
-func (m *Manager) lastUsed(ctx context.Context, earlier []placedRun, name string) (string, error) {
+func (m *Manager) lastUsed(ctx context.Context, earlier []placedRun, name string, c choice) (string, error) {
 	for _, run := range earlier {
 		prompt, _ := m.db.Pass(run.id, frame.Prompt)
+		prompt = m.db.AsLeased(prompt)
 		file := lineage.FileSource{Path: prompt.Files[name], Checksum: prompt.FileChecksums[name]}
-		if file.Path == "" {
+		if file.Path == "" || m.watch.OutputLost(prompt.File(name)) || file.Checksum == c.notSum {
 			continue
 		}
 		if stands, err := m.lineage.Inquire(run.id).Stands(ctx, file); err != nil || stands {

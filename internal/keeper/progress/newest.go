@@ -31,6 +31,10 @@ func (tr *Tracker) notes(p results.Pass) (notes []string) {
 				"since pass %s's output of those could no longer be read", name, r.Withdrawn(), r.Source.Name))
 		}
 	}
+	for _, spare := range tr.db.Spares(p) {
+		notes = append(notes, fmt.Sprintf("it went on with %s as its file %s, since files/%s could no longer be read",
+			spare.Path, spare.Name, spare.Lost))
+	}
 	return notes
 }
 

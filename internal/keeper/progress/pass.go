@@ -230,7 +230,8 @@ func (tr *Tracker) WithWorkers(pass client.Pass) client.Pass {
 		}
 	}
 	quota := tr.tasks.HeldByQuota(pass.Run, pass.Name)
-	if why := cmp.Or(quota, tr.locator.WhyNoFile(pass.PassSpec), tr.farm.Stalled(pass.Run, pass.Name)); why != "" {
+	leased := tr.db.AsLeased(results.Pass{Run: pass.Run, PassSpec: pass.PassSpec})
+	if why := cmp.Or(quota, tr.locator.WhyNoFile(leased.PassSpec), tr.farm.Stalled(pass.Run, pass.Name)); why != "" {
 		pass.State, pass.Stalled = client.Stalled, why
 	}
 	return pass

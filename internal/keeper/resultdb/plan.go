@@ -71,9 +71,11 @@ func (db *DB) Purged(run uint64) bool {
 func (db *DB) FileMadeOf(output string) (_ frame.Key, named bool) {
 	for _, run := range read(db, (*results.Core).RunsWithPurged) {
 		for _, pass := range db.Passes(run) {
-			for name, path := range pass.Files {
-				if path == output {
-					return pass.File(name), true
+			for _, given := range db.AsEverGiven(pass) {
+				for name, path := range given.Files {
+					if path == output {
+						return given.File(name), true
+					}
 				}
 			}
 		}

@@ -39,6 +39,8 @@ type Control struct {
 	// Reinstated is those of them that have since come back.
 	Withdrawn  string `cbor:"31,keyasint,omitempty"`
 	Reinstated string `cbor:"32,keyasint,omitempty"`
+	// Spares is a prompt pass's list of those, a line each. It only grows.
+	Spares string `cbor:"33,keyasint,omitempty"`
 	// Commands counts the commands that were carried out, so that one which arrives late can be told from a new one.
 	Commands uint64 `cbor:"7,keyasint,omitempty"`
 	// Switched says that a command has chosen the build.

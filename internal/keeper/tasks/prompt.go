@@ -58,7 +58,7 @@ func (b *Board) WithTruePrompt(
 	}
 	switch running, begun := b.db.Pass(run, frame.Prompt); {
 	case begun && (chosen || !SameSpec(running, asked)):
-		return WithPrompt(record, running.PassSpec), nil
+		return WithPrompt(record, b.db.AsLeased(running).PassSpec), nil
 	case chosen:
 		return record, ErrUncalibrated
 	case record.Opened == 0:
