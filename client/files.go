@@ -60,7 +60,7 @@ func (c *Client) OnlyOutput(ctx context.Context, run uint64, pass string) (Name,
 		if state.Done == 1 && r.Redo != "" {
 			return Name{}, fmt.Errorf("it is %w, since its inputs, or those further up its chain, have changed: run `%s`, or name %s to use it as it is", ErrIncomplete, r.Redo, name)
 		}
-		if err == nil && state.Done == 1 && r.Status == Failed && r.ReplacedIn != "" {
+		if err == nil && state.Done == 1 && r.ReplacedIn != "" {
 			r, err = c.Outcome(ctx, name)
 		}
 		if err != nil || state.Done == 1 && r.Status == OK {

@@ -125,7 +125,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 
 	for _, loop := range []func(context.Context){
 		upkeeper.Run, purger.Follow, members.Run, tracker.FindUrgent, passManager.RedoOutputs,
-		passManager.RetrySuspects, passManager.BeginCalibrated, passManager.ChooseSpares,
+		passManager.RetrySuspects, passManager.BeginCalibrated, passManager.ChooseSpares, passManager.CountOverturned,
 		workers.Run, workers.Remember, monitoring.Run,
 		archiver.Run, passManager.EnforceQuotas, workers.RecordBuilds, judge.Prove, purger.NoteTwins,
 	} {

@@ -117,6 +117,9 @@ func CheckNewest(chain []Pass) error {
 // InsteadOfFile is the key in a redo's Instead under which a rolling file has its replacements. No group has that name.
 func InsteadOfFile(name string) string { return "file:" + name }
 
+// PassOver stands for a redo's name there, for the outputs that a failure has replaced. The reader takes the one before.
+const PassOver = "failed:"
+
 // A Rolling is a file that follows a pass, as one reader of it finds it now.
 type Rolling struct {
 	Source        Plan
@@ -131,7 +134,10 @@ type Rolling struct {
 // NewRolling is the named file of a pass, which follows source.
 func NewRolling(reader Pass, name string, source Plan, v Validity) Rolling {
 	outputs, _ := source.OnlyOutputs()
-	return Rolling{source, outputs, v.Decided, v.taken(), nil, nil, reader.Instead[InsteadOfFile(name)]}
+	instead := maps.Clone(reader.Instead[InsteadOfFile(name)])
+	taken := v.taken().Minus(instead[PassOver])
+	delete(instead, PassOver)
+	return Rolling{source, outputs, v.Decided, taken, nil, nil, instead}
 }
 
 // Without is the file after some outputs have been withdrawn. A reader that has an output's replacement keeps that.

@@ -41,3 +41,23 @@ func TestOneRedoMendsASpanInAllGroups(t *testing.T) {
 		t.Error("no quota would stop a second redo")
 	}
 }
+
+// Bugs 3027 and 3538.
+func TestASoundFailureReplacesAnIncompleteOutput(t *testing.T) {
+	j, r := partialSums(t)
+	record(t, j, RedoOf(j.db.Plan(1, "sum").Pass, "again"), results.Result{Failed: true, Scope: work.Scope{Length: 2}})
+	if result := public(t, j, r); result.Redo != "" || result.ReplacedIn != "again" || !result.Incomplete {
+		t.Errorf("the result is %+v", result)
+	}
+	persist(t, func() error { return j.FindOverturned(t.Context(), 1, "sum") })
+	if !j.Overturned(r.Key.Series()).Has(0) {
+		t.Error("the task does not count as a failure")
+	}
+	fit := passOf("fit", client.PassSpec{Input: "sum"})
+	persist(t, func() (err error) { fit.Instead, err = j.RedoneInputs(t.Context(), fit); return err })
+	r = results.Result{Key: r.Key.InPass("fit"), Scope: work.Scope{Length: 1, Without: "0"}}
+	record(t, j, fit, r)
+	if result := public(t, j, r); result.Incomplete {
+		t.Errorf("a task that did without the failed input is %+v", result)
+	}
+}

@@ -116,7 +116,7 @@ func (q *Inquiry) wholenessOf(ctx context.Context, r results.Result) (wholeness,
 	switch {
 	case r.Failed && s.Sound:
 		return wholeness{}, nil
-	case r.Failed && found.soundFailure != "": // it fails whatever it is given
+	case !s.Sound && found.soundFailure != "": // given all that it should have, the task fails
 		return wholeness{incomplete: true, replacedIn: found.soundFailure}, nil
 	case len(s.above) == 0:
 		s.above, err = q.redoFor(ctx, r.Key, len(others) > 0)
@@ -490,7 +490,7 @@ func (q *Inquiry) redone(ctx context.Context, reader task.Plan, pass string) (ma
 		}
 		err := q.db.List(ctx, q.run, redo.Name, "", false, func(r results.Result, _ string) error {
 			input, found, err := q.lookUp(ctx, r.Key.InPass(pass))
-			if !found || r.Failed {
+			if !found || r.Failed && input.Failed {
 				return err
 			}
 			w, err := q.asReadBy(reader, input.Key).wholenessOf(ctx, input)
@@ -498,7 +498,11 @@ func (q *Inquiry) redone(ctx context.Context, reader task.Plan, pass string) (ma
 				if instead[group] == nil {
 					instead[group] = map[string]frame.Set{}
 				}
-				instead[group][redo.Name] = instead[group][redo.Name].With(r.Key.N)
+				from := redo.Name
+				if r.Failed && pass != reader.Input { // a task can do without an input, but not without its file
+					from = task.PassOver
+				}
+				instead[group][from] = instead[group][from].With(r.Key.N)
 			}
 			return err
 		})

@@ -27,7 +27,7 @@ type fileVerdict struct {
 	soundness
 	Gone        bool   // its result is not known: the ledger lost it, or an earlier release purged its run
 	replacement string // the path of the output that has taken its place, if it is not sound and one has
-	incurable   bool   // it is not sound, and its run is purged, so it will get no replacement that can be read
+	incurable   bool   // it is not sound, and will get no replacement: its run is purged, or its redo has failed
 	doubts      []Doubt
 
 	foreign map[FileSource]string // see foreignFiles
@@ -91,7 +91,7 @@ func (q *Inquiry) replacer(p results.Pass, file string) *results.Pass {
 	return nil
 }
 
-// IncurableFiles names those of a pass's files that are incomplete outputs of purged runs. A redo must be given others.
+// IncurableFiles names those of a pass's files that are incomplete for good. A redo must be given others.
 func (q *Inquiry) IncurableFiles(ctx context.Context, p results.Pass) (names []string, _ error) {
 	for _, name := range slices.Sorted(maps.Keys(p.Files)) {
 		v, err := q.VerdictOn(ctx, FileSource{p.Files[name], p.FileChecksums[name]})
@@ -153,7 +153,7 @@ func (q *Inquiry) judgeFile(ctx context.Context, public frame.Key, checksum stri
 		return v, err
 	}
 	redone, _, err := q.lookUp(ctx, r.Key.InPass(w.replacedIn))
-	if !redone.Failed {
+	if v.incurable = redone.Failed; !redone.Failed {
 		v.Sound, v.replacement = redone.Output().Sum == r.Output().Sum, public.InPass(w.replacedIn).String()
 	}
 	return v, err

@@ -20,6 +20,7 @@ type Judge struct {
 	locator *locate.Locator
 
 	replacements atomic.Pointer[replacements]
+	overturned   sync.Map // from a frame.Series to its overturning
 
 	mu           sync.Mutex
 	fileVerdicts map[FileSource]fileVerdict

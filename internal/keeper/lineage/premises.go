@@ -154,7 +154,12 @@ func (q *Inquiry) hadAllInputs(plan task.Plan, r results.Result) bool {
 	}
 	lacks := plan.Lacks(r.Key, r.Scope, length, func(s frame.Series) frame.Set {
 		asked[s] = q.existing(s).Intersect(inputs)
-		return asked[s]
+		found := asked[s]
+		for redo, redone := range plan.Instead[s.Stream] { // a failure may have replaced an output
+			_, failed := q.db.Done(s.InPass(redo))
+			found = found.Minus(failed.Intersect(redone))
+		}
+		return found
 	})
 	for s, found := range asked {
 		if lacks {

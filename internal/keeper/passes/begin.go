@@ -37,9 +37,16 @@ func (m *Manager) describe(r *http.Request, t request.Target) (client.Pass, erro
 		return pass, err
 	}
 	begun, _ := m.db.Pass(t.Run, t.Pass)
-	if pass.Abridged {
+	if err := m.lineage.FindOverturned(r.Context(), t.Run, t.Pass); err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "cannot count the pass's failures: %v", err)
+	}
+	if pass.Abridged || len(lineage.RedosOf(t.Pass, m.db.Passes(t.Run))) > 0 {
 		m.watch.Lock()
-		pass.PassSpec, pass.Abridged = m.progress.Count(begun).PassSpec, false
+		now := m.progress.Count(begun)
+		pass.PassSpec, pass.Abridged = now.PassSpec, false
+		if now.Done == pass.Done && now.Suspect == pass.Suspect {
+			pass.Failed = now.Failed
+		}
 		m.watch.Unlock()
 	}
 	pass.Only = begun.Only // too long for a list of passes
@@ -170,7 +177,8 @@ func (m *Manager) takeReplacements(r *http.Request, redo *results.Pass) error {
 		}
 		if !slices.Contains(incurable, name) {
 			return wire.Errorf(http.StatusBadRequest,
-				"a redo takes a file only in place of an incomplete output of a purged run, which %.80q is not", name)
+				"a redo takes a file only in place of an incomplete output of a purged run or a failed redo, "+
+					"which %.80q is not", name)
 		}
 		files[name] = redo.Files[name]
 	}

@@ -49,6 +49,20 @@ func (m *Manager) RedoOutputs(ctx context.Context) {
 	}
 }
 
+// CountOverturned has the lists of passes count the failures that have replaced outputs, until ctx ends.
+func (m *Manager) CountOverturned(ctx context.Context) {
+	for clock.Tick(ctx, watch.ChoreEvery) {
+		for _, run := range m.progress.Summaries() {
+			for _, redo := range run.Passes {
+				if redo.Redoes != "" && redo.Failed > 0 {
+					first := lineage.FirstOf(redo.Name, m.db.Passes(run.Run))
+					_ = m.lineage.FindOverturned(ctx, run.Run, first) // it is tried again
+				}
+			}
+		}
+	}
+}
+
 // lackFrames is the tasks that read a frame which exists, and is out of reach. A redo of those could run only once the
 // frame is back, and their outputs mostly come back with it. The caller holds the view's lock.
 func (m *Manager) lackFrames(outputs frame.Series) (tasks frame.Set) {

@@ -108,7 +108,13 @@ func (m *Manager) onlyOutput(ctx context.Context, pass request.Target) (frame.Ke
 	case result.Redo != "":
 		err = wire.Errorf(http.StatusFailedDependency, "it is not complete, since its inputs, or those further up its "+
 			"chain, have changed: run `%s`, or name %s to use it as it is", result.Redo, output.At(result.Frame))
-	case result.Status == client.Failed && result.ReplacedIn == "":
+	case result.ReplacedIn != "":
+		n, _ := m.db.Plan(pass.Run, pass.Pass).Task(result.Frame)
+		if _, failed := m.db.Done(output); failed.Has(n) {
+			err = wire.Errorf(http.StatusConflict, "pass %s of run %d failed in its redo %s", pass.Pass, pass.Run,
+				output.Pass)
+		}
+	case result.Status == client.Failed:
 		err = wire.Errorf(http.StatusConflict, "pass %s of run %d failed: %s", pass.Pass, pass.Run, result.Error)
 	}
 	return output.At(result.Frame), err

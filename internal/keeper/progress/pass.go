@@ -107,6 +107,7 @@ func (tr *Tracker) countResults(pass *client.Pass, plan task.Plan, record invent
 		pass.Done += done.Len()
 		suspects := tr.db.Suspects(outputs)
 		pass.Failed += failed.Minus(suspects.Open).Minus(suspects.Recovered).Len()
+		pass.Failed += done.Intersect(tr.lineage.Overturned(outputs)).Len()
 		pass.Suspect += failed.Intersect(suspects.Open).Len()
 		pass.Recovered += failed.Intersect(suspects.Recovered).Len()
 		pass.Lost += lost.Len()

@@ -116,7 +116,9 @@ func (b *Board) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 			own := frame.Span(0, math.MaxUint32)
 			for redo, redone := range plan.Instead[s.Stream] {
 				b.supplyFrom(&supply, s.InPass(redo), redone)
-				supply.Missing, own = supply.Missing.Minus(redone), own.Minus(redone)
+				_, failedAgain := b.db.Done(s.InPass(redo))
+				supply.Missing = supply.Missing.Minus(redone).Union(failedAgain.Intersect(redone))
+				own = own.Minus(redone)
 			}
 			b.supplyFrom(&supply, s, own)
 			if plan.Name == frame.Prompt { // no other pass has a deadline
