@@ -77,3 +77,19 @@ func TestFramesGoOnWhenTheirRunsFirstCalibrationIsDestroyed(t *testing.T) {
 	s.eventually(0, "reprocess 3 again --redoes prompt --frames 1")
 	s.eventually(0, "get 3 s000 1 --pass again", "1/0:")
 }
+
+// Bug 3701. To Ridgeway, run 2 looks just as it would if it had been opened at Corbel.
+func TestARunThatTheSilentSiteMayHaveOpenedIsNotSkippedInSilence(t *testing.T) {
+	s := newOperator(t, calibratedShape(cluster.Pass{Span: new(uint32(0))}, 5*time.Second))
+	s.takeAndEnd(1, 1)
+	s.atBothSites(0, "wait 1 --pass cal")
+	s.kill(s.Config.Select("corbel", cluster.Store)...)
+	s.kill(s.Config.Select("corbel", cluster.Keeper)...)
+	for n := range 4 {
+		s.send(2, "s000", n, 1)
+		time.Sleep(time.Second) // the run's period
+	}
+	s.take(3, 1)
+	s.eventually(0, "get 3 s000 0 --pass prompt", "1/0:")
+	s.expect(0, "pass show 3 prompt", "of run 2 was not ready")
+}

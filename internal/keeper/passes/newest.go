@@ -166,14 +166,16 @@ func (m *Manager) newestFirst() (runs []placedRun) {
 }
 
 // runsToLearnFrom lists the runs before one whose calibrations may serve it, the newest first. It leaves out restored
-// runs, stray frames that nobody has opened or ended, and runs that left out one of its streams.
+// runs, stray frames that nobody has opened or ended, and runs that left out one of its streams. No frames are known
+// to be strays while the other site cannot be heard, since their run may have been opened there.
 func (m *Manager) runsToLearnFrom(run uint64) []placedRun {
+	apart := m.otherSiteIsSilent() // first, since its answer brings the openings
 	runs, streams := m.newestFirst(), m.watch.RunRecord(run).Streams
 	runs = runs[slices.IndexFunc(runs, func(r placedRun) bool { return r.id == run })+1:]
 	return slices.DeleteFunc(runs, func(r placedRun) bool {
 		leftOut := func(stream string) bool { return !slices.Contains(r.Streams, stream) }
 		partial := len(r.Patterns) > 0 && !slices.Contains(r.Patterns, inventory.EveryStream)
-		return r.restored() || !r.placed() || partial && slices.ContainsFunc(streams, leftOut)
+		return r.restored() || !r.placed() && !apart || partial && slices.ContainsFunc(streams, leftOut)
 	})
 }
 
@@ -240,6 +242,11 @@ func (m *Manager) newestIn(ctx context.Context, run placedRun, name string, c ch
 	}
 	if run.Deleted() {
 		return "", "the run was deleted", nil
+	}
+	if !run.placed() && c.mayWait {
+		return "", "", errUnfinished
+	} else if !run.placed() {
+		return "", "the run may have been opened at the other site, which did not answer", nil
 	}
 	pass := client.Pass{Incomplete: "it has not begun"}
 	if run.place != 0 {

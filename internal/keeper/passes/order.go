@@ -53,9 +53,7 @@ func (m *Manager) GetRunBefore(w http.ResponseWriter, _ *http.Request, t request
 
 // lastRunBefore is runBefore for the runs that this keeper knows. CheckOrder says whether those are all.
 func (m *Manager) lastRunBefore(number uint64) (uint64, error) {
-	apart := !slices.ContainsFunc(m.watch.UpSources(), func(s *catalog.Source) bool {
-		return s.Location == m.Config.OtherSite(m.Self.Location)
-	})
+	apart := m.otherSiteIsSilent()
 	var own placedRun
 	var others []placedRun
 	m.watch.Lock()
@@ -70,6 +68,12 @@ func (m *Manager) lastRunBefore(number uint64) (uint64, error) {
 	m.watch.Unlock()
 	own.id = number
 	return runBefore(own, others, apart)
+}
+
+func (m *Manager) otherSiteIsSilent() bool {
+	return !slices.ContainsFunc(m.watch.UpSources(), func(s *catalog.Source) bool {
+		return s.Location == m.Config.OtherSite(m.Self.Location)
+	})
 }
 
 // placed reports whether a run has its place in the order. Otherwise it comes after all others.
