@@ -538,7 +538,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3024](bug-3024-go-passes-over-the-verdict.md): the Go client passed over what the others point out
 - [3025](bug-3025-python-lists-a-replaced-attempt.md): Python listed a replaced attempt's files
 - [3026](bug-3026-a-replacement-is-replaced.md): a follower kept a replacement that was replaced in turn
-- [3027](bug-3027-a-failed-redo-never-ends.md): if the program fails on a late frame, its pass is never whole (open)
+- [3027](bug-3027-a-failed-redo-never-ends.md): if the program failed on a late frame, its pass was never whole
 - [3028](bug-3028-redos-use-up-the-passes.md): the printed redos use up a run's passes
 - [3029](bug-3029-get-local-leaves-out-files.md): `get --local` left out tasks' files
 - [3030](bug-3030-a-tag-hides-a-mistyped-run.md): `--tag` hid a mistyped run
@@ -671,7 +671,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3407](bug-3407-a-huge-dir-killed-its-program-midway.md): a program with a huge dir was killed midway
 - [3421](bug-3421-keepers-key-removes-outputs.md): a keeper's key can have outputs, results and extra copies removed (open in part)
 - [3461](bug-3461-a-calibration-at-the-slow-site.md): a calibration that the slow site had made held up the next run
-- [3462](bug-3462-a-lost-first-calibration.md): a run whose first calibration is destroyed gets no prompt results (open)
+- [3462](bug-3462-a-lost-first-calibration.md): a run whose first calibration was destroyed got no prompt results
 - [3481](bug-3481-verdicts-under-a-real-cut.md): under a real cut, verdicts called sound machines dead
 - [3482](bug-3482-a-full-buffer-disk-has-room.md): a buffer whose disk was full was said to have room
 - [3501](bug-3501-a-failed-removal-zeroed-a-file.md): a file read as zeros after its removal had failed
@@ -716,6 +716,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3638](bug-3638-a-seek-killed-a-program-with-a-lock.md): a seek killed a program that held a lock
 - [3639](bug-3639-a-waiting-reader-had-a-file-copied.md): a reader that waited had a large file copied
 - [3640](bug-3640-a-reader-missed-its-own-write.md): a reader of a large file missed its own write
+- [3701](bug-3701-a-run-opened-in-a-cut-was-skipped.md): the calibration of a run that a cut-off site opened was skipped in silence
 - [3821](bug-3821-a-stranger-inherited-a-programs-tag.md): another child of the worker was killed with a program
 - [3063](bug-3063-refusals-on-slow-machines.md): on machines with little to spare, frames are refused needlessly (open)
 - [3064](bug-3064-big-frames-outrun-one-disk.md): the reads before a drop can keep full disks from catching up (open)
