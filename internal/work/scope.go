@@ -34,9 +34,6 @@ func (s Scope) Missing() frame.Set {
 // Replaced is the inputs, numbered likewise, in whose place the attempt reads a redo's output, by the redo's name.
 func (s Scope) Replaced() map[string]frame.Set { return namedSets(s.Instead) }
 
-// FirstFiles is the name under which Skipped counts the files that had given way to spares. No file has that name.
-const FirstFiles = "first:"
-
 // SkippedOf is what Skipped says of one file.
 func (s Scope) SkippedOf(file string) frame.Set { return namedSets(s.Skipped)[file] }
 

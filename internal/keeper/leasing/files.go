@@ -36,7 +36,7 @@ func (d *Dispatcher) spares(p results.Pass) []results.Spare {
 
 // skipped is the withdrawn outputs and files that an attempt at a task does without, as its Scope has them.
 func (d *Dispatcher) skipped(run uint64, pass string, n uint32, spares int) string {
-	plan, skipped := d.plan(run, pass), map[string]frame.Set{work.FirstFiles: frame.Span(0, uint32(spares))}
+	plan, skipped := d.plan(run, pass), map[string]frame.Set{results.FirstFiles: frame.Span(0, uint32(spares))}
 	for name, file := range d.resultDB.Rolling(plan.Pass) {
 		skipped[name] = file.Skipped(plan.First(n))
 	}

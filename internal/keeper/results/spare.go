@@ -17,6 +17,9 @@ type Spare struct {
 	Path, Checksum string
 }
 
+// FirstFiles is the name under which a Scope's Skipped counts those spares. No file has that name.
+const FirstFiles = "first:"
+
 // SpareList lists the spares, oldest first.
 func (c Control) SpareList() (spares []Spare) {
 	for line := range strings.Lines(c.Spares) {
@@ -50,5 +53,5 @@ func AsGiven(p Pass, spares []Spare, scope work.Scope) Pass {
 	if len(spares) == 0 {
 		return p
 	}
-	return WithSpares(p, spares[:min(len(spares), scope.SkippedOf(work.FirstFiles).Len())])
+	return WithSpares(p, spares[:min(len(spares), scope.SkippedOf(FirstFiles).Len())])
 }
