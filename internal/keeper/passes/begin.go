@@ -38,7 +38,7 @@ func (m *Manager) describe(r *http.Request, t request.Target) (client.Pass, erro
 	}
 	begun, _ := m.db.Pass(t.Run, t.Pass)
 	if err := m.lineage.FindOverturned(r.Context(), t.Run, t.Pass); err != nil {
-		return wire.Errorf(http.StatusServiceUnavailable, "cannot count the pass's failures: %v", err)
+		return pass, wire.Errorf(http.StatusServiceUnavailable, "cannot count the pass's failures: %v", err)
 	}
 	if pass.Abridged || len(lineage.RedosOf(t.Pass, m.db.Passes(t.Run))) > 0 {
 		m.watch.Lock()
