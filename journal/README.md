@@ -741,3 +741,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3730](bug-3730-an-expired-token-went-on-following.md): an issuer's token went on getting results after it had expired
 - [3731](bug-3731-a-retired-pass-was-not-for-admins-alone.md): a pass that the cluster file no longer named was not for admins alone
 - [3883](bug-3883-the-dashboard-called-any-finished-pass-complete.md): the dashboard said only "complete" of a pass that was incomplete or in doubt
+- [3721](bug-3721-a-sender-never-heard-of-a-revocation.md): a sender whose token the keepers refused never heard of a revocation
