@@ -59,14 +59,22 @@ func (p *process) note(e watch.Event) {
 		p.noteSeek(e)
 	case watch.Tells:
 		p.tellPosition(e)
+	case watch.Forwards:
+		p.forwards.Store(true)
 	case watch.Frees:
 		p.noteRoom(false)
+	default:
+		p.noteDisturbance(e)
+	}
+}
+
+// noteDisturbance takes in what shows that a process is not watched as it should be.
+func (p *process) noteDisturbance(e watch.Event) {
+	switch e.Kind {
 	case watch.Queues:
 		if p.build.readsSignals.Store(true); !p.needs.Signals {
 			p.void(disturbed("it reads signals from a descriptor, so its reads are watched from now on"))
 		}
-	case watch.Forwards:
-		p.forwards.Store(true)
 	case watch.Wakes:
 		if p.family.Ignores(e.Thread, e.Signal) {
 			p.abandon(disturbed("an ignored signal cut a call short: "+e.Signal.String()), 1)

@@ -82,10 +82,7 @@ func (n *call) explain(e Event) Event {
 	case unix.SYS_EXIT_GROUP:
 		e.Kind = Frees
 	case unix.SYS_CLOSE:
-		if name, _ := os.Readlink(n.descriptor()); !strings.HasSuffix(name, " (deleted)") {
-			return Event{}
-		}
-		e.Kind = Frees
+		e.Kind = n.closing()
 	case unix.SYS_FTRUNCATE:
 		e.Kind, e.Path = Truncates, n.descriptor()
 	}
@@ -93,6 +90,14 @@ func (n *call) explain(e Event) Event {
 		e.Kind = Unobservable
 	}
 	return e
+}
+
+// closing is of no Kind unless the file has no name.
+func (n *call) closing() Kind {
+	if name, _ := os.Readlink(n.descriptor()); strings.HasSuffix(name, " (deleted)") {
+		return Frees
+	}
+	return 0
 }
 
 // hidesACall passes over the two errors with which the call itself comes to nothing.

@@ -120,7 +120,7 @@ func (n *call) aboutPath(a pathArgument) (Event, error) {
 	e.Runs = a.use == Reads || a.asks && n.arguments[a.path]&unix.X_OK != 0
 	e.Follows = !a.stays && (a.flags == 0 || n.arguments[a.flags-1]&unix.AT_SYMLINK_NOFOLLOW == 0)
 	path, err := n.pathIn(a)
-	if a.status > 0 && a.dir > 0 && (a.path == 0 || path == "") && !hidesACall(err) {
+	if a.examines(path) && !hidesACall(err) {
 		e.Use = Examines
 		e.Path, _ = os.Readlink(n.descriptor()) // the call then fails
 		return e, nil
@@ -146,6 +146,11 @@ func (n *call) aboutPath(a pathArgument) (Event, error) {
 		e.From = Start{}
 	}
 	return e, err
+}
+
+// examines reports whether a call with some path asks for the status of a descriptor.
+func (a pathArgument) examines(path string) bool {
+	return a.status > 0 && a.dir > 0 && (a.path == 0 || path == "")
 }
 
 func (n *call) pathIn(a pathArgument) (string, error) {
