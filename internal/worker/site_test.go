@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,7 @@ type site struct {
 	t      *testing.T
 	config *cluster.Config
 	stores []*cluster.Node
+	full   atomic.Bool // all of them are
 
 	mu          sync.Mutex
 	dispatchers map[string]*leasing.Dispatcher
@@ -109,10 +111,10 @@ func (s *site) store(ctx context.Context, n *node.Node, i int) error {
 		return source{bytes.NewReader(data), described}, nil
 	})
 	protocol.ServePutOutput(n.Server, func(_ wire.Peer, _ permit.Token, c frame.Copy, body io.Reader) error {
-		if i == 0 {
+		if i == 0 && !s.full.Load() {
 			<-ctx.Done()
 		}
-		if i < 2 {
+		if i < 2 || s.full.Load() {
 			return wire.Errorf(http.StatusInsufficientStorage, "full")
 		}
 		data, err := io.ReadAll(body)
