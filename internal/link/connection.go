@@ -3,6 +3,7 @@ package link
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -96,9 +97,17 @@ func depthTimeAt(roundTrip time.Duration) time.Duration {
 	return 2*min(roundTrip, maxRoundTrip) + slack
 }
 
+// stalled reports whether all the pieces that it owes are on connections that have fallen silent.
+// After a cut, TCP may leave those so for as long again.
+func (s *source[T]) stalled(now time.Time) bool {
+	return !slices.ContainsFunc(s.connections, func(c *Connection[T]) bool {
+		return c.bytes > 0 && now.Sub(c.moved) <= silence
+	})
+}
+
 // measure takes in the bytes that have arrived between two reports.
-func (s *source[T]) measure(arrived int64, took time.Duration) {
-	if s.waiting && s.inFlight > 0 && took > 0 {
+func (s *source[T]) measure(now time.Time, arrived int64, took time.Duration) {
+	if s.inFlight > 0 && took > 0 && (s.waiting || s.stalled(now)) {
 		s.rate += (float64(arrived)/took.Seconds() - s.rate) * min(2*took.Seconds()/horizon.Seconds(), 1)
 	}
 }

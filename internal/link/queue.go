@@ -194,10 +194,13 @@ func (q *Queue[T]) memory() int64 {
 
 func (q *Queue[T]) memoryFull() bool { return q.early >= q.memory() }
 
-// inFlight is the bytes that have been asked for and may be on the link. Most of a slow or dead source's are not.
-func (q *Queue[T]) inFlight() (bytes int64) {
+// inFlight is the bytes that have been asked for and may be on the link. Most of a slow source's are not,
+// and none of a stalled one's.
+func (q *Queue[T]) inFlight(now time.Time) (bytes int64) {
 	for _, s := range q.sources {
-		bytes += min(s.inFlight, s.mayWant())
+		if s.inFlight > 0 && !s.stalled(now) {
+			bytes += min(s.inFlight, s.mayWant())
+		}
 	}
 	return bytes
 }
@@ -208,7 +211,7 @@ func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
 	if q.memoryFull() {
 		pieces = q.askAgain(now)
 	}
-	credit, inFlight, reordered := q.grant.Credit, q.inFlight(), false
+	credit, inFlight, reordered := q.grant.Credit, q.inFlight(now), false
 	if credit == 0 && len(q.transfers) > 0 && q.transfers[0].place.Rank <= First && now.Sub(q.granted) > 2*ReportEvery {
 		credit = minWindow // it does not wait for a keeper that is slow to answer
 	}
@@ -381,9 +384,9 @@ func (q *Queue[T]) Report(now time.Time) Report {
 		}
 	}
 	for _, s := range q.sources {
-		s.measure(r.Arrived[s.node.Name], took)
+		s.measure(now, r.Arrived[s.node.Name], took)
 	}
-	r.Wants, r.InFlight, r.Last = q.wants(), q.inFlight(), q.grant
+	r.Wants, r.InFlight, r.Last = q.wants(), q.inFlight(now), q.grant
 	r.Quickest = map[string]int64{}
 	for location, quickest := range q.quickest {
 		if quickest.unreported > 0 {
