@@ -130,7 +130,8 @@ func TestBusyStoresEndASplitUntilTheBacklogHasGrown(t *testing.T) {
 	s.wait(0)
 	s.frame(5, s.capacity/marginShare+1)
 	s.hasOnOrder(0, "corbel live, ridgeway spare")
-	s.frame(6, s.capacity/marginShare+1) // this split loses ground too
+	s.split.changed = s.now.Add(-splitHold)
+	s.frame(6, s.capacity/marginShare+1) // this split loses ground too, when it is well under way
 	s.hasOnOrder(0, "corbel live, ridgeway live")
 }
 

@@ -21,6 +21,7 @@ const (
 // split begins again, and busy stores end it only if the backlog grows as much again from there.
 type split struct {
 	on, barred, proven bool
+	changed            time.Time // when it last began or ended
 
 	late time.Time     // when a frame was last late at both sites
 	hold time.Duration // for how long that counts
@@ -102,6 +103,9 @@ func (c *Custody) decideSplit(now time.Time) bool {
 	needed := min(c.routes[0].answering, c.routes[1].answering) > 0 && now.Sub(s.late) < s.hold
 	// In a small buffer the frames' own lumps pass for growth over the least. Only that over the first is sure.
 	margin := c.room() / marginShare
+	if s.on && now.Sub(s.changed) < splitHold { // any split loses ground at first, so it is judged from its peak
+		s.firstBacklog = max(s.firstBacklog, backlog)
+	}
 	switch grown, losing := backlog > s.leastBacklog+margin, backlog > s.firstBacklog+margin; {
 	case !needed:
 		s.barred, s.proven = c.storesSetThePace(), false
@@ -111,7 +115,7 @@ func (c *Custody) decideSplit(now time.Time) bool {
 		s.barred = true
 	}
 	if s.on = needed && !s.barred; s.on != was || !needed {
-		s.firstBacklog, s.leastBacklog = backlog, backlog
+		s.changed, s.firstBacklog, s.leastBacklog = now, backlog, backlog
 	}
 	s.leastBacklog = min(s.leastBacklog, backlog)
 	return s.on != was
