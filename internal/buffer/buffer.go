@@ -182,6 +182,9 @@ func (b *buffer) recover() error {
 			b.doubtIfUnsaved(copy)
 			c.Recover(time.Now(), copy)
 		}
+		b.outage.recovered(slices.DeleteFunc(found, func(kept frame.Copy) bool {
+			return b.storage.Record(kept.Key.Series()).Saved.Has(kept.Key.N)
+		}))
 	})
 	return nil
 }

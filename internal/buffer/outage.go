@@ -1,9 +1,12 @@
 package buffer
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // outageAfter is how long frames may come while no store takes one, before that is an outage. Senders count alike.
@@ -26,6 +29,19 @@ func (o *outage) came(now time.Time, c frame.Copy, sitesAreTaking bool) {
 }
 
 func (o *outage) taken() { o.since = time.Time{} }
+
+// recovered is told of the unsaved frames that a start has found. They are a backlog too, unless they are so few
+// that they may only have been waiting for their second site. Senders must not forget frames after every crash.
+func (o *outage) recovered(unsaved []frame.Copy) {
+	if len(unsaved) == 0 {
+		return
+	}
+	byAge := func(a, b frame.Copy) int { return cmp.Compare(a.Closed, b.Closed) }
+	first, last := slices.MinFunc(unsaved, byAge), slices.MaxFunc(unsaved, byAge)
+	if last.Closed-first.Closed >= (timing.SecondSite + outageAfter).Milliseconds() {
+		o.last = last
+	}
+}
 
 // hasBacklog reports whether only the buffer has the last frame of an outage.
 func (b *buffer) hasBacklog() bool {
