@@ -1,11 +1,13 @@
-# Bug 3605: a restarted buffer forgets that it has an outage's backlog (open)
+# Bug 3605: a restarted buffer forgot that it had an outage's backlog
 
 **Who found it.** An independent test of the mend of [bug 3326](bug-3326-the-readout-stops-after-an-outage.md).
 
-**How it shows.** A buffer and its senders restarted as an outage ended. The readout was held back for 14 to 16 s.
+**How it showed.** A buffer and its senders restarted as an outage ended. The readout was held back for 14 to 16 s.
 
-**Cause.** The buffer keeps the outage's last frame only in memory.
+**Cause.** The buffer kept the outage's last frame only in memory.
 
-**What to try.** Take the newest frame that a start recovers for an outage's last, but only once the stores have said that they lack older ones. To do it after every start would let senders forget frames just when their buffer has crashed.
+**Mend.** A start looks at the frames that it finds unsaved. If they came over six seconds or more, which is longer than any waits for its second site, the newest is an outage's last. To say so after every start would let senders forget frames just when their buffer has crashed.
 
-**Test.** `TestARestartedBufferKnowsOfItsBacklog` is expected to fail.
+**Cost.** After a restart, the backlog of sites that were only slow passes for an outage's. A sender whose memory is full may then forget frames that only the buffer's disk has, until the sites have that backlog.
+
+**Test.** `TestARestartedBufferKnowsOfItsBacklog`.

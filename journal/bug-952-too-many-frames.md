@@ -69,3 +69,15 @@ The stores' profile shows copies between neighbours, so we suspect extra copies:
 
 **The test.** `scripts/known-bugs 952` is expected to fail. In its one play on three cores, a full buffer's rate fell from about 1,000 frames a second to under ten within 20 s.
 Its sender shared two cores with the stores and keepers, and gives a frame up after 10 s, so that fall may be the sender's own queue. We did not trace it.
+
+## The last fall, traced
+
+We printed the buffer's state each second of that play, on a machine that was busy with other work. Over 2,000 handshakes waited throughout, so the sender never had the 4,096 uploads at which refusals begin. No frame was refused, and the rest queued in the sender.
+Once that queue was 10 s old, each request was given up about when it was sent, which closes its connection. The rate fell from about 2,000 a second to about six, while the buffer emptied and stood all but idle, with five uploads or fewer. So the fall is the sender's queue, which the rationing of handshakes lets grow.
+
+| What we tried, in one play each | Outcome |
+|---|---|
+| [The lobby no longer counts frames' bodies](bug-3781-first-frames-close-each-others-connections.md) (kept) | The same fall, at 18 s |
+| A frame does not wait for room while its machine has over 256 handshakes waiting (not kept) | Refusals began at 12 s, and the fall came at 14. Neither end could answer or ask 6,000 times a second |
+
+That rule may still help where the processors can refuse at the offered rate. It needs a quiet machine to tell.

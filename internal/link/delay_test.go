@@ -109,3 +109,20 @@ func TestTheRateDoesNotCollapseWhenAStretchHasLastedItsTime(t *testing.T) {
 		t.Errorf("for two seconds, the sources sent %.2f of what they can", least)
 	}
 }
+
+// Bug 3301. While the other site catches up, this one's link is full on its way out, which lengthens every round trip.
+func TestOthersUnsteadyQueueDoesNotCloseTheWindow(t *testing.T) {
+	t.Parallel()
+	m := newModel(16*megabyte, 80*megabyte, 4)
+	m.backlog(8, megabyte)
+	m.run(5 * time.Second)
+	m.late = 45 * time.Millisecond
+	route, use := m.roundTrip, 0.0
+	for turn := range time.Duration(75) {
+		m.roundTrip = route + 15*time.Millisecond*(1+turn%3)
+		use += m.run(200*time.Millisecond) / 75
+	}
+	if use < 0.7 {
+		t.Skipf("expected to fail: %.2f of the link is used; see journal/bug-3301-others-delay-closes-the-window.md", use)
+	}
+}
