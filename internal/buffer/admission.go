@@ -179,17 +179,25 @@ func (b *buffer) grant(w *waiter) bool {
 	return true
 }
 
-// overdraw is grant for a frame that would otherwise be refused for good.
-func (b *buffer) overdraw(w *waiter) bool {
-	u := w.upload
-	if u.elsewhere || !b.owns(u.key.Stream) || !u.placed && !b.fewFrames(1) {
+// overdraw is grant for a frame that would otherwise be refused for good. Those before it get such room first,
+// or it would put off the room that they are waiting for.
+func (b *buffer) overdraw(last *waiter) bool {
+	mayOverdraw := func(u *upload) bool { return !u.elsewhere && b.owns(u.key.Stream) }
+	if !mayOverdraw(last.upload) {
 		return false
 	}
-	if !b.custody.Overdraw(time.Now(), w.wait, w.size) {
-		return false
+	for next := b.admission.queue.Front(); !clock.Signalled(last.granted); {
+		queued, w := next, next.Value.(*waiter)
+		if next = next.Next(); !mayOverdraw(w.upload) {
+			continue
+		}
+		if !w.upload.placed && !b.fewFrames(1) || !b.custody.Overdraw(time.Now(), last.wait, w.size) {
+			return false
+		}
+		b.place(w.upload, w.size)
+		close(w.granted)
+		b.admission.queue.Remove(queued)
 	}
-	b.place(u, w.size)
-	close(w.granted)
 	return true
 }
 

@@ -189,3 +189,21 @@ func TestOnlyADrainingBufferTakesItsOwnFramesBeyondItsCapacity(t *testing.T) {
 		})
 	}
 }
+
+// Bug 3922.
+func TestRoomBeyondTheCapacityIsGivenInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, began := lonelyBuffer(100), time.Now()
+		b.Self.Streams = []string{"s"}
+		b.custody.Reserve(100)
+		b.custody.Read(began, frame.Key{}, 0, nil)
+		answers := make(chan error)
+		for _, wait := range []time.Duration{30 * time.Second, custody.RoomWait} {
+			go func() { answers <- b.admit(t.Context(), &upload{key: frame.Key{Stream: "s"}, size: 10, wait: wait}) }()
+			synctest.Wait()
+		}
+		if err := errors.Join(<-answers, <-answers); err != nil || time.Since(began) != custody.RoomWait {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
