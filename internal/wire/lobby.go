@@ -233,7 +233,11 @@ func (v *visitor) beginParsing() {
 	if v.records.total <= usualBytes || v.routed.Load() {
 		return
 	}
-	v.lobby.parsing <- struct{}{}
+	select {
+	case v.lobby.parsing <- struct{}{}:
+	case <-time.After(leastWait): // the turns only spare the lobby, so none is worth a hang
+		return
+	}
 	if v.parsing.Store(true); v.gone.Load() || v.routed.Load() {
 		v.endParsing()
 	}

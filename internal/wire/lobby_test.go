@@ -102,3 +102,12 @@ func TestRecordsCountOnceTheyAreWhole(t *testing.T) {
 		}
 	}
 }
+
+// Bug 3923. Left to itself, net/http answers this request, and the connection then keeps its turn at parsing.
+func TestNoRequestGoesRoundTheLobby(t *testing.T) {
+	c := newFrameTaker(t).dial()
+	fmt.Fprint(c, "OPTIONS * HTTP/1.1\r\nHost: x\r\n\r\n")
+	if status := c.status(); status == http.StatusOK || status == 0 {
+		t.Errorf("it got %d", status)
+	}
+}

@@ -211,6 +211,8 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		IdleTimeout:       2 * IdleTimeout, // clients leave first, so none writes into a closing connection
 		ErrorLog:          log.New(complaints{s.log, rate.NewLimiter(1, 100)}, "", 0),
 		TLSNextProto:      map[string]func(*http.Server, *tls.Conn, http.Handler){callsProtocol: serveCalls},
+
+		DisableGeneralOptionsHandler: true, // the lobby must hear of every request
 	}
 	failed := make(chan error, 1)
 	port := newLobby(batch.Listener{Listener: l})
