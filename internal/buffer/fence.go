@@ -18,7 +18,8 @@ import (
 )
 
 // A fence keeps a buffer from standing in unless some other buffer or store has had notice of that. So if it falls
-// silent, the others can prove that it has taken nothing. See journal/a-fence-for-standbys.md. The door's lock guards it.
+// silent, the others can prove that it has taken nothing. See journal/a-fence-for-standbys.md.
+// The door's lock guards it.
 type fence struct {
 	opening   chan struct{} // while notice is being given
 	openUntil time.Time     // each frame that passes puts it off

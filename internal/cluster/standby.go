@@ -34,7 +34,7 @@ func (c *Config) Takers() Takers {
 }
 
 // FencesStandbys reports whether a standby must give notice before it stands in. One of only two buffers need not: with
-// the other dead and the uplink cut, it could tell nobody, and frames would be lost for the sake of a gap that can wait.
+// the other dead and the uplink cut, it could tell nobody, and frames would be lost for a gap that can wait.
 func (c *Config) FencesStandbys() bool { return len(c.Select("", Buffer)) > 2 }
 
 // StreamsOf lists the streams that a buffer takes, as its own or as a standby, in order.

@@ -117,7 +117,7 @@ func CheckNewest(chain []Pass) error {
 // InsteadOfFile is the key in a redo's Instead under which a rolling file has its replacements. No group has that name.
 func InsteadOfFile(name string) string { return "file:" + name }
 
-// PassOver stands for a redo's name there, for the outputs that a failure has replaced. The reader takes the one before.
+// PassOver stands for a redo's name there, for outputs that a failure has replaced. The reader takes the one before.
 const PassOver = "failed:"
 
 // A Rolling is a file that follows a pass, as one reader of it finds it now.

@@ -211,11 +211,7 @@ func (j *Judge) CheckNoMarkRestsOn(ctx context.Context, run uint64) error {
 			first = fmt.Sprintf(
 				"run %d is deleted, but can still be undeleted. Wait until it is purged, or undelete it and", other)
 		}
-		var given []results.Pass
-		for _, p := range q.passes {
-			given = append(given, j.db.AsEverGiven(p)...)
-		}
-		for _, p := range given {
+		for _, p := range q.passesAsEverGiven() {
 			if len(p.Files) == 0 {
 				continue
 			}
@@ -244,4 +240,11 @@ func (j *Judge) CheckNoMarkRestsOn(ctx context.Context, run uint64) error {
 		}
 	}
 	return nil
+}
+
+func (q *Inquiry) passesAsEverGiven() (given []results.Pass) {
+	for _, p := range q.passes {
+		given = append(given, q.db.AsEverGiven(p)...)
+	}
+	return given
 }

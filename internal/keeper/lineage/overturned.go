@@ -22,7 +22,7 @@ func (j *Judge) overturningOf(outputs frame.Series) overturning {
 	return o
 }
 
-// FindOverturned judges a pass's outputs on whose tasks a redo has failed, unless nothing has changed since it last did.
+// FindOverturned judges a pass's outputs on whose tasks a redo has failed, unless nothing has changed since last time.
 func (j *Judge) FindOverturned(ctx context.Context, run uint64, pass string) error {
 	q := j.Inquire(run)
 	family := q.family(pass)
