@@ -126,7 +126,9 @@ def test_no_sender_takes_a_revoked_keys_word_and_none_stops(build, own_cluster):
             for buffer in buffers:
                 own_cluster.command("revoke", buffer)
             both_come_to("revoked")
-            subprocess.run([own_cluster.binary, "init", "--renew", *buffers, "--cluster", own_cluster.directory / "cluster.yaml"], check=True)
+            subprocess.run(
+                [own_cluster.binary, "init", "--renew", *buffers, "--cluster", own_cluster.directory / "cluster.yaml"], check=True
+            )
             both_come_to("durable")
         finally:
             readout.kill()
