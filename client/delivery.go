@@ -71,13 +71,18 @@ func (d *delivery) run(ctx context.Context) (receipt, error) {
 		case isTransient(err) && !ownIsFull:
 			d.askTheWay(ctx)
 		}
-		if hasty && (ownIsFull || errors.Is(err, errStalled) && silence < longest) {
+		if hasty && mayPassWithTime(err, silence < longest) {
 			continue // the stream's own buffer has not had its full chance, so this costs no patience
 		}
 		if err := b.wait(ctx, d.client.Patience, err); err != nil {
 			return taken, err
 		}
 	}
+}
+
+// mayPassWithTime reports whether a buffer was full, or was silent for a limit that can still grow.
+func mayPassWithTime(err error, limitGrows bool) bool {
+	return isBusy(err) || errors.Is(err, errStalled) && limitGrows
 }
 
 // round offers the frame to each buffer once. It waits for room only at the stream's own, and only

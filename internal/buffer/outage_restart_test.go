@@ -15,7 +15,8 @@ import (
 
 // Bug 3605.
 func TestARestartedBufferKnowsOfItsBacklog(t *testing.T) {
-	self := assert.Must(node.New(node.System, withKeepers(t, new(atomic.Bool)), "buffer", slog.New(slog.DiscardHandler)))
+	config := withKeepers(t, new(atomic.Bool))
+	self := assert.Must(node.New(node.System, config, "buffer", slog.New(slog.DiscardHandler)))
 	defer self.Client.Close()
 	b := &buffer{Node: self, custody: custody.New(self.Config.Now(), self.Self)}
 	b.storage = assert.Must(storage.Open(t.Context(), self))

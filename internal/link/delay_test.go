@@ -123,6 +123,7 @@ func TestOthersUnsteadyQueueDoesNotCloseTheWindow(t *testing.T) {
 		use += m.run(200*time.Millisecond) / 75
 	}
 	if use < 0.7 {
-		t.Skipf("expected to fail: %.2f of the link is used; see journal/bug-3301-others-delay-closes-the-window.md", use)
+		t.Skipf("expected to fail: %.2f of the link is used; see journal/bug-3301-others-delay-closes-the-window.md",
+			use)
 	}
 }

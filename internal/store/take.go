@@ -68,7 +68,7 @@ func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequ
 
 	boot := s.storage.Boot()
 	kept, err := s.storage.Find(req.Key, req.Sum)
-	if err == nil && asker.Role == cluster.Buffer && kept.Sum != t.fetched { // which may free its own copy on this answer
+	if err == nil && asker.Role == cluster.Buffer && kept.Sum != t.fetched { // which may then free its own copy
 		err = s.proveKept(kept)
 	}
 	if errors.Is(err, disk.ErrNotFound) {

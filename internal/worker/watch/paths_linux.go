@@ -134,7 +134,12 @@ func (n *call) aboutPath(a pathArgument) (Event, error) {
 	if e.Path = path; path[0] == '/' {
 		return e, nil
 	}
-	start, link := "", "cwd"
+	return n.aboutRelativePath(a, e)
+}
+
+// aboutRelativePath makes an event's Path absolute, and notes where it starts.
+func (n *call) aboutRelativePath(a pathArgument, e Event) (_ Event, err error) {
+	path, start, link := e.Path, "", "cwd"
 	if e.From.Open = a.dir > 0 && int32(n.arguments[a.dir-1]) != unix.AT_FDCWD; e.From.Open {
 		start = strconv.Itoa(int(int32(n.arguments[a.dir-1])))
 		link = "fd/" + start
