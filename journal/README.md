@@ -402,7 +402,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [1610 and 1611](bug-1610-starved-downloads.md): an idle store starved its readers
 - [1638](bug-1638-a-split-fed-itself.md): a split fed itself
 - [1752 to 1755](bug-1752-to-1755-output-files.md): half an output file was committed, and `get --dir` failed (partly mended)
-- [1639](bug-1639-copies-stall-after-a-cut.md): a buffer's copies stall after a cut (open)
+- [1639](bug-1639-copies-stall-after-a-cut.md): a buffer's copies stalled after a cut
 - [1367](bug-1367-a-terminated-child-drops-its-queue.md): a Pool's child dropped its queue
 - [1753](bug-1753-get-stops-at-a-task-without-the-file.md): `get --file` stopped at a task without that file
 - [1754](bug-1754-get-cannot-write-a-long-name.md): `get --dir` could not write a long name
@@ -588,7 +588,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3205](bug-3205-a-deletion-outruns-a-corrected-end.md): a deletion passes archives that lack a corrected end
 - [3206](bug-3206-later-bytes-are-bundled-unmarked.md): other bytes under an evicted name go into a bundle unmarked
 - [3207](bug-3207-a-deletion-took-a-suspect-passes-outputs.md): a deletion purged the outputs of a pass with suspect failures
-- [3062](bug-3062-extra-copies-outlast-an-outage.md): on thin disks, extra copies can outlast an outage (open)
+- [3062](bug-3062-extra-copies-outlast-an-outage.md): on thin disks, extra copies can outlast an outage
 - [1102](bug-1102-a-full-disk-under-unsized-uploads.md): uploads of unknown length got 500 when the disk filled
 - [1633](bug-1633-a-silent-parity-protected-nothing.md): frames that a silent parity needed could be evicted
 - [2106](bug-2106-a-tasks-writes-reached-the-next.md): one task's writes reached the next
@@ -707,7 +707,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3567](bug-3567-a-damaged-bundle-denied-its-frames.md): a damaged bundle had its sound frames recorded as destroyed
 - [3568](bug-3568-a-disk-lost-before-a-queued-opening.md): bug 3566's false loss records came back if a keeper restarted
 - [3604](bug-3604-half-an-answer-closes-connections.md): half an answer from the name servers closed every connection
-- [3605](bug-3605-a-restart-forgets-the-backlog.md): a restarted buffer forgets that it has an outage's backlog (open)
+- [3605](bug-3605-a-restart-forgets-the-backlog.md): a restarted buffer forgot that it had an outage's backlog
 - [3632](bug-3632-a-rename-left-a-middling-dir.md): a file could not be renamed out of a dir of 5 MB
 - [3633](bug-3633-a-listing-copied-a-large-file.md): a listing had a large file copied
 - [3635](bug-3635-a-kept-file-stays-missing.md): a file that a task had just kept in a large dir stayed missing
@@ -720,6 +720,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3821](bug-3821-a-stranger-inherited-a-programs-tag.md): another child of the worker was killed with a program
 - [3063](bug-3063-refusals-on-slow-machines.md): on machines with little to spare, frames are refused needlessly (open)
 - [3064](bug-3064-big-frames-outrun-one-disk.md): the reads before a drop can keep full disks from catching up (open)
+- [3301](bug-3301-others-delay-closes-the-window.md): an unsteady delay that is others' doing closes a site's window (open)
 - [3483](bug-3483-a-declining-standby-takes-no-new-frames.md): a standby that was draining, or had no disk, took none of a dead buffer's new frames
 - [3722](bug-3722-the-scrub-of-s3-checked-only-sizes.md): the scrub of an S3 archive checked only sizes
 - [3723](bug-3723-a-shared-tasks-unclosed-file-was-ok.md): a shared task's unclosed file was committed empty
@@ -742,3 +743,9 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3731](bug-3731-a-retired-pass-was-not-for-admins-alone.md): a pass that the cluster file no longer named was not for admins alone
 - [3883](bug-3883-the-dashboard-called-any-finished-pass-complete.md): the dashboard said only "complete" of a pass that was incomplete or in doubt
 - [3721](bug-3721-a-sender-never-heard-of-a-revocation.md): a sender whose token the keepers refused never heard of a revocation
+- [3922](bug-3922-overdraft-out-of-order.md): frames with a short wait overtook those with a long one
+- [3923](bug-3923-strangers-keep-the-turns.md): strangers could keep all of a lobby's turns at parsing
+- [3703](bug-3703-a-full-site-loses-a-failures-log.md): a failure at a full site is committed without its log (open)
+- [3103](bug-3103-a-quick-worker-makes-most-results.md): one worker's key can make up most of a pass's results (open)
+- [3862](bug-3862-a-pin-leaves-too-late.md): a pinned frame leaves a crowded buffer too late for its deadline (open)
+- [3921](bug-3921-changed-messages-kept-their-version.md): changed messages kept their version

@@ -33,4 +33,7 @@ The last saved writes, but showed no fewer failures, and it would change a rule 
 ## Bug 1637 is left
 
 **Schedules 18 and 24 still refuse a frame needlessly in about one timing of thirteen.** A copy that a disk has been given cannot be called off. So when both sites take seconds for a write, about a quarter of the frames get an extra copy that ends after the other site's own.
-The two sites together have only 1.3 times what they need in schedule 24, and its buffer lasts 15 s. `TestNeedlessCopiesFillABufferOnCrawlingDisks` is expected to fail, and so is seed 24 of `TestSlowDisks` with its present timing.
+The two sites together have only 1.3 times what they need in schedule 24, and its buffer lasts 15 s. `TestNeedlessCopiesFillABufferOnCrawlingDisks` is expected to fail.
+
+Since then, no site makes an extra copy of a frame that the other has read to its end, for up to 16 s. `TestNoExtraCopyIsMadeOfAFrameThatTheOtherSiteIsWriting` fails without that.
+In schedule 24 the extra copies fell from 34 to 9, and the bytes written for each byte from 2.97 to 2.39. With that rule only at a busy site they were 20 and 2.66. But 3 of that test's 48 timings still refuse a frame late.

@@ -17,7 +17,20 @@ These were played once each, in turn, on an idle machine.
 
 **Why the reads stay.** Without them a store can drop the last sound copy of a frame, which is worse.
 
-**Not tried.** Drops could wait until the site has no debt, unless its stores are short of room. The reads before a drop and the scrubber's could also stop while frames are late, where today each store goes on with one of them.
-[Bug 3062](bug-3062-extra-copies-outlast-an-outage.md) may have the same cause.
+**A second cause.** The scrubber did not take its turn at the disk at all, and the drill's rereads everything in 30 s.
 
-**Test.** The scenario is unchanged. `scripts/drills big-frames` expects it to break promise 6, and fails if it breaks any other.
+**Mend.** Both kinds of read now follow one rule, in `internal/store/check.go`. They have a quarter of a disk's time beside other work, and 1/64 while work is late and that disk has writes waiting.
+Lateness alone would not do, since a short link could then hold the scrubber back for weeks. The drops of a draining or nearly full store keep the quarter.
+A witness may now take long, so the site's own is asked once more before the drop.
+
+**Trials,** one play each, on a machine that had other work. All three passed, so the drill itself was not seen to fail without the mend.
+
+| Build | Catch-up |
+|---|---|
+| Before | 53 s |
+| This mend alone, beside a load of over 100 on 32 cores | 66 s |
+| With the mends of bug 3062 too | 40 s |
+
+**Cost.** Extra copies go later while disks are behind, and a drop has one more call.
+
+**Test.** `TestChecksLeaveTheDiskToWorkThatIsLate` fails without the mend. The bug stays open, and `scripts/drills` excuses promise 6 in big-frames.yaml, until that drill has passed at the end of a whole run of CI, where it had failed.

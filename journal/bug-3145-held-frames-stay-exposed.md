@@ -23,3 +23,5 @@ We then tried the third rank with a limit: the planner gave it only while every 
 | To all extra copies and rebuilds, outputs too, with that limit | 20 s; 74% | over 62 s; 63% |
 
 No frame was refused. Only the last gains anything, and nothing for parity, where the bug matters most. It also moves the risk: a new frame that waits behind repair is on its buffer alone, and after a long outage the buffers would stay at the limit until repair had finished. So we kept none of these either.
+
+We also tried the prompt pass's rank, which has a fifth as its share. For frames alone it gained nothing. With outputs too, copies took 59 s and filled a buffer to 75%, and one parity still took over 62 s. It was not kept.

@@ -12,13 +12,7 @@ type expectedFailure struct {
 
 // expectedFailures are by the names of their tests.
 var expectedFailures = map[string]expectedFailure{
-	"TestTheRefusalsOfAFullBufferOnBusyDisksEnd": {
-		"after its close", "bug-3061-late-results-on-slow-machines.md", func(s *Setup) { s.Deadline *= 3 },
-	},
-	"TestSlowDisks/seed/24": {
-		"is refused though", "bug-1634-waste-on-crawling-disks.md", func(s *Setup) { s.SlowDrain = time.Minute },
-	},
-	"TestThinDisksOutlastAnOutage": {
-		"gets an extra copy", "bug-3062-extra-copies-outlast-an-outage.md", func(s *Setup) { s.RecoversIn = 0 },
+	"TestFullBuffersOnShortLinks/seed/79": {
+		"after its close", "bug-3862-a-pin-leaves-too-late.md", func(s *Setup) { s.Deadline = 3 * time.Minute },
 	},
 }
