@@ -749,3 +749,8 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3103](bug-3103-a-quick-worker-makes-most-results.md): one worker's key can make up most of a pass's results (open)
 - [3862](bug-3862-a-pin-leaves-too-late.md): a pinned frame leaves a crowded buffer too late for its deadline (open)
 - [3921](bug-3921-changed-messages-kept-their-version.md): changed messages kept their version
+- [3745](bug-3745-a-survivor-lost-its-map.md): a survivor's disk was given another cluster's map (open)
+- [3746](bug-3746-the-runbook-let-the-only-copy-go.md): the runbook let a disk with the only copies go (open)
+- [3748](bug-3748-a-cut-off-keeper-showed-an-old-map.md): `cluster show` exited 0 with an old map (open)
+- [3749](bug-3749-delete-gave-a-wrong-time.md): `run delete` gave a wrong time for the grace (open)
+- [3901](bug-3901-advice-that-could-not-help.md): advice that could not help (open)

@@ -1,11 +1,14 @@
 package buffer
 
 import (
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
@@ -19,7 +22,8 @@ func TestAnswersNameTheBuffersOfTheNewestMap(t *testing.T) {
 		return config
 	}
 	live := cluster.NewLive(mapWith(0))
-	b := &buffer{Node: &node.Node{Config: live, Self: live.Node("a")}}
+	other := assert.Must(node.New(node.System, withKeepers(t, new(atomic.Bool)), "buffer", slog.Default()))
+	b := &buffer{Node: &node.Node{Config: live, Self: live.Node("a"), Identity: other.Identity}}
 	answer := b.namingBuffers(func(http.ResponseWriter, *http.Request) error { return nil })
 	for owner, want := range []string{"https://a:1 https://b:1", "https://b:1 https://a:1"} {
 		live.Set(mapWith(owner))

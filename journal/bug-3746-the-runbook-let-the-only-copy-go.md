@@ -1,0 +1,11 @@
+# Bug 3746: the runbook let a disk with the only copies go (open)
+
+**Who found it.** An independent test of the operator's tools.
+
+**How it showed.** A buffer with three frames that no site had was restarted on an empty disk. The runbook said to keep the old one while frames were `unknown`. Within seconds none was, and `gaps` said that no buffer had got them.
+
+**The cause.** A loss is concluded from the disks in service, but the words spoke of all disks.
+
+**A mend was written, too late for the checks, and is not in this build.** `gaps` and `status` say that a disk which was replaced or given up may have the only copies, and name `salvage`. The runbook keeps the disk until it is salvaged, or its runs have settled with no loss.
+
+**The test.** `scripts/known-bugs 3746` is expected to fail.
