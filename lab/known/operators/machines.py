@@ -41,7 +41,7 @@ class Ops(Farm):
             *argv,
             "->",
             done.returncode,
-            "\n" + "\n".join(l for l in (done.stdout + done.stderr).splitlines() if l and "To be signed" not in l)[:2500],
+            "\n" + "\n".join(line for line in (done.stdout + done.stderr).splitlines() if line and "To be signed" not in line)[:2500],
         )
         return done
 
