@@ -51,7 +51,7 @@ func (c *Cover) add(g *group, place int) {
 	}
 	add(&c.Here, g.own && g.safe && !m.absent)
 	add(&c.There, !g.own && g.safe && !m.absent)
-	add(&c.Rebuildable, g.own && g.mendable && m.absent)
+	add(&c.Rebuildable, g.own && g.mendable && m.wanted)
 	add(&c.Mending, g.own && g.mendable && !m.absent)
 	add(&c.Needed, g.needs(m))
 	add(&c.Weakened, g.own && g.weakened)
@@ -128,20 +128,22 @@ func (e *exposure) worst() int {
 // assess works out a group's worth. With n parities, it can do without any n of its rows and parities.
 func (v *View) assess(g *group) worth {
 	e, needless := exposure{hangOn: map[*Source]rowSet{}}, true
-	var destroyed, evicted rowSet
-	for i, m := range g.members {
-		found := v.find(g, m)
+	var destroyed rowSet
+	// An evicted frame costs the group its row like any other, but is not itself to be rebuilt.
+	var anyEvicted, lacksFrames, lostFrames bool
+	for i := range g.members {
+		m := &g.members[i]
+		found, evicted := v.find(g, *m), v.evicted(*m)
 		e.add(int(m.row), found)
-		if g.members[i].absent = found.copies == 0; !found.kept {
+		if m.absent, m.wanted = found.copies == 0, found.copies == 0 && !evicted; !found.kept {
 			destroyed |= 1 << m.row
 		}
-		if v.evicted(m) {
-			evicted |= 1 << m.row
-		} else {
-			needless = needless && g.doneWith(m, found)
+		anyEvicted, lacksFrames = anyEvicted || evicted, lacksFrames || m.wanted
+		if !evicted {
+			needless, lostFrames = needless && g.doneWith(*m, found), lostFrames || !found.kept
 		}
 	}
-	lacksFrames, parities := e.lacking != 0 && e.lacking&evicted == 0, v.findParities(g)
+	parities := v.findParities(g)
 	for i, found := range parities {
 		e.add(parity.MaxRows+i, found)
 	}
@@ -150,7 +152,7 @@ func (v *View) assess(g *group) worth {
 		own: g.site == v.site, safe: spare >= 0, recoverable: recoverable, lacksFrames: lacksFrames,
 		weakened: spare == 0 && !lacksFrames && v.config.Hold == cluster.HoldByTwoParities,
 		mendable: lacksFrames && e.lacking.count() <= len(parities),
-		needless: needless && (destroyed&^evicted == 0 || !recoverable), spent: needless && evicted != 0,
+		needless: needless && (!lostFrames || !recoverable), spent: needless && anyEvicted,
 	}
 }
 

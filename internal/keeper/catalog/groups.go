@@ -36,6 +36,7 @@ type member struct {
 	n      uint32
 	row    uint8
 	absent bool // no store that counts has it
+	wanted bool // it is absent, and not evicted
 }
 
 type storedParity struct {
