@@ -18,7 +18,7 @@ type service struct {
 	// boot changes when a disk goes out of service. Others then forget
 	// what this node has acknowledged, as they do when it restarts.
 	boot uint64
-	// withdrawn is the frames whose copies were found corrupt during this boot, in order.
+	// withdrawn is the frames and parities whose copies were found corrupt during this boot, in order.
 	withdrawn []frame.Key
 	disks     int
 	out       []inventory.DiskProblem
@@ -55,10 +55,10 @@ func (s *service) announce() {
 	s.changed = make(chan struct{})
 }
 
-// withdraw takes back a store's word for one frame, which a buffer may still have. If there are more such frames than
-// fit a message, it takes back its word for all.
+// withdraw takes back a store's word for a frame or a parity, on which a buffer may still count. If there are more of
+// those than fit a message, it takes back its word for all.
 func (h *Host) withdraw(key frame.Key) {
-	if h.role != cluster.Store || !key.Series().Raw() {
+	if h.role != cluster.Store || !key.Series().Raw() && !key.Series().Parity() {
 		return
 	}
 	h.change(func(*inventory.Inventory) {

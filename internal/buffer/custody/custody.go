@@ -386,12 +386,13 @@ func (c *Custody) recount(e *entry) {
 
 // has reports whether a slot's copy can be counted on. A store that has stopped
 // answering or has restarted may have lost its disk, so its word no longer holds.
+// Nor does it for a copy that the store has since found corrupt.
 func (c *Custody) has(s *slot) bool {
 	if s.store == nil {
 		return false
 	}
 	known := c.stores[s.store]
-	return known != nil && known.boot == s.boot
+	return known != nil && known.boot == s.boot && known.withdrawn[s.frame.Key] < s.answered
 }
 
 func (c *Custody) at(e *entry, site int) bool { return c.has(&e.primary[site]) }

@@ -40,9 +40,10 @@ type slot struct {
 	frame *entry
 	site  int
 
-	store *cluster.Node // the store that acknowledged it
-	boot  uint64        // in this life of that store
-	taken time.Time
+	store    *cluster.Node // the store that acknowledged it
+	boot     uint64        // in this life of that store
+	answered uint64        // the number of that order
+	taken    time.Time
 
 	line      *line // the one that it waits in, if any
 	turn      int64 // the lowest goes first
@@ -249,13 +250,12 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 		return
 	}
 	s, l := o.slot, c.laneOf(o)
-	*s = slot{frame: s.frame, site: s.site, store: o.To, boot: boot, taken: now, retry: now.Add(retryAfter)}
-	c.touch(s.frame)
+	*s = slot{frame: s.frame, site: s.site, retry: now.Add(retryAfter)}
+	c.acknowledge(now, o, boot)
 	if o.kind == liveCopy && s.frame.Mark != frame.Pinned {
 		s.frame.joinRow(s.site, c.stores[o.To])
 	}
 	l.finished, l.finishedAt = l.lately(now)+1, now
-	c.move(now)
 	if o.sent.After(l.front) {
 		l.front = o.sent
 	}
@@ -264,10 +264,15 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 // takenAfterAll counts a copy whose order was called off too late, so that it is not made a second time.
 func (c *Custody) takenAfterAll(now time.Time, o *Order, boot uint64) {
 	if s := o.slot; o.kind != parityCopy && s.frame.place != nil && !c.has(s) {
-		s.store, s.boot, s.taken = o.To, boot, now
-		c.touch(s.frame)
-		c.move(now)
+		c.acknowledge(now, o, boot)
 	}
+}
+
+func (c *Custody) acknowledge(now time.Time, o *Order, boot uint64) {
+	s := o.slot
+	s.store, s.boot, s.answered, s.taken = o.To, boot, o.Number, now
+	c.touch(s.frame)
+	c.move(now)
 }
 
 // Broke records that an order failed on the way: the store did not answer, or lost its source.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
@@ -28,7 +29,8 @@ type store struct {
 	// ordered is the bytes of this buffer's that it has yet to take.
 	ordered   [kinds]int64
 	ungrouped int64 // see joinRow
-
+	// withdrawn has, for each copy that it has found corrupt in this boot, the number of the last order before that news.
+	withdrawn map[frame.Key]uint64
 }
 
 // A route is the way to one site.
@@ -51,7 +53,9 @@ func (c *Custody) StoreIs(n *cluster.Node, boot uint64) {
 	if c.stores[n] == nil {
 		c.stores[n] = &store{stepped: ^boot}
 	}
-	c.stores[n].boot = boot
+	if known := c.stores[n]; known.boot != boot { // one that was only silent tells again what it has withdrawn
+		known.boot, known.withdrawn = boot, nil
+	}
 }
 
 // StoreSays records whether a store calls itself busy.

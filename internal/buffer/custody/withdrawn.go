@@ -5,24 +5,20 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// Withdrawn records that a store has found its copies of some frames corrupt. They are wanted at its site again.
-func (c *Custody) Withdrawn(n *cluster.Node, frames []frame.Key) {
-	for _, key := range frames {
-		if e := c.byKey[key]; e != nil {
-			for _, s := range e.slots() {
-				if s.store == n {
-					c.withdraw(s)
-				}
-			}
-		}
+// Withdrawn records that a store has found its copies of some frames or parities corrupt. Its answers to the orders so
+// far no longer hold for those, also if they are still on their way.
+func (c *Custody) Withdrawn(n *cluster.Node, keys []frame.Key) {
+	known := c.stores[n]
+	if len(keys) == 0 {
+		return
 	}
-}
-
-func (c *Custody) withdraw(s *slot) {
-	s.store = nil
-	c.touch(s.frame)
-	s.frame.leaveRow(s.site)
-	if g := s.frame.groups[s.site]; g != nil { // it has lost a row, and would not outlast the loss of another
-		c.giveUp(g)
+	if known.withdrawn == nil {
+		known.withdrawn = map[frame.Key]uint64{}
+	}
+	for _, key := range keys {
+		known.withdrawn[key] = c.ordered
+	}
+	for e := range c.all() { // any of them may be in a group with one of those
+		c.touch(e)
 	}
 }
