@@ -29,7 +29,7 @@ type store struct {
 	// ordered is the bytes of this buffer's that it has yet to take.
 	ordered   [kinds]int64
 	ungrouped int64 // see joinRow
-	// withdrawn has, for each copy that it has found corrupt in this boot, the number of the last order before that news.
+	// withdrawn has, for each copy that it has found corrupt in this boot, the last order before that news.
 	withdrawn map[frame.Key]uint64
 }
 

@@ -133,15 +133,17 @@ func (v *View) assess(g *group) worth {
 	var anyEvicted, lacksFrames, lostFrames bool
 	for i := range g.members {
 		m := &g.members[i]
-		found, evicted := v.find(g, *m), v.evicted(*m)
+		found := v.find(g, *m)
 		e.add(int(m.row), found)
-		if m.absent, m.wanted = found.copies == 0, found.copies == 0 && !evicted; !found.kept {
+		if m.absent = found.copies == 0; !found.kept {
 			destroyed |= 1 << m.row
 		}
-		anyEvicted, lacksFrames = anyEvicted || evicted, lacksFrames || m.wanted
-		if !evicted {
-			needless, lostFrames = needless && g.doneWith(*m, found), lostFrames || !found.kept
+		if v.evicted(*m) {
+			m.wanted, anyEvicted = false, true
+			continue
 		}
+		m.wanted, needless = m.absent, needless && g.doneWith(*m, found)
+		lacksFrames, lostFrames = lacksFrames || m.absent, lostFrames || !found.kept
 	}
 	parities := v.findParities(g)
 	for i, found := range parities {

@@ -17,9 +17,9 @@ func TestALostFrameIsRebuiltThoughAnotherOfItsGroupIsEvicted(t *testing.T) {
 		parity.Group
 		rebuilt, needed frame.Set
 	}{
-		"one row":      {parity.Group{Rows: [][]frame.Copy{{a, b}, {c}}, Parities: 1}, frame.SetOf(1), frame.SetOf(2)},
-		"two parities": {parity.Group{Rows: [][]frame.Copy{{a}, {b}, {c}}, Parities: 2}, frame.SetOf(1), frame.SetOf(2)},
-		"too little":   {parity.Group{Rows: [][]frame.Copy{{a}, {b}, {c}}, Parities: 1}, nil, nil},
+		"one row":    {parity.Group{Rows: [][]frame.Copy{{a, b}, {c}}, Parities: 1}, frame.SetOf(1), frame.SetOf(2)},
+		"two rows":   {parity.Group{Rows: [][]frame.Copy{{a}, {b}, {c}}, Parities: 2}, frame.SetOf(1), frame.SetOf(2)},
+		"too little": {parity.Group{Rows: [][]frame.Copy{{a}, {b}, {c}}, Parities: 1}, nil, nil},
 	} {
 		for _, site := range []string{"ridgeway", "corbel"} {
 			r := newStoreroom(3)
