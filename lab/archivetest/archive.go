@@ -45,6 +45,7 @@ type File struct {
 	// Mishaps is how many more attempts to read it from tape fail.
 	Mishaps int
 	adler   uint32
+	etag    string // set once it has rotted
 }
 
 // Spoil changes a bit of every block.

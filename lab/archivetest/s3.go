@@ -2,6 +2,7 @@ package archivetest
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"net/http"
@@ -34,7 +35,16 @@ func (a *Archive) serveObject(w http.ResponseWriter, r *http.Request, f *File) {
 	case r.Method == http.MethodGet && cold:
 		w.WriteHeader(http.StatusForbidden)
 	default:
-		w.Header().Set("ETag", fmt.Sprintf(`"%.16x"`, sha256.Sum256(f.Data))) // no MD5, as under some encryptions
+		w.Header().Set("ETag", f.tag())
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(f.Data))
 	}
+}
+
+// tag is no MD5, as under some encryptions.
+func (f *File) tag() string { return cmp.Or(f.etag, fmt.Sprintf(`"%.16x"`, sha256.Sum256(f.Data))) }
+
+// Rot spoils an object, and leaves its ETag as it was.
+func (f *File) Rot() {
+	f.etag = f.tag()
+	f.Spoil()
 }
