@@ -125,3 +125,18 @@ func TestAReaderGivesUpOnAHungDisk(t *testing.T) {
 		must(t, errors.Join(err, r.Close()))
 	})
 }
+
+// A buffer waits longer for a frame that a site has read to its end, so the store must answer.
+func TestAWriterGivesUpOnAHungDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, began := newMachine(t, "a"), time.Now()
+		m.drives["a"].hung.Store(true)
+		err := m.put(newCopy(raw.At(0), 0, 100, frame.Primary))
+		took := time.Since(began)
+		if t.Log(took); !errors.Is(err, ErrOutOfService) || took > timing.DiskHang+2*time.Second {
+			t.Errorf("the write gave %v after %v", err, took)
+		}
+		m.drives["a"].hung.Store(false)
+		time.Sleep(2 * time.Second)
+	})
+}

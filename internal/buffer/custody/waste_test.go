@@ -59,3 +59,17 @@ func TestNoExtraCopyIsMadeOfAFrameThatTheOtherSiteIsWriting(t *testing.T) {
 	s.lands(0, "ridgeway", frame.Extra)
 	s.expect("", "0")
 }
+
+// A store gives up a write once its disk counts as hung, and refuses the order.
+func TestAnExtraCopyWaitsForAHungDiskOnlyUntilItLeavesService(t *testing.T) {
+	s := storyOf(t, 2, 100, &cluster.Config{})
+	s.frame(0, 60)
+	hung := s.order(0, "corbel", frame.Primary)
+	s.Read(s.now, hung.Copy.Key, 60, hung.To)
+	s.lands(0, "ridgeway", frame.Primary)
+	s.wait(timing.DiskHang)
+	s.Refused(s.now, hung)
+	s.wait(0)
+	s.lands(0, "ridgeway", frame.Extra)
+	s.expect("", "0")
+}
