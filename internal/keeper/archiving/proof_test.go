@@ -11,13 +11,13 @@ import (
 
 // A manifest stands in for the bundle, since it needs no store.
 func TestTheScrubFindsAnObjectThatRotsUnderItsETag(t *testing.T) {
-	bucket := archivetest.StartS3(t)
-	v := &visit{archive: assert.Must(bundle.OpenArchive(bucket.Archive)), notes: &notes{}, transfers: make(transfers, 1)}
+	s3 := archivetest.StartS3(t)
+	v := &visit{archive: assert.Must(bundle.OpenArchive(s3.Archive)), notes: &notes{}, transfers: make(transfers, 1)}
 	defer v.archive.Close()
 	parcels := v.parcels(frame.Series{Run: 1, Stream: "s000"}, bundle.Manifest{}, nil)
 	reading := func(all bool) demand { return demand{read: func(parcel, bundle.Standing) bool { return all }} }
 	assert.Must(0, v.deliver(t.Context(), parcels, nil, reading(true)))
-	bucket.Do(func() { bucket.Files[parcels[0].Path].Rot() })
+	s3.Do(func() { s3.Files[parcels[0].Path].Rot() })
 
 	v.notes.forget(parcels)
 	scrubbed := assert.Must(v.examine(t.Context(), parcels, reading(false)))
