@@ -36,4 +36,5 @@ The last saved writes, but showed no fewer failures, and it would change a rule 
 The two sites together have only 1.3 times what they need in schedule 24, and its buffer lasts 15 s. `TestNeedlessCopiesFillABufferOnCrawlingDisks` is expected to fail.
 
 Since then, no site makes an extra copy of a frame that the other has read to its end, for up to 16 s. `TestNoExtraCopyIsMadeOfAFrameThatTheOtherSiteIsWriting` fails without that.
+A reader feared that a hung disk would hold the extra copy back for all 16 s. It does not: the store gives the write up after 7.25 s (`TestAWriterGivesUpOnAHungDisk`), and its refusal ends the wait (`TestAnExtraCopyWaitsForAHungDiskOnlyUntilItLeavesService`).
 In schedule 24 the extra copies fell from 34 to 9, and the bytes written for each byte from 2.97 to 2.39. With that rule only at a busy site they were 20 and 2.66. But 3 of that test's 48 timings still refuse a frame late.

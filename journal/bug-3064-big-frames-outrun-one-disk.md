@@ -1,4 +1,4 @@
-# Bug 3064: the reads before a drop can keep full disks from catching up (open)
+# Bug 3064: the reads before a drop can keep full disks from catching up
 
 **Who found it.** big-frames.yaml, in two whole runs of CI.
 
@@ -33,4 +33,4 @@ A witness may now take long, so the site's own is asked once more before the dro
 
 **Cost.** Extra copies go later while disks are behind, and a drop has one more call.
 
-**Test.** `TestChecksLeaveTheDiskToWorkThatIsLate` fails without the mend. The bug stays open, and `scripts/drills` excuses promise 6 in big-frames.yaml, until that drill has passed at the end of a whole run of CI, where it had failed.
+**Test.** `TestChecksLeaveTheDiskToWorkThatIsLate` fails without the mend. The drill has since passed with no excuse at the end of a whole run of CI, where it had failed. That is one play: no frame was refused, and the catch-up took 61.5 s. `scripts/drills` no longer excuses it.

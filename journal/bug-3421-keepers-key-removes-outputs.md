@@ -25,6 +25,8 @@ Two relatives were mended with it. A record of an eviction was believed of a sit
 
 - **The extra copy of a held frame** goes if a record says that the other site has evicted the frame, and that site has an archive. One copy stays. `TestAForgedEvictionAtTheOtherSiteCostsNoExtraCopy` is expected to fail.
   A witness was weighed, and not built. A drain needs that answer years later, when the witnesses may all have been replaced, and would then never end. To excuse drains gains nothing while a keeper's key can begin one.
+  Nor can a store ask for a witness only if the frame is held. A keeper may promote the extra copy and drain the other's store, and that drop looks just like one in any drain.
+  What remains is to pass the witnesses' notes to every store that joins, and to take the evictions of earlier releases on trust. That was not built.
 - **A later pass's outputs** go when a store is told to discard them. `TestAKeepersWordAloneDiscardsNoOutput` is expected to fail. An owner may discard with an issuer's token, which can sign nothing.
 - **Undecided outputs, the ledger and its backups** are the keepers' to write, by reading.
 

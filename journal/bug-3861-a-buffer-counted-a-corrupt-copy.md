@@ -12,3 +12,5 @@ Beyond 4,096 such frames in one boot, the store takes a new boot, as it does whe
 **Not chosen.** A new boot for each corrupt copy is less code. But buffers would then ask again for all that they have at that store, and each answer reads the device. A scrubber that met a bad patch could keep them from ever freeing room.
 
 **Tests.** `TestASiteThatFindsAPinnedFrameCorruptGetsItAgain` fails without the mend, on real processes. `TestAFrameIsSentAgainToASiteThatFoundItCorrupt` has the buffer's rule.
+
+The mend left [bug 4002](bug-4002-a-corrupt-copy-still-counted.md).
