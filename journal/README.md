@@ -719,7 +719,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3701](bug-3701-a-run-opened-in-a-cut-was-skipped.md): the calibration of a run that a cut-off site opened was skipped in silence
 - [3821](bug-3821-a-stranger-inherited-a-programs-tag.md): another child of the worker was killed with a program
 - [3063](bug-3063-refusals-on-slow-machines.md): on machines with little to spare, frames are refused needlessly (open)
-- [3064](bug-3064-big-frames-outrun-one-disk.md): the reads before a drop can keep full disks from catching up (open)
+- [3064](bug-3064-big-frames-outrun-one-disk.md): the reads before a drop can keep full disks from catching up
 - [3301](bug-3301-others-delay-closes-the-window.md): an unsteady delay that is others' doing closes a site's window (open)
 - [3483](bug-3483-a-declining-standby-takes-no-new-frames.md): a standby that was draining, or had no disk, took none of a dead buffer's new frames
 - [3722](bug-3722-the-scrub-of-s3-checked-only-sizes.md): the scrub of an S3 archive checked only sizes
@@ -754,3 +754,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3748](bug-3748-a-cut-off-keeper-showed-an-old-map.md): `cluster show` exited 0 with an old map (open)
 - [3749](bug-3749-delete-gave-a-wrong-time.md): `run delete` gave a wrong time for the grace (open)
 - [3901](bug-3901-advice-that-could-not-help.md): advice that could not help (open)
+- [2615](bug-2615-one-store-cannot-hold-a-frame.md): with two stores at each site, a dark site and one dead store have frames refused (open)
+- [4001](bug-4001-an-eviction-stopped-a-rebuild.md): a lost frame was never rebuilt if another of its group was evicted
+- [4002](bug-4002-a-corrupt-copy-still-counted.md): a buffer still counted on some copies that their store had found corrupt
+- [4003](bug-4003-rot-under-a-stored-checksum.md): the scrub passes an archived file that rots under its stored checksum (open)

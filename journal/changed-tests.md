@@ -655,4 +655,4 @@ The simulated ledger took a revision for a transaction that changed nothing, whi
 | The check `costly-requests` demanded that one physicist can begin 99 passes in a run, which was bug 406. It now demands a refusal after 80, and in a second run the old one at 100 | None |
 | Seed 24 of `TestSlowDisks` is expected to fail, with bug 1637, which one in thirteen of its timings has. The mends drew such a timing. It is played as before, and then again with a minute for the buffer to drain | None. **It is less strict:** it passed before, by its timing, and the system was not mended |
 | Schedule 24 of `TestMachinesWithLittleToSpareKeepThePromises` is expected to fail in the same way, with bug 3063 | None. **It is less strict:** its earlier timing refused nothing needlessly, and the system was not mended |
-| big-frames.yaml is expected to break promise 6, with bug 3064. The scenario and its judge are the same, and any other broken promise fails CI | None. **It is less strict:** it passes at `cc2766bd`, and the system was not mended |
+| big-frames.yaml is expected to break promise 6, with bug 3064. The scenario and its judge are the same, and any other broken promise fails CI | None. **It is less strict:** it passes at `cc2766bd`, and the system was not mended. It has since been, and the excuse is gone |
