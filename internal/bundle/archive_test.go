@@ -27,6 +27,7 @@ type answers struct {
 	body             []byte
 	discovery, where string
 	stall            bool // after the body
+	soundHead        bool // a HEAD gives the right size, so that only the reading can show a fault
 }
 
 func check(t *testing.T, config cluster.Archive, a answers, f File) error {
@@ -40,7 +41,7 @@ func check(t *testing.T, config cluster.Archive, a answers, f File) error {
 		case "/api/archiveinfo":
 			io.WriteString(w, a.where)
 		case "/raw/" + f.Path:
-			if config.S3Region != "" && r.Method == http.MethodHead { // so that only the reading can show a fault
+			if a.soundHead && r.Method == http.MethodHead {
 				w.Header().Set("Content-Length", fmt.Sprint(f.Size))
 				return
 			}
@@ -136,7 +137,12 @@ func TestS3IsReadBack(t *testing.T) {
 		// The digest is only what the uploader claimed, so it must count for nothing.
 		a := answers{body: body, header: http.Header{"Content-Length": {fmt.Sprint(len(body))}, "Digest": {"adler32=" + frame.FormatAdler(b.Adler)}}}
 		f := File{Path: "7/tpc-0/" + b.Name, Size: b.Size, Adler32: frame.FormatAdler(b.Adler)}
-		expect(t, check(t, cluster.Archive{S3Region: "default", DiskOnly: true}, a, f), want)
+		s3 := cluster.Archive{S3Region: "default", DiskOnly: true}
+		if len(body) != len(file) {
+			expect(t, check(t, s3, a, f), fmt.Sprintf("has %d bytes", len(body)))
+		}
+		a.soundHead = true
+		expect(t, check(t, s3, a, f), want)
 	}
 }
 
@@ -158,6 +164,6 @@ func TestAnArchiveThatStallsFailsTheCheck(t *testing.T) {
 	defer func(before time.Duration) { stallWait = before }(stallWait)
 	stallWait = 100 * time.Millisecond
 	b, file := example()
-	a := answers{body: file[:100], stall: true, header: http.Header{"Content-Length": {fmt.Sprint(b.Size)}}}
+	a := answers{body: file[:100], stall: true, soundHead: true, header: http.Header{"Content-Length": {fmt.Sprint(b.Size)}}}
 	expect(t, check(t, cluster.Archive{S3Region: "default", DiskOnly: true}, a, File{Path: "7/tpc-0/" + b.Name}), "has sent nothing")
 }

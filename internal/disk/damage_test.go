@@ -142,10 +142,12 @@ func TestIndexIsRebuiltFromData(t *testing.T) {
 
 func TestRebuildFindsLongFilesWithTheirPins(t *testing.T) {
 	t.Parallel()
-	fs, c := memfs.New(), newCopy(raw.At(0), 0, maxSegment+1, frame.Pinned)
-	play(t, openMem(t, fs, eager, Options{}), newModel(), put(c))
-	delete(fs.Names, logName)
-	expect(t, openMem(t, fs, eager, Options{}), newModel().after(put(c)))
+	for _, mark := range []frame.Mark{frame.Pinned, frame.Unpinned} {
+		fs, c := memfs.New(), newCopy(raw.At(0), 0, maxSegment+1, mark)
+		play(t, openMem(t, fs, eager, Options{}), newModel(), put(c))
+		delete(fs.Names, logName)
+		expect(t, openMem(t, fs, eager, Options{}), newModel().after(put(c)))
+	}
 }
 
 func TestPageLostWhileRunning(t *testing.T) {

@@ -357,6 +357,63 @@ func TestAKeepersKeyRevokesNobody(t *testing.T) {
 	stolen.staysOut(addresses(u.Config.Nodes, culprit)...)
 }
 
+// A keeper's key and an admin's token shut out every node, and every certificate that it may ever get.
+// The cure is that of docs/security.md.
+func TestAFalseRevocationIsCured(t *testing.T) {
+	const culprit = "ridgeway-keeper-0"
+	u := newUser(t, leanShape())
+	u.expect(0, "run start 1")
+	u.send(1, "s000", 0, 2)
+	u.eventually(0, "verify 1", "2 frames and 2 outputs")
+
+	stolen, sign, orders := u.steal(culprit), must(auth.SignerOf(u.Info().Token)), map[string]map[int]any{}
+	for _, n := range u.Config.Nodes {
+		if forever := int64(math.MaxInt64); n.Name != culprit {
+			text := fmt.Appendf(nil, "Butterfly revocation, version 1: %q %q %d", u.Config.Name, n.Name, forever)
+			orders[n.Name] = map[int]any{1: forever, 2: sign(text)}
+		}
+	}
+	forger := must(node.New(node.System, u.Config, culprit, slog.New(slog.DiscardHandler)))
+	defer forger.Client.Close()
+	tell := wire.Method[map[int]any, struct{}]{Name: "revocations"}
+	for _, n := range u.Config.Nodes {
+		if n.Addr != "" && n.Role != cluster.Keeper {
+			until(t, func() error {
+				_, _ = tell.Call(t.Context(), forger.Client, n, map[int]any{7: orders}) // it may have heard already
+				saved, err := os.ReadFile(filepath.Join(n.Dir, "revocations"))
+				if err == nil && !strings.Contains(string(saved), n.Name) {
+					return fmt.Errorf("%s has not saved the lie", n.Name)
+				}
+				return err
+			})
+		}
+	}
+	u.expect(0, "init --renew --cluster "+u.ConfigPath())
+	u.steal("corbel-keeper-0").staysOut(u.Config.Node("corbel-store-0").Addr)
+	u.sendToRevoked(noise(2*frameSize), 2) // the buffer keeps these
+
+	for _, n := range u.Config.Nodes {
+		_ = u.Kill(n.Name) // a worker may have stopped by itself
+	}
+	for _, n := range u.Config.Nodes {
+		if n.Dir != "" {
+			must(0, os.RemoveAll(filepath.Join(n.Dir, "revocations")))
+			must(0, os.RemoveAll(filepath.Join(n.Dir, "cluster-map")))
+		}
+	}
+	for _, n := range u.Config.Nodes {
+		must(0, u.StartNode(n.Name))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), hangLimit)
+	defer cancel()
+	must(0, u.WaitReady(ctx))
+	renewed := filepath.Join(u.Config.Secrets, "nodes", culprit, "node.pem")
+	u.eventually(0, "revoke "+culprit+" --site corbel --keep "+renewed)
+	u.send(1, "s000", 4, 2)
+	u.eventually(0, "verify 1", "6 frames and 6 outputs")
+	stolen.staysOut(addresses(u.Config.Nodes)...)
+}
+
 // Earlier releases saved revocations with no signature. The upgrade's `cluster apply` signs them.
 func TestARevocationFromBeforeTheUpgradeReachesAnEmptyDisk(t *testing.T) {
 	const name = "corbel-worker-0"

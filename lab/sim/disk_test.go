@@ -36,3 +36,20 @@ func TestACorruptOutputStaysSoWhenItsRivalIsDeleted(t *testing.T) {
 		t.Error("the checker takes the corrupt copy for sound")
 	}
 }
+
+func TestTheJudgeRemembersOnlyAnOutputThatWasOnTwoMachines(t *testing.T) {
+	s := &stream{name: "s000", history: newHistory()}
+	w := &world{byName: map[string]*stream{s.name: s}, twiceBeforeDamage: map[output]bool{}}
+	key := s.outputs().At(0)
+	twice := output{key, key.SumOf([]byte("twice"))}
+	for i, other := range []string{"one rival", "another"} {
+		m := &machine{Node: &cluster.Node{Role: cluster.Store}, world: w}
+		m.disks = disks{newVolume(m, 0)}
+		m.disks[0].copies[key] = []frame.Copy{{Key: key, Sum: twice.sum}, {Key: key, Sum: key.SumOf([]byte(other))}}
+		w.stores[i], s.writers = []*machine{m}, append(s.writers, m)
+	}
+	w.noteOutputs(w.stores[0])
+	if !w.twiceBeforeDamage[twice] || len(w.twiceBeforeDamage) != 1 {
+		t.Errorf("it remembers %v", w.twiceBeforeDamage)
+	}
+}

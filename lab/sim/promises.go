@@ -266,13 +266,23 @@ func (w *world) noteOutputs(hit []*machine) {
 					continue
 				}
 				for _, c := range copies {
-					if at := w.copies(key, w.now()); at[0]+at[1] >= 2 {
-						w.twiceBeforeDamage[output{key, c.Sum}] = true
+					if o := (output{key, c.Sum}); w.storesWith(o) >= 2 {
+						w.twiceBeforeDamage[o] = true
 					}
 				}
 			}
 		}
 	}
+}
+
+// storesWith counts those that have an output's bytes. Unlike copies, it need not know yet which output has won.
+func (w *world) storesWith(o output) (count int) {
+	for _, m := range slices.Concat(w.stores[0], w.stores[1]) {
+		if slices.ContainsFunc(m.disks, func(v *volume) bool { return v.has(o.key, o.sum) && !v.rotten[o.key] }) {
+			count++
+		}
+	}
+	return count
 }
 
 // checkWinner is promise 4 as a keeper lists an output, or a store keeps one: there is only one, and it was on two machines.

@@ -18,6 +18,9 @@ import (
 	"time"
 )
 
+// NodeVersion is the header Butterfly-Version of a message that poses as a node's. Any other protocol gets 426.
+const NodeVersion = "5 verification"
+
 // A Client is a connection file, and the means to use it.
 type Client struct {
 	CA       string              `json:"ca"`

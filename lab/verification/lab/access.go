@@ -35,7 +35,7 @@ func (s *stage) steal(name string) func() {
 		thieves.Go(func() {
 			for api.Sleep(ctx, 50*time.Millisecond) {
 				from := time.Now()
-				a := thief.Do(ctx, method, door.URL()+path, []byte{0xff}, "Butterfly-Version", "4 thief")
+				a := thief.Do(ctx, method, door.URL()+path, []byte{0xff}, "Butterfly-Version", api.NodeVersion)
 				admitted := !slices.Contains([]int{0, http.StatusUnauthorized, http.StatusForbidden}, a.Status)
 				s.record.Add(record.Event{Span: record.Since(from), Knock: &record.Knock{Door: door.Node, Admitted: admitted}})
 			}

@@ -124,12 +124,17 @@ func revokeFalsely(s *stage, a, b string) {
 	readerGets := func(node string) int { return s.Client.WithToken(secret).Get(s.ctx, node+"/metrics").Status }
 	s.forgeRevocations(liar, lie)
 	s.eventually(check, liar.Name+" believes its own file", func() bool { return readerGets(liar.URL()) == http.StatusUnauthorized })
-	message, err := cbor.Marshal(map[int]any{1: lie})
+	unsigned := map[string]map[int]int64{}
+	for name, serial := range lie {
+		unsigned[name] = map[int]int64{1: serial}
+	}
+	message, err := cbor.Marshal(map[int]any{1: lie, 7: unsigned})
 	s.try(err)
 	thief := &api.Client{HTTP: api.Over(s.asNode(liar.Name))}
 	honest := slices.DeleteFunc(s.all("buffer", "store", "keeper", "ledger"), func(n *node) bool { return n == liar })
 	for _, n := range honest {
-		answer := thief.Do(s.ctx, http.MethodPost, n.URL()+"/rpc/revocations", message, "Butterfly-Version", "4 thief")
+		url := n.URL() + "/rpc/revocations"
+		answer := thief.Do(s.ctx, http.MethodPost, url, message, "Butterfly-Version", api.NodeVersion)
 		s.require(check, answer.OK(), "%s is told the lie: %v", n.Name, answer)
 	}
 	s.hold(0, s.kill(s.oneEach(a, "keeper")))

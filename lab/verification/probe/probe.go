@@ -129,7 +129,7 @@ func remove(url string) request            { return request{method: http.MethodD
 
 func (p prober) do(c *api.Client, r request) api.Answer {
 	if strings.Contains(r.url, "/rpc/") || strings.Contains(r.url, "/bulk/") {
-		r.headers = append([]string{"Butterfly-Version", "4 probe"}, r.headers...)
+		r.headers = append([]string{"Butterfly-Version", api.NodeVersion}, r.headers...)
 	}
 	return c.Do(p.ctx, r.method, r.url, r.body, r.headers...)
 }
