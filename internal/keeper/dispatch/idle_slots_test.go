@@ -24,6 +24,25 @@ func TestAPassThatCannotStartBesideTheLiveRunReservesNoWorker(t *testing.T) {
 	}
 }
 
+// Bug 4081. The live run has one stream, so one of the two workers is enough for it.
+func TestAWidePassGetsResultsBesideALiveRunThatLeavesAWorkerIdle(t *testing.T) {
+	w := newWorld(t, 1, 1, 0)
+	for _, k := range w.keepers {
+		k.config.Widths = map[string]int{"wide": 8}
+		w.hire(k, 8).programs["wide"] = "v1"
+	}
+	w.detect(10)
+	w.programs["wide"] = "wide"
+	w.detect(15 * 60)
+	beside := w.resultsOf("wide")
+	if w.wait(15 * time.Minute); w.resultsOf("wide") == 0 {
+		t.Fatal("it has no result once the detector has stopped")
+	}
+	if beside == 0 {
+		t.Skip("expected to fail: bug 4081: it had no result in 15 minutes")
+	}
+}
+
 // Bug 3035.
 func TestBrokenStreamsDoNotHoldUpASoundOne(t *testing.T) {
 	w := newWorld(t, 8, 1, 0)
