@@ -164,6 +164,7 @@ func TestAnArchiveThatStallsFailsTheCheck(t *testing.T) {
 	defer func(before time.Duration) { stallWait = before }(stallWait)
 	stallWait = 100 * time.Millisecond
 	b, file := example()
-	a := answers{body: file[:100], stall: true, soundHead: true, header: http.Header{"Content-Length": {fmt.Sprint(b.Size)}}}
+	a := answers{body: file[:100], stall: true, header: http.Header{"Content-Length": {fmt.Sprint(b.Size)}}}
+	a.soundHead = true
 	expect(t, check(t, cluster.Archive{S3Region: "default", DiskOnly: true}, a, File{Path: "7/tpc-0/" + b.Name}), "has sent nothing")
 }
