@@ -18,6 +18,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/lab/memfs"
 )
 
 const deviceTime = 10 * time.Millisecond
@@ -25,7 +26,8 @@ const deviceTime = 10 * time.Millisecond
 // A slowFS takes deviceTime for each read of the device, and a hundred times that for a write to a new data file.
 type slowFS struct {
 	vfs.FS
-	reads atomic.Int64
+	slowed atomic.Bool // holds for the files that are opened from then on
+	reads  atomic.Int64
 }
 
 type slowFile struct {
@@ -44,7 +46,7 @@ func (fs *slowFS) Create(name string, direct bool) (vfs.File, error) {
 }
 
 func (fs *slowFS) slow(name string, f vfs.File) vfs.File {
-	if strings.HasPrefix(name, "data/") {
+	if fs.slowed.Load() && strings.HasPrefix(name, "data/") {
 		return slowFile{f, fs}
 	}
 	return f
@@ -82,12 +84,11 @@ func TestChecksLeaveTheDiskToWorkThatIsLate(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			const period = 20 * time.Second
-			r := newScrubRig(t, time.Nanosecond, "a")
+			device := &slowFS{FS: memfs.New()}
+			r := scrubRigOn(t, time.Nanosecond, map[string]*rottingFS{"a": {FS: device}})
 			defer r.gate.watch(link.Backfill, false)()
 			defer r.readScheduler.beginWork(link.BackfillClass)()
-			device := &slowFS{FS: r.devices["a"].FS}
-			synctest.Wait()
-			r.devices["a"].FS = device
+			device.slowed.Store(true)
 			time.Sleep(2 * lateAfter)
 			ctx, stop := context.WithTimeout(t.Context(), period)
 			defer stop()

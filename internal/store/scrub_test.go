@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,6 +34,11 @@ func newScrubRig(t *testing.T, period time.Duration, disks ...string) scrubRig {
 	for _, dir := range disks {
 		devices[dir] = &rottingFS{FS: memfs.New()}
 	}
+	return scrubRigOn(t, period, devices)
+}
+
+func scrubRigOn(t *testing.T, period time.Duration, devices map[string]*rottingFS) scrubRig {
+	disks := slices.Sorted(maps.Keys(devices))
 	n := &node.Node{
 		Self:   &cluster.Node{Role: cluster.Store, Disks: disks},
 		Config: cluster.NewLive(&cluster.Config{ScrubPeriod: period}),
