@@ -226,7 +226,9 @@ func (id *Identity) SetTurnedDown(serial int64, refused bool) {
 	if !refused {
 		serial = 0
 	}
-	id.turnedDown.Store(serial)
+	if id.turnedDown.Swap(serial) != serial {
+		id.Revocations.announce()
+	}
 }
 
 // Identify verifies a static token, or a node's certificate in PEM, and says which it is.

@@ -52,11 +52,19 @@ func newRevocations() *Revocations {
 	return r
 }
 
-// List returns the revocations, and a channel that is closed once there are more.
+// List returns the revocations, and a channel that is closed once there may be more.
 func (r *Revocations) List() (Serials, <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.revoked, r.changed
+}
+
+// announce wakes those who wait for more revocations, when the node's own standing has changed.
+func (r *Revocations) announce() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	close(r.changed)
+	r.changed = make(chan struct{})
 }
 
 // Add merges in more revocations, and returns once it has cut off whoever was admitted on one of them.

@@ -334,10 +334,11 @@ func (s *Service) answer(ctx context.Context, from wire.Peer, req request) (repl
 	mapsDiffer := req.MapSerial < held.Serial || believed && req.MapSerial > held.Serial
 	switch {
 	case req.Wait && req.Known.Covers(known.serials()) && !mapsDiffer:
-		awaitNews(ctx, changed, replaced, time.After(hold))
-		err = ctx.Err() // or a node that is stopping would be called again and again
+		err = s.holdBack(ctx, changed, replaced)
 	case !req.Wait && believed:
 		reply.Newest, err = s.obey(ctx, req)
+	case !mapsDiffer && req.Known.Covers(known.serials()):
+		err = s.identity.Revoked() // see holdBack
 	}
 	known, _ = s.orders()
 	reply.News = known.beyond(req.Known)
@@ -346,6 +347,16 @@ func (s *Service) answer(ctx context.Context, from wire.Peer, req request) (repl
 		reply.Map, reply.Confirmed = held, s.maps.Confirms(held)
 	}
 	return reply, err
+}
+
+// holdBack waits for news. A node that is shut out gets none, and fails instead: its caller would take an answer for
+// a sign that the cluster accepts the caller's certificate.
+func (s *Service) holdBack(ctx context.Context, revoked, replaced <-chan struct{}) error {
+	if err := s.identity.Revoked(); err != nil {
+		return err
+	}
+	awaitNews(ctx, revoked, replaced, time.After(hold))
+	return ctx.Err() // or a node that is stopping would be called again and again
 }
 
 func (s *Service) hearKeeper(req request) {

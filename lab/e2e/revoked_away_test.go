@@ -10,7 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// Bug 3747. Only half of the keepers are there to turn the buffer down.
+// Bug 3747. Only half of the keepers turn the buffer down: the other has missed its revocation.
 func TestNodesThatWereRevokedWhileDownActAsRevoked(t *testing.T) {
 	shape := leanShape()
 	shape.Buffers = 2
@@ -28,7 +28,7 @@ func TestNodesThatWereRevokedWhileDownActAsRevoked(t *testing.T) {
 	s.take(1, 1)
 	s.atBothSites(0, "gaps 1")
 	s.kill(own, keeper)
-	for _, n := range []*cluster.Node{own, keeper} {
+	for _, n := range []*cluster.Node{keeper, own} {
 		s.expect(0, "revoke "+n.Name)
 		must(0, s.StartNode(n.Name))
 		awaitReadyz(n, "init --renew")
