@@ -4,7 +4,16 @@
 
 ## The runs for release 0.1.0
 
-[The table](../docs/verification.md#the-last-run) has the last of them. They were played by a checker who wrote none of the product.
+They were played by a checker who wrote none of the product. The last two rows are independent checks that are not in this repository.
+
+| What | Commit | Seed | Played | Result |
+|---|---|---|---|---|
+| Twenty parts | `b405773` | 1082311 | 100,560 frames, 31 GB, 222 faults | Every check held |
+| `access`, `disasters` | `b405773` | 1082311 | 15,342 frames, 61 faults | **`limits` (bug 1756), `revocation` and `redone-outputs` failed** |
+| `access`, `owners` | `6b777fc` | 1082311 | 10,728 frames, 13 faults | Every check held, though nothing was mended for `revocation` |
+| `disasters` | `6b777fc` | 1082311 | 6,228 frames, 54 faults | **`redone-outputs` failed:** it demands a redo of an output that survived, and was readable |
+| The recorded check of the commands | Both | 1082312 | 5,902 frames, 13 acts | 26 of 27 rules held. **Both times, a later pass had no result after 180 s.** The cause is unconfirmed |
+| The review's 135 cases | `7a32259`, `b405773` | | 125 cases | They held, seven with a changed set-up. The rest, with its seven drills, have **no verdict** |
 
 **At `7a32259`** (seed 1082233), `passes`, `users`, `edges` and `tasks` held, and `access` failed in two checks.
 `worker-commits` failed because our forged reports lacked a new field, and so were refused as malformed. They now have it, with the same demands. `limits` found bug 1756.
@@ -61,7 +70,7 @@ No bug has been planted for the new part `owners`.
 
 ## The runs at `710fb4c` and `5dfb076`
 
-[The table](../docs/verification.md#the-last-run) has them. They were played by a checker who wrote none of the product. The parts had 18 cores for twelve minutes. Five at once filled those, so allow nearly four cores a part.
+They were played by a checker who wrote none of the product. The parts had 18 cores for twelve minutes. Five at once filled those, so allow nearly four cores a part.
 The parts without a verdict are the first thing to play next.
 
 **Bug 1401.** Two locations are emptied, and take a new run 1. The third returns with the old run 1, and the ledger is restored with `--accept-loss --join`. A `wait` that follows at once exits 0, and all 20 outputs are the old run's. `gaps` and `verify` exit 3.
