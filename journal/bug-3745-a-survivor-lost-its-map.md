@@ -1,4 +1,4 @@
-# Bug 3745: a survivor's disk was given another cluster's map (open)
+# Bug 3745: a survivor's disk was given another cluster's map
 
 **Who found it.** An independent test of the operator's tools.
 
@@ -6,6 +6,6 @@
 
 **The cause.** While the survivor was kept out, it saved the new cluster's map over its own. That map's serial was above the restored one's, so the keepers took themselves for outdated for ever.
 
-**A mend was written, too late for the checks, and is not in this build.** A buffer or a store replaces a saved map by one of another founding only once a keeper has said that its disks are of the cluster's incarnation. To wait until they are called foreign would not do, since the map can come first. Revocations are still saved there, since that list only grows.
+**The mend.** A buffer or a store replaces a saved map by one of another founding only once a keeper has said that its disks are of the cluster's incarnation. To wait until they are called foreign would not do, since the map can come first. Revocations are still saved there, since that list only grows.
 
-**The test.** `scripts/known-bugs 3745` is expected to fail.
+**The test.** `TestASurvivorThatIsKeptOutKeepsItsMap`.

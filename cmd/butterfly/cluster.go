@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,20 +54,17 @@ func showClusterCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	return connected(cmd, func(ctx context.Context, s *session, _ []string) error {
-		current, err := s.client.ClusterMap(ctx)
-		if err != nil {
-			return err
-		}
-		if s.json {
-			return s.print(current, nil)
+		current, doubt := s.client.ClusterMap(ctx)
+		if s.json || current.File == nil {
+			return s.printAnswer(current, doubt, func(io.Writer) {})
 		}
 		fmt.Fprintf(s.notes, "The cluster's map is at epoch %d.\n", current.Epoch)
 		if current.Unwarranted != "" {
 			fmt.Fprintf(s.notes, "It %s, and is not signed, so it may be forged. This is the last file that the "+
 				"keeper trusted, or the map's if its disk is new. Check it before you apply it.\n", current.Unwarranted)
 		}
-		_, err = s.out.Write(current.File)
-		return err
+		_, err := s.out.Write(current.File)
+		return cmp.Or(err, doubt)
 	})
 }
 
@@ -134,8 +132,13 @@ func enact(
 
 // signedRequest signs a cluster file, if its secrets directory has the authority's key.
 func signedRequest(ctx context.Context, s *session, config *cluster.Config) (client.ApplyRequest, error) {
-	current, err := s.client.ClusterMap(ctx)
-	if err != nil {
+	once := *s.client // a keeper that is behind will do, and is not waited out
+	once.Patience = 0
+	current, err := once.ClusterMap(ctx)
+	if err != nil && !errors.Is(err, client.ErrBehind) {
+		current, err = s.client.ClusterMap(ctx)
+	}
+	if err != nil && !errors.Is(err, client.ErrBehind) {
 		return client.ApplyRequest{}, err
 	}
 	// With the time, numbers go on rising although a keeper has missed the last signature.

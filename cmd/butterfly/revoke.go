@@ -125,10 +125,7 @@ func extent(r client.Revoked) string {
 
 func listRevoked(ctx context.Context, s *session) error {
 	list, err := s.client.Revocations(ctx)
-	if err != nil {
-		return err
-	}
-	return s.print(list, func(w io.Writer) {
+	return s.printAnswer(list, err, func(w io.Writer) {
 		cli.Row(w, "NAME", "REVOKED")
 		for _, r := range list {
 			cli.Row(w, r.Name, extent(r))

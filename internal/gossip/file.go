@@ -17,6 +17,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/clustermap"
 	"github.com/halcyon-daq/butterfly/internal/statefile"
 )
@@ -36,7 +37,7 @@ func (s *Service) OnDisk(claim func(*os.Root) (io.Closer, error)) func(*os.Root)
 		if err != nil {
 			return nil, err
 		}
-		f := &file{dir: dir, authority: s.identity.Authority()}
+		f := &file{dir: dir, authority: s.identity.Authority(), isMember: s.isMember}
 		saved, err := f.load(s.log)
 		if err != nil {
 			lock.Close()
@@ -58,6 +59,16 @@ func (s *Service) OnDisk(claim func(*os.Root) (io.Closer, error)) func(*os.Root)
 			return lock.Close()
 		}), nil
 	}
+}
+
+// JudgeDisksBy is for a node whose disks may be of another incarnation. isMember says that they are known not to be.
+func (s *Service) JudgeDisksBy(isMember func() bool) { s.membership.Store(&isMember) }
+
+func (s *Service) isMember() bool {
+	if judge := s.membership.Load(); judge != nil {
+		return (*judge)()
+	}
+	return s.self.Role != cluster.Buffer && s.self.Role != cluster.Store
 }
 
 type closerFunc func() error
@@ -113,10 +124,13 @@ type file struct {
 	dir *os.Root
 	// authority is saved with all else. What was saved under another is from a cluster that only had the same names.
 	authority string
+	// isMember lets another founding's map replace the saved one. A disk that is kept out must keep its own.
+	isMember func() bool
 
 	mu       sync.Mutex
 	saved    content
 	savedMap int64 // its serial
+	founded  int64 // that map's
 }
 
 type content struct {
@@ -189,7 +203,7 @@ func (s *Service) restoreMap(f *file) {
 	if err := s.maps.Restore(&saved.Map, saved.Memory); err != nil {
 		s.log.Error("learning the map from other nodes", "error", err)
 	} else if saved.Authority != "" { // or else it is to be saved again
-		f.savedMap = saved.Serial
+		f.savedMap, f.founded = saved.Serial, saved.Founded
 	}
 }
 
@@ -203,11 +217,12 @@ func (f *file) save(c content, maps *clustermap.Holder) error {
 		}
 		f.saved = c
 	}
-	if m, memory := maps.Memory(); m.Serial > f.savedMap {
+	m, memory := maps.Memory()
+	if m.Serial > f.savedMap && (f.savedMap == 0 || m.Founded == f.founded || f.isMember()) {
 		if err := f.write(mapName, savedMap{*m, &memory, f.authority}); err != nil {
 			return err
 		}
-		f.savedMap = m.Serial
+		f.savedMap, f.founded = m.Serial, m.Founded
 	}
 	return nil
 }

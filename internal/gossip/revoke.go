@@ -19,7 +19,8 @@ import (
 )
 
 // list answers GET /v1/revocations.
-func (s *Service) list(w http.ResponseWriter, _ *http.Request) error {
+func (s *Service) list(w http.ResponseWriter, r *http.Request) error {
+	s.MarkIfBehind(w, r)
 	known, _ := s.identity.Revocations.List()
 	list := []client.Revoked{}
 	for _, name := range slices.Sorted(maps.Keys(known)) {
@@ -194,11 +195,22 @@ func (s *Service) checkImpact(name string) (warning string, err error) {
 	return "", nil
 }
 
+// ShutOut names the nodes whose newest certificate is revoked.
+func (s *Service) ShutOut() (names []string) {
+	known, _ := s.identity.Revocations.List()
+	for _, n := range s.config.Now().Nodes {
+		if known[n.Name] != 0 && known[n.Name] >= s.newestHere(n.Name) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
 // working counts the nodes with a role, but for one, whose newest certificate is not revoked.
 func (s *Service) working(location string, role cluster.Role, but *cluster.Node) (count int) {
-	known, _ := s.identity.Revocations.List()
+	shutOut := s.ShutOut()
 	for _, n := range s.config.Select(location, role) {
-		if n != but && (known[n.Name] == 0 || known[n.Name] < s.newestHere(n.Name)) {
+		if n != but && !slices.Contains(shutOut, n.Name) {
 			count++
 		}
 	}

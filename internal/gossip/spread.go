@@ -93,6 +93,7 @@ type Service struct {
 
 	// otherProtocol is the refusal that this node got at its start, until any node understands it.
 	otherProtocol atomic.Pointer[error]
+	membership    atomic.Pointer[func() bool] // see JudgeDisksBy
 }
 
 // New adds its handlers to the node's server.
@@ -135,7 +136,8 @@ func (s *Service) CatchUp(ctx context.Context, network wire.Network) {
 		} else if wire.Status(reply.err) == http.StatusUpgradeRequired && len(reports) == 0 {
 			s.otherProtocol.Store(&reply.err)
 		}
-		if undisputed(reports) >= enoughAnswers && s.hearAll(credible(reports)) {
+		// Those that have answered without a map may be as new as this node.
+		if undisputed(reports) >= enoughAnswers && s.hearAll(credible(reports)) && s.config.Now().Origin().Serial > 0 {
 			return
 		}
 	}
@@ -150,8 +152,7 @@ func (s *Service) Understood() error {
 	return nil
 }
 
-// hearAll reports whether all that the reports say is now believed, and the node has a map. Those that have
-// answered without one may be as new as this node.
+// hearAll reports whether all that the reports say is now believed.
 func (s *Service) hearAll(reports []report) bool {
 	for _, r := range reports {
 		s.hear(r.from, r.known)
@@ -159,7 +160,7 @@ func (s *Service) hearAll(reports []report) bool {
 	}
 	known, _ := s.identity.Revocations.List()
 	held, _ := s.maps.Current()
-	return held.Serial > 0 && !slices.ContainsFunc(reports, func(r report) bool {
+	return !slices.ContainsFunc(reports, func(r report) bool {
 		return !known.Covers(r.known.serials()) || r.newerMap != nil && r.newerMap.Serial > held.Serial
 	})
 }

@@ -130,6 +130,12 @@ func (h *Host) Foreign() error {
 	return nil
 }
 
+// isMember reports whether a keeper has said that the cluster is of the same incarnation as the node's disks.
+func (h *Host) isMember() bool {
+	own := h.Incarnation()
+	return own.Founded() && own == h.clustersIncarnation()
+}
+
 func (h *Host) clustersIncarnation() inventory.Incarnation {
 	h.membership.mu.Lock()
 	defer h.membership.mu.Unlock()

@@ -111,6 +111,7 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 	if h.Incarnation() == inventory.NoIncarnation {
 		h.emptyBoot = h.Boot()
 	}
+	n.Gossip.JudgeDisksBy(h.isMember)
 	h.ReadRecords()
 	// Now, before news of a newer run of the same number can replace the deletion. A failure is tried again.
 	_ = h.Purge()

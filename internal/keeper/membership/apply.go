@@ -21,7 +21,8 @@ import (
 )
 
 // show answers GET /v1/cluster. It needs no majority.
-func (m *Manager) show(w http.ResponseWriter, _ *http.Request) error {
+func (m *Manager) show(w http.ResponseWriter, r *http.Request) error {
+	m.Gossip.MarkIfBehind(w, r)
 	held, memory := m.Maps.Memory()
 	shown := client.ClusterMap{Epoch: held.Epoch, File: held.File, NewestNumber: memory.Number}
 	// An admin would edit a forged file, and sign it.
