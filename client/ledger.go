@@ -50,3 +50,6 @@ type LedgerMember struct {
 	Problem    string  `json:"problem,omitempty"`
 	OutSeconds float64 `json:"out_s,omitempty"`
 }
+
+// AwaitsOperator is the Problem of a LedgerMember that no restart helps.
+const AwaitsOperator = "waits for an operator, because most members have lost their disks"

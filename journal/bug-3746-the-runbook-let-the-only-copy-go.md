@@ -1,4 +1,4 @@
-# Bug 3746: the runbook let a disk with the only copies go (open)
+# Bug 3746: the runbook let a disk with the only copies go
 
 **Who found it.** An independent test of the operator's tools.
 
@@ -6,6 +6,6 @@
 
 **The cause.** A loss is concluded from the disks in service, but the words spoke of all disks.
 
-**A mend was written, too late for the checks, and is not in this build.** `gaps` and `status` say that a disk which was replaced or given up may have the only copies, and name `salvage`. The runbook keeps the disk until it is salvaged, or its runs have settled with no loss.
+**The mend.** `gaps` and `status` say that a disk which was replaced or given up may have the only copies, and name `salvage`. The runbook keeps the disk until it is salvaged, or its runs have settled with no loss.
 
-**The test.** `scripts/known-bugs 3746` is expected to fail.
+**The test.** `TestAReplacedDisksFramesAreSalvaged` follows the advice until every frame is saved.

@@ -1,4 +1,4 @@
-# Bug 3901: advice that could not help (open)
+# Bug 3901: advice that could not help
 
 **Who found it.** An independent test of the operator's tools.
 
@@ -6,6 +6,6 @@
 
 **The cause.** The advice did not depend on why a node was out, and the YAML parser names no line for that error.
 
-**A mend was written, too late for the checks, and is not in this build.** `status` advises a new certificate or a restore of the ledger. The error names the fence and its line.
+**The mend.** `status` advises a new certificate or a restore of the ledger. The error names the fence and its line.
 
-**The test.** There is none yet.
+**The test.** `TestNoRestartIsAdvisedThatCannotHelp`, and a case in lab/scenario/slips_test.go.

@@ -172,6 +172,9 @@ func printGaps(w io.Writer, catalog client.Catalog, gaps []gap) {
 	fmt.Fprintf(w, "For one frame's story: butterfly where %d %s %d\n\n", catalog.Run, gaps[0].stream, gaps[0].frames[0].From)
 }
 
+// keepOldDisks is for a loss that was concluded from the disks in service alone.
+const keepOldDisks = "\n  A disk that was replaced or given up may have the only copies: `butterfly salvage DISK OUT`."
+
 func advice(g gap) string {
 	switch {
 	case g.state == client.Saved:
@@ -183,7 +186,8 @@ func advice(g gap) string {
 	case g.state == client.Lost && g.reason == "throttled":
 		return "lost: throttled: refused because the buffer was full. They will not come back."
 	case g.state == client.Lost && g.reason == "never_received":
-		return "lost: never_received: no buffer got them. If the detector still has them:\n  `butterfly send RUN STREAM --first FRAME FILE...`."
+		return "lost: never_received: no disk that is in service knows of them. If the detector still has them:\n" +
+			"  `butterfly send RUN STREAM --first FRAME FILE...`." + keepOldDisks
 	case g.state == client.Lost && g.reason == "buffer_failed":
 		return "lost: buffer_failed: the buffer answered with an error, and they were not sent again.\n  If the detector still has them: `butterfly send RUN STREAM --first FRAME FILE...`."
 	case g.state == client.Lost && g.reason == "unreadable":
@@ -191,7 +195,7 @@ func advice(g gap) string {
 			"  Keep that disk, mend the fault, and restart the node. Its log names the copy."
 	case g.state == client.Lost:
 		return "lost: " + g.reason + ": no copy is left on any machine that answers.\n" +
-			"  NO COPY IS KNOWN in an archive either. If they were archived, have their bundle put back."
+			"  NO COPY IS KNOWN in an archive either. If they were archived, have their bundle put back." + keepOldDisks
 	case g.state == beyondEnd:
 		return "beyond_end: sent although the run ended before them. They are kept, but not processed.\n  If they belong to it, end it again with its true length, or `butterfly run reopen RUN`."
 	case g.state == rejected:

@@ -134,7 +134,12 @@ To delete those too, delete the run again with --force.`,
 				fmt.Fprintf(w, "Run %d is deleted for good.\n", run)
 				return
 			}
-			grace := time.Duration(deleted.GraceSeconds) * time.Second
+			if deleted.Late > 0 {
+				fmt.Fprintf(w, "Run %d is deleted, but has late frames, so its room is not freed. "+
+					"Undelete it, or delete them too with --force.\n", run)
+				return
+			}
+			grace := max(time.Duration(deleted.GraceSeconds), 1) * time.Second
 			if grace > time.Hour {
 				grace = grace.Round(time.Minute)
 			}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/ledger/guard"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -43,7 +44,7 @@ func (r report) problem() string {
 	case r.Stalled:
 		return "is waiting for its disk"
 	case r.MajorityLost:
-		return "waits for an operator, because most members have lost their disks"
+		return client.AwaitsOperator
 	case !r.Current:
 		return "is not yet known to be current"
 	case !r.Serving:

@@ -48,6 +48,9 @@ func explain(syntax error, text string) error {
 		if strings.HasPrefix(strings.TrimLeft(line, " -"), "\t") {
 			return fmt.Errorf("%s; line %d has a tab, and YAML is indented with spaces", message, i+1)
 		}
+		if strings.HasPrefix(strings.TrimSpace(line), "```") {
+			return fmt.Errorf("%s; line %d is a Markdown fence, so take it out", message, i+1)
+		}
 		if space := oddSpace(line); space != "" {
 			return fmt.Errorf("%s; line %d has %s", message, i+1, space)
 		}

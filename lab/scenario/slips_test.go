@@ -13,6 +13,7 @@ func TestASlipIsRefusedWithItsLineAndCause(t *testing.T) {
 		"faults:\n- {at: 1s, do: cut, target: corbel, from: }":         "line 12: faults[0].from: has no value",
 		"faults:\n- {at: 1s, do: slow_disk, target: corbel, to: 50/s}": "is not a rate",
 		"expect:\n\tthrottled: true":                                   "line 12 has a tab",
+		"```":                                                          "line 11 is a Markdown fence",
 	} {
 		if _, err := Parse([]byte(small + tail)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", tail, err, want)

@@ -30,9 +30,13 @@ func New(watcher *watch.Watcher, db *resultdb.DB) *Purger {
 }
 
 // GraceLeft is how much longer this keeper will wait before it purges a run that is in its grace.
+// Late frames keep it waiting beyond that.
 func (p *Purger) GraceLeft(run uint64, d inventory.Deletion) time.Duration {
-	whole := p.Grace(d, p.db.Guardians())
+	left := p.Grace(d, p.db.Guardians())
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return max(whole-p.graces[run].waited, watch.ChoreEvery)
+	if g := p.graces[run]; g.step == d.Step {
+		left -= g.waited
+	}
+	return max(left, watch.ChoreEvery)
 }

@@ -13,7 +13,7 @@ var (
 	inOneLocation = advice{"FramesAtOneSite", "Take no disk or machine away until repair has copied them, and bring back any that is silent."}
 	oldDisk       = advice{"DiskFromBeforeAWipe", "Keep the disk until you know it was a wipe."}
 	storeDiskOut  = advice{"StoreDiskOutOfService", "Repair is replacing its copies. If the disk does not return by itself, have it replaced."}
-	bufferDiskOut = advice{"BufferDiskOutOfService", "Warn the shift leader, have the disk mended, and keep the old one."}
+	bufferDiskOut = advice{"BufferDiskOutOfService", "Warn the shift leader. Mend the disk, or replace and salvage it."}
 
 	promptStopped = advice{"PromptPassStopped", "Find out who stopped it, and why, before you run that command."}
 	resultsLate   = advice{"ResultsLate", "Tell those who steer by the results. If all slots are busy, start more workers."}
@@ -50,4 +50,7 @@ var (
 	storeFull   = advice{"DiskNearlyFull", "Make room in the stores: delete an archived run, or add a store."}
 	filesDiffer = advice{"ClusterFilesDiffer", "Run `butterfly cluster apply` with the right file."}
 	memberOut   = advice{"LedgerMemberNotServing", "Start it again, and restart no other member meanwhile."}
+
+	ledgerLost  = advice{"LedgerMemberNotServing", "Bring the members' disks back, or else restore the ledger."}
+	nodeRevoked = advice{"NodeDown", "It is revoked. Give it a new certificate, or take it out of the cluster file."}
 )

@@ -49,7 +49,7 @@ func (f facts) orSilence(otherwise advice) advice {
 func (f facts) orStoppage(otherwise advice) advice {
 	switch {
 	case f.status.Ledger != "":
-		return noCommits
+		return f.forNoCommits()
 	case f.anyPrompt(func(p client.Pass) bool { return p.State == client.Paused }):
 		return promptStopped
 	case f.anyPrompt(stalled):
@@ -68,4 +68,34 @@ func (f facts) anyPrompt(is func(client.Pass) bool) bool {
 
 func (f facts) slots() int {
 	return f.status.Workers[f.Sites[0].Name].Slots + f.status.Workers[f.Sites[1].Name].Slots
+}
+
+// orRenewal is the advice for a silent node. Starting one that is revoked would not help.
+func (f facts) orRenewal(otherwise advice, name string) advice {
+	if slices.Contains(f.revoked, name) {
+		return nodeRevoked
+	}
+	return otherwise
+}
+
+// forSilent is orRenewal for the node that silence names.
+func (f facts) forSilent(otherwise advice, nodes []client.NodeStatus) advice {
+	return f.orRenewal(otherwise, slices.MaxFunc(nodes, bySilence).Name)
+}
+
+// forMember is the advice for a member of the ledger that does not serve.
+func (f facts) forMember(m client.LedgerMember) advice {
+	if m.Problem == client.AwaitsOperator {
+		return ledgerLost
+	}
+	return f.orRenewal(memberOut, m.Name)
+}
+
+// forNoCommits is the advice for a keeper that cannot use the ledger.
+func (f facts) forNoCommits() advice {
+	waits := func(m client.LedgerMember) bool { return m.Problem == client.AwaitsOperator }
+	if slices.ContainsFunc(f.status.LedgerMembers, waits) {
+		return ledgerLost
+	}
+	return noCommits
 }

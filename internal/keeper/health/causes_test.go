@@ -76,3 +76,22 @@ func TestLateResultsAreBlamedOnWhatStoppedThem(t *testing.T) {
 		w.advises(want, "processing")
 	}
 }
+
+// Bug 3901.
+func TestNoRestartIsAdvisedThatCannotHelp(t *testing.T) {
+	w := newWorld(t)
+	w.alter = func(s *Sample) {
+		s.Status.Ledger = "no majority"
+		s.Status.LedgerMembers = []client.LedgerMember{{Name: "m", Problem: client.AwaitsOperator, OutSeconds: 60}}
+	}
+	w.pass(5)
+	w.advises(ledgerLost, "sites", "processing")
+
+	w = newWorld(t)
+	w.alter = func(s *Sample) {
+		s.Status.Nodes = append(s.Status.Nodes, client.NodeStatus{Name: "stolen", Location: "corbel", Role: "store"})
+		s.Revoked = []string{"stolen"}
+	}
+	w.pass(30)
+	w.advises(nodeRevoked, "sites")
+}

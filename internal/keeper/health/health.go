@@ -53,6 +53,8 @@ type Sample struct {
 	RoomWait time.Duration
 	// FullDisks names the buffers whose disks lack nearly all the room that they should have.
 	FullDisks []string
+	// Revoked names the nodes whose newest certificate is.
+	Revoked []string
 	// OnStandby and NoBuffer are as in client.Health.
 	OnStandby map[string]string
 	NoBuffer  []string
@@ -233,7 +235,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 	}
 
 	f := facts{
-		Health: h, status: s.Status, total: m.latest().total, uncompared: s.Debt.Uncompared,
+		Health: h, status: s.Status, total: m.latest().total, uncompared: s.Debt.Uncompared, revoked: s.Revoked,
 		losing: now.Sub(m.lastLoss) < lossAlarm, refusing: now.Sub(m.lastRefusal) < rateWindow,
 		overrunning: now.Sub(m.lastOverrun) < lossAlarm, overdue: m.overdue,
 		holdingUp: now.Sub(m.lastHoldUp) < rateWindow, standingWait: m.standingWait(), fullDisks: s.FullDisks,

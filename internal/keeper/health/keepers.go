@@ -19,7 +19,7 @@ func (f facts) keepers(d *draft) {
 	for _, k := range first(f.status.Keepers, func(k client.KeeperStatus) bool {
 		return gone(k) && !unkept(f.status, k.Location)
 	}) {
-		d.raise(client.Warning, "A keeper is silent", nodeDown,
+		d.raise(client.Warning, "A keeper is silent", f.orRenewal(nodeDown, k.Name),
 			"%s has been silent for %s.", k.Name, span(k.SilentSeconds))
 	}
 }

@@ -25,6 +25,7 @@ type facts struct {
 	losing, refusing, overrunning bool
 	holdingUp                     bool    // senders wait for room
 	debtIsNew                     [2]bool // by site: too new to have a trend
+	revoked                       []string
 	fullDisks                     []string
 	standingWait                  float64
 	turningAway                   client.NodeStatus // a buffer that has just done so, if any has
@@ -105,6 +106,9 @@ func (f facts) tally(d *draft) {
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.LostBeyondEnd > 0 }) {
 		d.say("Run %d has lost %s beyond its end: `butterfly gaps %[1]d`", r.Run, count(r.LostBeyondEnd, "frame"))
 	}
+	if slices.ContainsFunc(f.status.Runs, func(r client.Run) bool { return r.Lost+r.LostBeyondEnd > 0 }) {
+		d.say("If a disk was replaced or given up, it may have the only copies. Keep it for `butterfly salvage`.")
+	}
 }
 
 // oldDisks names the disks that are of another incarnation of the cluster.
@@ -155,7 +159,8 @@ func (f facts) processing() client.Verdict {
 		d.say("Slots are idle all the same. To see what the oldest frame waits for: `butterfly where %d %s %d`", w.Run, w.Stream, w.Frame)
 	}
 	if f.status.Ledger != "" {
-		d.raise(client.Warning, "Results cannot be committed here", noCommits, "This keeper cannot use the ledger: %s.", clause(f.status.Ledger))
+		d.raise(client.Warning, "Results cannot be committed here", f.forNoCommits(),
+			"This keeper cannot use the ledger: %s.", clause(f.status.Ledger))
 	} else {
 		f.workers(d)
 	}
@@ -249,7 +254,7 @@ func (f facts) readout() client.Verdict {
 			"There is almost no room on the disk of %s, so an outage would soon cost frames.", some(f.fullDisks))
 	}
 	if silent := f.silent(cluster.Readout); len(silent) > 0 {
-		d.raise(client.Warning, "A buffer is silent", bufferDown, "%s", silence(silent))
+		d.raise(client.Warning, "A buffer is silent", f.forSilent(bufferDown, silent), "%s", silence(silent))
 	}
 	f.detector(d)
 	if fullest.Fill > nearlyFull {
@@ -275,7 +280,7 @@ func (f facts) sites() client.Verdict {
 			latest := slices.MinFunc(silent, bySilence)
 			d.raise(client.Warning, title(site.Name)+" does not answer", siteSilent, "No store at %s has answered for %s.", title(site.Name), span(latest.SilentSeconds))
 		} else if len(silent) > 0 {
-			d.raise(client.Warning, "A store is silent", nodeDown, "%s", silence(silent))
+			d.raise(client.Warning, "A store is silent", f.forSilent(nodeDown, silent), "%s", silence(silent))
 		}
 	}
 	worse := 0
@@ -285,7 +290,8 @@ func (f facts) sites() client.Verdict {
 	f.debt(d, worse)
 	f.debt(d, 1-worse)
 	for _, m := range first(f.status.LedgerMembers, func(m client.LedgerMember) bool { return m.OutSeconds > timing.UnsavedAlarm.Seconds() }) {
-		d.raise(client.Warning, "A ledger member is out of service", memberOut, "%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
+		d.raise(client.Warning, "A ledger member is out of service", f.forMember(m),
+			"%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
 	}
 	upToDate := d.Level == client.Fine && f.uncompared == 0 && f.status.Map.Behind == ""
 	f.checkClusterFiles(d)

@@ -72,6 +72,7 @@ func (mo *Monitor) judged() client.Status {
 func (mo *Monitor) sample() health.Sample {
 	runs, debt := mo.progress.Summaries(), mo.debt()
 	s := health.Sample{Status: mo.statusOf(runs, debt), Debt: debt, Runs: append(runs, mo.progress.DeletedRuns()...)}
+	s.Revoked = mo.Gossip.ShutOut()
 	mo.watch.Lock()
 	s.OnStandby, s.NoBuffer = mo.watch.View.OnStandby(), mo.watch.View.NoBuffer()
 	for _, source := range mo.watch.View.Sources() {
