@@ -55,7 +55,7 @@ func TestALoneKeepersMapAndRevocationsMayBeBehind(t *testing.T) {
 
 // Bug 3745.
 func TestASurvivorThatIsKeptOutKeepsItsMap(t *testing.T) {
-	s := newOperator(t, leanShape())
+	s := newOperator(t, shiftShape())
 	s.take(1, 1)
 	s.atBothSites(0, "gaps 1")
 	survivor := s.Config.Node("ridgeway-store-0")
