@@ -130,7 +130,8 @@ type file struct {
 	mu       sync.Mutex
 	saved    content
 	savedMap int64 // its serial
-	founded  int64 // that map's
+	// founded is that of the map in the file, even if the node does not go by it. It is nil if there is none.
+	founded *int64
 }
 
 type content struct {
@@ -200,10 +201,11 @@ func (s *Service) restoreMap(f *file) {
 	if f.isForeign(mapName, saved.Authority, s.log) {
 		return
 	}
+	f.founded = &saved.Founded
 	if err := s.maps.Restore(&saved.Map, saved.Memory); err != nil {
 		s.log.Error("learning the map from other nodes", "error", err)
 	} else if saved.Authority != "" { // or else it is to be saved again
-		f.savedMap, f.founded = saved.Serial, saved.Founded
+		f.savedMap = saved.Serial
 	}
 }
 
@@ -218,11 +220,11 @@ func (f *file) save(c content, maps *clustermap.Holder) error {
 		f.saved = c
 	}
 	m, memory := maps.Memory()
-	if m.Serial > f.savedMap && (f.savedMap == 0 || m.Founded == f.founded || f.isMember()) {
+	if m.Serial > f.savedMap && (f.founded == nil || *f.founded == m.Founded || f.isMember()) {
 		if err := f.write(mapName, savedMap{*m, &memory, f.authority}); err != nil {
 			return err
 		}
-		f.savedMap, f.founded = m.Serial, m.Founded
+		f.savedMap, f.founded = m.Serial, &m.Founded
 	}
 	return nil
 }

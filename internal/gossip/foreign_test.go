@@ -1,9 +1,12 @@
 package gossip
 
 import (
+	"bytes"
+	"encoding/json"
 	"io"
 	"math"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,5 +73,42 @@ func TestAnAdminsMapReplacesAnyThatAKeepersKeyHasForged(t *testing.T) {
 	store.takeMap(applied, true)
 	if held, _ := store.maps.Current(); held != applied {
 		t.Skip("expected to fail: bug 3801: no map can follow one with the highest serial")
+	}
+}
+
+// Bug 3745. The second disk is opened when the node has already gone over to the new cluster's map.
+func TestADiskThatIsKeptOutKeepsItsMap(t *testing.T) {
+	services, file := newServices(t), must(cluster.Load("../../deploy/cluster.yaml"))
+	file.Name = services["keeper"].config.Name
+	file = must(file.ParseBeside(must(strictyaml.Marshal(file))))
+	open := func(s *Service, dir string) io.Closer {
+		return must(s.OnDisk(func(root *os.Root) (io.Closer, error) { return root, nil })(must(os.OpenRoot(dir))))
+	}
+	foundings := func(s *Service) (on []int64) {
+		for _, f := range s.files {
+			must(0, f.save(content{}, s.maps))
+			var saved savedMap
+			must(0, json.NewDecoder(bytes.NewReader(must(f.dir.ReadFile(mapName)))).Decode(&saved))
+			on = append(on, saved.Founded)
+		}
+		return on
+	}
+	disks, before, after := []string{t.TempDir(), t.TempDir()}, services["store-0"], services["store-1"]
+	before.takeMap(new(clustermap.Map).Next(file, nil, time.UnixMicro(1)), true)
+	for _, dir := range disks {
+		claim := open(before, dir)
+		foundings(before)
+		must(0, claim.Close())
+	}
+
+	defer open(after, disks[0]).Close()
+	after.takeMap(new(clustermap.Map).Next(file, nil, time.UnixMicro(2)), true)
+	defer open(after, disks[1]).Close()
+	if got := foundings(after); !slices.Equal(got, []int64{1, 1}) {
+		t.Errorf("disks that may be foreign have the maps of the foundings %v", got)
+	}
+	after.JudgeDisksBy(func() bool { return true })
+	if got := foundings(after); !slices.Equal(got, []int64{2, 2}) {
+		t.Errorf("disks that are the cluster's have the maps of the foundings %v", got)
 	}
 }

@@ -32,10 +32,18 @@ var quiet = slog.New(slog.DiscardHandler)
 
 // newServices makes two keepers, three stores and a worker. Only those in serving listen.
 func newServices(t *testing.T, serving ...string) map[string]*Service {
+	return newServicesAt(t, nil, serving...)
+}
+
+// newServicesAt is newServices, with the locations of those that are not at Corbel.
+func newServicesAt(t *testing.T, locations map[string]string, serving ...string) map[string]*Service {
 	config := &cluster.Config{Name: "test", Secrets: t.TempDir(), Sites: [2]string{"corbel", "ridgeway"}}
 	for _, name := range []string{"keeper", "keeper-1", "store-0", "store-1", "store-2", "worker"} {
 		role, _, _ := strings.Cut(name, "-")
 		config.Nodes = append(config.Nodes, &cluster.Node{Name: name, Location: "corbel", Role: cluster.Role(role), Addr: "127.0.0.1:1", Machine: name})
+	}
+	for name, location := range locations {
+		config.Node(name).Location = location
 	}
 	listeners := map[string]net.Listener{}
 	for _, name := range serving {

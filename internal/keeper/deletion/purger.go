@@ -32,11 +32,15 @@ func New(watcher *watch.Watcher, db *resultdb.DB) *Purger {
 // GraceLeft is how much longer this keeper will wait before it purges a run that is in its grace.
 // Late frames keep it waiting beyond that.
 func (p *Purger) GraceLeft(run uint64, d inventory.Deletion) time.Duration {
-	left := p.Grace(d, p.db.Guardians())
+	return max(p.Grace(d, p.db.Guardians())-p.waited(run, d), watch.ChoreEvery)
+}
+
+// waited is how much of a deletion's grace has passed. Each step of it begins a new one.
+func (p *Purger) waited(run uint64, d inventory.Deletion) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if g := p.graces[run]; g.step == d.Step {
-		left -= g.waited
+		return g.waited
 	}
-	return max(left, watch.ChoreEvery)
+	return 0
 }

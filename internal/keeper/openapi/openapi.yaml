@@ -1087,7 +1087,7 @@ paths:
   /v1/cluster:
     get:
       operationId: getClusterMap
-      summary: The newest map of the cluster that this keeper has heard of
+      summary: The newest map of the cluster that this keeper has heard of. Unless another location confirms it, the answer has Butterfly-Behind
       security: *admin
       responses:
         <<: *refusals
@@ -1104,7 +1104,7 @@ paths:
   /v1/revocations:
     get:
       operationId: listRevocations
-      summary: All that has been revoked
+      summary: All that has been revoked. Unless another location confirms it, the answer has Butterfly-Behind
       security: *admin
       responses:
         <<: *refusals

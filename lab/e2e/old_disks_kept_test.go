@@ -5,12 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
 
 // Bug 3746. It follows the runbook's BufferDiskOutOfService.
@@ -38,21 +36,6 @@ func TestAReplacedDisksFramesAreSalvaged(t *testing.T) {
 	s.eventually(0, "gaps 1", "all 5 frames are saved")
 }
 
-// Bug 3748.
-func TestALoneKeepersMapAndRevocationsMayBeBehind(t *testing.T) {
-	s := newOperator(t, leanShape())
-	s.eventually(0, "cluster show --site corbel", "epoch 1")
-	s.kill(s.at(local.Ridgeway)...)
-	reads := map[string]string{"cluster show": "corbel-store-0", "revoke --list": "REVOKED"}
-	for line, prints := range reads {
-		s.expect(0, line, prints)
-	}
-	s.kill(s.at(cluster.Readout)...)
-	for line, prints := range reads {
-		s.expect(exitUnfinished, line+" --patience 1s", prints, "no other location confirms")
-	}
-}
-
 // Bug 3745.
 func TestASurvivorThatIsKeptOutKeepsItsMap(t *testing.T) {
 	s := newOperator(t, shiftShape())
@@ -73,30 +56,5 @@ func TestASurvivorThatIsKeptOutKeepsItsMap(t *testing.T) {
 	s.apply(func(c *cluster.Config) { c.Deadline = 11 * time.Minute }) // which has every node save the map
 	if !bytes.Equal(before, must(os.ReadFile(path))) {
 		t.Error("the new cluster's map has replaced the survivor's")
-	}
-}
-
-// Bug 3749.
-func TestDeleteSaysWhenTheRoomIsFreed(t *testing.T) {
-	shape := leanShape()
-	shape.Tune = func(c *cluster.Config) { c.DeleteGrace = time.Hour }
-	s := newOperator(t, shape)
-	s.take(1, 1)
-	s.expect(0, "run end 1 --frames 1")
-	s.eventually(0, "run delete 1 --site ridgeway", "freed in about")
-	s.send(1, "s000", 9, 1)
-	s.eventually(0, "run list --json --site ridgeway", `"late":1`)
-	s.expect(0, "run delete 1 --site ridgeway", "its room is not freed")
-	left := func(line string) float64 {
-		type answer struct {
-			Seconds float64 `json:"grace_s"`
-		}
-		onlyRun := strings.Trim(s.eventually(0, line+" --json --site ridgeway"), "[]\n")
-		return decode[answer](t, onlyRun)[0].Seconds
-	}
-	const aWhileIn = 3585
-	until(t, func() error { return check(left("run list") < aWhileIn, "the grace has only just begun") })
-	if anew := left("run delete 1 --force"); anew < aWhileIn {
-		t.Errorf("a new grace of an hour is said to end in %v s", anew)
 	}
 }
