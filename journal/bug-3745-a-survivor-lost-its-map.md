@@ -8,4 +8,4 @@
 
 **The mend.** A buffer or a store replaces a saved map by one of another founding only once a keeper has said that its disks are of the cluster's incarnation. To wait until they are called foreign would not do, since the map can come first. Revocations are still saved there, since that list only grows.
 
-**The test.** `TestASurvivorThatIsKeptOutKeepsItsMap`.
+**The tests.** `TestADiskThatIsKeptOutKeepsItsMap` in internal/gossip and `TestASurvivorThatIsKeptOutKeepsItsMap` in lab/e2e. The first form of the mend missed a disk that is opened late, and a map of an earlier release. The finder's script failed before the mend, and held after it.

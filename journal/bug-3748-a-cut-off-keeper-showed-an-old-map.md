@@ -8,4 +8,4 @@
 
 **The mend.** It first asks the nodes that a starting node asks, and takes in their news. Unless another location has nothing more, the answer has `Butterfly-Behind`. That needs no ledger, and costs up to two seconds while a machine is silent.
 
-**The test.** `TestALoneKeepersMapAndRevocationsMayBeBehind`.
+**The tests.** `TestOnlyAnotherLocationConfirmsAKeepersList` in internal/gossip and `TestAMapThatMayBeOldIsPrintedInDoubt` in cmd/butterfly. The finder's script, with a real cut, failed before the mend and held after it.

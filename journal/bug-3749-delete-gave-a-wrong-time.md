@@ -8,4 +8,4 @@
 
 **The mend.** Only the present step's time counts. With late frames, the command says that the room is not freed.
 
-**The test.** `TestDeleteSaysWhenTheRoomIsFreed`.
+**The tests.** `TestARepeatedDeletionHasWaitedForNothing` in internal/keeper/deletion and `TestDeletePromisesNoRoomThatLateFramesKeep` in cmd/butterfly. The finder's script failed before the mend, and held after it.
