@@ -43,7 +43,8 @@ func behindWith(answer any) http.HandlerFunc {
 // Bug 3748.
 func TestAMapThatMayBeOldIsPrintedInDoubt(t *testing.T) {
 	keeper := behindWith(client.ClusterMap{Epoch: 1, File: []byte("name: old\n")})
-	if out, err := printedBy(t, keeper, showClusterCommand()); out != "name: old\n" || !errors.Is(err, client.ErrBehind) {
+	out, err := printedBy(t, keeper, showClusterCommand())
+	if out != "name: old\n" || !errors.Is(err, client.ErrBehind) {
 		t.Errorf("cluster show prints %q, and ends with %v", out, err)
 	}
 	s, _ := sessionWith(t, keeper)
@@ -53,7 +54,8 @@ func TestAMapThatMayBeOldIsPrintedInDoubt(t *testing.T) {
 	var list strings.Builder
 	s, _ = sessionWith(t, behindWith([]client.Revoked{{Name: "stolen"}}))
 	s.out, s.client.Patience = &list, 0
-	if err := listRevoked(t.Context(), s); !strings.Contains(list.String(), "stolen") || !errors.Is(err, client.ErrBehind) {
+	err = listRevoked(t.Context(), s)
+	if !strings.Contains(list.String(), "stolen") || !errors.Is(err, client.ErrBehind) {
 		t.Errorf("revoke --list prints %q, and ends with %v", &list, err)
 	}
 }
