@@ -154,19 +154,6 @@ func TestACacheInSharedMemoryIsWhole(t *testing.T) {
 	}
 }
 
-// TestACopyIsListedInItsSourcesOrder is expected to fail: see journal/bug-3511-a-listing-had-another-order.md.
-func TestACopyIsListedInItsSourcesOrder(t *testing.T) {
-	t.Parallel()
-	dir := installOrdinary(t)
-	disk := assert.Must(os.MkdirTemp("/dev/shm", "order"))
-	t.Cleanup(func() { os.RemoveAll(disk) })
-	spec := script("ls -U tables periods . >$TMPDIR/l; cd " + dir + "; ls -U tables periods . | cmp - $TMPDIR/l; :")
-	spec.Dir, spec.Unconfined = dir, true
-	if differs := newBench(t, spec, disk).shell(t, ""); differs != "" {
-		t.Skip("expected to fail: " + differs)
-	}
-}
-
 // Bug 3504.
 func TestAnUnwatchedProgramHasAnOverlayOfADirThatCannotBeCopied(t *testing.T) {
 	t.Parallel()

@@ -37,7 +37,7 @@ func (t *tracer) calls(thread int) (request int) {
 	case failure == unix.ESRCH:
 	case n.architecture != ownArchitecture:
 		t.note(e)
-	case t.noteSending(&n), t.notePaths(&n), t.noteTelling(&n), t.noteReading(&n):
+	case t.noteSending(&n), t.notePaths(&n), t.noteListing(&n), t.noteTelling(&n), t.noteReading(&n):
 		if _, wanted := t.corrections[thread]; wanted {
 			return unix.PTRACE_SYSCALL
 		}
@@ -124,6 +124,13 @@ func (n *call) read(address uint64, into []byte) error {
 	local := []unix.Iovec{{Base: &into[0], Len: uint64(len(into))}}
 	_, err := unix.ProcessVMReadv(n.thread, local, []unix.RemoteIovec{{Base: uintptr(address), Len: len(into)}}, 0)
 	return err
+}
+
+// write reports whether it could put some bytes in the thread's memory.
+func (n *call) write(address uint64, bytes []byte) bool {
+	local := []unix.Iovec{{Base: &bytes[0], Len: uint64(len(bytes))}}
+	written, _ := unix.ProcessVMWritev(n.thread, local, []unix.RemoteIovec{{Base: uintptr(address), Len: len(bytes)}}, 0)
+	return written == len(bytes)
 }
 
 // action reads a struct sigaction.

@@ -44,3 +44,20 @@ func resumeWait(thread int, r *unix.PtraceRegs) bool {
 	}
 	return false
 }
+
+var listingCalls = []uint32{unix.SYS_GETDENTS64, unix.SYS_GETDENTS}
+
+// seekInstead turns the call on a descriptor at which a thread waits into a seek. The correction gives it a result.
+func seekInstead(thread int, position, result int64) correction {
+	var asked unix.PtraceRegs
+	_ = unix.PtraceGetRegs(thread, &asked) // it may have been killed
+	seek := asked
+	seek.Orig_rax, seek.Rsi, seek.Rdx = unix.SYS_LSEEK, uint64(position), unix.SEEK_SET
+	_ = unix.PtraceSetRegs(thread, &seek) // likewise
+	return func(r *unix.PtraceRegs) {
+		if r.Orig_rax, r.Rsi, r.Rdx = asked.Orig_rax, asked.Rsi, asked.Rdx; lastCall(r).result >= 0 {
+			setResult(r, result)
+		}
+		_ = unix.PtraceSetRegs(thread, r) // likewise
+	}
+}

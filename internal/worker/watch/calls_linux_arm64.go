@@ -17,3 +17,8 @@ func setResult(r *unix.PtraceRegs, result int64) { r.Regs[0] = uint64(result) }
 
 // resumeWait cannot be done here.
 func resumeWait(int, *unix.PtraceRegs) bool { return false }
+
+// No listing is answered here, so no call becomes a seek.
+var listingCalls []uint32
+
+func seekInstead(int, int64, int64) correction { return nil }

@@ -95,6 +95,7 @@ func filter(extras Extras) check {
 	}
 	if extras.Reads {
 		add(check{tell}, mounting...)
+		add(check{tell}, listingCalls...)
 	}
 
 	foreign := slices.Concat(check{load(numberAt)}, when(unix.BPF_JEQ, foreignStart, tell), check{allow})

@@ -89,8 +89,6 @@ func edit[T any](n *call, address uint64, change func(*T)) {
 	bytes := unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
 	if n.read(address, bytes) == nil {
 		change(value)
-		from := []unix.Iovec{{Base: &bytes[0], Len: uint64(len(bytes))}}
-		to := []unix.RemoteIovec{{Base: uintptr(address), Len: len(bytes)}}
-		_, _ = unix.ProcessVMWritev(n.thread, from, to, 0) // it may have gone
+		n.write(address, bytes) // it may have gone
 	}
 }

@@ -7,6 +7,7 @@
 package watch
 
 import (
+	"iter"
 	"sync/atomic"
 	"syscall"
 
@@ -43,7 +44,8 @@ type Use int
 
 // The uses.
 const (
-	Examines Use = iota + 1 // it asks for its status, having opened it before
+	Lists    Use = iota + 1 // it asks for its entries, having opened it before
+	Examines                // it asks for its status, having opened it before
 	Looks                   // it asks about it
 	Enters                  // it makes it its working directory
 	Reads                   // it opens or runs it
@@ -82,6 +84,24 @@ type Status struct {
 	Changed              unix.Timespec
 }
 
+// An Entry is one of a directory's.
+type Entry struct {
+	Name  string
+	Inode uint64
+	Type  byte  // such as DT_REG
+	Next  int64 // the position after it, which is never zero
+}
+
+// A Listing is a thread's request for the next entries of a directory.
+type Listing struct {
+	// Dir leads to the directory, even if that is renamed.
+	Dir string
+	// Position is zero at its beginning.
+	Position int64
+	// Rest may be given the entries from there on. That must then be done at every position.
+	Rest atomic.Pointer[iter.Seq[Entry]]
+}
+
 // An Event is told while its thread waits.
 type Event struct {
 	Kind   Kind
@@ -101,6 +121,8 @@ type Event struct {
 	Amend *atomic.Pointer[func(*Status)]
 	// Pending is set if it only looks at Path, or reads it. If true is stored here, that lasts until the call ends.
 	Pending *atomic.Bool
+	// Listing is set if it Lists.
+	Listing *Listing
 	// FromEnd says that it Tells by going to the end.
 	FromEnd bool
 	// Position is set if it Tells. It is given any that is stored here.

@@ -37,7 +37,7 @@ func newCopy(s *Source, home, root string) (*lazyCopy, error) {
 func (*lazyCopy) Needs() watch.Extras { return watch.Extras{Reads: true, Writes: true} }
 
 // Outdated looks only at the files that were opened, and may still be open. Note renews any other in time.
-func (c *lazyCopy) Outdated(func() []string) bool { return c.hasOldCopies() }
+func (c *lazyCopy) Outdated(func() []string) bool { return c.hasOldCopies() || c.hasLongOrders() }
 
 func (c *lazyCopy) Heeds(e watch.Event) bool {
 	c.linked = c.linked || e.Use == watch.Links
@@ -48,10 +48,16 @@ func (c *lazyCopy) Heeds(e watch.Event) bool {
 func (c *lazyCopy) Note(e watch.Event) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e.Use == watch.Escapes {
+	switch e.Use {
+	case watch.Escapes:
 		return c.prepareForOthers()
-	} else if e.Use == watch.Examines {
+	case watch.Examines:
 		c.keepStatus(c.sourceOf(e.Path), e)
+		return nil
+	case watch.Lists:
+		if within(c.root, e.Path) {
+			c.keepOrder(e.Listing)
+		}
 		return nil
 	}
 	for range maxInterpreters {

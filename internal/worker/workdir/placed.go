@@ -97,7 +97,7 @@ func (p *placedOverlay) Note(e watch.Event) (err error) {
 	p.noting.Lock()
 	defer p.noting.Unlock()
 	place, t := e.Path, takeover{p, e.Thread}
-	if err = p.above.Note(e); err == nil && e.Use != watch.Examines {
+	if err = p.above.Note(e); err == nil && e.Use > watch.Examines {
 		place, err = walk(p.Path(), e, t.refresh, p.above.readLink)
 	}
 	path := p.above.sourceOf(place)

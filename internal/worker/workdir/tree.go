@@ -31,6 +31,8 @@ type tree struct {
 	borrowers map[int]*atomic.Bool // by thread, whether it is on its way through such a link
 	room      int64                // the bytes that may still be copied
 	copied    sync.Map             // by path, the stamps of the sources whose change a running process may miss
+	orders    map[fileID]*order    // see order.go
+	ordered   atomic.Int64         // how many names they have
 
 	locate func(place string) string // where the worker finds what the process has there
 }
@@ -48,7 +50,7 @@ func newTree(s *Source, home, root string) (*tree, error) {
 	t := &tree{source: s, root: root, home: home, inode: stampOf(home).inode, room: s.roomIn(root)}
 	t.entries = map[string]*entry{"/": {kind: fs.ModeDir}}
 	t.locate = func(place string) string { return place }
-	t.lent, t.borrowers = map[string]bool{}, map[int]*atomic.Bool{}
+	t.lent, t.borrowers, t.orders = map[string]bool{}, map[int]*atomic.Bool{}, map[fileID]*order{}
 	for dir := home; dir != "/"; dir = filepath.Dir(dir) {
 		t.entries[dir] = &entry{kind: fs.ModeDir}
 	}
@@ -274,6 +276,7 @@ func (t *tree) fillAt(place, path string) error {
 // list asks nothing of the entries themselves, since one may be a mount that hangs.
 func (t *tree) list(dir *os.File) error {
 	found, err := dir.ReadDir(0)
+	t.noteOrder(dir.Name(), found)
 	had, _ := os.ReadDir(t.place(dir.Name())) // naming its entries says what is wrong
 	kinds := map[string]fs.FileMode{}
 	for _, f := range found {

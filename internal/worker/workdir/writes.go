@@ -21,8 +21,8 @@ const (
 	absolute
 )
 
-// Heeds all but the running of a file, and the status of an open one.
-func (*Overlay) Heeds(e watch.Event) bool { return !e.Runs && e.Use != watch.Examines }
+// Heeds all but the running of a file, and what is asked of an open one.
+func (*Overlay) Heeds(e watch.Event) bool { return !e.Runs && e.Use > watch.Examines }
 
 // Note stops the process before a write that an overlay would refuse, lose or share.
 func (o *Overlay) Note(e watch.Event) error {
