@@ -51,6 +51,11 @@ func TestAPipeMisleadsNoProgramThatFailedByChance(t *testing.T) {
 		`perl -e 'open I, "<&STDIN"; seek I, -3, 2; print <I>'`,
 		`wc -c`,
 		`tail -c 5`,
+		// Bug 3961.
+		`dd bs=8M count=1 | cksum`,
+		`dd bs=70001 conv=sync | cksum`,
+		`dd if=/dev/stdin bs=99999 count=2 | cksum`,
+		`python3 -c 'import os; b = [bytearray(n) for n in (7, 99999, 0, 1 << 20)]; print(os.readv(0, b), b)' | cksum`,
 	} {
 		got, _ := onFrames(t, `[ $(cat $tally) = . ] && exit 1; `+line, frame)
 		if want := string(byHand(t, line, frame)); got != want+want {

@@ -40,7 +40,10 @@ var errDisturbed = &handBack{text: "it may not have worked as it would have by h
 func (p *process) extras() watch.Extras {
 	needs, piped := p.view.Needs(), p.input.isPipe()
 	needs.Reads = needs.Reads || p.scratch.noexec || piped
-	needs.Seeks, needs.InputSeeks, needs.Signals = p.pipesOutput || piped, piped, p.build.readsSignals.Load()
+	needs.Seeks, needs.Signals = p.pipesOutput || piped, p.build.readsSignals.Load()
+	if piped {
+		needs.Input = p.input.File
+	}
 	return needs
 }
 

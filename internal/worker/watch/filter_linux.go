@@ -79,10 +79,10 @@ func filter(extras Extras) check {
 	add(check{tell}, unix.SYS_SPLICE, unix.SYS_TEE, unix.SYS_SENDFILE, unix.SYS_IO_URING_SETUP)
 	add(check{tell}, unix.SYS_EXIT_GROUP)
 	add(ifLowDescriptor(), unix.SYS_CLOSE)
-	if extras.Signals {
+	if extras.Signals || extras.Input != nil {
 		add(check{tell}, unix.SYS_READ, unix.SYS_READV)
 	}
-	if extras.InputSeeks {
+	if extras.Input != nil {
 		add(check{tell}, unix.SYS_LSEEK)
 	}
 	if extras.Seeks {

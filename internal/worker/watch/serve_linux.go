@@ -35,6 +35,7 @@ func Serve(child int, gate *os.File, extras Extras, note func(Event)) {
 		return
 	}
 	t := &tracer{note: note, living: map[int]bool{child: true}, corrections: map[int]correction{}}
+	t.input, t.inputName = extras.Input, nameOfPipe(extras.Input)
 	for t.next() {
 	}
 }
@@ -47,6 +48,8 @@ type tracer struct {
 	sent   recent[sending]
 
 	corrections map[int]correction // by thread
+	input       *os.File           // see Extras
+	inputName   string
 }
 
 // meet is told of a thread by its maker and by the thread itself, in either order.

@@ -175,7 +175,12 @@ func (t *tracer) gets(thread int, signal syscall.Signal, own bool) {
 func (t *tracer) noteReading(n *call) bool {
 	if n.number != unix.SYS_READ && n.number != unix.SYS_READV {
 		return false
-	} else if name, _ := os.Readlink(n.descriptor()); name != "anon_inode:[signalfd]" {
+	}
+	name, _ := os.Readlink(n.descriptor()) // the call then fails
+	if t.input != nil && name == t.inputName {
+		t.corrections[n.thread] = n.fillRead(t.input)
+	}
+	if name != "anon_inode:[signalfd]" {
 		return true
 	}
 	t.corrections[n.thread] = func(r *unix.PtraceRegs) {
