@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import re
 import socket
 import subprocess
@@ -130,6 +131,9 @@ butterfly.serve(lambda task: str([each.random() for each in [*made, task.loaded]
         pytest.param("made = Generator(MT19937(42).jumped())", True, marks=pytest.mark.xfail(reason="bug 3725")),
         ("state = random.getstate(); random.seed(42); random.setstate(state); made = random", False),
         ("random.seed(42); random.seed(); made = random", False),
+        ("def main(seed=42): random.seed(seed)\nmain(); made = random", True),
+        ("import time; random.seed(time.time_ns()); made = random", False),  # bug 3962
+        ("import os; random.seed(int.from_bytes(os.urandom(2500))); made = random", False),
         ("made = copy.deepcopy(random.Random())", False),
         ("made = pickle.loads(pickle.dumps(random.uniform)).__self__", False),
         ("made = copy.deepcopy(default_rng())", False),
@@ -144,6 +148,13 @@ def test_shared_tasks_keep_only_a_state_that_the_script_chose(making: str, is_ch
     by_hand = subprocess.check_output([sys.executable, "-c", script + "print(made.random(), end='')"], text=True)
     with started("shared", script + "butterfly.serve(lambda _: str(made.random()).encode(), setup=id)", tmp_path) as give:
         assert len({by_hand, give()(), give()()}) == (1 if is_chosen else 3)
+
+
+def test_shared_tasks_keep_a_seed_from_their_parameters(tmp_path: Path) -> None:
+    script = """import random
+butterfly.serve(lambda _: str(random.random()).encode(), setup=lambda given: random.seed(int(given.parameters['seed'])))"""
+    with started("shared", script, tmp_path) as give:
+        assert [give(seed="977")() for _ in range(2)] == [str(random.Random(977).random())] * 2
 
 
 def test_a_shared_tasks_thread_may_finish_its_file(tmp_path: Path) -> None:

@@ -6,6 +6,7 @@ This file imports only the standard library, and works outside its package.
 import contextlib
 import copy
 import ctypes
+import dis
 import fcntl
 import functools
 import gc
@@ -23,6 +24,7 @@ import tempfile
 import threading
 import time
 import traceback
+import types
 import weakref
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -576,6 +578,7 @@ def _serve_shared(process: Process, setup: Setup | None) -> None:
                 signal.signal(signal.SIGCHLD, signal.SIG_IGN)
 
         _reopen_files()
+        _stated.update(settings.parameters.values() if settings else ())
         _common.add(control.fileno())
         _fork_for_each_task(process, control, load)
 
@@ -704,6 +707,22 @@ def _is_connection(descriptor: int) -> bool:
 _unseeded: "weakref.WeakSet[random.Random]" = weakref.WeakSet()
 _unseeded_states: set[int] = set()
 _entropies: set[int] = set()
+# The words of the command, and the values of the environment and of the pass's parameters.
+_stated = {*os.environ.values(), *(word.rpartition("=")[2] for word in getattr(sys, "argv", ()))}
+
+
+def _is_stated(seed: object) -> bool:
+    """Whether a seed is written down, and so is the same at each start. One from the clock is meant to differ between tasks."""
+    with contextlib.suppress(ValueError):  # it has thousands of digits
+        text, callers = str(seed), traceback.walk_stack(sys._getframe(2))
+        return text in _stated or any(text in _literals(caller.f_code) for caller, _ in callers)
+    return False
+
+
+@functools.cache
+def _literals(code: types.CodeType) -> set[str]:
+    loaded = [step.argval for step in dis.get_instructions(code) if step.opname in ("LOAD_CONST", "LOAD_SMALL_INT")]
+    return {str(each) for value in loaded for each in (value if isinstance(value, tuple) else [value])}
 
 
 def _watch_generators(kind: Any) -> None:
@@ -711,7 +730,8 @@ def _watch_generators(kind: Any) -> None:
 
     def noting_seed(self: random.Random, a: object = None, *more: int, **named: int) -> None:
         seed(self, a, *more, **named)
-        (_unseeded.add if a is None else _unseeded.discard)(self)
+        is_chosen = a is not None and (self is not vars(random)["_inst"] or _is_stated(a))
+        (_unseeded.discard if is_chosen else _unseeded.add)(self)
 
     def noting_getstate(self: random.Random) -> object:
         state = getstate(self)
