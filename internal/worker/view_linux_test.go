@@ -205,6 +205,31 @@ func TestACopyKeepsTheTimeOfChange(t *testing.T) {
 	}
 }
 
+// Bug 3403.
+func TestEachViewHasTheNewestFileByItsTimeOfChange(t *testing.T) {
+	t.Parallel()
+	inEachView(t, func(t *testing.T, dir string, run func(string) string) {
+		trial := t.TempDir() + "/trial"
+		changeOf := func(path string) int64 {
+			write(t, path, "", 0o644)
+			stamp := assert.Must(stampOf(path))
+			return stamp.changed.Nano()
+		}
+		for range 20 {
+			if before := changeOf(trial); changeOf(trial) == before {
+				t.Skip("this Linux gives files no times that are finer than a tick")
+			}
+		}
+		for _, name := range []string{"c", "a", "b"} {
+			changeOf(dir + "/tables/" + name)
+			changeOf(dir + "/tables/" + name)
+		}
+		if got := run("ls -ct tables"); got != "b\na\nc\n" {
+			t.Errorf("it listed %q", got)
+		}
+	})
+}
+
 // TestEveryTimeOfChangeIsKept is expected to fail: bug 3403, in journal/bug-3184-a-copy-had-another-time-of-change.md.
 func TestEveryTimeOfChangeIsKept(t *testing.T) {
 	t.Parallel()

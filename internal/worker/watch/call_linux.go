@@ -129,7 +129,8 @@ func (n *call) read(address uint64, into []byte) error {
 // write reports whether it could put some bytes in the thread's memory.
 func (n *call) write(address uint64, bytes []byte) bool {
 	local := []unix.Iovec{{Base: &bytes[0], Len: uint64(len(bytes))}}
-	written, _ := unix.ProcessVMWritev(n.thread, local, []unix.RemoteIovec{{Base: uintptr(address), Len: len(bytes)}}, 0)
+	remote := []unix.RemoteIovec{{Base: uintptr(address), Len: len(bytes)}}
+	written, _ := unix.ProcessVMWritev(n.thread, local, remote, 0)
 	return written == len(bytes)
 }
 

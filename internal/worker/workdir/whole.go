@@ -1,9 +1,11 @@
 package workdir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -70,7 +72,24 @@ func (w *wholeCopy) surround() error {
 			w.partial[path] = &partialDir{}
 		}
 	}
-	return w.makeGaps()
+	return errors.Join(w.orderChanges(), w.makeGaps())
+}
+
+// orderChanges changes the copies in the order in which their sources were last changed, since no call sets that time.
+func (w *wholeCopy) orderChanges() (err error) {
+	changed := map[string]int64{}
+	for path, e := range w.entries {
+		if !e.own {
+			changed[path] = cmp.Or(e.shaped.changed, stampOf(path).changed)
+		}
+	}
+	inOrder := func(a, b string) int { return cmp.Compare(changed[a], changed[b]) }
+	for _, path := range slices.SortedFunc(maps.Keys(changed), inOrder) {
+		for range 2 { // Linux takes a time that is finer than a tick only where it would otherwise give the same again
+			err = errors.Join(err, markUntouched(w.place(path), stampOf(w.place(path)).modified))
+		}
+	}
+	return err
 }
 
 // smallFiles lists those of a dir that the program names, unless they are many.
