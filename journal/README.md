@@ -758,3 +758,5 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [4001](bug-4001-an-eviction-stopped-a-rebuild.md): a lost frame was never rebuilt if another of its group was evicted
 - [4002](bug-4002-a-corrupt-copy-still-counted.md): a buffer still counted on some copies that their store had found corrupt
 - [4003](bug-4003-rot-under-a-stored-checksum.md): the scrub passes an archived file that rots under its stored checksum (open)
+- [3961](bug-3961-a-pipe-cut-a-read-short.md): after one chance failure, a program read only the start of each frame
+- [3962](bug-3962-shared-tasks-drew-the-same-numbers.md): with a seed from the clock, all shared tasks drew the same numbers

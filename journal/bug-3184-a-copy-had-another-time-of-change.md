@@ -17,4 +17,7 @@ Our own libraries look for what a `setup` has written by that time. They took al
 
 **Bug 3403, partly mended.** `fstat` of an open file still gave the copy's time. The tracer now corrects that too, at the cost of a stop for each such call in a copy. `TestACopyKeepsTheTimeOfChange` has the case, which failed first.
 
+**Bug 3403, narrowed again.** An untraced program's copies are now changed in the order in which their sources were, so the newest file is the same as by hand. That takes the fine times of Linux 6.13.
+One touch of each was not enough: 39 of 40 trials had ties, since Linux takes a fine time only for a file that would otherwise keep its own. With two, none of 60 had. `TestEachViewHasTheNewestFileByItsTimeOfChange` fails without it. It costs four calls for each copied path.
+
 **Left: bug 3403.** An untraced program sees the copy's time, which nothing but the machine's clock can set. An overlay would keep it, but would give every such program [bug 3405](bug-3504-an-untraced-program-lost-its-overlay.md). `TestEveryTimeOfChangeIsKept` is expected to fail.

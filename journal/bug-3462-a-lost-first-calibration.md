@@ -13,4 +13,6 @@ To record a spare as the pass begins was rejected, since the redo of the lost ca
 
 **Test.** `TestFramesGoOnWhenTheirRunsFirstCalibrationIsDestroyed`.
 
+**Played later.** A rolling calibration that reads `prompt` went on beside a spare, and both passes became whole when the stores returned. A run that was restored from its bundles then began with the spare.
+
 **Cost.** Such a run has two calibrations, and `pass show` says so.

@@ -13,3 +13,7 @@
 **Cost.** None.
 
 **Left: bug 3405.** That overlay refuses to rename a directory of `dir`, and nothing tells the worker. The output is wrong if the program ignores the error. The test's last step is expected to fail.
+
+We tried `redirect_dir=on`, with which an overlay renames any directory. Linux 7.3 refuses it in a user namespace, both with `userxattr` and without.
+Two other ways were only reasoned about. Copies of the directories in the upper layer would hide the large files below them.
+A seccomp listener could hear of each rename with no tracer, but a signal then interrupts the call ([bug 943](bug-943-preemption-committed-short-outputs.md)).

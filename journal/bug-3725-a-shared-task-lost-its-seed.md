@@ -14,3 +14,4 @@ One of numpy's is seeded anew only if its increment or key is one that a seed of
 **Cost.** Each fork of a script that has seeded `random` copies its state.
 
 **Left.** numpy's MT19937 and SFC64 have no part that every draw leaves alone, so a state that was put into an unseeded one is lost. The test's case for that is expected to fail. Nor is a call of `random.seed` seen that comes before `import butterfly`.
+And one whose seed is computed, or read from a file, cannot be told from one that [takes the clock](bug-3962-shared-tasks-drew-the-same-numbers.md), so each task is then seeded anew.

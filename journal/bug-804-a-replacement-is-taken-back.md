@@ -14,6 +14,7 @@ For such a result `get` writes nothing and exits 3, Go's `Result.Output` and Pyt
 **Cost.** While a site is silent, such an output must be fetched by the redo's name. A result has a new key, the manifest a new state, and `Result.Output` returns an error too.
 
 **Kept on purpose.** The pass is complete with a provisional replacement, and later tasks and `RUN:PASS` use it, since processing must not wait for a dark site. Each records the redo's name, so nothing passes for the original.
+So `wait` exits 0 while `get` exits 3. The replacement can be read under the name that `get` prints, and a `wait` that held out would last as long as the outage.
 
 **An independent tester** reran the first script, which passes, and read `get` and both clients for another way to a provisional replacement. There was none but those above. That redos are ordered by their keepers' wall clocks was not played.
 
