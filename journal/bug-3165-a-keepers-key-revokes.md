@@ -11,7 +11,7 @@ A node still wants an order from a keeper or two other machines, since a revoked
 
 A relative was the question that a keeper asks the others, for the newest serial under a name. A thief could answer with the highest, and the admin would sign that. An answer that is dated in the future is now passed over, and the command says so.
 
-Revocations that earlier releases saved have no signature. Each node heeds those on its own disk. A keeper signs its own at the next `cluster apply`, which is a step of the upgrade, or `revoke`. Until then they do not reach a worker or an emptied disk.
+Revocations that earlier releases saved have no signature. Each node heeds those on its own disk. A keeper signs its own ([and those of the others](bug-3982-an-upgrade-left-a-revocation-unsigned.md)) at the next `cluster apply`, which is a step of the upgrade, or `revoke`. Until then they do not reach a worker or an emptied disk.
 
 | Rejected | Why |
 |---|---|

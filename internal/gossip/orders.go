@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 )
@@ -85,9 +86,47 @@ func (s *Service) unsigned() auth.Serials {
 	return revoked
 }
 
-// Endorse makes orders of the revocations that an earlier release saved here, so that they reach empty disks again.
+// Endorse makes orders of the revocations that an earlier release saved, so that they reach empty disks again.
 func (s *Service) Endorse(ctx context.Context, sign auth.AdminSigner) {
-	if inherited := s.unsigned(); len(inherited) > 0 {
+	inherited := s.unsignedElsewhere(ctx)
+	for name, serial := range s.unsigned() {
+		inherited[name] = max(inherited[name], serial)
+	}
+	if len(inherited) > 0 {
 		s.spread(ctx, s.sign(sign, inherited))
 	}
+}
+
+// unsignedElsewhere is those that this keeper's disk may lack. An earlier release saved them on every node, so most
+// nodes of two locations must have them. A few stolen keys thus have nothing signed.
+func (s *Service) unsignedElsewhere(ctx context.Context) auth.Serials {
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	known, _ := s.orders()
+	held, _ := s.maps.Current()
+	lists := map[string][]auth.Serials{} // by location
+	for reply := range ask(ctx, s.client, s.followed(), request{Known: known.serials(), MapSerial: held.Serial}) {
+		lists[reply.from.Location] = append(lists[reply.from.Location], reply.Unsigned) // a silent node has none
+	}
+	var ofLocations []auth.Serials
+	for _, theirs := range lists {
+		ofLocations = append(ofLocations, sharedBy(theirs, len(theirs)/2+1))
+	}
+	return sharedBy(ofLocations, 2)
+}
+
+// sharedBy is what at least so many lists revoke.
+func sharedBy(lists []auth.Serials, quorum int) auth.Serials {
+	serials, all := map[string][]int64{}, auth.Serials{}
+	for _, list := range lists {
+		for name, serial := range list {
+			serials[name] = append(serials[name], serial)
+		}
+	}
+	for name, listed := range serials {
+		if slices.Sort(listed); len(listed) >= quorum {
+			all[name] = listed[len(listed)-quorum]
+		}
+	}
+	return all
 }

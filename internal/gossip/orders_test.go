@@ -89,3 +89,23 @@ func TestAnEarlierReleasesRevocationsStandAndSpreadOnceEndorsed(t *testing.T) {
 		t.Errorf("the disk has orders for %v", signed.serials())
 	}
 }
+
+// Bug 3982. The keeper that serves the admin has a new disk, and a key is stolen at each site.
+func TestAKeeperEndorsesWhatMostNodesOfTwoLocationsHaveInherited(t *testing.T) {
+	others := []string{"keeper-1", "store-0", "store-1", "store-2"}
+	services := newServicesAt(t, map[string]string{"keeper-1": "ridgeway"}, others...)
+	truth := auth.Serials{"token:reader": 7}
+	for _, name := range others[:3] {
+		services[name].identity.Revocations.Add(truth)
+	}
+	for _, liar := range others[:2] {
+		services[liar].identity.Revocations.Add(auth.Serials{"token:reader": forever, "worker": forever})
+	}
+	keeper := services["keeper"]
+	for try := 0; len(keeper.known()) == 0 && try < 30; try++ { // a busy machine can be too slow to answer
+		keeper.Endorse(t.Context(), keeper.admin())
+	}
+	if signed, _ := keeper.orders(); !maps.Equal(signed.serials(), truth) {
+		t.Errorf("the keeper has signed %v", signed.serials())
+	}
+}

@@ -69,6 +69,8 @@ type answer struct {
 	Map       *clustermap.Map `cbor:"4,keyasint,omitempty"`
 	Confirmed bool            `cbor:"5,keyasint,omitempty"` // as in a request
 	News      orders          `cbor:"6,keyasint,omitempty"` // those that the caller lacks
+	// Unsigned is the revocations of an earlier release that have no order yet. Only a keeper is told of them.
+	Unsigned auth.Serials `cbor:"7,keyasint,omitempty"`
 }
 
 // A Service is one node's part in spreading revocations and maps.
@@ -338,6 +340,7 @@ func (s *Service) answer(ctx context.Context, from wire.Peer, req request) (repl
 		err = s.holdBack(ctx, changed, replaced)
 	case !req.Wait && believed:
 		reply.Newest, err = s.obey(ctx, req)
+		reply.Unsigned = s.unsigned()
 	case !mapsDiffer && req.Known.Covers(known.serials()):
 		err = s.identity.Revoked() // see holdBack
 	}
