@@ -749,14 +749,16 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3103](bug-3103-a-quick-worker-makes-most-results.md): one worker's key can make up most of a pass's results (open)
 - [3862](bug-3862-a-pin-leaves-too-late.md): a pinned frame leaves a crowded buffer too late for its deadline (open)
 - [3921](bug-3921-changed-messages-kept-their-version.md): changed messages kept their version
-- [3745](bug-3745-a-survivor-lost-its-map.md): a survivor's disk was given another cluster's map (open)
-- [3746](bug-3746-the-runbook-let-the-only-copy-go.md): the runbook let a disk with the only copies go (open)
-- [3748](bug-3748-a-cut-off-keeper-showed-an-old-map.md): `cluster show` exited 0 with an old map (open)
-- [3749](bug-3749-delete-gave-a-wrong-time.md): `run delete` gave a wrong time for the grace (open)
-- [3901](bug-3901-advice-that-could-not-help.md): advice that could not help (open)
+- [3745](bug-3745-a-survivor-lost-its-map.md): a survivor's disk was given another cluster's map
+- [3746](bug-3746-the-runbook-let-the-only-copy-go.md): the runbook let a disk with the only copies go
+- [3748](bug-3748-a-cut-off-keeper-showed-an-old-map.md): `cluster show` exited 0 with an old map
+- [3749](bug-3749-delete-gave-a-wrong-time.md): `run delete` gave a wrong time for the grace
+- [3901](bug-3901-advice-that-could-not-help.md): advice that could not help
 - [2615](bug-2615-one-store-cannot-hold-a-frame.md): with two stores at each site, a dark site and one dead store have frames refused (open)
 - [4001](bug-4001-an-eviction-stopped-a-rebuild.md): a lost frame was never rebuilt if another of its group was evicted
 - [4002](bug-4002-a-corrupt-copy-still-counted.md): a buffer still counted on some copies that their store had found corrupt
 - [4003](bug-4003-rot-under-a-stored-checksum.md): the scrub passes an archived file that rots under its stored checksum (open)
 - [3961](bug-3961-a-pipe-cut-a-read-short.md): after one chance failure, a program read only the start of each frame
 - [3962](bug-3962-shared-tasks-drew-the-same-numbers.md): with a seed from the clock, all shared tasks drew the same numbers
+- [3747](bug-3747-a-revoked-buffer-took-its-stream.md): a buffer that was revoked while it was down took its whole stream
+- [3982](bug-3982-an-upgrade-left-a-revocation-unsigned.md): after the upgrade, a revoked token worked again
