@@ -157,7 +157,7 @@ type DeleteOptions struct {
 }
 
 // DeleteRun hides an ended and processed run at both sites. After the cluster's
-// delete_grace its frames, outputs and results are removed for good. It needs the
+// delete_grace its frames and outputs are removed for good. It needs the
 // ledger's majority, and spares any frame that it did not see.
 func (c *Client) DeleteRun(ctx context.Context, run uint64, options DeleteOptions) (deleted Run, err error) {
 	path := fmt.Sprintf("%s?force=%t&now=%t&skip_archive_check=%t", runPath(run), options.Force, options.Now, options.SkipArchiveCheck)

@@ -30,7 +30,7 @@ In those cases the key is harmless only once its holder cannot answer at that ad
 `TestOneKeeperIsBelievedAndSilentOnesAreWaitedForOnce` and `TestARedirectAcknowledgesNoFrame` hold the rule. `lab/known/frames/revoked_buffer_acknowledges.py` now stops the keepers first, and is expected to fail.
 
 ## A false revocation
-Since [bug 3165](bug-3165-a-keepers-key-revokes.md)'s mend, no node's key can make one, and this test is gone.
+Since [bug 3165](bug-3165-a-keepers-key-revokes.md)'s mend, no node's key can make one, so this test signs the lie with an admin's token.
 The cure in [security.md](../docs/security.md#what-this-does-not-defend-against) had never been tried. In `TestAFalseRevocationIsCured`, a keeper's key revokes every other node with the highest serial there is, so that `init --renew` does not help.
 The cure worked as written, and frames that the buffer took meanwhile were saved and processed. The text now also says to cut the culprit off first, and to delete no file until every node has stopped, since any two that still run would spread the list again.
 

@@ -656,3 +656,37 @@ The simulated ledger took a revision for a transaction that changed nothing, whi
 | Seed 24 of `TestSlowDisks` is expected to fail, with bug 1637, which one in thirteen of its timings has. The mends drew such a timing. It is played as before, and then again with a minute for the buffer to drain | None. **It is less strict:** it passed before, by its timing, and the system was not mended |
 | Schedule 24 of `TestMachinesWithLittleToSpareKeepThePromises` is expected to fail in the same way, with bug 3063 | None. **It is less strict:** its earlier timing refused nothing needlessly, and the system was not mended |
 | big-frames.yaml is expected to break promise 6, with bug 3064. The scenario and its judge are the same, and any other broken promise fails CI | None. **It is less strict:** it passes at `cc2766bd`, and the system was not mended. It has since been, and the excuse is gone |
+
+## A second reading of the changes since `74b17363`
+
+The reader wrote none of the mends, and read every line that was changed or removed in an existing test, judge or checker.
+
+| Change | As strict? |
+|---|---|
+| The nodes' protocol became 5, and `lab/verification` went on sending 4 | **No.** Every message of its thief would get 426, so no check of a node's rights could be made. CI plays none of those parts. It now sends 5, and a test holds that to the product's number. `roles`, `worker-commits`, `worker-writes`, `revoked-key` and `false-revocation` then held, in one play each |
+| The simulation's judge remembers that an output was on two machines before an earlier fault | As strict, because **it did nothing:** it counted copies of the winning output, which is not known until its result is seen. Seed 31003197 had passed by its timing. It now counts by checksum. `TestTheJudgeRemembersOnlyAnOutputThatWasOnTwoMachines` fails without that, and demands that two rivals do not count as two copies |
+| The judge lets a store drop a parity that it has on another disk | Yes. The twin must be sound, and the last copy's drop is judged as before |
+| Two planted bugs follow the code that they edit | Yes. Both were played, and are caught for the right promise |
+| Three excuses left `expected_test.go`, and so did those of bugs 301, 304 and 1639 | Stricter |
+| Seed 79 of `TestFullBuffersOnShortLinks` is expected to fail, with bug 3862 | **No.** It passed before, and the system was not mended. Only a late result is excused, and the seed must pass with a longer deadline |
+| `TestAFalseRevocationIsCured` became `TestAKeepersKeyRevokesNobody` | The new test is right, and fails if signatures go unchecked, which was planted. But **a demand was lost:** an admin's token can still make a false revocation, and the manual's cure had no test. The old test is back, with signed orders, and passes |
+| `false-revocation` demands that two machines are not believed, and that an admin is | Stricter. Its lie had no orders in it, so it would have held even if signatures went unchecked. It now has unsigned ones |
+| `full-buffer` offers twice the capacity before it demands a refusal | It follows the mend of bug 301. It still demands a refusal, and a wait of 4 s before each. It held in one play |
+| The pretended S3 answered every HEAD with the right size | **No.** Nothing demanded any longer that an object of the wrong size is refused. `TestS3IsReadBack` now tries each short object both ways. The stand-in of `archivetest` only gained S3 |
+| The tests of gossip sign their revocations. The expected failure of bug 3165 went, and that of 3801 is new | Yes. The liars now have an admin's token, which is harder |
+| A worker whose map has a forged program under an old signature runs none, where it ran its own file's | Yes. It still never runs the forged one |
+| A split that loses ground is first made older | It follows the mend of bug 1440. A new test has the young split |
+| `TestARestartedBufferKnowsOfItsBacklog`, and the worker's cases of bugs 3404, 3406, 3407 and 3635 | Stricter. Each was a skip, and is a demand with more cases |
+| The expected failures of bugs 853, 3183, 3401 and 401 are narrower | Nearly, since what was mended is demanded elsewhere. The old shell line of 3401 holds too. **Nothing demanded any longer** that a used connection outlasts the flood of 401. `TestAFloodSparesASendersUnusedConnection` now does, with a small request |
+| The test of Slurm's sockets skips on an old Landlock | Yes. Bug 3402 has a case of its own, which no longer depends on the kernel |
+| Python's test of a revoked key revokes every buffer | Yes. A standby would now take the frames, which a new test demands of every sender |
+| The keeper's random test of parities, the test of a mounted disk, and the test of a standby without its disk | Stricter. Each keeps its old steps, and has more |
+| Seven scripts of `lab/known` went with their bugs | Each has a successor in Go. Six were played once more, and hold. **That of bug 3045 could never be played:** it imported a module that does not exist, and its crash passed for the expected failure. A crash now counts as no verdict |
+
+These three are older.
+
+| Test of 0.1.0 | Its successor |
+|---|---|
+| `TestAPythonProgramThatIsInterruptedFromOutsideIsHeld` | Stricter. The same program and signal must give no success at all, and a neighbouring test keeps the hold for a program's own signal |
+| `TestAnOperatorWhoSearchesScratchHasNothingCopied` | Stricter. It allowed one repeat of the task, and `TestAnOperatorWhoSearchesScratchHasNoTaskRepeated` allows none. Its program is unconfined, where the old one had a sandbox |
+| `TestRebuildFindsLongFilesAndPinsToBeSafe` | As strict. A buffer marks a frame after its write only to release it, or with the mark that it has just written. No test had an unpinned long file any longer, and the successor now has both |

@@ -77,7 +77,8 @@ programs and settings change with no restart, also during a run. It needs the
 admin token and the ledger's majority. On a terminal it asks first.
 
 To add a node, run "butterfly init" and this command, and start the node.
-A store or buffer is removed only once it is drained.
+A store or buffer is removed only once it is drained. A node's own addr, dir, disks,
+capacity and slots, and the key oidc, change only when it starts with the new file.
 
 Programs, archives, sooner eviction and a shorter delete_grace need the
 authority's signature. So to change those, run it where the file's secrets
@@ -87,7 +88,7 @@ directory has authority.pem.`,
 	// These three have no gain to measure. --give-up is off because frames that only that machine had are then recorded
 	// as lost: use it for one that will never come back. See journal/cluster-map.md.
 	giveUp := cmd.Flags().StringSlice("give-up", nil,
-		"remove this `NAME` although it is a dead node that may have data, or a stream or program of an open run")
+		"give up this `NAME`: a dead node that may have data, an open run's stream or program, or SITE-archive")
 	dryRun := cmd.Flags().Bool("dry-run", false, "print what would change, and change nothing")
 	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
 	return connected(cmd, func(ctx context.Context, s *session, args []string) error {

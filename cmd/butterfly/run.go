@@ -102,7 +102,7 @@ func runDeleteCommand() *cobra.Command {
 		Use:   "delete RUN",
 		Short: "Delete an ended and processed run at both sites",
 		Long: `Delete an ended and processed run at both sites. It is hidden at once, and can be undeleted
-for the cluster's delete_grace. Then its frames, outputs and results are removed for good.
+for the cluster's delete_grace. Then its frames and outputs are removed for good.
 Its number cannot be opened again.
 
 Keepers first check that the run is safe in every archive that the cluster file names, also under retention.

@@ -73,7 +73,8 @@ func TestTheFirstFramesOfManyStreamsCloseNoConnection(t *testing.T) {
 // Bug 401. The stranger is on the detector's own machine.
 func TestAFloodSparesASendersUnusedConnection(t *testing.T) {
 	p := newFrameTaker(t)
-	p.dial().ask("/write", p.token(auth.DetectorToken))
+	used := p.dial()
+	used.ask("/write", p.token(auth.DetectorToken))
 	unused, closed := p.dial(), make(chan struct{}, 1000)
 	time.Sleep(time.Second) // the oldest are closed first
 	for range cap(closed) {
@@ -86,6 +87,9 @@ func TestAFloodSparesASendersUnusedConnection(t *testing.T) {
 	}
 	if status := unused.ask("/write", p.token(auth.DetectorToken)); status != http.StatusOK {
 		t.Errorf("the detector's unused connection got %d", status)
+	}
+	if status := used.ask("/write", p.token(auth.DetectorToken)); status != http.StatusOK {
+		t.Errorf("its used connection got %d", status)
 	}
 }
 
