@@ -116,6 +116,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Drills](drills.md) | Record first, judge afterwards | Five planted bugs, five caught |
 | [The independent check](verification.md) | Fourteen clusters side by side, judged from what clients saw | Fourteen findings in the first version; five in the check itself in the second |
 | [Tests that were changed](changed-tests.md) | Someone who changed none reads each beside what it replaced, and plants bugs | Most of the looser ones are strict again, which found three small faults, and one of the link that is open. CI still plays fewer seeds |
+| [The documents and the promises](promises-and-documents.md) | Restore each promise, and list its gap as a bug | Of 31 promises that had shrunk, eight are back in the documents, and one gap was a new bug |
 | [`verify` after full stores](verify-after-full-stores.md) | No change | The differences were true, and gone after 1.3 s |
 | [Reading the shells](review.md) | Read what the simulation does not run, and ask with no retries | Six bugs; the drills had met one of them |
 | [Operators' mistakes](operators-mistakes.md) | Make each slip on a real cluster | Nine did harm, and each has a test |
@@ -753,6 +754,10 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3746](bug-3746-the-runbook-let-the-only-copy-go.md): the runbook let a disk with the only copies go
 - [3748](bug-3748-a-cut-off-keeper-showed-an-old-map.md): `cluster show` exited 0 with an old map
 - [3749](bug-3749-delete-gave-a-wrong-time.md): `run delete` gave a wrong time for the grace
+- [1364, 1366](bug-1364-a-dead-buffer-keeps-gaps-open.md): a dead buffer keeps gaps `unknown`, and turns a denial into a 503 (open)
+- [3126](bug-3126-a-round-trip-of-seconds.md): a path with a round trip of seconds carries nothing (open)
+- [3127](bug-3127-a-slow-start-with-many-streams.md): a keeper would start slowly with 2,400 streams and a year of runs (open)
+- [4081](bug-4081-a-wide-pass-waits-for-the-live-run.md): a wide later pass waits for the live run's end beside an idle worker (open)
 - [3901](bug-3901-advice-that-could-not-help.md): advice that could not help
 - [2615](bug-2615-one-store-cannot-hold-a-frame.md): with two stores at each site, a dark site and one dead store have frames refused (open)
 - [4001](bug-4001-an-eviction-stopped-a-rebuild.md): a lost frame was never rebuilt if another of its group was evicted

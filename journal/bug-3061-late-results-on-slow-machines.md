@@ -9,6 +9,8 @@ They now go first once they have been passed over for a while. `TestAFrameThatIt
 
 **What is left.** Two of the thirty schedules still have a late result. In one that was traced, a pinned frame reached no store until 47 s after a cut had ended, since pins give way in a crowded buffer for two thirds of the deadline.
 
+The README once listed this as 3122 too, a number that had no entry and no case of its own.
+
 **Test.** `TestMachinesWithLittleToSpareKeepThePromises` is expected to fail for some seeds. Each of those must keep every promise with three times the deadline.
 
 **On busy disks.** The schedule of `TestTheRefusalsOfAFullBufferOnBusyDisksEnd` shows it too, since `abdede5a`, which changed only the handling of cluster files and so the timing.
