@@ -94,7 +94,8 @@ type Stall uint8
 // The reasons for a Stall, from the least grave.
 const (
 	NoStall Stall = iota
-	// OpenedTwice says that a queued opening lost to one with another prompt pass.
+	// OpenedTwice says that a queued opening lost to one with another prompt pass, or that the opening took its
+	// defaults from an old map.
 	OpenedTwice
 	// NumberUsedAgain says that another run seems to have been taken under this one's number.
 	NumberUsedAgain

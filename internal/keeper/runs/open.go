@@ -78,10 +78,15 @@ func (m *Manager) openInLedger(ctx context.Context, o opening) (status int, err 
 	}
 	status = http.StatusOK
 	err = m.decide(ctx, o.prompt.Run, func(record inventory.RunRecord) (inventory.RunRecord, error) {
-		if record.Opened == 0 {
-			status, o.Sequence = http.StatusCreated, m.watch.NextSequence() // the keeper has caught up by now
+		if record.Opened != 0 {
+			return m.open(record, o)
 		}
-		return m.open(record, o)
+		status, o.Sequence = http.StatusCreated, m.watch.NextSequence() // the keeper has caught up by now
+		opened, err := m.open(record, o)
+		if err != nil {
+			return opened, err
+		}
+		return m.watch.UnderLedgersMap(record, opened, o.RunRequest)
 	})
 	if err == nil {
 		briefly, cancel := context.WithTimeout(ctx, timing.OpenConfirm)
@@ -153,6 +158,10 @@ func (m *Manager) readOpening(w http.ResponseWriter, r *http.Request, t request.
 	if err := wire.ReadJSON(r, &spec); err != nil {
 		return o, err
 	}
+	if err := m.watch.TakeLedgersMap(); err != nil {
+		return o, err
+	}
+	defaults := watch.DefaultsOf(m.Config.Now())
 	// A repeat has the first request's time, so that it is queued only once.
 	asked := inventory.RunRecord{
 		Opened:   cmp.Or(m.watch.RunRecord(t.Run).Opened, clock.Now().UnixMilli()),
@@ -175,6 +184,9 @@ func (m *Manager) readOpening(w http.ResponseWriter, r *http.Request, t request.
 	asked.Patterns = patternsOf(slices.Concat(asked.Patterns, spec.Joining))
 	o.prompt, err = m.readPrompt(w, r, t.Run, spec)
 	o.RunRequest = tasks.WithPrompt(asked, o.prompt.PassSpec).OpeningRequest()
+	if !spec.Exact {
+		o.Defaults = defaults
+	}
 	o.Unfounded = !watch.AskFounding(m.watch, (*catalog.Founding).Own).Founded()
 	return o, err
 }

@@ -106,8 +106,8 @@ func (b *Board) Conflict(run uint64, pass string, record inventory.RunRecord) st
 		}
 	}
 	if record.Stall == inventory.OpenedTwice {
-		return fmt.Sprintf("it began with %s, but the run was also opened otherwise, while the sites were apart",
-			Describe(running))
+		return fmt.Sprintf("it began with %s, but the run was also opened otherwise, while the sites were apart, "+
+			"or at a keeper whose cluster file had other defaults", Describe(running))
 	}
 	return ""
 }

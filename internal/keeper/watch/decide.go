@@ -70,6 +70,12 @@ func (w *Watcher) takeUp(ctx context.Context, run uint64) (results.StoredRun, er
 			w.HearResults()
 			next.Sequence = w.View.PlaceQueued(next, known.Sequence)
 		})
+		for _, q := range known.Queued {
+			var err error
+			if next, err = w.UnderLedgersMap(stored.RunRecord, next, q); err != nil {
+				return stored, err
+			}
+		}
 	}
 	err := w.db.SwapRun(ctx, run, stored, next)
 	if err == nil && !known.FromLedger() && known.Sequence != 0 {
