@@ -80,12 +80,12 @@ With FRAMES, --local fetches no replacement, and exits 3 if the site knows its c
 
 type getter struct {
 	*session
-	dir       string
-	local     bool
-	checksum  string
-	file      string
-	printing  sync.Mutex
-	undecided atomic.Pointer[error] // why a whole run lacks a frame that has two contents
+	dir      string
+	local    bool
+	checksum string
+	file     string
+	printing sync.Mutex
+	lack     atomic.Pointer[error] // why a whole run lacks something that its manifest lists
 
 	withFile, withoutFile atomic.Int64 // tasks that have the file, and that lack it
 }
@@ -218,8 +218,8 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 		fmt.Fprintf(g.notes, "Note: this leaves out run %d's %d frames that were sent beyond its end. `butterfly gaps %[1]d` lists them.\n", number, run.BeyondEnd)
 	}
 	switch {
-	case g.undecided.Load() != nil:
-		return *g.undecided.Load()
+	case g.lack.Load() != nil:
+		return *g.lack.Load()
 	case pass != "" && !run.Passes[0].Complete:
 		return run.Passes[0].Check()
 	case doubt != nil:
@@ -260,12 +260,17 @@ func (g *getter) open(ctx context.Context, name client.Name) (*client.Reader, er
 	return g.client.Open(ctx, name)
 }
 
-// getOneOfAll is getFrom, but a frame that has two contents does not keep the rest of its run from being fetched.
+// getOneOfAll is getFrom, but the rest of a run is fetched though a frame has two contents, or something was lost
+// after the manifest was read.
 func (g *getter) getOneOfAll(ctx context.Context, name client.Name, redo string) error {
 	err := g.getFrom(ctx, name, redo)
-	if client.StatusOf(err) == http.StatusConflict {
-		g.undecided.Store(&err)
-	} else if err != nil {
+	switch status := client.StatusOf(err); {
+	case status == http.StatusConflict:
+		g.lack.Store(&err)
+	case status == http.StatusGone:
+		g.lack.Store(new(fmt.Errorf("what was fetched is %w, since %s went meanwhile: %s", client.ErrIncomplete, name,
+			err.Error())))
+	case err != nil:
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"path"
@@ -61,5 +62,17 @@ func TestATaskWithoutTheFileStopsNoOther(t *testing.T) {
 	}
 	if got := get("a", "b"); got != "a" || g.checkFile(false) != nil || g.checkFile(true) == nil {
 		t.Errorf("a file that one task has gave %q, and %v", got, g.checkFile(false))
+	}
+}
+
+// Bug 3943.
+func TestAnOutputThatIsLostDuringAGetStopsNoOther(t *testing.T) {
+	s, _ := sessionWith(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGone) })
+	g := &getter{session: s, dir: t.TempDir()}
+	if err := g.getOneOfAll(t.Context(), client.Name{Run: 1, Pass: "p", Stream: "s000"}, ""); err != nil {
+		t.Fatalf("the get stops: %v", err)
+	}
+	if lack := g.lack.Load(); lack == nil || !errors.Is(*lack, client.ErrIncomplete) {
+		t.Error("the get does not end as unfinished")
 	}
 }

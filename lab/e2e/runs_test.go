@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"log/slog"
@@ -94,6 +95,10 @@ func TestFramesSentToAnEndedRunAreKeptApart(t *testing.T) {
 	s.atBothSites(0, "where 1 s000 4", "is saved", "beyond the run's end")
 	s.atBothSites(0, "run list", "1 settled 6 6 0 0 0 - prompt 6/6")
 	s.expect(exitRefused, "run delete 1", "4 frames beyond its end")
+	until(t, func() error { // bug 3944
+		now, err := s.client.Status(t.Context())
+		return cmp.Or(err, check(now.Health.Unprocessed == 0, "frames beyond the end await a result"))
+	})
 	s.eventually(exitUnfinished, "verify 1", "runs/1/streams/s001/frames/3: 2 frames from here on lie beyond the run's end", "6 frames and 6 outputs")
 	for _, site := range s.Config.Sites {
 		if got := s.eventually(0, "get 1 s000 0-4 --local --site "+site); got != string(first)+string(late) {

@@ -41,6 +41,17 @@ func (q *Inquiry) OnlyMends(ctx context.Context, redo results.Pass) bool {
 	return true
 }
 
+// into is the inquiry that finds the cures for a run's tasks. Those of a file may be in another run.
+func (q *Inquiry) into(run uint64) *Inquiry {
+	if run == q.run {
+		return q
+	}
+	if q.elsewhere[run] == nil {
+		q.elsewhere[run] = q.Inquire(run)
+	}
+	return q.elsewhere[run]
+}
+
 // groupsToRedo lists the groups in which the same task awaits a redo as in the given one, which is among them. A late
 // buffer or a corrected end spoils a span in hundreds of streams, and a run has no room for a redo of each.
 func (q *Inquiry) groupsToRedo(ctx context.Context, key frame.Key) ([]string, error) {

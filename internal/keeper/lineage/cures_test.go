@@ -61,3 +61,44 @@ func TestASoundFailureReplacesAnIncompleteOutput(t *testing.T) {
 		t.Errorf("a task that did without the failed input is %+v", result)
 	}
 }
+
+// Bug 3942. The tasks are those of single frames, and the one that asks is in a later run.
+func TestOneRedoMendsARowOfAnyPassInAnyRun(t *testing.T) {
+	j := keeperWithResults(t)
+	first, suspect := passOf("hits", client.PassSpec{}), results.Result{Worker: "w"}
+	record(t, j, first, suspect, suspect)
+	persist(t, func() error { return j.db.Distrust(t.Context(), results.Distrust{Worker: "w", Run: new(uint64(1))}) })
+	for _, run := range []uint64{1, 2} {
+		var cure string
+		persist(t, func() (err error) {
+			next := FrameSets{{Run: 1, Pass: "hits", Stream: "s"}: frame.SetOf(0)}
+			cure, err = j.Inquire(run).nextRedo(t.Context(), next)
+			return err
+		})
+		if !strings.HasSuffix(cure, "--frames 0-1") {
+			t.Errorf("in run %d the cure is %q", run, cure)
+		}
+	}
+}
+
+// Bug 3941.
+func TestAFileFromBeyondItsRunsEndMustBeReplacedByAnother(t *testing.T) {
+	inChain(t, func(c *chain) {
+		c.take(2, 0, "")
+		c.take(2, 1, "")
+		c.end(2, 2)
+		c.take(3, 0, "")
+		c.end(3, 1)
+		cure := func() string {
+			r, _, _ := c.db.Lookup(t.Context(), frame.Key{Run: 3, Pass: frame.Prompt, Stream: "s"})
+			c.changed(2)
+			return public(t, c.Judge, r).Redo
+		}
+		if c.end(2, 1); !strings.Contains(cure(), "reprocess 3 NEW-PASS --redoes prompt --file g=SOUND-FILE") {
+			t.Errorf("the cure is %q", cure())
+		}
+		if c.end(2, 2); cure() != "" {
+			t.Errorf("with the old end back, the cure is %q", cure())
+		}
+	})
+}

@@ -55,6 +55,7 @@ type Inquiry struct {
 	distrusts map[string]distrust        // by pass
 	dueGroups map[frame.Key][]string     // see groupsToRedo
 	dueRows   map[frame.Series]frame.Set // the last that rowToRedo found
+	elsewhere map[uint64]*Inquiry        // see into
 	// lastTask has the results of the task that resultsOf was last asked about.
 	lastTask struct {
 		key     frame.Key
@@ -88,7 +89,7 @@ func (j *Judge) Inquire(run uint64) *Inquiry {
 		passes:    j.db.Passes(run), plans: map[string]task.Plan{}, Judged: map[frame.Key]soundness{},
 		Files: map[FileSource]fileVerdict{}, doubted: map[doubtedAlike][]Doubt{},
 		families: map[string][]results.Pass{}, distrusts: map[string]distrust{}, dueGroups: map[frame.Key][]string{},
-		dueRows: map[frame.Series]frame.Set{},
+		dueRows: map[frame.Series]frame.Set{}, elsewhere: map[uint64]*Inquiry{},
 	}
 }
 
@@ -442,13 +443,13 @@ func (q *Inquiry) nextRedo(ctx context.Context, next FrameSets) (string, error) 
 		return fmt.Sprintf("butterfly reprocess %d NEW-PASS --redoes %s", s.Run, redoes), err
 	}
 	groups, tasks := []string{s.Stream}, next[s]
-	if err == nil && s.Run == q.run && (plan.Gathers() || plan.Rolls()) {
+	if err == nil {
 		var row frame.Set
-		if row, err = q.rowToRedo(ctx, s.At(tasks[0].From)); err != nil {
+		if row, err = q.into(s.Run).rowToRedo(ctx, s.At(tasks[0].From)); err != nil {
 			return "", err
 		}
 		tasks = tasks.Union(row)
-		groups, err = q.groupsToRedo(ctx, s.At(tasks[0].From))
+		groups, err = q.into(s.Run).groupsToRedo(ctx, s.At(tasks[0].From))
 	}
 	var firsts frame.Set
 	for _, r := range tasks {

@@ -27,7 +27,7 @@ type fileVerdict struct {
 	soundness
 	Gone        bool   // its result is not known: the ledger lost it, or an earlier release purged its run
 	replacement string // the path of the output that has taken its place, if it is not sound and one has
-	incurable   bool   // it is not sound, and will get no replacement: its run is purged, or its redo has failed
+	incurable   bool   // it is not sound, and will get no replacement: its run is purged or shorter, or its redo failed
 	doubts      []Doubt
 
 	foreign map[FileSource]string // see foreignFiles
@@ -147,6 +147,11 @@ func (q *Inquiry) judgeFile(ctx context.Context, public frame.Key, checksum stri
 	}
 	if s, err := q.soundnessOf(ctx, r); err != nil || s.Sound {
 		return v, err
+	}
+	if public.N >= LengthOf(q.record())("") { // the run has no such task to redo
+		q.relyOn(question{Topic: aboutEnd})
+		v.Sound, v.incurable = false, true
+		return v, nil
 	}
 	w, err := q.wholenessOf(ctx, r)
 	if v.soundness = (soundness{above: w.next}); err != nil || len(w.next) > 0 {

@@ -125,7 +125,7 @@ func (mo *Monitor) sampleRun(run uint64, onStandby map[string]string) (streams [
 			s.Age = clock.Now().Sub(time.UnixMilli(opening.Opened))
 		}
 		if awaited {
-			s.Unprocessed = mo.tasks.Unprocessed(name, record.Seen.Minus(summary.Lost))
+			s.Unprocessed = mo.tasks.Unprocessed(name, record.Seen.Minus(summary.Lost).Minus(summary.BeyondEnd))
 		}
 		streams = append(streams, s)
 	}
