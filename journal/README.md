@@ -767,3 +767,9 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3962](bug-3962-shared-tasks-drew-the-same-numbers.md): with a seed from the clock, all shared tasks drew the same numbers
 - [3747](bug-3747-a-revoked-buffer-took-its-stream.md): a buffer that was revoked while it was down took its whole stream
 - [3982](bug-3982-an-upgrade-left-a-revocation-unsigned.md): after the upgrade, a revoked token worked again
+- [3941](bug-3941-a-cure-for-a-task-beyond-the-end.md): a shortened run left the next run incomplete, with a cure that was refused
+- [3942](bug-3942-a-redo-for-each-frame.md): after a second late frame, each result of the next run asked for a pass of its own
+- [3943](bug-3943-get-stops-at-an-output-that-was-just-lost.md): `get --dir` stopped at an output that was lost after it had begun
+- [3944](bug-3944-frames-beyond-the-end-are-late.md): frames beyond a run's end raised "Results are late" for good
+- [3981](bug-3981-an-opening-under-an-old-map.md): a run that was opened under an old map had old parameters and a silent gap
+- [4101](bug-4101-a-revoked-keeper-reassures-a-revoked-buffer.md): a revoked keeper made a revoked buffer believe in its certificate
