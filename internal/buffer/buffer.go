@@ -73,6 +73,8 @@ type buffer struct {
 	unsized     *headBudget
 	losses      disk.Group[inventory.SeriesRecord]
 
+	outageNoted frame.Copy // only tidy uses it
+
 	newcomers sync.Mutex // see asNewcomer
 
 	mu       sync.Mutex
@@ -182,9 +184,7 @@ func (b *buffer) recover() error {
 			b.doubtIfUnsaved(copy)
 			c.Recover(time.Now(), copy)
 		}
-		b.outage.recovered(slices.DeleteFunc(found, func(kept frame.Copy) bool {
-			return b.storage.Record(kept.Key.Series()).Saved.Has(kept.Key.N)
-		}))
+		b.recoverOutage(found)
 	})
 	return nil
 }

@@ -148,6 +148,7 @@ func (b *buffer) tidy(ctx context.Context) {
 			b.cancel(c.Discard(b.noteIfDeleted))
 		})
 		b.noteRetaken()
+		b.noteOutage()
 		err := b.storage.Purge()
 		holdings := b.storage.Disk.Holdings()
 		oldest := oldestRemembered(holdings)
