@@ -145,6 +145,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		// It cannot say what is on a disk that is out of service.
 		return protocol.Stated{Copies: copies, Seen: seen, NeverCame: neverCame}, errors.Join(err, h.Disk.Problem())
 	})
+	protocol.List.Serve(n.Server, b.list)
 	n.Server.Public(putFrame, auth.Write, b.namingBuffers(b.put))
 	n.Server.Public(postCopies, auth.Write, b.namingBuffers(b.tellCopies))
 	n.Server.Refused = b.turnAway

@@ -115,6 +115,11 @@ func (b *buffer) earlier(ctx context.Context, key frame.Key) (past, error) {
 	return past{copies: copies, kept: stored, stored: stored, lost: lost, doubt: frame.Unvouched | frame.Again}, nil
 }
 
+// list gives the copies of some frames, of which most are only remembered.
+func (b *buffer) list(_ context.Context, _ wire.Peer, req protocol.Selection) ([]frame.Copy, error) {
+	return b.storage.Disk.Select(req.Series, req.Frames)
+}
+
 // lookup asks every keeper for a frame's copies, and goes by the first that knows.
 func (b *buffer) lookup(ctx context.Context, key frame.Key) (copies []frame.Copy, lost bool) {
 	ctx, cancel := context.WithTimeout(ctx, askFor)

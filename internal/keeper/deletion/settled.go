@@ -36,18 +36,26 @@ func (p *Purger) NoteTwins(ctx context.Context) {
 			if p.db.Problem() != nil {
 				break
 			}
-			if twins := p.findAlike(ctx, run); len(twins) == 0 || p.db.SetMemo(ctx, twinsMemo(run), twins) == nil {
-				delete(unsettled, run)
+			if twins := p.findAlike(ctx, run); len(twins) > 0 {
+				if p.db.SetMemo(ctx, twinsMemo(run), twins) != nil {
+					continue
+				}
+				p.Log.Info("noted the frames that were taken twice", "run", run)
 			}
+			delete(unsettled, run)
 		}
 	}
 }
 
+// findAlike asks the buffers too. They still remember what they took, and so speak for a store that is away.
 func (p *Purger) findAlike(ctx context.Context, run uint64) (twins []inventory.Extent) {
 	ctx, cancel := context.WithTimeout(ctx, Wait)
 	defer cancel()
-	stores := p.watch.UpStores(p.Config.Select("", cluster.Store))
-	surveys, _ := watch.AskAll(ctx, p.Client, protocol.Survey, stores, run)
+	var machines []*cluster.Node
+	for _, s := range p.watch.UpSources() {
+		machines = append(machines, s.Node)
+	}
+	surveys, _ := watch.AskAll(ctx, p.Client, protocol.Survey, machines, run)
 	byStream := map[string]inventory.Extent{}
 	for _, survey := range surveys {
 		for _, e := range survey.Value {
@@ -56,7 +64,7 @@ func (p *Purger) findAlike(ctx context.Context, run uint64) (twins []inventory.E
 	}
 	for _, stream := range slices.Sorted(maps.Keys(byStream)) {
 		name := frame.Series{Run: run, Stream: stream}
-		if found := alike(p.list(ctx, stores, name, takenTwice(byStream[stream]))); len(found) > 0 {
+		if found := alike(p.list(ctx, machines, name, takenTwice(byStream[stream]))); len(found) > 0 {
 			twins = append(twins, inventory.ExtentOf(stream, found))
 		}
 	}

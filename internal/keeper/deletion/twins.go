@@ -37,12 +37,12 @@ func (p *Purger) Twins(ctx context.Context, run uint64, d inventory.Deletion) (t
 	return append(twins, ofHidden(noted, d.Hidden)...)
 }
 
-// list is the copies of some frames at those of the stores that answer.
-func (p *Purger) list(ctx context.Context, stores []*cluster.Node, name frame.Series, frames frame.Set) []frame.Copy {
+// list is the copies of some frames at those of the machines that answer.
+func (p *Purger) list(ctx context.Context, nodes []*cluster.Node, name frame.Series, frames frame.Set) []frame.Copy {
 	var copies []frame.Copy
 	for page := (protocol.Selection{Series: name}); !frames.Empty(); frames = frames.Minus(page.Frames) {
 		page.Frames = frames.Lowest(protocol.MaxSelection)
-		lists, _ := watch.AskAll(ctx, p.Client, protocol.List, stores, page)
+		lists, _ := watch.AskAll(ctx, p.Client, protocol.List, nodes, page)
 		for _, list := range lists {
 			copies = append(copies, list.Value...)
 		}

@@ -1,0 +1,49 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// Bug 3167. Each site has the frame from another buffer, and Corbel's store is away from before the run's end.
+func TestATwinThatOnlyItsBufferCouldShowIsPurged(t *testing.T) {
+	s := newOperator(t, standbyShape())
+	o, key, data := s.outsider(), frame.Key{Run: 1, Stream: "s000"}, noise(frameSize)
+	own, standby := s.takers()
+	stays, away := s.Config.Select(local.Ridgeway, cluster.Store)[0], s.Config.Select(local.Corbel, cluster.Store)[0]
+	s.expect(0, "run start 1 --streams s000")
+	s.kill(stays)
+	o.offerAt(standby, key, "", data, http.StatusCreated)
+	s.eventually(0, "get 1 s000 0 --local --site corbel")
+	s.kill(away, standby)
+	s.start(stays)
+	until(t, func() error {
+		status, answer := o.ask(http.MethodPut, "https://"+own.Addr+"/v1/"+key.String(), data)
+		return check(status < http.StatusMultipleChoices, string(answer))
+	})
+	s.eventually(0, "get 1 s000 0 --local --site ridgeway")
+	s.start(away, standby)
+	s.awaitRelease(0)
+	s.atBothSites(0, "gaps 1")
+
+	s.kill(away)
+	s.eventually(0, "run end 1 --frames 1")
+	until(t, func() error {
+		return check(slices.ContainsFunc(s.Config.Select("", cluster.Keeper), func(n *cluster.Node) bool {
+			return strings.Contains(string(must(os.ReadFile(s.LogPath(n.Name)))), "were taken twice")
+		}), "no keeper has noted the twins")
+	})
+	s.destroy(own, standby) // as they forget all but their latest runs
+	s.start(own, standby)
+	s.eventually(0, "run delete 1 --force")
+	s.eventually(0, "run delete 1 --now", "for good")
+	s.start(away)
+	until(t, func() error { return s.onDisk(data[5000:5032]) })
+}
