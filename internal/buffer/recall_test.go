@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,13 +14,26 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/storage"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// withKeepers is a cluster whose keepers tell of no history. They vouch for all stores only while heard is set.
+// runsKnownAt has the runs 2 and 3 open by queued requests. Site b knows of a later one too.
+func runsKnownAt(site string) map[uint64]inventory.RunRecord {
+	queued := inventory.RunRecord{Queued: []inventory.RunRequest{{Kind: inventory.Open, Opened: 1}}}
+	runs := map[uint64]inventory.RunRecord{
+		1: {Opened: 1}, 2: queued, 3: {Opened: 1, Unconfirmed: true}, 4: {Opened: 1, Unconfirmed: true, Settled: true},
+	}
+	if site == "b" {
+		runs[5] = queued
+	}
+	return runs
+}
+
+// withKeepers is a cluster whose keepers tell of no frames. They vouch for all stores only while heard is set.
 func withKeepers(t *testing.T, heard *atomic.Bool) *cluster.Config {
 	config := cluster.Defaults()
 	config.Name, config.Secrets, config.Sites, config.MountCheck = "test", t.TempDir(), [2]string{"a", "b"}, false
@@ -37,6 +51,7 @@ func withKeepers(t *testing.T, heard *atomic.Bool) *cluster.Config {
 				if req.HeardWithin > 0 && !heard.Load() {
 					err = errors.New("a store is silent")
 				}
+				page.Records.Runs = runsKnownAt(site)
 				return page, err
 			})
 		go keeper.Server.Serve(t.Context(), listener)
@@ -80,4 +95,19 @@ func TestABufferIsAWitnessByTheMapThatItHasNow(t *testing.T) {
 		t.Error("it speaks for a buffer that has left")
 	}
 	awaitWitness()
+}
+
+// Bug 3163.
+func TestABufferSaysWhichQueuedRunsItFoundOpen(t *testing.T) {
+	n := assert.Must(node.New(node.System, withKeepers(t, new(atomic.Bool)), "buffer", slog.New(slog.DiscardHandler)))
+	defer n.Client.Close()
+	b := &buffer{Node: n, custody: custody.New(n.Config.Now(), n.Self)}
+	b.storage = assert.Must(storage.Open(t.Context(), n))
+	defer b.storage.Disk.Close()
+	for _, site := range n.Config.Sites {
+		b.recallFrom(t.Context(), site, time.Time{})
+	}
+	if queued := *b.queuedBefore.Load(); !slices.Equal(queued, []uint64{2, 3}) {
+		t.Errorf("it found the queued runs %v", queued)
+	}
 }

@@ -43,3 +43,15 @@ func TestAnEmptyDiskAloneMarksNoRunWhoseOpeningWasQueued(t *testing.T) {
 	s.end(6)
 	s.after(30, "known 4, 0-1 not_in_run")
 }
+
+// Bug 3163.
+func TestAnEmptyDiskMarksAQueuedRunThatItsBufferFoundOpen(t *testing.T) {
+	s, named := newScene(t), []string{"named"}
+	s.decide(1, inventory.RunRecord{Sequence: 1, Patterns: named, Streams: named, Unconfirmed: true})
+	s.saves(2, 3)
+	buffer := s.Source(s.config.Node("buffer"))
+	buffer.Gauges.QueuedBefore = []uint64{1}
+	s.BufferRestarted(buffer, true, s.Runs(), s.now)
+	s.end(6)
+	s.after(30, "known 6, 0-1 lost never_received, 4-5 lost never_received")
+}

@@ -69,7 +69,8 @@ func (v *View) BufferRestarted(buffer *Source, empty bool, runs []uint64, wall t
 				continue
 			}
 			// A run that was opened with the ledger away may be later than the new life, which no memo could then note.
-			if forgotten := v.forgottenBy(buffer, name); empty && !run.Unconfirmed || !forgotten.Empty() {
+			older := !run.Unconfirmed || slices.Contains(buffer.Gauges.QueuedBefore, id)
+			if forgotten := v.forgottenBy(buffer, name); empty && older || !forgotten.Empty() {
 				mark := inventory.Losses(frame.SetOf(forgotten.End()), inventory.Forgotten, wall)
 				v.merge(name, inventory.Record{Losses: mark})
 			}

@@ -37,7 +37,8 @@ func (m *Manager) noteLives(ctx context.Context) {
 		for _, s := range view.Sources() {
 			life, heard := known[s.Name]
 			empty, sight := m.watch.StartedEmpty(s), m.sights[s.Name]
-			ready := s.Up && sight.boot == s.Boot() && !s.Gauges.Unread && (empty || s.Gauges.Witness.Informed)
+			told := empty && s.Gauges.Recalled || s.Gauges.Witness.Informed
+			ready := s.Up && sight.boot == s.Boot() && !s.Gauges.Unread && told
 			if s.Role == cluster.Buffer && ready && life != s.Boot() {
 				if heard {
 					view.BufferRestarted(s, empty, sight.runs, clock.Now())
