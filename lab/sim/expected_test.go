@@ -1,7 +1,5 @@
 package sim
 
-import "time"
-
 // An expectedFailure is an open bug that a play shows with today's timing.
 type expectedFailure struct {
 	says  string // a part of the violation
@@ -11,8 +9,4 @@ type expectedFailure struct {
 }
 
 // expectedFailures are by the names of their tests.
-var expectedFailures = map[string]expectedFailure{
-	"TestFullBuffersOnShortLinks/seed/79": {
-		"after its close", "bug-3862-a-pin-leaves-too-late.md", func(s *Setup) { s.Deadline = 3 * time.Minute },
-	},
-}
+var expectedFailures = map[string]expectedFailure{}

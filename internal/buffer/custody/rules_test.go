@@ -287,3 +287,22 @@ func TestAPinnedFrameStopsGivingWayBeforeItsResultIsDue(t *testing.T) {
 	s.wait(2 * time.Second)
 	s.hasOnOrder(0, "ridgeway live")
 }
+
+// Bug 3862.
+func TestAPinThatIsDueLeavesASiteThatDoesNotBeginIt(t *testing.T) {
+	s := newStory(t)
+	s.deadline = time.Minute
+	s.frame(0, 10)
+	s.frame(1, 60)
+	wait := func(seconds int) { // Corbel is never idle
+		for range seconds {
+			s.Read(s.now, frame.Key{Stream: "s", N: 1}, 1, s.config.Select("corbel", cluster.Store)[0])
+			s.wait(time.Second)
+		}
+	}
+	wait(50)
+	s.hasOnOrder(0, "corbel spare, ridgeway live")
+	s.routes[1].lanes[liveCopy].front = s.now // it finishes an order that was given later
+	wait(2)
+	s.hasOnOrder(0, "corbel live, ridgeway spare")
+}

@@ -3,6 +3,7 @@ package custody
 import (
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
@@ -61,9 +62,13 @@ func (c *Custody) leftToOther(now time.Time, mine, other *slot) bool {
 }
 
 // stranded reports whether an order has long waited to begin, while the other site has none of this buffer's.
+// A pin that is due cannot wait for that. It is enough that the other site has finished a later order.
 func (c *Custody) stranded(now time.Time, s *slot) bool {
-	idle := c.routes[1-s.site].lanes[liveCopy].ordered == 0
-	return idle && s.live() && !s.crossing(now) && now.Sub(s.order.sent) > timing.SecondSite
+	if !s.live() || s.crossing(now) || now.Sub(s.order.sent) <= timing.SecondSite {
+		return false
+	}
+	other := &c.routes[1-s.site].lanes[liveCopy]
+	return other.ordered == 0 || c.pinsDue && s.frame.Mark == frame.Pinned && other.front.After(s.order.sent)
 }
 
 // quickerSite is the stream's first site, unless the other is well ahead.
