@@ -20,6 +20,8 @@ const (
 	retryEvery = 250 * time.Millisecond
 	// compareEvery is the mean time between a worker's looks at another keeper.
 	compareEvery = 3 * time.Second
+	// looksInATurn outlast a keeper's vote on the build, which begins anew when its only worker returns.
+	looksInATurn = 3
 	// Every poll carries all of a worker's leases, and each lease brings news, so their cost
 	// would grow as the square. A worker lets news gather for this long a lease, up to maxGather.
 	gatherEach, maxGather = 100 * time.Microsecond, 250 * time.Millisecond
@@ -215,23 +217,43 @@ func (w *worker) leave(ctx context.Context, last *cluster.Node, keepers []*clust
 // compare looks at one other keeper now and then, and proposes it if it is the
 // better one. Workers look at different moments, so they do not move as a herd.
 func (w *worker) compare(ctx context.Context, better chan<- *cluster.Node) {
-	for clock.Sleep(ctx, compareEvery/2+rand.N(compareEvery)) {
+	var at *cluster.Node
+	for idle := 0; clock.Sleep(ctx, compareEvery/2+rand.N(compareEvery)); idle++ {
 		mine := w.keeper.Load()
 		if mine == nil {
 			continue
+		}
+		if mine.node != at || w.hasLeases() {
+			at, idle = mine.node, 0
 		}
 		other := w.otherThan(mine.node)
 		if other == nil {
 			continue
 		}
 		weight, err := protocol.Weigh.Call(ctx, w.node.Client, other, struct{}{})
-		if now := w.keeper.Load(); err == nil && now != nil && now.node == mine.node && worthMoving(now.weight, weight, cap(w.slots)) {
+		now := w.keeper.Load()
+		if err != nil || now == nil || now.node != mine.node {
+			continue
+		}
+		if worthMoving(now.weight, weight, cap(w.slots)) || idle >= looksInATurn && needsATurn(now.weight, weight) {
 			select {
 			case better <- other:
 			default:
 			}
 		}
 	}
+}
+
+func (w *worker) hasLeases() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.leases) > 0
+}
+
+// needsATurn reports whether an idle worker should go to a keeper that has none, and misses as many stores as its own.
+// Each may be the only one to reach some frames.
+func needsATurn(from, to protocol.Weight) bool {
+	return to.Ledger && to.Slots == 0 && to.MissedStores > 0 && to.MissedStores == from.MissedStores
 }
 
 // worthMoving reports whether a worker should go from one keeper, which counts

@@ -74,3 +74,32 @@ func TestANewClusterGivesResultsThoughAStoreMissedTheFirstProposal(t *testing.T)
 		t.Errorf("a frame waited %s for its result", f.WorstWait)
 	}
 }
+
+// waitsBesideBlindKeepers is the worst wait with one worker, and with one for each keeper. The first frames are saved
+// before any worker starts. Then Corbel is dark, and each of Ridgeway's keepers misses another of its three stores.
+func waitsBesideBlindKeepers(t *testing.T, run time.Duration) (withOne, withTwo time.Duration) {
+	s := Halcyon(2.5, run).Part(10)
+	s.Buffers, s.Streams, s.Stores, s.Keepers, s.Slots, s.Settle = 1, 3, 3, 2, 6, 10*time.Minute
+	s.FrameSize, s.Work = 1e6, time.Second
+	s.Faults = []Fault{
+		{For: 25 * time.Second, Kind: Kill, Role: cluster.Worker},
+		{At: 15 * time.Second, For: 70 * time.Second, Kind: Cut, Location: Sites[1]},
+	}
+	for i := range 2 {
+		for _, role := range []cluster.Role{cluster.Keeper, cluster.Store} {
+			s.Faults = append(s.Faults, Fault{At: 15 * time.Second, For: 70 * time.Second, Kind: Estrange, Circle: i, Location: Sites[0], Role: role, Index: []int{i}})
+		}
+	}
+	s.Workers = 2
+	withTwo = play(t, s).WorstWait
+	s.Workers = 1
+	return play(t, s).WorstWait, withTwo
+}
+
+// Bug 832.
+func TestAWorkerGetsTheFramesThatOnlyAnotherKeeperReaches(t *testing.T) {
+	t.Parallel()
+	if withOne, withTwo := waitsBesideBlindKeepers(t, 5*time.Second); withOne > withTwo+30*time.Second {
+		t.Errorf("a frame waited %s with one worker, and %s with one for each keeper", withOne, withTwo)
+	}
+}
