@@ -87,7 +87,10 @@ func waitsBesideBlindKeepers(t *testing.T, run time.Duration) (withOne, withTwo 
 	}
 	for i := range 2 {
 		for _, role := range []cluster.Role{cluster.Keeper, cluster.Store} {
-			s.Faults = append(s.Faults, Fault{At: 15 * time.Second, For: 70 * time.Second, Kind: Estrange, Circle: i, Location: Sites[0], Role: role, Index: []int{i}})
+			s.Faults = append(s.Faults, Fault{
+				At: 15 * time.Second, For: 70 * time.Second, Kind: Estrange, Circle: i,
+				Location: Sites[0], Role: role, Index: []int{i},
+			})
 		}
 	}
 	s.Workers = 2

@@ -1,33 +1,46 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
-
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
-// TestAWorkerGetsTheFramesThatOnlyAnotherKeeperReaches is expected to fail: see journal/bug-832-workers-stay-with-a-blind-keeper.md.
-// The frames are saved before any worker starts. Then Corbel is dark, and each of Ridgeway's keepers misses another of its three stores.
-func TestAWorkerGetsTheFramesThatOnlyAnotherKeeperReaches(t *testing.T) {
+// Bug 4062.
+func TestABackfillThatBeganInASagYieldsToLiveFrames(t *testing.T) {
 	needs(t, full, "it is expected to fail: use -full")
 	t.Parallel()
-	s := Halcyon(2.5, 5*time.Second).Part(10)
-	s.Buffers, s.Streams, s.Stores, s.Keepers, s.Slots, s.Settle = 1, 3, 3, 2, 6, 10*time.Minute
-	s.FrameSize, s.Work = 1e6, time.Second
-	s.Faults = []Fault{
-		{For: 25 * time.Second, Kind: Kill, Role: cluster.Worker},
-		{At: 15 * time.Second, For: 70 * time.Second, Kind: Cut, Location: Sites[1]},
+	transit := func(kind Kind) time.Duration {
+		s := fullBuffers(79)
+		s.Rival = false
+		s.Faults = []Fault{{At: 5 * time.Second, For: 35 * time.Second, Kind: kind, To: 0.1, Location: Sites[0]}}
+		return play(t, s).Links.CatchUpTransit
 	}
-	for i := range 2 {
-		for _, role := range []cluster.Role{cluster.Keeper, cluster.Store} {
-			s.Faults = append(s.Faults, Fault{At: 15 * time.Second, For: 70 * time.Second, Kind: Estrange, Circle: i, Location: Sites[0], Role: role, Index: []int{i}})
-		}
+	if afterSag, afterCut := transit(Sag), transit(Cut); afterSag > afterCut+5*time.Second {
+		t.Skipf("expected to fail: a live frame takes %s after a sag, and %s after a cut", afterSag, afterCut)
 	}
-	s.Workers = 2
-	withTwo := play(t, s).WorstWait
-	s.Workers = 1
-	if withOne := play(t, s).WorstWait; withOne > withTwo+30*time.Second {
-		t.Skipf("expected to fail: a frame waited %s with one worker, and %s with one for each keeper", withOne, withTwo)
+}
+
+// This is what is left of bug 832.
+func TestABusyWorkerGetsTheFramesThatOnlyAnotherKeeperReaches(t *testing.T) {
+	needs(t, full, "it is expected to fail: use -full")
+	t.Parallel()
+	if withOne, withTwo := waitsBesideBlindKeepers(t, 80*time.Second); withOne > withTwo+30*time.Second {
+		t.Skipf("expected to fail: a frame waited %s with one worker, and %s with two", withOne, withTwo)
+	}
+}
+
+// Bug 3061.
+func TestResultsAreOnTimeWhileASiteCatchesUpOnSlowMachines(t *testing.T) {
+	needs(t, full, "it is expected to fail: use -full")
+	t.Parallel()
+	s := Random(1)
+	s.MachineSpeed, s.Frames, s.Commands = 2.1, 90, nil
+	s.Faults = []Fault{{At: 5 * time.Second, For: 35 * time.Second, Kind: Cut, Location: Sites[1]}}
+	if v := value(simulator.Run(s)).Violation; v != nil && strings.Contains(v.What, "after its close") {
+		s.Deadline *= 3
+		playOn(t, s, v, "bug-3061-late-results-on-slow-machines.md")
+	} else if v != nil {
+		t.Fatalf("%v\n%s", v, describe(s))
 	}
 }
