@@ -748,7 +748,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3923](bug-3923-strangers-keep-the-turns.md): strangers could keep all of a lobby's turns at parsing
 - [3703](bug-3703-a-full-site-loses-a-failures-log.md): a failure at a full site is committed without its log (open)
 - [3103](bug-3103-a-quick-worker-makes-most-results.md): one worker's key can make up most of a pass's results (open)
-- [3862](bug-3862-a-pin-leaves-too-late.md): a pinned frame leaves a crowded buffer too late for its deadline (open)
+- [3862](bug-3862-a-pin-leaves-too-late.md): a pinned frame left a crowded buffer too late for its deadline
 - [3921](bug-3921-changed-messages-kept-their-version.md): changed messages kept their version
 - [3745](bug-3745-a-survivor-lost-its-map.md): a survivor's disk was given another cluster's map
 - [3746](bug-3746-the-runbook-let-the-only-copy-go.md): the runbook let a disk with the only copies go
@@ -773,3 +773,5 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3944](bug-3944-frames-beyond-the-end-are-late.md): frames beyond a run's end raised "Results are late" for good
 - [3981](bug-3981-an-opening-under-an-old-map.md): a run that was opened under an old map had old parameters and a silent gap
 - [4101](bug-4101-a-revoked-keeper-reassures-a-revoked-buffer.md): a revoked keeper made a revoked buffer believe in its certificate
+- [4061](bug-4061-a-restart-lets-senders-forget.md): after a buffer's restart, senders forgot frames that slow sites were still taking
+- [4062](bug-4062-a-backfill-that-began-in-a-sag.md): a backfill that began in a sag keeps the link from live frames (open)

@@ -13,3 +13,6 @@
 **Test.** `TestAnEndThatAProxyHeldUpDoesNotEndAReopenedRun`.
 
 **Cost.** A plain program that reopens a run, and ends it at the same length, must repeat that request with the version that the 428 gives.
+
+**Tried in vain.** We refused every command without a version once its subject had had two. That closes the three cases, but a plain program's second pause gets the same refusal, and `TestPlainRequestsInTurnAtBothSitesAreAllCarriedOut` failed.
+To refuse only for a while would still refuse such programs, and miss a longer delay.

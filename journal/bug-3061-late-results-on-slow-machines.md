@@ -16,3 +16,5 @@ The README once listed this as 3122 too, a number that had no entry and no case 
 **On busy disks.** The schedule of `TestTheRefusalsOfAFullBufferOnBusyDisksEnd` shows it too, since `abdede5a`, which changed only the handling of cluster files and so the timing.
 In 24 timings, the latest result came after 30 to 57 s at `cc2766bd`, and after 28 to 63 s since, of which two were late. In the one that was traced, the frame waited 31 s for its first store, while later frames went ahead of it.
 With the mends of this bug and of bugs 1637, 3062 and 3063, the latest of 30 timings came after 40 s, where it was 76 s before. That test has no excuse now.
+
+`TestResultsAreOnTimeWhileASiteCatchesUpOnSlowMachines` is a shorter case, and is expected to fail. Its only fault cuts one site off for 35 s. Five of nine such schedules had a late result, on machines of 1.9 to 2.4 times the data rate.

@@ -6,4 +6,4 @@
 
 **Cause.** A keeper takes in every run's entries under one lock before it answers.
 
-**Test.** There is none. It would measure a speed, and need 1.7 GB.
+**Test.** `TestAKeeperHearsAStoreBeforeItHasAllOfItsSettledRuns` is expected to fail. It shows the cause, and not the time: a keeper takes in 50,400 entries before it has heard a store, of which 2,400 are live.

@@ -10,9 +10,15 @@ The developer who mended [bug 2201](bug-2201-joined-streams-edges.md) found it.
 
 **Cost.** One write to the ledger when a buffer starts.
 
+**A run whose opening was queued.** No memo can say whether that came before the buffer's start, so [bug 3568](bug-3568-a-disk-lost-before-a-queued-opening.md)'s mend left such runs unmarked.
+A buffer now reports the queued runs that it found in the first answer of any keeper, and an empty disk marks those. That outlasts the keepers' restarts.
+`TestAnEmptyDiskMarksAQueuedRunThatItsBufferFoundOpen` and `TestABufferSaysWhichQueuedRunsItFoundOpen` have the two halves. It was not played on real processes.
+
 **Why the rest has no mend.** `TestAJoinedStreamsEdgesAreInDoubtAfterAnyLossOfItsBuffersMemory` is still expected to fail.
 
 - A cut-off buffer takes frames, and gets back the disk that it had when the cut began. Every disk is then as after a plain restart in which the stream sent nothing. There its numbers must be `not_in_run`, so they are here.
 - A stream that the run left out sends frames only to a buffer that then loses its disk. Every disk is as if it had sent none, and then it must not be listed as lost.
+
+To doubt every restart that nobody heard would give loss records, after each plain restart, for frames that were never sent. Bugs 3566 and 3568 were just that.
 
 Only the sender knows better. The shipped senders keep each frame until a second machine has it, and send it again.

@@ -8,4 +8,4 @@ An independent test of [that mend](bug-3566-a-disk-lost-before-the-run.md) found
 
 **Test.** `TestAnEmptyDiskAloneMarksNoRunWhoseOpeningWasQueued`.
 
-**Cost.** [Bug 3163](bug-3163-joined-streams-after-restarts.md) stays open for such a run's first frames, if every keeper restarts while the buffer loses its disk.
+**Cost.** [Bug 3163](bug-3163-joined-streams-after-restarts.md) came back for such a run, until its buffer said which runs it had found open.

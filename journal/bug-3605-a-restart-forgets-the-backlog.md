@@ -6,8 +6,6 @@
 
 **Cause.** The buffer kept the outage's last frame only in memory.
 
-**Mend.** A start looks at the frames that it finds unsaved. If they came over six seconds or more, which is longer than any waits for its second site, the newest is an outage's last. To say so after every start would let senders forget frames just when their buffer has crashed.
+**Mend.** The buffer notes that frame on its disk. A first mend inferred it from the unsaved frames, which was [bug 4061](bug-4061-a-restart-lets-senders-forget.md).
 
-**Cost.** After a restart, the backlog of sites that were only slow passes for an outage's. A sender whose memory is full may then forget frames that only the buffer's disk has, until the sites have that backlog.
-
-**Test.** `TestARestartedBufferKnowsOfItsBacklog`.
+**Test.** `TestARestartedBufferKnowsAnOutagesBacklogFromSlowSites`.

@@ -1,11 +1,14 @@
-# Bug 3862: a pinned frame leaves a crowded buffer too late for its deadline (open)
+# Bug 3862: a pinned frame left a crowded buffer too late for its deadline
 
-**Who found it.** Seed 79 of `TestFullBuffersOnShortLinks`, one of 450. It passed at `b3d45426`, and the later mends of the link and the split redrew its timing or bred it.
+**Who found it.** Seed 79 of `TestFullBuffersOnShortLinks`, one of 450.
 
-**How it shows.** The readout is cut off for 26 s, beside two sagging links. A frame that was pinned at 6 s reaches no site until 95 s, and its result is 1.7 s late.
+**How it showed.** The readout was cut off for 26 s, beside two sagging links. A frame that was pinned at 6 s reached no site until 95 s, and its result was 1.7 s late.
 
-**Cause.** By reading: pinned frames give way in a crowded buffer for two thirds of the deadline, and the last third can be too short for all of them to cross. The mend of bug 301 may keep a buffer crowded for longer.
+**Cause.** We had guessed that a third of the deadline was too short for the pins to cross. A trace showed otherwise. At 72 s the pin was due, and the split left it to Ridgeway, which had not begun it 19 s later.
+Corbel meanwhile took newer frames. It took over another site's frame only when it had nothing else to take. Ridgeway was slow because of [bug 4062](bug-4062-a-backfill-that-began-in-a-sag.md).
 
-**No mend was tried.** The time could be worked out from the pinned bytes and the sites' pace.
+**Mend.** A pin that is due, and has not begun after four seconds, also goes to the other site once that has finished a later order. With that seed's timing otherwise unchanged, the frame reached a site at 83 s.
 
-**Test.** That seed is expected to fail. It is then played again with a longer deadline, and must keep every other promise.
+**Cost.** An order that has not begun is called off.
+
+**Test.** `TestAPinThatIsDueLeavesASiteThatDoesNotBeginIt`. The seed has no excuse now.

@@ -20,3 +20,6 @@ although its task has frame 10. So whatever keeps that promise commits the task 
 **Test.** `TestALoneFrameCondemnsAGapOnlyWhenTasksCanWaitNoLonger`.
 
 **Cost.** A real loss just before a stream's pause is recorded that much later.
+
+**Weighed again.** The long wait was extended, in a trial, to one skipped number. By that rule a real loss of a stream's last frame but one is recorded after nearly seven minutes, in place of 20 s, unless the run ends.
+That is far commoner than a stray that is off by one, so it was not kept.

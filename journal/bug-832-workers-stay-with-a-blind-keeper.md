@@ -13,5 +13,18 @@ If a keeper reaches none, all count, since it may be apart from the other keeper
 
 **An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.
 
-`TestAWorkerGetsTheFramesThatOnlyAnotherKeeperReaches` in lab/sim shows what is left, and is expected to fail: with the other site dark, frames that were saved before wait until the fault ends.
+With the other site dark, and fewer workers than keepers, frames that were saved before waited until the fault ends.
 New frames did not, at a site with three stores: none waited over 7 s, whether the other site was dark or not. With two stores and the other site dark, results waited for the fault's end even with a worker for each keeper.
+
+## Taking turns
+
+A worker that has been idle for three looks now goes to a keeper that has no worker, and misses as many stores as its own. These are the worst waits in `TestAWorkerGetsTheFramesThatOnlyAnotherKeeperReaches`, whose worker starts at 25 s.
+
+| It moves | Tasks of 1 s | Tasks of 12 s | |
+|---|---|---|---|
+| Never | 83 s | 83 s | That is until the fault ends |
+| At every look | 55 s | 62 s | The long tasks took 29 attempts for 15 results |
+| At every look, if idle | 58 s | 72 s | Each move began the vote on the build anew, so the median rose from 30 to 52 s |
+| After three idle looks | 43 s | 53 s | Kept. The median is as it was |
+
+**What is left.** A worker that is never idle stays. `TestABusyWorkerGetsTheFramesThatOnlyAnotherKeeperReaches` is expected to fail.
