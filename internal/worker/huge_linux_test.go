@@ -93,6 +93,8 @@ func TestViewOfAnotherUsersHugeDirKillsNoProgramMidway(t *testing.T) {
 		"sed -i s/old/own/ share/cuts; cat share/link":            "own\n",
 		"rm -r share/deep; mkdir share/deep; ls share/deep share": "share:\ncuts\ndeep\nlink\n\nshare/deep:\n",
 		`perl -e 'rename "share", "s"'; cat s/link s/deep/log`:    "old\nold\n",
+		"tar cf $TMPDIR/a share && echo whole":                    "whole\n", // bug 3963
+		": >share/x; tar cf $TMPDIR/a share && echo whole":        "whole\n",
 		"(: <>field) || head -n 1 field":                          "old\n",
 	} {
 		if got, runs := underALock(t, evaluating(t, dir), line); got != want || runs != 1 {

@@ -22,6 +22,7 @@ type placedOverlay struct {
 
 	noting     sync.Mutex
 	seen       map[string]uint64     // the inodes of dir's paths, as the overlay may remember them
+	disguises  map[string]disguise   // see disguise.go
 	raised     sync.Map              // the stamps of the directories that takeover.own has made
 	refused    atomic.Pointer[error] // see giveUp
 	sawTooMuch atomic.Bool           // which bounds seen in a resident process
@@ -67,7 +68,9 @@ func newPlaced(s *Source, home, root string) (View, error) {
 	var scratch unix.Stat_t
 	err = unix.Stat(root, &scratch)
 	device := uint64(scratch.Dev) //nolint:unconvert // the type differs between systems
-	return &placedOverlay{Overlay: o, above: above, device: device, seen: map[string]uint64{}}, err
+	return &placedOverlay{
+		Overlay: o, above: above, device: device, seen: map[string]uint64{}, disguises: map[string]disguise{},
+	}, err
 }
 
 func (p *placedOverlay) Path() string { return p.above.Path() }
@@ -104,7 +107,8 @@ func (p *placedOverlay) Note(e watch.Event) (err error) {
 	switch {
 	case err != nil || !within(p.home, path):
 	case e.Amend != nil:
-		e.Amend.Store(new(p.joinScratch))
+		worn := p.disguises[path]
+		e.Amend.Store(new(func(s *watch.Status) { worn.apply(s); p.joinScratch(s) }))
 	case e.Use >= watch.Changes && e.Use != watch.Removes:
 		t.prepare(e.Use, path)
 	}

@@ -51,6 +51,10 @@ func (t takeover) own(path string) error {
 	if !isForeign(path) || !isForeign(t.shown(path)) || t.layerOf(path) != path {
 		return nil
 	}
+	return t.unnoticed(path, func() error { return t.raise(path) })
+}
+
+func (t takeover) raise(path string) error {
 	source, err := os.Lstat(path)
 	if err == nil {
 		err = os.Lchown(filepath.Dir(t.shown(path)), -1, -1) // so the overlay itself puts the parent there
@@ -72,7 +76,9 @@ func (t takeover) own(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(resemble(own, source), t.mount.Forget())
+	err = errors.Join(resemble(own, source), t.mount.Forget())
+	stampOf(t.shown(path)) // the overlay marks a directory and its parent when it first finds them
+	return err
 }
 
 func (t takeover) copyUp(path string) error {
