@@ -1,11 +1,13 @@
 package worker
 
 import (
+	"context"
 	"crypto/rand"
 	"net"
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
@@ -228,5 +230,55 @@ func TestALargeFileThatIsHeldOpenIsListedAndWritten(t *testing.T) {
 	assert.Must(0, os.Truncate(dir+"/field", 5<<20))
 	if got := outputOf(t, p, "exec 3<field; echo new >field; head -c 3 <&3"); got != "new" {
 		t.Errorf("it read %q", got)
+	}
+}
+
+// Bug 3964.
+func TestAProgramThatWritesThroughDevStdoutAsksForPositionsWithNoStop(t *testing.T) {
+	t.Parallel()
+	const line = `echo a; echo b >>/dev/stdout; perl -e 'open F, "/bin/sh"; sysseek F, 0, 1 for 1..25000;
+		open S, "/proc/self/status"; print map { /^voluntary\D*(\d+)/ && $1 > 20000 ? "stopped" : "" } <S>'`
+	p := evaluating(t, t.TempDir())
+	outputOf(t, p, line)
+	if got := outputOf(t, p, line); got != "a\nb\n" {
+		t.Errorf("it gave %q", got)
+	}
+}
+
+// A dueContext meets its deadline when a test says so.
+type dueContext struct {
+	context.Context //nolint:containedctx // it is one
+	due             chan struct{}
+}
+
+func (c dueContext) Done() <-chan struct{} { return c.due }
+
+func (c dueContext) Err() error {
+	select {
+	case <-c.due:
+		return context.DeadlineExceeded
+	default:
+		return nil
+	}
+}
+
+// Bug 3964.
+func TestATimeoutIsNoFailureIfTheWatchSlowedTheProgram(t *testing.T) {
+	t.Parallel()
+	mark := t.TempDir() + "/mark"
+	spec := script(`perl -e 'open F, "/bin/sh"; sysseek F, 1, 0 for 1..1000'; mkdir ` + mark + `; sleep 999`)
+	spec.Timeout = time.Hour
+	p := allowing(t, spec)
+	for _, isRepeated := range []bool{true, false} {
+		ctx, ended := dueContext{t.Context(), make(chan struct{})}, make(chan error)
+		go func() {
+			_, _, err := p.runBuild(ctx, "p", "", frameOf(""))
+			ended <- err
+		}()
+		eventually(t, "it has made its seeks", func() bool { return os.Remove(mark) == nil })
+		close(ctx.due)
+		if err := <-ended; err == nil || teaches(err) != isRepeated {
+			t.Errorf("it ended with: %v", err)
+		}
 	}
 }

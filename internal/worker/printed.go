@@ -61,7 +61,7 @@ var errSeeksAndReopens = errors.New("the program seeks in its standard output, w
 // noteSeek is told of each that a process is about to make while its output is a pipe.
 func (p *process) noteSeek(e watch.Event) {
 	if p.seeks++; p.seeks == maxSeeks {
-		p.build.seeksMuch.Store(true)
+		p.noteSlowed()
 	}
 	switch {
 	case !p.isOutputPipe(e.Path):
@@ -71,6 +71,12 @@ func (p *process) noteSeek(e watch.Event) {
 	case e.Kind == watch.Seeks: // to truncate it is only part of opening it
 		p.abandon(errSeeksAndReopens, 0)
 	}
+}
+
+// noteSlowed is told when a process has been stopped so often that the next gets a file, if it can.
+func (p *process) noteSlowed() {
+	p.build.seeksMuch.Store(true)
+	p.slowed.Store(!p.input.isPipe() && !p.build.reopensOutput.Load())
 }
 
 func (p *process) isOutputPipe(path string) bool {
@@ -86,7 +92,7 @@ func (p *process) isOutputPipe(path string) bool {
 // tellPosition answers as a file would, unless a seek would then fail the task.
 func (p *process) tellPosition(e watch.Event) {
 	if p.tells++; p.tells == maxTells {
-		p.build.seeksMuch.Store(true)
+		p.noteSlowed()
 	}
 	if !p.build.reopensOutput.Load() && p.isOutputPipe(e.Path) {
 		e.Position.Store(new(p.printed.written()))

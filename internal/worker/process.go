@@ -56,8 +56,9 @@ type process struct {
 
 	// How it was started, and whether that has turned out to be wrong. See watched.go.
 	watched, unconfined bool
-	pipesOutput         bool // its standard output is that of one task, and a pipe
-	seeks, tells        int  // see maxSeeks
+	pipesOutput         bool        // its standard output is that of one task, and a pipe
+	seeks, tells        int         // see maxSeeks
+	slowed              atomic.Bool // by stops that the next process is spared
 	needs               watch.Extras
 	watcher             *os.File
 	complaints          *os.File // of its launcher

@@ -237,10 +237,14 @@ func (p *programs) runInTime(ctx context.Context, name string, t *task) ([]byte,
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	output, err := p.run(ctx, name, t)
-	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return nil, fmt.Errorf("the program was stopped at its timeout of %s: %v", timeout, err) //nolint:errorlint // however it then died, this is a failure
+	switch {
+	case err == nil || !errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return output, err
+	case t.process != nil && t.process.slowed.Load():
+		return nil, disturbed("it met its timeout while the watch slowed it down")
 	}
-	return output, err
+	//nolint:errorlint // however it then died, this is a failure
+	return nil, fmt.Errorf("the program was stopped at its timeout of %s: %v", timeout, err)
 }
 
 // run gives a task to a program, and returns its output.

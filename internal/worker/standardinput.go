@@ -125,6 +125,8 @@ func (p *process) learnOfInput(ctx context.Context, t *task, err error) error {
 	case p.input.isPipe():
 		if err == nil && p.input.position() > 0 {
 			b.needsPipe.Store(true)
+		} else if err != nil && !teaches(err) { // the pipe may be the cause, if the file had failed by chance
+			b.needsPipe.Store(false)
 		}
 	case b.readsFile.Load() || p.input.size == 0 || !p.watched:
 	case err == nil || handover.WasRead(p.input.File):

@@ -82,3 +82,21 @@ func TestAToolMayReadStandardInputToItsEnd(t *testing.T) {
 		}
 	})
 }
+
+// Bug 4041.
+func TestAProgramThatFailsWithAPipeGetsTheFileAgain(t *testing.T) {
+	t.Parallel()
+	p, tally := evaluating(t, t.TempDir()), t.TempDir()+"/tally"
+	run := func(line string) (string, error) {
+		task := frameOf("frame")
+		task.Parameters["line"] = line
+		output, err := p.run(t.Context(), "p", task)
+		return string(output), err
+	}
+	assert.Must(run("mkdir " + tally + " && exit 1; cat"))
+	const mapIt = `python3 -c 'import mmap; print(len(mmap.mmap(0, 0, prot=1)))'`
+	_, _ = run(mapIt)
+	if got, err := run(mapIt); got != "5\n" {
+		t.Errorf("its second attempt gave %q: %v", got, err)
+	}
+}

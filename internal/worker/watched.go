@@ -41,7 +41,7 @@ func (p *process) extras() watch.Extras {
 	needs, piped := p.view.Needs(), p.input.isPipe()
 	needs.Reads = needs.Reads || p.scratch.noexec || piped
 	needs.Seeks, needs.Signals = p.pipesOutput || piped, p.build.readsSignals.Load()
-	if piped {
+	if needs.Tells = !p.build.reopensOutput.Load(); piped {
 		needs.Input = p.input.File
 	}
 	return needs

@@ -55,6 +55,18 @@ func unlessInput(then check) check {
 	return slices.Concat(check{load(argumentsAt)}, when(unix.BPF_JEQ, 0, allow), then)
 }
 
+// ifSeek is for lseek, which may also only ask for a position.
+func ifSeek(orTell bool) check {
+	if orTell {
+		return check{tell}
+	}
+	var c check
+	for _, half := range []uint32{0, 4} {
+		c = slices.Concat(c, check{load(argumentsAt + 8 + half)}, when(unix.BPF_JSET, math.MaxUint32, tell))
+	}
+	return append(c, ifAmong(2, unix.SEEK_SET)...)
+}
+
 // filter names the calls that a tracer knows.
 func filter(extras Extras) check {
 	var preemption []syscall.Signal
@@ -87,7 +99,7 @@ func filter(extras Extras) check {
 	}
 	if extras.Seeks {
 		add(check{tell}, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_FTRUNCATE)
-		add(unlessInput(check{tell}), unix.SYS_LSEEK)
+		add(unlessInput(ifSeek(extras.Tells)), unix.SYS_LSEEK)
 	}
 	if extras.Locks {
 		add(check{tell}, unix.SYS_FLOCK)

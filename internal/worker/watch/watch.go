@@ -65,6 +65,8 @@ const (
 // each change of the working directory, and each opening of a directory as such.
 type Extras struct {
 	Reads, Writes, Locks, Seeks bool
+	// Tells adds to the Seeks those that only ask for a position.
+	Tells bool
 	// Input is set if standard input is a pipe that stands for a file. Seeks on it are told, and no read is short.
 	Input *os.File
 	// Signals has those told that are read from a descriptor, for which every read must stop.
