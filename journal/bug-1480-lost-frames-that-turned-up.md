@@ -29,3 +29,6 @@ The first history must give the frame a loss record after some finite time, or i
 
 The buffer can then keep the frame or refuse it. To refuse makes the record true by destroying data that cannot be taken again. So the record says only that no machine is known to have had the frame, and a copy supersedes it.
 Counting the unread bytes in a buffer's own sockets would cover only one of the places where a request can wait. It would also let any busy connection hold up every loss record, since nothing shows which frame those bytes name.
+
+A second reader proposed to wait only for the bytes that were in the buffer's sockets when a keeper's question came. We first tried to show that case. On real processes, 200 requests were written to a stopped buffer, their run was ended, and the buffer then ran for 2 ms in every 200.
+In 40 s no frame read `lost`, and all were saved. A search needs five seconds of the buffer's answers, and a buffer that answers also reads. So that wait was not built.

@@ -12,7 +12,7 @@ The developer who mended [bug 2201](bug-2201-joined-streams-edges.md) found it.
 
 **A run whose opening was queued.** No memo can say whether that came before the buffer's start, so [bug 3568](bug-3568-a-disk-lost-before-a-queued-opening.md)'s mend left such runs unmarked.
 A buffer now reports the queued runs that it found in the first answer of any keeper, and an empty disk marks those. That outlasts the keepers' restarts.
-`TestAnEmptyDiskMarksAQueuedRunThatItsBufferFoundOpen` and `TestABufferSaysWhichQueuedRunsItFoundOpen` have the two halves. It was not played on real processes.
+`TestAnEmptyDiskMarksAQueuedRunThatItsBufferFoundOpen` and `TestABufferSaysWhichQueuedRunsItFoundOpen` have the two halves. On real processes, five numbers that had been `not_in_run` got loss records. With the disk replaced before the opening, they stayed `not_in_run`.
 
 **Why the rest has no mend.** `TestAJoinedStreamsEdgesAreInDoubtAfterAnyLossOfItsBuffersMemory` is still expected to fail.
 
