@@ -125,6 +125,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 		null, _ := os.Stat(os.DevNull) // nil is the same as no file
 		proc.family.Sinks = []os.FileInfo{log, null}
 	}
+	hang := *p.newHang.Load()
 	if err := p.launch(in, proc); err != nil {
 		hangUp()
 		closeAll(proc.watcher, proc.complaints)
@@ -133,6 +134,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 	}
 	proc.stderr.pipe, proc.printed.pipe = stderr, stdout
 	proc.follow(in.source, hangUp, func() { stopped(proc) })
+	go proc.startAgainAt(hang)
 	if proc.watched {
 		proc.noexec, proc.needs = p.scratch.noexec, proc.extras()
 		go watch.Serve(cmd.Process.Pid, proc.watcher, proc.needs, proc.note)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -46,6 +45,9 @@ type programs struct {
 	installed atomic.Pointer[map[string]string]
 	mapRead   atomic.Int64 // the serial of a map, once installed is by that one or a later
 	looking   sync.Mutex   // so that no look at an earlier map's programs ends last
+	// hung is the neighbours' directories that hang. newHang is closed and replaced when there is another.
+	hung    []string
+	newHang atomic.Pointer[chan struct{}]
 
 	mu          sync.Mutex
 	everAllowed []*installation
@@ -69,6 +71,7 @@ func newPrograms(n *node.Node) *programs {
 	}
 	p.installations.Store(new(map[string]*installation))
 	p.installed.Store(new(map[string]string))
+	p.newHang.Store(new(make(chan struct{})))
 	p.allow(n.Config.Now().Programs)
 	return p
 }
@@ -120,21 +123,6 @@ func (p *programs) checkConfinement(in *installation) error {
 			in.name)
 	}
 	return nil
-}
-
-// localDataDirs is the data directories that the cluster file names and that this machine has.
-func localDataDirs(config *cluster.Config) (dirs []string) {
-	for _, n := range config.Nodes {
-		if n.Role == cluster.Worker {
-			continue
-		}
-		for _, dir := range n.DataDirs() {
-			if _, err := os.Stat(dir); err == nil && !slices.Contains(dirs, dir) {
-				dirs = append(dirs, dir)
-			}
-		}
-	}
-	return dirs
 }
 
 // offered has the ID of each program's build, for those that this machine can run.

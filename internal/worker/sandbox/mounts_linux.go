@@ -24,12 +24,13 @@ func (s *Sandbox) wouldPinData() bool {
 }
 
 // Protect makes some directories read-only to the programs that start from now on, if they get Namespaces.
+// Their paths must lead through no link, since it looks at none of them: they may hang.
 // It leaves out the worker's own scratch, and any directory whose mount would keep a disk from being unmounted.
 func (s *Sandbox) Protect(dirs []string, scratch string) {
 	points, _ := s.readMounts()
 	own := existing([]string{scratch})
 	inUse := append(existing(s.hidden), own...)
-	s.readOnly.Store(new(slices.DeleteFunc(existing(dirs), func(dir string) bool {
+	s.readOnly.Store(new(slices.DeleteFunc(dirs, func(dir string) bool {
 		disk := dir
 		for disk != "/" && !slices.Contains(points, disk) {
 			disk = filepath.Dir(disk)
@@ -45,7 +46,7 @@ func (s *Sandbox) HasMounts(dir string) bool {
 	return slices.ContainsFunc(points, func(point string) bool { return point != dir && launcher.Within(dir, point) })
 }
 
-// readMounts asks none of the filesystems themselves but those of the data and the secrets.
+// readMounts asks none of the filesystems themselves but that of the secrets.
 func (s *Sandbox) readMounts() (points []string, pinData bool) {
 	m := &s.mounts
 	m.Lock()
@@ -63,7 +64,7 @@ func (s *Sandbox) readMounts() (points []string, pinData bool) {
 }
 
 func (s *Sandbox) pinsData(private []string) bool {
-	data, secrets := existing(s.data), existing(s.hidden)
+	data, secrets := s.data, existing(s.hidden)
 	return slices.ContainsFunc(private, func(mount string) bool {
 		holds := func(path string) bool { return launcher.Within(mount, path) }
 		overlaps := func(dir string) bool { return holds(dir) || launcher.Within(dir, mount) }

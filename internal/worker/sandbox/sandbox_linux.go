@@ -88,7 +88,7 @@ func credentialPaths() []string {
 // While a namespace would keep one of them mounted, programs get Landlock instead, if this machine has it.
 func (s *Sandbox) KeepUnmountable(dirs []string) {
 	if s.Kind == Namespaces && len(dirs) > 0 && (&Sandbox{Kind: Landlock, hidden: s.hidden}).try() == nil {
-		s.data = dirs
+		s.data = existing(dirs)
 	}
 }
 
