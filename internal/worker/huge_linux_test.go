@@ -79,6 +79,22 @@ func installForAll(t *testing.T, dir string) {
 	assert.Must(0, errors.Join(os.Truncate(dir+"/field", 8<<40), os.Symlink("cuts", dir+"/share/link")))
 }
 
+// Bug 3967.
+func TestViewOfAHugeDirFollowsARenameOfTheRealDirectory(t *testing.T) {
+	t.Parallel()
+	needOverlays(t)
+	dir, p := withHugeFile(t)
+	if roots := os.Getenv("ROOTS_RENAMED_DIR"); roots != "" {
+		dir, p = roots, evaluating(t, roots)
+	} else {
+		installForAll(t, dir)
+	}
+	line := "find share >/dev/null; mv " + dir + "/share/deep " + dir + "/share/moved; find share -name log"
+	if got, _ := underALock(t, p, line); got != "share/moved/log\n" {
+		t.Errorf("it found %q", got)
+	}
+}
+
 // Bug 3407.
 func TestViewOfAnotherUsersHugeDirKillsNoProgramMidway(t *testing.T) {
 	t.Parallel()

@@ -348,12 +348,14 @@ func TestTheViewsOfAnOrdinaryUser(t *testing.T) {
 	roots := assert.Must(os.MkdirTemp("/tmp", "roots"))
 	defer os.RemoveAll(roots)
 	assert.Must(0, errors.Join(os.Chmod(roots, 0o755), os.Mkdir(roots+"/share", 0o755)))
-	huge := assert.Must(os.MkdirTemp("/tmp", "roots"))
-	defer os.RemoveAll(huge)
-	installForAll(t, huge)
 	cmd := exec.Command("/proc/self/fd/3", "-test.run", "^TestView")
 	cmd.Dir, cmd.ExtraFiles, cmd.Env = "/", []*os.File{self}, []string{"PATH=/usr/bin:/bin", "ROOTS_DIR=" + roots}
-	cmd.Env = append(cmd.Env, "ROOTS_HUGE_DIR="+huge)
+	for _, name := range []string{"ROOTS_HUGE_DIR", "ROOTS_RENAMED_DIR"} {
+		huge := assert.Must(os.MkdirTemp("/tmp", "roots"))
+		defer os.RemoveAll(huge)
+		installForAll(t, huge)
+		cmd.Env = append(cmd.Env, name+"="+huge)
+	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
 	if said, err := cmd.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, said)

@@ -1,6 +1,7 @@
 package workdir
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -126,11 +127,11 @@ func (t takeover) refresh(place string) error {
 	now := stampOf(path).inode
 	if known && was == now {
 		return nil
-	} else if known {
+	} else if known || t.isStale(path) {
 		if err := t.mount.Forget(); err != nil {
 			return err
 		}
-		if t.writesDir.Load() && slices.Contains(t.mount.InUse(), place) {
+		if t.isStale(path) || t.writesDir.Load() && slices.Contains(t.mount.InUse(), place) {
 			t.giveUp("it replaces " + path + ", which it has in use")
 		}
 	}
@@ -139,6 +140,11 @@ func (t takeover) refresh(place string) error {
 		t.prepare(watch.Looks, path)
 	}
 	return nil
+}
+
+// isStale reports whether the overlay refuses a directory, since it remembers that under an earlier name.
+func (t takeover) isStale(path string) bool {
+	return isDir(path) && errors.Is(unix.Lstat(t.shown(path), new(unix.Stat_t)), unix.ESTALE)
 }
 
 // joinScratch hides the overlay's edge from a search that keeps to one filesystem. No two files become the same.
