@@ -175,6 +175,22 @@ func TestABriefJobsFirstFileIsNotLost(t *testing.T) {
 	}
 }
 
+// Bug 4042. The child writes once its task's function has returned.
+func TestTheFileOfAChildThatIsNotJoinedIsNotLost(t *testing.T) {
+	t.Parallel()
+	const child = `__import__("multiprocessing").get_context("fork").Process(target=lambda to:
+		__import__("time").sleep(0.05) or os.close(os.open(to / "a", os.O_CREAT)), args=[task.output_dir])`
+	starts := served(t, "", "lambda task: "+child+".start() or b''")
+	inEachConvention(t, starts, func(t *testing.T, spec cluster.Program) {
+		for range 10 { // on a busy machine, a child may outlast the wait
+			if _, has := newBench(t, spec, t.TempDir()).harvest(t, "").files["a"]; has {
+				return
+			}
+		}
+		t.Error("no worker's first task had its file")
+	})
+}
+
 // TestEveryForgottenJobIsNoticed is expected to fail: see journal/bug-1752-to-1755-output-files.md.
 func TestEveryForgottenJobIsNoticed(t *testing.T) {
 	t.Parallel()

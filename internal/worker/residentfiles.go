@@ -84,9 +84,12 @@ func (r *resident) awaitJobs(ctx context.Context) {
 	}
 	dir, names, _ := outputDir(r.space.out()).open() // read says what is wrong
 	closeAll(dir)
-	if r.awaitedJobs = len(names) > 0 || r.build.leavesFiles.Load(); r.awaitedJobs {
-		ctx, cancel := context.WithTimeout(ctx, exitWithin)
+	mayMakeFirst := !r.build.leavesDaemon.Load() && r.family.HasChildJob() // as in awaitLateFiles
+	if r.awaitedJobs = len(names) > 0 || r.build.leavesFiles.Load() || mayMakeFirst; r.awaitedJobs {
+		moment, cancel := context.WithTimeout(ctx, exitWithin)
 		defer cancel()
-		await(ctx, ended)
+		if await(moment, ended); !ended() && ctx.Err() == nil {
+			r.build.leavesDaemon.Store(true)
+		}
 	}
 }

@@ -75,6 +75,18 @@ func (f *Family) noteJob(thread int) {
 	}
 }
 
+// HasChildJob reports whether one of the present task's Jobs is a process.
+func (f *Family) HasChildJob() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for thread := range f.present {
+		if f.processOf(thread) == thread {
+			return true
+		}
+	}
+	return false
+}
+
 func (f *Family) processOf(thread int) int {
 	if thread == f.first {
 		return thread

@@ -61,3 +61,6 @@ func (*Family) Gone() bool { return true }
 
 // NamelessBytes knows of none.
 func (f *Family) NamelessBytes(uint64) int64 { return 0 }
+
+// HasChildJob is never known here.
+func (*Family) HasChildJob() bool { return false }

@@ -624,14 +624,16 @@ def _fork() -> int:
 
 
 def _await_threads() -> None:
-    """Gives those that a shared task has left running a second, as the worker gives a resident task's."""
-    left = [thread for thread in threading.enumerate() if not thread.daemon and thread is not threading.current_thread()]
+    """Gives those that a shared task has left running a second, as the worker gives a resident task's. So it does for processes."""
+    children = sys.modules["multiprocessing"].active_children() if "multiprocessing" in sys.modules else []
+    own = [child for child in children if child._parent_pid == os.getpid()]
+    left = [each for each in [*threading.enumerate(), *own] if not each.daemon and each is not threading.current_thread()]
 
     def join() -> None:
         if pools := sys.modules.get("concurrent.futures.thread"):
             pools._python_exit()  # they end once they are idle
-        for thread in left:
-            thread.join()
+        for each in left:
+            each.join()
 
     if left:
         (joiner := threading.Thread(target=join, daemon=True)).start()
