@@ -34,10 +34,16 @@ func (id *Identity) Listener(l net.Listener, protocols []string, roles ...cluste
 		config := base.Clone()
 		config.VerifyConnection = func(state tls.ConnectionState) error {
 			// Whatever PeerOf would take for a node's must be verified.
-			if _, claimsNode := PeerOf(&state); !claimsNode && len(roles) == 0 {
+			peer, claimsNode := PeerOf(&state)
+			if !claimsNode && len(roles) == 0 {
 				return nil
 			}
 			if err := id.checkCaller(state.PeerCertificates, roles); err != nil {
+				// The caller would take the alert for its revocation, though the fault may be this location's clock or
+				// files. So none is sent. A worker may have it, since it is of no use without its own site.
+				if len(roles) == 0 && peer.Role != cluster.Worker {
+					hello.Conn.Close()
+				}
 				return err
 			}
 			return hello.Conn.(*revocableConn).admit(id.Revocations, state.PeerCertificates)
