@@ -44,9 +44,13 @@ func runBuffer(ctx context.Context, n *node.Node) error {
 // runStore makes sure of a store's location before the store claims its disks for it.
 func runStore(ctx context.Context, n *node.Node) error {
 	thrift.SetSlack()
-	run := func(ctx context.Context) error { return store.Run(ctx, n) }
+	// Until the store listens, no keeper can hand it a map.
+	waiting, placed := context.WithCancel(ctx)
+	defer placed()
+	go n.Gossip.Seek(waiting, n.Env.Network)
+	run := func(ctx context.Context) error { placed(); return store.Run(ctx, n) }
 	locator := store.Locator{
-		Config: n.Config.Now(), Self: n.Self, Used: n.Used, Log: n.Log,
+		Config: n.Config.Now, Self: n.Self, Used: n.Used, Log: n.Log,
 		Measure: wire.RoundTrip, OnSubnet: wire.OnSubnet,
 	}
 	return locator.Run(ctx, run)

@@ -66,11 +66,14 @@ func (c *Config) Under(shared *Config, origin Origin, self *Node) *Config {
 
 // TakeEdits gives the result of Under those settings of a node's own file which decide nothing for other nodes.
 // Addresses are among them, so that nodes which have all moved can find each other, and agree on a map that says so.
-// So is the removal of a worker, which the node then refuses.
+// So are the networks that those are in, and the removal of a worker, which the node then refuses.
 // The file may be an old one, so it can only raise MaxFrame.
 func (c *Config) TakeEdits(own *Config) {
 	c.MaxFrame, c.PinShare, c.FileShare = max(c.MaxFrame, own.MaxFrame), own.PinShare, own.FileShare
 	c.ScrubPeriod, c.Limits = own.ScrubPeriod, own.Limits
+	if own.SiteNetworks != nil {
+		c.SiteNetworks = own.SiteNetworks
+	}
 	c.Nodes = slices.DeleteFunc(c.Nodes, func(n *Node) bool { return n.Role == Worker && !own.Lists(n) })
 	for _, n := range c.Nodes {
 		if own.Lists(n) {

@@ -80,3 +80,24 @@ func TestABufferTakesAMovedStreamUntilItIsRemoved(t *testing.T) {
 	takes(first, "[s] [new old]")
 	takes(moved.Next(h.fileWith("- {name: old", "#", "[t]", "[s, t]"), nil, time.Now()), "[] [new]")
 }
+
+// Bug 4023.
+func TestAStoreIsPlacedByTheNetworksOfItsEditedFile(t *testing.T) {
+	h, first := atFirstEpoch(t, "sa")
+	with := func(networks string) *cluster.Config { return h.fileWith("nodes:", networks+"\nnodes:") }
+	moved := first.Next(with("site_networks: {a: [10.1.0.0/16], b: [10.2.0.0/16]}"), nil, time.Now())
+	for _, c := range []struct {
+		under     *Map
+		own, want string
+	}{
+		{first, "site_networks: {a: [h3], b: [h4]}", "[h3]"},
+		{moved, "site_networks: {a: [h3], b: [h4]}", "[h3]"},
+		{moved, "deadline: 11m", "[10.1.0.0/16]"},
+	} {
+		restarted := NewHolder(with(c.own), h.self, h.identity, h.log)
+		assert.Must(0, restarted.Take(c.under))
+		if got := fmt.Sprint(h.identity.Cluster.Now().SiteNetworks["a"]); got != c.want {
+			t.Errorf("with %q under epoch %d, it goes by %s", c.own, c.under.Epoch, got)
+		}
+	}
+}

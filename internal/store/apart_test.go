@@ -43,7 +43,7 @@ func TestSitesThatNothingTellsApartDoNotBothTakeFrames(t *testing.T) {
 				config.SiteNetworks = map[string][]string{"b": {c.hosts}}
 			}
 			began, ran := time.Now(), false
-			l := Locator{Config: config, Self: self, Log: slog.New(slog.DiscardHandler)}
+			l := Locator{Config: always(config), Self: self, Log: slog.New(slog.DiscardHandler)}
 			l.Used = func() bool { return false }
 			l.OnSubnet = func(_ context.Context, addr string) bool { return strings.Contains(c.subnet, addr) }
 			l.Measure = func(_ context.Context, addr string) time.Duration {
@@ -75,7 +75,7 @@ func TestRoundTripsPlaceEveryStoreOfNearSites(t *testing.T) {
 				self,
 				{Role: cluster.Keeper, Location: "c", Addr: "c"}, {Role: cluster.Keeper, Location: "b", Addr: "b"},
 			}}
-			l := Locator{Config: config, Self: self, Log: slog.New(slog.DiscardHandler)}
+			l := Locator{Config: always(config), Self: self, Log: slog.New(slog.DiscardHandler)}
 			l.Used = func() bool { return false }
 			l.OnSubnet = func(_ context.Context, addr string) bool { return addr == "b" || !c.shouldRun }
 			l.Measure = func(_ context.Context, addr string) time.Duration {
@@ -100,11 +100,42 @@ func TestAStoreOfTheFirstSiteMustBeOnItsSubnetToo(t *testing.T) {
 		subnet     string
 		used, runs bool
 	}{{"c", false, true}, {"bc", false, true}, {"b", true, false}, {"", false, false}, {"", true, true}} {
-		l := Locator{Config: config, Self: self, Used: func() bool { return c.used }}
+		l := Locator{Config: always(config), Self: self, Used: func() bool { return c.used }}
 		l.OnSubnet = func(_ context.Context, addr string) bool { return strings.Contains(c.subnet, addr) }
 		l.Measure = func(context.Context, string) time.Duration { return 100 * time.Microsecond }
 		if err := l.Run(t.Context(), func(context.Context) error { return nil }); (err == nil) != c.runs {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}
+}
+
+func always(config *cluster.Config) func() *cluster.Config {
+	return func() *cluster.Config { return config }
+}
+
+// Bug 4022. The other site stays dark, and after a minute a map gives the networks.
+func TestAWaitingStoreHeedsALaterMap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		self := &cluster.Node{Name: "new", Role: cluster.Store, Location: "b", Addr: "192.0.2.1:1"}
+		first := &cluster.Config{Sites: [2]string{"c", "b"}, Nodes: []*cluster.Node{
+			self, {Role: cluster.Keeper, Location: "c", Addr: "c"}, {Role: cluster.Keeper, Location: "b", Addr: "b"},
+		}}
+		later, began := *first, time.Now()
+		later.SiteNetworks = map[string][]string{"b": {"192.0.2.0/24"}}
+		l := Locator{Self: self, Log: slog.New(slog.DiscardHandler), Used: func() bool { return false }}
+		l.Config = func() *cluster.Config {
+			return map[bool]*cluster.Config{true: first, false: &later}[time.Since(began) < time.Minute]
+		}
+		l.OnSubnet = func(context.Context, string) bool { return false }
+		l.Measure = func(_ context.Context, addr string) time.Duration {
+			return map[string]time.Duration{"b": 100 * time.Microsecond}[addr]
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		var waited time.Duration
+		err := l.Run(ctx, func(context.Context) error { waited = time.Since(began); return nil })
+		if err != nil || waited < time.Minute {
+			t.Errorf("it ran after %v, if at all, and ended with %v", waited, err)
+		}
+	})
 }

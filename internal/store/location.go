@@ -35,7 +35,8 @@ type RoundTrip func(ctx context.Context, addr string) time.Duration
 // A Locator finds out whether a store stands at the site that the cluster file says. If it does not, its copies would
 // make frames pass for saved that are in one place only.
 type Locator struct {
-	Config  *cluster.Config
+	// Config gives the newest map, since the cure for a wait is to change that.
+	Config  func() *cluster.Config
 	Self    *cluster.Node
 	Measure RoundTrip
 	// Used says whether the store has claimed a disk, and so has been found in its place before.
@@ -95,10 +96,10 @@ func await(ctx context.Context, pause time.Duration, check func(context.Context)
 
 // checkApart fails if the other site is so near that check cannot tell the two apart, and nothing else does.
 func (l Locator) checkApart(ctx context.Context, used bool) (apart bool, _ error) {
-	if l.Config.SiteNetworks != nil {
+	if l.Config().SiteNetworks != nil {
 		return true, nil
 	}
-	otherSite := l.Config.OtherSite(l.Self.Location)
+	otherSite := l.Config().OtherSite(l.Self.Location)
 	other, _ := l.distance(ctx, otherSite)
 	if other >= farAway {
 		return true, nil
@@ -111,7 +112,7 @@ func (l Locator) checkApart(ctx context.Context, used bool) (apart bool, _ error
 	}
 	withOwn, withOther := l.sharesSubnet(ctx, l.Self.Location), l.sharesSubnet(ctx, otherSite)
 	// Where subnets say nothing, keeping one site out is enough. The other goes on, so no frame is refused.
-	goesOn := l.Config.SiteNumber(l.Self.Location) == 0 && (withOwn || used && !withOther)
+	goesOn := l.Config().SiteNumber(l.Self.Location) == 0 && (withOwn || used && !withOther)
 	if withOwn && !withOther || goesOn {
 		return true, nil
 	} else if other == 0 || other == wire.Refused {
@@ -124,20 +125,20 @@ func (l Locator) checkApart(ctx context.Context, used bool) (apart bool, _ error
 
 // sharesSubnet reports whether one of a site's keepers is on a subnet of this machine's.
 func (l Locator) sharesSubnet(ctx context.Context, site string) bool {
-	onSubnet := func(n *cluster.Node) bool { return l.OnSubnet(ctx, n.Addr) }
-	return slices.ContainsFunc(l.Config.Select(site, cluster.Keeper), onSubnet)
+	onSubnet := func(n *cluster.Node) bool { return l.OnSubnet(ctx, n.Now().Addr) }
+	return slices.ContainsFunc(l.Config().Select(site, cluster.Keeper), onSubnet)
 }
 
 // check fails for a store that is misplaced. If it is not placed either, a later check may find out more.
 func (l Locator) check(ctx context.Context) (placed bool, _ error) {
-	if l.Config.SiteNetworks != nil {
+	if l.Config().SiteNetworks != nil {
 		host, _, _ := net.SplitHostPort(l.Self.Addr)
 		addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-		if placed, err := l.Config.InItsNetworks(l.Self, addresses); placed || err != nil {
+		if placed, err := l.Config().InItsNetworks(l.Self, addresses); placed || err != nil {
 			return placed, err
 		}
 	}
-	otherSite := l.Config.OtherSite(l.Self.Location)
+	otherSite := l.Config().OtherSite(l.Self.Location)
 	var own, other time.Duration
 	for range 3 { // a queue can lengthen one measurement
 		var most bool
@@ -169,13 +170,13 @@ func (l Locator) check(ctx context.Context) (placed bool, _ error) {
 func (l Locator) distance(ctx context.Context, site string) (_ time.Duration, most bool) {
 	ctx, cancel := context.WithTimeout(ctx, sampleWait)
 	defer cancel()
-	keepers := l.Config.Select(site, cluster.Keeper)
-	peers := slices.Concat(keepers, l.Config.Select(site, cluster.Store))
+	keepers := l.Config().Select(site, cluster.Keeper)
+	peers := slices.Concat(keepers, l.Config().Select(site, cluster.Store))
 	peers = slices.DeleteFunc(peers, func(n *cluster.Node) bool { return n == l.Self })
 	trips := make([]time.Duration, min(len(peers), sampleSize))
 	var measuring sync.WaitGroup
 	for i := range trips {
-		measuring.Go(func() { trips[i] = l.Measure(ctx, peers[i].Addr) })
+		measuring.Go(func() { trips[i] = l.Measure(ctx, peers[i].Now().Addr) })
 	}
 	measuring.Wait()
 	toKeepers := median(trips[:min(len(keepers), len(trips))])

@@ -51,7 +51,7 @@ func TestAStoreThatStandsAtTheOtherSiteIsFoundOut(t *testing.T) {
 			}
 		}
 		measure := func(_ context.Context, addr string) time.Duration { return measured[addr] }
-		placed, err := Locator{Config: config, Self: self, Measure: measure}.check(t.Context())
+		placed, err := Locator{Config: always(config), Self: self, Measure: measure}.check(t.Context())
 		if (err != nil) != (c.want == "refused") || placed != (c.want == "placed") {
 			t.Errorf("if %s, it is not %s: %v, %v", c.what, c.want, placed, err)
 		} else if err != nil && !strings.Contains(err.Error(), "congested") { // bug 1101
@@ -82,8 +82,8 @@ func TestANewStoreTakesNothingUntilItsPlaceIsKnown(t *testing.T) {
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
 			defer cancel()
-			ran := false
-			err := Locator{config, self, measure, func() bool { return c.used }, slog.New(slog.DiscardHandler), nil}.
+			ran, used := false, func() bool { return c.used }
+			err := Locator{always(config), self, measure, used, slog.New(slog.DiscardHandler), nil}.
 				Run(ctx, func(ctx context.Context) error { ran = true; <-ctx.Done(); return nil })
 			if ran != c.runs || (err != nil) != (c.standsAt == "b") || time.Since(began) < time.Hour {
 				t.Errorf("%+v: it ran (%v), and ended after %v: %v", c, ran, time.Since(began), err)
@@ -100,7 +100,7 @@ func TestTheNetworksOfItsSitePlaceAStoreWithNoMeasurement(t *testing.T) {
 	}
 	for _, site := range []string{"a", "b"} {
 		self := &cluster.Node{Name: "new", Role: cluster.Store, Location: site, Addr: "localhost:7000"}
-		placed, err := Locator{Config: config, Self: self}.check(t.Context())
+		placed, err := Locator{Config: always(config), Self: self}.check(t.Context())
 		if placed != (site == "a") || (err == nil) != placed {
 			t.Errorf("listed at %s: %v, %v", site, placed, err)
 		}
