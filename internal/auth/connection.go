@@ -42,7 +42,7 @@ func (id *Identity) Listener(l net.Listener, protocols []string, roles ...cluste
 				// The caller would take the alert for its revocation, though the fault may be this location's clock or
 				// files. So none is sent. A worker may have it, since it is of no use without its own site.
 				if len(roles) == 0 && peer.Role != cluster.Worker {
-					hello.Conn.Close()
+					_ = hello.Conn.SetWriteDeadline(time.Unix(1, 0)) // to close it would keep the reason from the log
 				}
 				return err
 			}
