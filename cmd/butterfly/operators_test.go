@@ -40,6 +40,15 @@ func behindWith(answer any) http.HandlerFunc {
 	}
 }
 
+// Bug 3746.
+func TestTheAdviceOnALossSparesOldDisks(t *testing.T) {
+	for _, reason := range []string{"never_received", "destroyed"} {
+		if got := advice(gap{state: client.Lost, reason: reason}); !strings.Contains(got, "butterfly salvage") {
+			t.Errorf("the advice is %q", got)
+		}
+	}
+}
+
 // Bug 3748.
 func TestAMapThatMayBeOldIsPrintedInDoubt(t *testing.T) {
 	keeper := behindWith(client.ClusterMap{Epoch: 1, File: []byte("name: old\n")})

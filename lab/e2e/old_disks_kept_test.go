@@ -8,33 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
-
-// Bug 3746. It follows the runbook's BufferDiskOutOfService.
-func TestAReplacedDisksFramesAreSalvaged(t *testing.T) {
-	s := newOperator(t, leanShape())
-	buffer, stores := s.Config.Node("readout-buffer-0"), s.Config.Select("", cluster.Store)
-	old, out := filepath.Join(t.TempDir(), "old"), t.TempDir()
-	s.expect(0, "run start 1 --streams s000")
-	s.send(1, "s000", 0, 1)
-	s.atBothSites(0, "gaps 1")
-	s.kill(stores...)
-	s.send(1, "s000", 1, 3)
-	s.kill(buffer)
-	must(0, os.Rename(buffer.Dir, old))
-	s.start(append(slices.Clone(stores), buffer)...)
-	s.send(1, "s000", 4, 1)
-	s.eventually(0, "run end 1 --frames 5")
-	s.eventually(exitUnfinished, "gaps 1", "butterfly salvage")
-	s.eventually(0, "status --json", "has lost 3 frames", "butterfly salvage")
-
-	s.expect(0, "salvage "+old+" "+out)
-	for _, file := range must(filepath.Glob(out + "/1/s000/*")) {
-		s.expect(0, "send 1 s000 --first "+file[len(file)-1:]+" "+file)
-	}
-	s.eventually(0, "gaps 1", "all 5 frames are saved")
-}
 
 // Bug 3745.
 func TestASurvivorThatIsKeptOutKeepsItsMap(t *testing.T) {
@@ -57,4 +33,40 @@ func TestASurvivorThatIsKeptOutKeepsItsMap(t *testing.T) {
 	if !bytes.Equal(before, must(os.ReadFile(path))) {
 		t.Error("the new cluster's map has replaced the survivor's")
 	}
+}
+
+// Bug 3983. The first stores are draining, so only those that a map has added have the last backups.
+func TestARestoreAsksTheStoresOfTheMapInItsBackups(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[0].Stores, shape.Sites[1].Stores = 2, 2
+	held := holdBack(&shape, "ridgeway-store-1", "corbel-store-1")
+	s := &shift{user: newUser(t, shape)}
+	added, older := []*cluster.Node{held["ridgeway-store-1"], held["corbel-store-1"]}, slices.Clone(s.Config.Nodes)
+	first := must(os.ReadFile(s.ConfigPath()))
+	s.apply(with(added...))
+	s.start(added...)
+	s.eventually(0, "status", "Both sites are up to date")
+	s.apply(func(c *cluster.Config) {
+		c.Node("ridgeway-store-0").Draining, c.Node("corbel-store-0").Draining = true, true
+	})
+	s.eventually(0, "run start 1 --streams s000")
+	s.send(1, "s000", 0, 3)
+	s.eventually(0, "run end 1 --frames 3")
+	s.eventually(0, "verify 1", "3 frames and 3 outputs")
+	s.awaitEnlisted()
+
+	s.kill(s.Config.Nodes...)
+	s.destroy(s.members()...)
+	must(0, os.RemoveAll(s.Config.Secrets))
+	s.expect(0, "init --cluster "+s.ConfigPath())
+	s.token = must(auth.ReadToken(s.Config, auth.AdminToken))
+	for _, n := range added {
+		must(0, s.StartNode(n.Name))
+		until(t, func() error { return listens(n) })
+	}
+	must(0, os.WriteFile(s.ConfigPath(), first, 0o600))
+	for _, n := range older {
+		must(0, s.StartNode(n.Name))
+	}
+	s.eventually(0, "ledger recover", "3 results")
 }

@@ -44,15 +44,16 @@ func (rs *Restorer) RestoreLedger(w http.ResponseWriter, r *http.Request, _ requ
 	join := r.URL.Query().Get("join") == "true"
 	gather := func() (results.Evidence, error) {
 		e := results.Evidence{
-			Enlisted: map[string]results.Marks{}, Stored: map[string]results.Marks{}, Quorum: quorum(rs.Config),
+			Enlisted: map[string]results.Marks{}, Stored: map[string]results.Marks{},
 			AcceptLoss: r.URL.Query().Get("accept_loss") == "true", Join: join, Noted: map[string]results.Marks{},
 		}
 		if err := rs.chooseIncarnation(r.Context(), join); err != nil {
 			return e, err
 		}
+		rs.followBackedUpMaps(r.Context())
 		err := rs.askKeepers(r.Context(), &e)
 		rs.fetchBackups(r.Context(), &e)
-		e.Runs = rs.runCopies()
+		e.Quorum, e.Runs = quorum(rs.Config), rs.runCopies()
 		if rs.listOutputs(&e); err == nil {
 			rs.readPacks(r.Context(), &e)
 		}

@@ -186,6 +186,7 @@ func TestThrottlingComesWhenItWasForecast(t *testing.T) {
 	w.pass(61)
 	w.troubles()
 	w.says("Run 9 has lost 1 frame:")
+	w.says("butterfly salvage") // bug 3746
 }
 
 func TestBackfillPassingThroughUnknownIsNoAlarm(t *testing.T) {

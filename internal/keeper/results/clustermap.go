@@ -16,6 +16,21 @@ func (c *Core) SetClusterMap(value []byte) *Txn {
 
 func mapKey() string { return nodeKey(kindMap, "current") }
 
+// MapsIn lists the cluster's maps that some backups of an incarnation have. It passes over any that cannot be read.
+func MapsIn(backups [][]byte, incarnation uint64) (values [][]byte) {
+	key := mapKey()
+	for _, data := range backups {
+		if b, err := decode[Backup](data); err == nil && b.Origin.Incarnation == incarnation {
+			for _, r := range b.Records {
+				if r.Key == key {
+					values = append(values, r.Value)
+				}
+			}
+		}
+	}
+	return values
+}
+
 // RunsAsMirrored holds if no run's record is newer than the mirror is now.
 func (c *Core) RunsAsMirrored() Condition {
 	records := nodeKey(kindRecord, "")

@@ -1,0 +1,41 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/clustermap"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+)
+
+// followBackedUpMaps has the keeper go by the newest map in the backups, since that may list stores with newer ones.
+// No node may have it, as under a new authority.
+func (rs *Restorer) followBackedUpMaps(ctx context.Context) {
+	for rs.takeBackedUpMap(ctx) {
+		hearing, cancel := context.WithTimeout(ctx, timing.LedgerSession) // a store that stays silent is a doubt
+		for slices.ContainsFunc(rs.Config.Select("", cluster.Store), rs.unheard) && clock.Sleep(hearing, watch.Tick) {
+		}
+		cancel()
+	}
+}
+
+// takeBackedUpMap reports whether the stores' backups have brought the keeper a newer map.
+func (rs *Restorer) takeBackedUpMap(ctx context.Context) bool {
+	found := results.Evidence{Enlisted: map[string]results.Marks{}}
+	rs.fetchBackups(ctx, &found)
+	held, _ := rs.Maps.Current()
+	newest := held
+	for _, value := range results.MapsIn(found.Backups, uint64(watch.AskFounding(rs.watch, (*catalog.Founding).Own))) {
+		m := &clustermap.Map{}
+		if json.Unmarshal(value, m) == nil && m.Serial > newest.Serial && (held.Serial == 0 || m.Founded == held.Founded) {
+			newest = m
+		}
+	}
+	return newest != held && rs.Maps.Take(newest) == nil
+}
