@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -27,6 +28,13 @@ func (m *Manager) GetPass(w http.ResponseWriter, r *http.Request, t request.Targ
 	pass, err := m.describe(r, t)
 	if err != nil {
 		return err
+	}
+	// Scripts act on this verdict, so a restore must not take it back. A change is answered without that wait.
+	if pass.Complete && r.Method == http.MethodGet {
+		if err := m.db.AwaitPassBackup(r.Context(), t.Run, t.Pass); err != nil {
+			pass.State, pass.Complete, pass.Incomplete = client.Running, false, "its last results are in no backup"
+			w.Header().Set(client.BehindHeader, fmt.Sprintf("%s: %.300v", m.Self.Name, err))
+		}
 	}
 	return wire.WriteJSON(w, http.StatusOK, pass)
 }

@@ -222,6 +222,11 @@ func (db *DB) awaitShowable(ctx context.Context, identity string, key frame.Key)
 	return db.awaitBackup(ctx, identity, func(c *results.Core) bool { return c.ResultBackedUp(key) })
 }
 
+// AwaitPassBackup is awaitBackup for all of a pass's results.
+func (db *DB) AwaitPassBackup(ctx context.Context, run uint64, pass string) error {
+	return db.awaitBackup(ctx, "", func(c *results.Core) bool { return c.PassBackedUp(run, pass) })
+}
+
 // Identity tells the ledger from any that it has replaced, or that replaces it.
 func (db *DB) Identity() string { return read(db, (*results.Core).Identity) }
 

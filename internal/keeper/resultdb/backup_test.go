@@ -169,6 +169,10 @@ func TestResultsThatTheStoresHaveBackedUpNeedNoNewBackup(t *testing.T) {
 	if _, ok, err := k.Lookup(t.Context(), unshown.Key); ok || err == nil {
 		t.Errorf("looking up a result that is in no backup gave %t and %v", ok, err)
 	}
+	check(t, k.AwaitPassBackup(t.Context(), 1, frame.Prompt)) // bug 3984
+	if k.AwaitPassBackup(t.Context(), 2, frame.Prompt) == nil {
+		t.Error("a pass is vouched for whose result is in no backup")
+	}
 }
 
 // noPacks is an archive that takes none.

@@ -233,6 +233,12 @@ func (c *Core) BackedUp(revision int64) bool {
 	return c.backups.showable >= max(min(revision, c.backups.changed), 1)
 }
 
+// PassBackedUp reports whether all of a pass's results may be shown.
+func (c *Core) PassBackedUp(run uint64, pass string) bool {
+	s := c.passStates[passID{run, pass}]
+	return s == nil || c.BackedUp(s.newest())
+}
+
 // ResultBackedUp reports whether a frame's result may be shown.
 // One that came with the load has no revision of its own, and goes by the newest in its pass.
 func (c *Core) ResultBackedUp(k frame.Key) bool {
