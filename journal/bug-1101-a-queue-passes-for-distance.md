@@ -13,3 +13,5 @@ its own site was 7.3 ms away, and the other 14 µs. With the queue idle, it star
 One more case of that test failed first.
 
 **What is left** belongs to the limit of bug 703. Between sites that are under 2 ms apart, a store still does not start while such a queue stands. systemd tries it again every second.
+
+**Weighed later, and not built.** A store that shares a subnet with its own site's keepers only could be let run, whatever its round trips say. But a store that was moved to the other site on a stretched VLAN shows just the same subnet and times. Its copies would then make frames pass for saved, where the refusal costs only time. `site_networks` now ends the refusal as soon as the store's own file has them ([bug 4023](bug-4023-a-store-ignored-its-edited-networks.md)).
