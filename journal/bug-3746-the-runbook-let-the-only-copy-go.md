@@ -8,4 +8,4 @@
 
 **The mend.** `gaps` and `status` say that a disk which was replaced or given up may have the only copies, and name `salvage`. The runbook keeps the disk until it is salvaged, or its runs have settled with no loss.
 
-**The test.** `TestAReplacedDisksFramesAreSalvaged` in lab/e2e. The finder's script failed before the mend, and held after it.
+**The tests.** `TestTheAdviceOnALossSparesOldDisks` in cmd/butterfly, and `TestThrottlingComesWhenItWasForecast` in internal/keeper/health. The finder's script failed before the mend, and held after it.
