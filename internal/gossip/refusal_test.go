@@ -19,7 +19,8 @@ func (s *Service) postdate() {
 	authority := must(tls.LoadX509KeyPair(filepath.Join(secrets, "ca.pem"), filepath.Join(secrets, "authority.pem")))
 	own := must(tls.LoadX509KeyPair(path, path))
 	own.Leaf.NotBefore = own.Leaf.NotBefore.AddDate(1, 0, 0)
-	cert := must(x509.CreateCertificate(rand.Reader, own.Leaf, authority.Leaf, own.Leaf.PublicKey, authority.PrivateKey))
+	leaf := own.Leaf
+	cert := must(x509.CreateCertificate(rand.Reader, leaf, authority.Leaf, leaf.PublicKey, authority.PrivateKey))
 	text := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert})
 	key := &pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(own.PrivateKey))}
 	must(0, os.WriteFile(path+".new", append(text, pem.EncodeToMemory(key)...), 0o600))

@@ -33,7 +33,8 @@ func (rs *Restorer) takeBackedUpMap(ctx context.Context) bool {
 	newest := held
 	for _, value := range results.MapsIn(found.Backups, uint64(watch.AskFounding(rs.watch, (*catalog.Founding).Own))) {
 		m := &clustermap.Map{}
-		if json.Unmarshal(value, m) == nil && m.Serial > newest.Serial && (held.Serial == 0 || m.Founded == held.Founded) {
+		err := json.Unmarshal(value, m)
+		if err == nil && m.Serial > newest.Serial && (held.Serial == 0 || m.Founded == held.Founded) {
 			newest = m
 		}
 	}
