@@ -101,11 +101,21 @@ func (c *Custody) splitHasServed(backlog int64) bool {
 	return c.split.on && c.bothStrained() && backlog < c.room()/marginShare
 }
 
+// extrasAreLate reports whether busy stores are behind with copies that cross no link. A split makes more of those.
+func (c *Custody) extrasAreLate(now time.Time) bool {
+	lag := max(c.routes[0].lanes[extraCopy].lag(now), c.routes[1].lanes[extraCopy].lag(now))
+	return lag > timing.SecondSite && c.storesSetThePace()
+}
+
+func (c *Custody) splitIsNeeded(now time.Time) bool {
+	return min(c.routes[0].answering, c.routes[1].answering) > 0 && now.Sub(c.split.late) < c.split.hold
+}
+
 // decideSplit begins or ends a split, and reports whether it has.
 func (c *Custody) decideSplit(now time.Time) bool {
 	s, was := &c.split, c.split.on
 	backlog := c.bytesAt[noSite] + s.refused
-	needed := min(c.routes[0].answering, c.routes[1].answering) > 0 && now.Sub(s.late) < s.hold
+	needed := c.splitIsNeeded(now)
 	// In a small buffer the frames' own lumps pass for growth over the least. Only that over the first is sure.
 	margin := c.room() / marginShare
 	if s.on && now.Sub(s.changed) < splitHold { // any split loses ground at first, so it is judged from its peak
@@ -114,6 +124,8 @@ func (c *Custody) decideSplit(now time.Time) bool {
 	switch grown, losing := backlog > s.leastBacklog+margin, backlog > s.firstBacklog+margin; {
 	case !needed:
 		s.barred, s.proven = c.storesSetThePace(), false
+	case c.extrasAreLate(now):
+		s.barred = true
 	case s.barred && (losing || grown && !c.bothStrained()):
 		s.barred, s.proven = false, true
 	case c.storesSetThePace() && (losing || !s.proven), c.splitHasServed(backlog):
