@@ -282,3 +282,13 @@ func TestATimeoutIsNoFailureIfTheWatchSlowedTheProgram(t *testing.T) {
 		}
 	}
 }
+
+// TestTwoNamesOfOneFileStayOne is expected to fail: see journal/bug-3966-a-hard-link-keeps-the-old-bytes.md.
+func TestTwoNamesOfOneFileStayOne(t *testing.T) {
+	t.Parallel()
+	dir := installOrdinary(t)
+	assert.Must(0, os.Link(dir+"/tables/a", dir+"/twin"))
+	if got := outputOf(t, evaluating(t, dir), "printf new >tables/a; cat twin"); got != "new" {
+		t.Skipf("expected to fail: the other name has %q", got)
+	}
+}
