@@ -782,3 +782,8 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3967](bug-3967-a-renamed-directory-was-stale.md): a directory was a "stale file handle" once it had been renamed in the real `dir`
 - [4041](bug-4041-a-pipe-was-kept-for-good.md): a program that had failed once by chance could fail for good
 - [4042](bug-4042-an-unjoined-child-lost-its-file.md): a resident or shared task lost the file of a child that it had not joined
+- [3983](bug-3983-a-restore-missed-the-maps-stores.md): under a new authority, a restore did not ask the stores that a map had added
+- [3984](bug-3984-wait-vouched-for-results-in-no-backup.md): `wait` called a pass complete whose results no backup had
+- [4021](bug-4021-a-wrong-clock-passed-for-a-revocation.md): one site's wrong clock put the other site's keepers out of service
+- [4022](bug-4022-a-waiting-store-missed-a-later-map.md): a waiting store never heard of the `site_networks` that it asked for
+- [4023](bug-4023-a-store-ignored-its-edited-networks.md): a store ignored the `site_networks` of its edited file
