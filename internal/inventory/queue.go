@@ -23,8 +23,9 @@ type RunRequest struct {
 	Parameters map[string]string `cbor:"8,keyasint,omitempty"`
 	Keys       string            `cbor:"9,keyasint,omitempty"`
 
-	// Defaults is a digest of the keys that the map of an opening's keeper gives to a prompt pass. It is empty if the
-	// opening takes nothing from a map.
+	// Given is the JSON of the keys that an opening's client gave for the prompt pass, and Defaults a digest of what
+	// its keeper's map made of them. Both are empty if the opening takes nothing from a map.
+	Given    string `cbor:"15,keyasint,omitempty"`
 	Defaults string `cbor:"14,keyasint,omitempty"`
 	// Unfounded says that an opening's keeper had heard only empty disks, and could not know if the number was taken.
 	Unfounded bool `cbor:"13,keyasint,omitempty"`
@@ -205,7 +206,7 @@ func (q RunRequest) compare(o RunRequest) int {
 	order := cmp.Or(cmp.Compare(q.Kind, o.Kind), cmp.Compare(q.After, o.After), cmp.Compare(o.Frames, q.Frames),
 		cmp.Compare(q.Opened, o.Opened), cmp.Compare(q.Period, o.Period), slices.Compare(q.Streams, o.Streams),
 		cmp.Compare(q.Program, o.Program), cmp.Compare(q.Keys, o.Keys), CompareBools(q.Copied, o.Copied),
-		cmp.Compare(q.Defaults, o.Defaults))
+		cmp.Compare(q.Defaults, o.Defaults), cmp.Compare(q.Given, o.Given))
 	if order != 0 || maps.Equal(q.Parameters, o.Parameters) {
 		return order
 	}

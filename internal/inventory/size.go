@@ -40,7 +40,7 @@ func sizeOfNames(names []string) (size int) {
 }
 
 func (q RunRequest) size() int {
-	size := fixedBytes + len(q.Program) + len(q.Keys) + len(q.Defaults)
+	size := fixedBytes + len(q.Program) + len(q.Keys) + len(q.Given) + len(q.Defaults)
 	size += sizeOfNames(q.Patterns) + sizeOfNames(q.Streams)
 	for name, value := range q.Parameters {
 		size += 2*numberBytes + len(name) + len(value)

@@ -21,7 +21,7 @@ import (
 // A file that takes something away, loosens a safeguard, or was that of an earlier map, must be that of every keeper.
 
 // Compared reports whether the keeper's own file has been compared with the map, and has become the map if it may.
-func (m *Manager) Compared() bool { return m.refusal.Load() != nil }
+func (m *Manager) Compared() bool { return m.watch.FileCompared.Load() }
 
 // Refusal says why the changes in the keeper's own file are not made, or is empty.
 func (m *Manager) Refusal() string {
@@ -50,6 +50,7 @@ func (m *Manager) offerOwnFile(ctx context.Context, current stored) error {
 		m.Log.Warn("the changes in this keeper's file are not made", "why", refusal)
 	}
 	m.refusal.Store(&refusal)
+	m.watch.FileCompared.Store(true)
 	return nil
 }
 

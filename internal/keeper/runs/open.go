@@ -161,7 +161,7 @@ func (m *Manager) readOpening(w http.ResponseWriter, r *http.Request, t request.
 	if err := m.watch.TakeLedgersMap(); err != nil {
 		return o, err
 	}
-	defaults := watch.DefaultsOf(m.Config.Now())
+	config := m.Config.Now() // if a newer one comes meanwhile, the ledger will notice
 	// A repeat has the first request's time, so that it is queued only once.
 	asked := inventory.RunRecord{
 		Opened:   cmp.Or(m.watch.RunRecord(t.Run).Opened, clock.Now().UnixMilli()),
@@ -185,10 +185,17 @@ func (m *Manager) readOpening(w http.ResponseWriter, r *http.Request, t request.
 	o.prompt, err = m.readPrompt(w, r, t.Run, spec)
 	o.RunRequest = tasks.WithPrompt(asked, o.prompt.PassSpec).OpeningRequest()
 	if !spec.Exact {
-		o.Defaults = defaults
+		o.RunRequest = m.watch.UnderMap(o.RunRequest, config, promptKeys(spec))
 	}
 	o.Unfounded = !watch.AskFounding(m.watch, (*catalog.Founding).Own).Founded()
 	return o, err
+}
+
+func promptKeys(spec client.RunSpec) client.PassSpec {
+	return client.PassSpec{
+		Program: spec.Program, Parameters: spec.Parameters, Files: spec.Files, Groups: spec.Groups, Span: spec.Span,
+		Input: spec.Input,
+	}
 }
 
 // readPrompt checks the prompt pass that an opening asks for, and makes sure of its files.
@@ -198,10 +205,7 @@ func (m *Manager) readPrompt(
 	if err := m.passes.ResolveFiles(w, r, run, spec.Files); err != nil {
 		return none, err
 	}
-	keys := client.PassSpec{
-		Program: spec.Program, Parameters: spec.Parameters, Files: spec.Files, Groups: spec.Groups, Span: spec.Span,
-		Input: spec.Input,
-	}
+	keys := promptKeys(spec)
 	if !spec.Exact {
 		keys = m.Config.Now().Passes[frame.Prompt].Fill(keys)
 	}

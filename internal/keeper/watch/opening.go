@@ -16,11 +16,32 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/task"
 )
 
-// DefaultsOf is a digest of the keys that a map gives to a prompt pass.
-func DefaultsOf(config *cluster.Config) string {
-	keys := config.Passes[frame.Prompt].Fill(client.PassSpec{})
-	digest := sha256.Sum256(assert.Must(json.Marshal(keys)))
+// defaultsOf is a digest of what a map makes of the keys that were given for a prompt pass, which are in JSON.
+func defaultsOf(config *cluster.Config, given string) string {
+	var keys client.PassSpec
+	_ = json.Unmarshal([]byte(given), &keys) // a keeper wrote it
+	digest := sha256.Sum256(assert.Must(json.Marshal(config.Passes[frame.Prompt].Fill(keys))))
 	return hex.EncodeToString(digest[:8])
+}
+
+func namedByWildcards(q inventory.RunRequest, streams []string) []string {
+	wild := slices.DeleteFunc(slices.Clone(q.Patterns), func(pattern string) bool { return !task.IsWild(pattern) })
+	named, _ := task.MatchStreams(wild, streams) // a pattern may match none of them
+	return named
+}
+
+// UnderMap notes in an opening what it has taken from a map, beside the keys that were given. If the keeper's edited
+// file may be about to replace that map, the opening hides neither its new streams nor its other defaults.
+func (w *Watcher) UnderMap(q inventory.RunRequest, config *cluster.Config, given client.PassSpec) inventory.RunRequest {
+	q.Given = string(assert.Must(json.Marshal(given)))
+	q.Defaults = defaultsOf(config, q.Given)
+	if w.Maps.Edited() && !w.FileCompared.Load() {
+		q.Streams = inventory.Union(q.Streams, namedByWildcards(q, w.Maps.Own.Streams()))
+		if edited := defaultsOf(w.Maps.Own, q.Given); edited != q.Defaults {
+			q.Defaults += edited // which is that of no map
+		}
+	}
+	return q
 }
 
 // TakeLedgersMap has the keeper go by the map in its mirror of the ledger, if that is newer than its own.
@@ -53,10 +74,8 @@ func (w *Watcher) UnderLedgersMap(
 	if len(streams) == 0 {
 		streams = config.Streams()
 	}
-	wild := slices.DeleteFunc(slices.Clone(q.Patterns), func(pattern string) bool { return !task.IsWild(pattern) })
-	named, _ := task.MatchStreams(wild, streams) // a pattern may match none of them
-	opened.Streams = inventory.Union(opened.Streams, named)
-	if q.Defaults != DefaultsOf(config) {
+	opened.Streams = inventory.Union(opened.Streams, namedByWildcards(q, streams))
+	if q.Defaults != defaultsOf(config, q.Given) {
 		opened.Stall = max(opened.Stall, inventory.OpenedTwice)
 	}
 	return opened, nil

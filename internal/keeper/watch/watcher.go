@@ -24,6 +24,8 @@ type Watcher struct {
 	// Life ends when the keeper stops. The keeper then waits for the goroutines in Background.
 	Life       context.Context
 	Background sync.WaitGroup
+	// FileCompared is set once the keeper's own file has been compared with the map, and has become the map if it may.
+	FileCompared atomic.Bool
 
 	db        *resultdb.DB
 	listeners Listeners
