@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -198,7 +199,7 @@ func (t *Table) finish(a *attempt, r work.Report) {
 	t.notePace(a)
 	a.worker.returns, a.worker.overdue = 0, 0
 	if a.pass.priority == background {
-		a.worker.laterReturns = 0
+		delete(a.worker.later, a.pass.owner)
 	}
 	a.pass.outbreak = outbreak{clearedAt: t.now}
 	if a.Canary {
@@ -224,10 +225,11 @@ func (t *Table) recordReturn(a *attempt) {
 	if !signalled(a.Report) {
 		a.pass.handBacks.note(a, t.now)
 	}
-	// A later pass may lack room where the prompt pass does not, so it pauses the worker only for later passes.
+	// A later pass may lack room where others do not, so it pauses the worker only for its owner's later passes.
 	returns, pausedUntil := &w.returns, &w.pausedUntil
 	if a.pass.priority == background {
-		returns, pausedUntil = &w.laterReturns, &w.laterPausedUntil
+		later := cmp.Or(w.later[a.pass.owner], &pause{})
+		w.later[a.pass.owner], returns, pausedUntil = later, &later.returns, &later.until
 	}
 	if *returns++; *returns > 1 {
 		*pausedUntil = t.now.Add(backoff(*returns - 1))

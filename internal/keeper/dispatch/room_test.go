@@ -37,3 +37,25 @@ func TestALaterPassWithoutRoomForSecondCopiesDoesNotStopThePromptPass(t *testing
 		t.Errorf("%d of %d frames have a prompt result", got, 40*40)
 	}
 }
+
+// Bug 4121.
+func TestAPassWithoutRoomPausesNoWorkerForAnotherOwner(t *testing.T) {
+	w := newWorld(t, 1, 1, 2)
+	w.program = logNormal(50*time.Millisecond, 0)
+	w.complaint, w.cause = "storing the output: "+cluster.StoreFull, work.NoRoom
+	w.failWhen(work.Returned, func(_ *process, key frame.Key) bool { return key.Pass == "large" })
+	w.programs, w.owners = map[string]string{"large": "prompt"}, map[string]string{"large": "ann", "small": "bob"}
+	w.emit(200)
+	w.wait(time.Minute)
+	tried := len(w.starts)
+	w.wait(time.Minute)
+	if again := len(w.starts) - tried; again > 60 {
+		t.Errorf("the pass that has no room was tried %d times in a minute", again)
+	}
+	w.programs["small"] = "prompt"
+	w.emit(0)
+	w.wait(10 * time.Second)
+	if got := w.resultsOf("small"); got != 200 {
+		t.Errorf("the other owner's pass has %d of 200 results", got)
+	}
+}

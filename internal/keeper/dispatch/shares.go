@@ -14,6 +14,7 @@ import (
 
 // An owner is all the background passes of one identity.
 type owner struct {
+	name   string
 	weight float64
 	// passes counts those that compete for slots. They fill so many slots, and so many more are promised to them.
 	passes, slots, promised int
@@ -45,7 +46,7 @@ func compareGrants(a, b *pass) int { return cmp.Or(compareTurns(a, b), a.granted
 func (t *Table) ownerNamed(name string) *owner {
 	if t.owners[name] == nil {
 		phase := float64(crc32.ChecksumIEEE([]byte(name))) / (1 << 32)
-		o := &owner{weight: float64(t.config.Weight(name)), phase: phase}
+		o := &owner{name: name, weight: float64(t.config.Weight(name)), phase: phase}
 		o.lead, t.owners[name] = t.firstLead(o), o
 	}
 	return t.owners[name]

@@ -35,10 +35,9 @@ type worker struct {
 	returns     int // attempts returned in a row
 	overdue     int // prompt attempts that have become overdue since it last finished one
 	pausedUntil time.Time
-	// laterReturns and laterPausedUntil are the same for background passes alone.
-	laterReturns     int
-	laterPausedUntil time.Time
-	probations       map[*pass]*probation
+	// later has the same for each owner's background passes alone.
+	later      map[*owner]*pause
+	probations map[*pass]*probation
 	// succeededAt is when it began the attempt that last succeeded, and succeededIn in which pass.
 	succeededAt time.Time
 	succeededIn *pass
@@ -46,6 +45,12 @@ type worker struct {
 	uncopied bool
 	// offersAsOf is the serial of the map by which it offers its programs.
 	offersAsOf int64
+}
+
+// A pause keeps a worker from the passes whose attempts it has returned.
+type pause struct {
+	returns int
+	until   time.Time
 }
 
 // maxForged bounds the made-up attempts that a keeper remembers of one process. A key can pose as any number of processes.
@@ -58,6 +63,7 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat work.Heartbeat) bool {
 	w := t.workers[id]
 	if w == nil {
 		w = &worker{id: id, joined: now, byName: map[string]*attempt{}, revoked: map[string]bool{}, probations: map[*pass]*probation{}}
+		w.later = map[*owner]*pause{}
 		w.machine = beat.Machine
 		t.workers[id], t.roster = w, append(t.roster, w)
 	} else if beat.Seq <= w.seq {
@@ -222,6 +228,7 @@ func (t *Table) count(w *worker) {
 		return
 	}
 	t.counts.Workers++
+	maps.DeleteFunc(w.later, func(o *owner, _ *pause) bool { return t.owners[o.name] != o })
 	quarantined := false
 	for p, d := range w.probations {
 		if t.findPass(p.id) != p {
@@ -249,7 +256,7 @@ func (w *worker) suits(p *pass) bool {
 // readyFor reports whether a worker can be given one of a pass's frames now.
 func (t *Table) readyFor(w *worker, p *pass) bool {
 	d := w.probations[p]
-	if p.priority == background && t.now.Before(w.laterPausedUntil) {
+	if later := w.later[p.owner]; later != nil && p.priority == background && t.now.Before(later.until) {
 		return false
 	}
 	return t.available(w) && t.free(w) >= p.width && w.runs(p) && (d == nil || !d.onlyCanaries()) && !t.savedFrom(w, p)
