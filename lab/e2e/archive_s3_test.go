@@ -101,3 +101,26 @@ func TestADeletionRestoresTheColdObjectsThatWereNotReadAsTheyAre(t *testing.T) {
 	c.corbel.Do(func() { c.corbel.Files[path].Data = good })
 	c.eventually(0, "run delete 1")
 }
+
+// Bugs 4122 and 4123.
+func TestColdOutputsAreRestoredBesideTheFramesAndAreWaitedFor(t *testing.T) {
+	c := evictedToS3(t, time.Hour)
+	a, output := c.ridgeway, "/"+c.ridgeway.Glob(outputBundles)[0]
+	var asked atomic.Int32
+	lose(a, "manifests/read/*")
+	a.Do(func() {
+		chill(a)
+		a.Before = func(r *http.Request) int {
+			if r.URL.Path == output && r.URL.Query().Has("restore") {
+				asked.Add(1)
+			}
+			return 0
+		}
+	})
+	c.expect(exitRefused, "run delete 1", "delete the run again later")
+	if asked.Load() == 0 {
+		t.Error("the deletion leaves the outputs cold until the frames have been restored")
+	}
+	a.Do(func() { a.Busy = false })
+	c.expect(0, "verify 1")
+}

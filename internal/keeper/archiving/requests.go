@@ -162,7 +162,7 @@ func (s *Service) verify(ctx context.Context, run uint64, streams []string, foun
 			}
 			if err == nil {
 				found.Intact[stream] = frames
-			} else if !passing(err) || s.watch.RunRecord(run).Deleted() || v == nil || v.archive.Place() != s.place() {
+			} else if v == nil || !v.awaits(run, err) {
 				found.Problems[stream] = err.Error()
 			}
 			return err == nil || found.Problems[stream] != ""
@@ -172,11 +172,24 @@ func (s *Service) verify(ctx context.Context, run uint64, streams []string, foun
 		}
 	}
 	if unclaimed == nil {
-		v.verifies = true
-		if err := s.checking.do(ctx, func() error { return v.checkOutputs(ctx, run) }); err != nil {
+		if err := v.verifyOutputs(ctx, run); err != nil {
 			found.OutputsProblem = err.Error()
 		}
 	}
+}
+
+func (v *visit) verifyOutputs(ctx context.Context, run uint64) error {
+	for v.verifies = true; ; {
+		err := v.checking.do(ctx, func() error { return v.checkOutputs(ctx, run) })
+		if !v.awaits(run, err) || !clock.Sleep(ctx, timing.Heartbeat) {
+			return err
+		}
+	}
+}
+
+// awaits reports whether a check of a run is to be tried again, as when the archive is fetching a file from tape.
+func (v *visit) awaits(run uint64, err error) bool {
+	return passing(err) && !v.watch.RunRecord(run).Deleted() && v.archive.Place() == v.place()
 }
 
 func (s *Service) noteVerifying(run uint64, more int) {

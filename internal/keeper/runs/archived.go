@@ -139,6 +139,17 @@ func (m *Manager) prove(ctx context.Context, _ wire.Peer, req proofRequest) (non
 	if settings == nil || settings.Demand() != req.Demand {
 		return none, wire.Errorf(http.StatusConflict, "the cluster's map has just changed that archive")
 	}
+	proven, err := m.proveFrames(ctx, req)
+	// The outputs are staged beside the frames, since a copy that has come from tape stays only for a time.
+	if req.Outputs && (err == nil || wire.Status(err) == http.StatusLocked) {
+		if err := m.ArchiveOutputs(ctx, req.Series.Run); err != nil {
+			return none, unproven(fmt.Errorf("it lacks outputs: %w", err))
+		}
+	}
+	return proven, err
+}
+
+func (m *Manager) proveFrames(ctx context.Context, req proofRequest) (none inventory.Extent, _ error) {
 	var manifest bundle.Manifest
 	archive, err := m.OwnArchive(ctx, req.Series)
 	if err == nil {
@@ -157,11 +168,6 @@ func (m *Manager) prove(ctx context.Context, _ wire.Peer, req proofRequest) (non
 	}
 	if err := archive.Check(ctx, manifest.Files(), m.ReadBack); err != nil {
 		return none, unproven(err)
-	}
-	if req.Outputs {
-		if err := m.ArchiveOutputs(ctx, req.Series.Run); err != nil {
-			return none, unproven(fmt.Errorf("it lacks outputs: %w", err))
-		}
 	}
 	_, proven := distinct(req.Series.Stream, manifest.Copies())
 	return proven, nil
