@@ -111,7 +111,6 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 	if h.Incarnation() == inventory.NoIncarnation {
 		h.emptyBoot = h.Boot()
 	}
-	n.Gossip.JudgeDisksBy(h.isMember)
 	h.ReadRecords()
 	// Now, before news of a newer run of the same number can replace the deletion. A failure is tried again.
 	_ = h.Purge()
@@ -142,6 +141,7 @@ func (h *Host) ReadRecords() {
 
 // Serve answers keepers' Watch, Note, Found, Survey, ReadRun and Saved.
 func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
+	h.node.Gossip.JudgeDisksBy(h.isMember)
 	h.notices.serve(s)
 	protocol.Note.Serve(s, func(_ context.Context, _ wire.Peer, records inventory.Records) (protocol.Done, error) {
 		if h.Told != nil {
