@@ -8,6 +8,6 @@
 
 **The mend.** Every cure covers its row and its groups, in any pass of any run.
 
-**The cost.** The cure of one incomplete result of a plain pass takes up to 1,000 more look-ups, and one for each stream. A listing does that once for each row.
+**The cost.** The cure of one incomplete result of a plain pass takes up to 1,000 more look-ups, and one for each stream. A listing does that once for each row. `get --dir` asks for each result alone: for 1,000 such results, an independent test measured 9.3 s of the keepers' CPU, where it was 1.9 s.
 
 **The test.** `TestOneRedoMendsARowOfAnyPassInAnyRun`.

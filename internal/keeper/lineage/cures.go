@@ -75,29 +75,31 @@ func (q *Inquiry) groupsToRedo(ctx context.Context, key frame.Key) ([]string, er
 const maxRow = 1000
 
 // rowToRedo is a task and its neighbours, as far as they all await a redo. A late buffer spoils many tasks in a row,
-// and so does a rolling file.
+// and so does a rolling file. It passes over numbers with no result, such as those that a sample leaves out.
 func (q *Inquiry) rowToRedo(ctx context.Context, key frame.Key) (_ frame.Set, err error) {
 	outputs := key.Series()
 	if row := q.dueRows[outputs]; row.Has(key.N) {
 		return row, nil
 	}
-	awaits := func(n uint32) (yes bool) {
-		if err == nil {
-			yes, err = q.awaitsRedo(ctx, outputs.At(n))
-			q.Forget()
+	first, last, start := key.N, key.N, key.N-key.N%maxRow
+	goesOn := func(n uint32, end *uint32) bool {
+		defer q.Forget()
+		var found, awaits bool
+		if _, found, err = q.lookUp(ctx, outputs.At(n)); err == nil && found {
+			if awaits, err = q.awaitsRedo(ctx, outputs.At(n)); awaits {
+				*end = n
+			}
 		}
-		return yes
+		return err == nil && (awaits || !found)
 	}
-	from, to := key.N, key.N+1
-	for from%maxRow != 0 && awaits(from-1) {
-		from--
+	for n := first; n > start && goesOn(n-1, &first); n-- {
 	}
-	for to%maxRow != 0 && awaits(to) {
-		to++
+	done, _ := q.db.Done(outputs)
+	for n := last + 1; err == nil && n%maxRow != 0 && n < done.End() && goesOn(n, &last); n++ {
 	}
 	if err != nil {
 		return nil, err
 	}
-	q.dueRows[outputs] = frame.Span(from, to)
+	q.dueRows[outputs] = frame.Span(first, last+1)
 	return q.dueRows[outputs], nil
 }

@@ -62,11 +62,12 @@ func TestASoundFailureReplacesAnIncompleteOutput(t *testing.T) {
 	}
 }
 
-// Bug 3942. The tasks are those of single frames, and the one that asks is in a later run.
+// Bugs 3942 and 3988. The tasks are those of some single frames, and the one that asks is in a later run.
 func TestOneRedoMendsARowOfAnyPassInAnyRun(t *testing.T) {
 	j := keeperWithResults(t)
 	first, suspect := passOf("hits", client.PassSpec{}), results.Result{Worker: "w"}
-	record(t, j, first, suspect, suspect)
+	record(t, j, first, suspect, suspect, results.Result{Key: frame.Key{N: 3}, Worker: "w"},
+		results.Result{Key: frame.Key{N: 5}})
 	persist(t, func() error { return j.db.Distrust(t.Context(), results.Distrust{Worker: "w", Run: new(uint64(1))}) })
 	for _, run := range []uint64{1, 2} {
 		var cure string
@@ -75,7 +76,7 @@ func TestOneRedoMendsARowOfAnyPassInAnyRun(t *testing.T) {
 			cure, err = j.Inquire(run).nextRedo(t.Context(), next)
 			return err
 		})
-		if !strings.HasSuffix(cure, "--frames 0-1") {
+		if !strings.HasSuffix(cure, "--frames 0-3") {
 			t.Errorf("in run %d the cure is %q", run, cure)
 		}
 	}
