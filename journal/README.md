@@ -787,3 +787,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [4021](bug-4021-a-wrong-clock-passed-for-a-revocation.md): one site's wrong clock put the other site's keepers out of service
 - [4022](bug-4022-a-waiting-store-missed-a-later-map.md): a waiting store never heard of the `site_networks` that it asked for
 - [4023](bug-4023-a-store-ignored-its-edited-networks.md): a store ignored the `site_networks` of its edited file
+- [3985](bug-3985-an-opening-just-before-an-edited-file.md): a run that was opened while the cluster started with an edited file took the old one
+- [3986](bug-3986-own-parameters-stalled-a-run.md): a run with parameters of its own stalled because the default had changed
+- [3988](bug-3988-a-sampled-pass-asked-for-a-redo-a-frame.md): a pass over every second frame asked for a redo for each
+- [3947](bug-3947-a-cure-that-cannot-finish.md): a printed cure cannot finish if the calibration's run is in its grace, or its prompt pass was cancelled
