@@ -58,7 +58,7 @@ func (s *store) keepRetrieved(ctx context.Context, c frame.Copy, body io.Reader)
 		return err
 	}
 	defer s.endTurn(c.Key, t)
-	if s.storage.Run(c.Key.Run).Deleted() {
+	if s.storage.Run(c.Key.Run).Purged() {
 		return wire.Errorf(http.StatusConflict, "run %d is deleted", c.Key.Run)
 	}
 	if _, err := s.storage.Find(c.Key, c.Sum); !errors.Is(err, disk.ErrNotFound) {

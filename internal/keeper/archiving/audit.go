@@ -94,7 +94,7 @@ func (v *visit) audit(ctx context.Context, name frame.Series, d depth) (loss, er
 }
 
 // toScrub lists the runs whose last whole check began a scrub_period ago, or by a clock that is as far ahead.
-// The longest overdue comes first. A run in its grace is among them, since its deletion may have to be repeated.
+// The longest overdue comes first. A run in its grace is among them, since it may yet be undeleted.
 func (s *Service) toScrub(now site) (due []run) {
 	if !now.hasArchive {
 		return nil
@@ -105,8 +105,7 @@ func (s *Service) toScrub(now site) (due []run) {
 	for _, id := range s.watch.View.Runs() {
 		record, _ := s.watch.View.Run(id)
 		age := clock.Now().Sub(time.UnixMilli(record.Retention.Scrubbed[s.Self.Location])).Abs()
-		kept := !record.Purged() && (!record.Deleted() || record.Deletion.Met != inventory.Waived)
-		if record.Retention.Archived[s.Self.Location] != nil && kept && age >= s.Config.Now().ScrubPeriod {
+		if record.Retention.Archived[s.Self.Location] != nil && !record.Purged() && age >= s.Config.Now().ScrubPeriod {
 			due, ages[id] = append(due, run{id: id}), age
 		}
 	}

@@ -94,14 +94,14 @@ func (s *Service) loop(ctx context.Context, verb string, due func(site) []run, d
 	}
 }
 
-// cancelPointless ends the work on deleted runs, and with archives that are no longer the site's.
+// cancelPointless ends the work that a deleted run has no use for, and that with archives that are no longer the site's.
 func (s *Service) cancelPointless() {
 	s.mu.Lock()
 	jobs := maps.Clone(s.jobs)
 	s.mu.Unlock()
 	for c, j := range jobs {
 		record := s.watch.RunRecord(c.run)
-		if j.place != s.place() || record.Purged() || record.Deleted() && c.verb != scrubbing {
+		if j.place != s.place() || record.Purged() || record.Deleted() && !s.repairs(c) {
 			s.mu.Lock()
 			if j.cancel != nil {
 				j.cancel()
@@ -109,6 +109,11 @@ func (s *Service) cancelPointless() {
 			s.mu.Unlock()
 		}
 	}
+}
+
+// repairs reports whether a chore keeps a deleted run whole.
+func (s *Service) repairs(c chore) bool {
+	return c.verb == scrubbing || c.verb != evicting && c.verb != copyingOutputs && len(s.surveyRun(c.run).streams) > 0
 }
 
 // busy reports whether a loop has work under way that the archive is not holding up.

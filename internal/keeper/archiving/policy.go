@@ -67,6 +67,7 @@ type stream struct {
 
 	// These are the reasons to keep it in the stores.
 	pinned, buffered bool
+	deleted          bool // its purge frees the room
 	grouped          bool // a parity needs its frames to rebuild others
 	recalled         int64
 	heeded           time.Time // when this keeper first saw that recall, or saw it served
@@ -116,8 +117,10 @@ func (st stream) atRest() bool {
 
 // evictable reports whether all that the stores have of a stream has been copied, and nothing forbids its eviction.
 func (st stream) evictable() bool {
-	return !st.pinned && !st.grouped && !st.moved && !st.archived.Evicted && !st.stored.Empty() && st.uncopied().Empty()
+	return !st.stays() && !st.archived.Evicted && !st.stored.Empty() && st.uncopied().Empty()
 }
+
+func (st stream) stays() bool { return st.pinned || st.grouped || st.moved || st.deleted }
 
 // recallOf is the number of a stream's last recall, or 0 if that no longer counts.
 func (s site) recallOf(st stream) int64 {
@@ -206,7 +209,7 @@ func (s site) toEvict() []run {
 		return nil
 	}
 	due := s.pick(func(r run, st stream) bool {
-		mayGo := !st.pinned && !st.grouped && !st.moved && !st.alone() && (!s.inUse(st) || s.room() < 0)
+		mayGo := !st.stays() && !st.alone() && (!s.inUse(st) || s.room() < 0)
 		return r.ended && !st.strays().Empty() && st.archived.Lacks.Empty() && mayGo
 	})
 	urgent := float64(s.used) > pressed*float64(s.capacity)

@@ -87,7 +87,7 @@ func (s *Service) surveyRun(id uint64) run {
 	s.watch.Lock()
 	defer s.watch.Unlock()
 	record, _ := s.watch.View.Run(id)
-	if record.Deleted() || !record.Ended && record.Retention.Archived == nil {
+	if record.Purged() || !record.Ended && record.Retention.Archived == nil {
 		delete(s.surveyed, id)
 		return run{}
 	}
@@ -101,13 +101,30 @@ func (s *Service) surveyRun(id uint64) run {
 			st.described = checksum(record.Frames, record.Corrections, len(names), begun, sum.Known, sum.Lost)
 			streams = append(streams, st)
 		}
-		s.noteReaders(id, streams)
+		if record.Deleted() {
+			streams = toRepair(streams)
+		} else {
+			s.noteReaders(id, streams)
+		}
 		s.surveyed[id] = surveyed{version, place, gone, slices.DeleteFunc(streams, stream.atRest)}
 	}
 	return run{
 		id: id, begun: begun, sequence: record.Sequence, ended: record.Ended, settled: record.Settled,
 		receiving: s.watch.View.Receiving(id, time.Now()), streams: s.surveyed[id].streams,
 	}
+}
+
+// toRepair picks the archived streams of a deleted run that a site or its archive has lost a part of. Until its purge
+// the run must stay whole, but nobody can ask for it, and nothing of it is copied for the first time or evicted.
+func toRepair(streams []stream) (damaged []stream) {
+	for _, st := range streams {
+		a := st.archived
+		st.deleted, st.pinned, st.recalled = true, false, a.Spent
+		if st.moved || !a.Lacks.Union(a.Returning).Union(st.absent).Union(st.owed.Intersect(a.Dropped())).Empty() {
+			damaged = append(damaged, st)
+		}
+	}
+	return damaged
 }
 
 // checksum is never 0.

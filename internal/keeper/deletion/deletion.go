@@ -20,19 +20,35 @@ import (
 const Wait = 10 * time.Second
 
 // MayPurge reports whether a deletion is in a grace that may end: the run was found to meet what each keeper demands
-// now.
-func (p *Purger) MayPurge(d inventory.Deletion, guardians results.Guardians) bool {
+// now, and no archive has lost a part of it since.
+func (p *Purger) MayPurge(record inventory.RunRecord, guardians results.Guardians) bool {
+	d := record.Deletion
 	for _, demand := range p.Demands(guardians) {
 		if d.Met != demand && d.Met != inventory.Waived {
 			return false
 		}
 	}
-	return d.InGrace
+	return d.InGrace && p.LackingArchive(record) == ""
+}
+
+// LackingArchive is a site whose archive a run's deletion rests on, and is on record as having lost frames of it.
+func (p *Purger) LackingArchive(record inventory.RunRecord) string {
+	for _, site := range p.Config.Sites {
+		if p.Config.Now().Retention.Archives[site] == nil || record.Deletion.Met == inventory.Waived {
+			continue
+		}
+		for _, archived := range record.Retention.Archived[site] {
+			if !archived.Lacks.Empty() {
+				return site
+			}
+		}
+	}
+	return ""
 }
 
 // Purge is the step that ends a grace, if it may end. It takes the deletion's Twins too.
-func (p *Purger) Purge(d *inventory.Deletion, twins []inventory.Extent, guardians results.Guardians) {
-	if p.MayPurge(*d, guardians) {
+func (p *Purger) Purge(record *inventory.RunRecord, twins []inventory.Extent, guardians results.Guardians) {
+	if d := &record.Deletion; p.MayPurge(*record, guardians) {
 		d.Hidden = slices.Concat(d.Hidden, twins)
 		d.Purge()
 	}
@@ -103,12 +119,13 @@ func (p *Purger) Follow(ctx context.Context) {
 				g := p.graces[run]
 				if g.step != record.Deletion.Step {
 					g = grace{step: record.Deletion.Step}
-				} else if p.MayPurge(record.Deletion, guardians) && reachable {
+				} else if p.MayPurge(record, guardians) && reachable {
 					g.waited += watch.ChoreEvery
 				}
 				p.graces[run] = g
 				// Late frames suggest that the deletion was a mistake, so they keep it open to undoing.
-				if reachable && g.waited >= p.Grace(record.Deletion, guardians) && len(p.watch.View.Late(run)) == 0 {
+				over := reachable && g.waited >= p.Grace(record.Deletion, guardians)
+				if over && p.MayPurge(record, guardians) && len(p.watch.View.Late(run)) == 0 {
 					due = append(due, run)
 				}
 			}
@@ -117,7 +134,7 @@ func (p *Purger) Follow(ctx context.Context) {
 			twins := p.Twins(ctx, run, deletions[run])
 			purge := func(record *inventory.RunRecord, guardians results.Guardians) error {
 				if record.Deletion.Step == deletions[run].Step {
-					p.Purge(&record.Deletion, twins, guardians)
+					p.Purge(record, twins, guardians)
 				}
 				return nil
 			}

@@ -70,7 +70,10 @@ func (tr *Tracker) Summary(id uint64) (client.Run, error) {
 	record, _ := tr.watch.View.Run(id)
 	if record.Deletion.InGrace {
 		run.GraceSeconds = tr.purger.GraceLeft(id, record.Deletion).Seconds()
-		if !tr.purger.MayPurge(record.Deletion, tr.db.Guardians()) {
+		if site := tr.purger.LackingArchive(record); site != "" {
+			run.Archive = site + "'s archive has lost frames of it, " +
+				"so the run's room is not freed until they are copied again"
+		} else if !tr.purger.MayPurge(record, tr.db.Guardians()) {
 			run.Archive = "not checked as the keepers' files now demand, " +
 				"so the run's room is not freed until it is deleted again"
 		}

@@ -41,9 +41,10 @@ func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Ta
 	force := r.URL.Query().Get("force") == "true"
 	// A repeat changes nothing, but is answered by the ledger all the same.
 	step := func(*inventory.RunRecord, results.Guardians) error { return nil }
-	inLedger, guardians := m.db.StoredRun(t.Run).Deletion, m.db.Guardians()
+	stored, guardians := m.db.StoredRun(t.Run), m.db.Guardians()
+	inLedger := stored.Deletion
 	switch deleted := run.Purged && !inLedger.InGrace ||
-		!run.Deleted.IsZero() && m.purger.MayPurge(inLedger, guardians); {
+		!run.Deleted.IsZero() && m.purger.MayPurge(stored.RunRecord, guardians); {
 	case r.URL.Query().Get("now") == "true":
 		// It takes two requests, so that no single mistyped number destroys a run.
 		var twins []inventory.Extent
@@ -108,7 +109,11 @@ func (m *Manager) endGrace(run uint64, surveyed inventory.Deletion, twins []inve
 		if record.Deletion.Step != surveyed.Step {
 			twins = nil
 		}
-		if m.purger.Purge(&record.Deletion, twins, guardians); record.Deletion.InGrace {
+		if site := m.purger.LackingArchive(*record); site != "" && record.Deletion.InGrace {
+			return wire.Errorf(http.StatusConflict, "%s's archive has lost frames of run %d since its deletion: wait "+
+				"until they are copied again, or first delete it again with --skip-archive-check", site, run)
+		}
+		if m.purger.Purge(record, twins, guardians); record.Deletion.InGrace {
 			return wire.Errorf(http.StatusConflict, "run %d was deleted without a look at the archive that the "+
 				"keepers' files now name: delete it again first", run)
 		}
