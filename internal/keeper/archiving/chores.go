@@ -94,7 +94,7 @@ func (s *Service) loop(ctx context.Context, verb string, due func(site) []run, d
 	}
 }
 
-// cancelPointless ends the work that a deleted run has no use for, and that with archives that are no longer the site's.
+// cancelPointless ends the work that a deleted run does not need, and that with archives that are no longer the site's.
 func (s *Service) cancelPointless() {
 	s.mu.Lock()
 	jobs := maps.Clone(s.jobs)
