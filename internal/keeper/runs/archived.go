@@ -76,8 +76,8 @@ func (m *Manager) checkSiteArchives(
 				staging = wire.Errorf(http.StatusConflict, "what is to be checked of run %d is on its way from "+
 					"tape at %s: delete the run again later", id, site)
 			case m.watch.RunRecord(id).Deleted():
-				return nil, wire.Errorf(http.StatusConflict, "run %d is not safe in %s's archive: %v. A deleted run "+
-					"is not copied: undelete it, and delete it again later", id, site, err)
+				return nil, wire.Errorf(http.StatusConflict, "run %d is not safe in %s's archive: %v. If it was "+
+					"never copied, undelete it, and delete it again later", id, site, err)
 			default:
 				return nil, wire.Errorf(http.StatusConflict, "run %d is not safe in %s's archive: %v. To delete it "+
 					"all the same, add --skip-archive-check", id, site, err)
