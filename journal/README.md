@@ -161,26 +161,26 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [107](bug-107-retired-buffer-takes-its-pins.md): a buffer was retired with its pins
 - [108](bug-108-old-keeper-purges-unarchived-run.md): a keeper with an old cluster file purged a run that the archive lacked
 - [109](bug-109-rotten-bundle-passes-the-check.md): a rotten bundle passed the archive's check
-- [110](bug-110-part-of-a-frame.md): part of a frame was saved as the frame
+- [110](bug-110-part-of-a-frame.md): part of a frame was saved as the frame (open in part)
 - [111](bug-111-stuck-log-is-not-a-hang.md): one stuck write was never called a hang
 - [112](bug-112-buffer-refuses-beside-idle-sites.md): a buffer with a full disk refused frames, and one with a dead disk could not restart
 - [113](bug-113-restore-crowds-out-live-frames.md): a restore filled the buffers that a live run needed
-- [114](bug-114-acknowledged-frames-set-aside.md): a buffer set aside frames that it had acknowledged
+- [114](bug-114-acknowledged-frames-set-aside.md): a buffer set aside frames that it had acknowledged (open in part)
 - [115](bug-115-deletion-takes-unseen-bytes.md): a deletion took saved bytes that it never saw
 - [116](bug-116-keeper-without-a-route.md): a keeper with no route to the other site stopped the repair of its share
 - [201](bug-201-disks-from-before-a-restore.md): a disk from before a restore replaced the restored ledger
 - [202](bug-202-timeout-commits-cut-output.md): an output that was cut short at the timeout was committed
 - [203](bug-203-resident-answers-shift.md): a resident program's second answer became the next frame's
-- [204](bug-204-spoiled-file.md): one pass's program changed a calibration file for another
+- [204](bug-204-spoiled-file.md): one pass's program changed a calibration file for another (open in part)
 - [205](bug-205-a-partial-calibration-is-called-whole.md): a calibration that rested on part of its run was called whole
 - [206](bug-206-last-run.md): `last:PASS` took the wrong run's output
-- [207](bug-207-keeper-behind.md): a keeper that was behind answered for the cluster
+- [207](bug-207-keeper-behind.md): a keeper that was behind answered for the cluster (open in part)
 - [208](bug-208-short-listing.md): a listing left out what a silent store had
 - [209](bug-209-incomplete-outputs-pass-for-whole.md): commands and clients passed incomplete outputs as whole
 - [210](bug-210-a-cursor-outlives-its-end.md): a follower that resumed after a corrected end had the wrong results
 - [211](bug-211-a-stray-number-spoils-its-run.md): one stray frame number had frames that were still to come recorded as lost
 - [212](bug-212-a-stream-that-joins-is-left-out.md): a stream that joined an open run was in no task
-- [213](bug-213-sound-tasks-failed.md): sound tasks were committed as failed
+- [213](bug-213-sound-tasks-failed.md): sound tasks were committed as failed (213 and 3401 are open)
 - [214](bug-214-wrong-program-or-parameters.md): results were made with the wrong program or parameters
 - [215](bug-215-old-results-pass-for-todays.md): an old run's results passed for today's
 - [216](bug-216-data-is-safe-when-it-is-not.md): "Data is safe" while saved frames were destroyed or out of reach
@@ -194,18 +194,18 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [304](bug-304-a-full-buffer-drains-late.md): a full buffer drained too slowly after a cut
 - [305](bug-305-frames-stay-in-a-buffer.md): a buffer kept frames for good after its disk had hung
 - [306](bug-306-backups-hold-up-frames.md): large backups of the ledger held up frames
-- [401](bug-401-strangers-exhaust-a-node.md): strangers could use up a node's memory
+- [401](bug-401-strangers-exhaust-a-node.md): strangers could use up a node's memory (open in part)
 - [402](bug-402-costly-passes.md): passes within every limit hung every keeper
 - [403](bug-403-oversized-task.md): a task's size was not checked in an open run
-- [404](bug-404-long-keys-of-runs.md): runs with long keys kept a restarted keeper from answering
-- [405](bug-405-readers-and-jobs-exhaust-a-node.md): a reader or a job could take gigabytes from a node
+- [404](bug-404-long-keys-of-runs.md): runs with long keys kept a restarted keeper from answering (open in part)
+- [405](bug-405-readers-and-jobs-exhaust-a-node.md): a reader or a job could take gigabytes from a node (open in part)
 - [406](bug-406-a-later-pass-fills-the-stores.md): a later pass could fill the stores
 - [407](bug-407-physicist-controls-calibration.md): a physicist could cancel the calibration, or take its name
 - [408](bug-408-lease-brought-back.md): one job kept a frame from ever getting a result
 - [409](bug-409-files-cross-a-tokens-path.md): a token for one run read another run's output
 - [501](bug-501-accept-failures-does-nothing.md): a pass whose tasks all fail never ended
 - [502](bug-502-a-task-kills-workers-without-end.md): a pass's only task killed workers without end
-- [503](bug-503-a-deadly-frame-is-late.md): a frame that kills its worker got its result late
+- [503](bug-503-a-deadly-frame-is-late.md): a frame that kills its worker got its result late (open in part)
 - [504](bug-504-bad-last-frames.md): bad frames at a run's end got no result
 - [505](bug-505-handed-back-for-ever.md): a task was handed back for ever
 - [506](bug-506-partial-span-never-due.md): a span that the detector left unfinished got no result
@@ -223,16 +223,16 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [605](bug-605-checks-blind-to-overload.md): the checks could not see an overload
 - [606](bug-606-lost-cases.md): four tests had each lost a case
 - [607](bug-607-benchmark-year.md): `BenchmarkYear` no longer ran
-- [701](bug-701-lost-history.md): what a lost part of the ledger's history leaves behind
+- [701](bug-701-lost-history.md): what a lost part of the ledger's history leaves behind (open in part)
 - [702](bug-702-a-ledger-too-large-to-back-up.md): a ledger of over 1 GiB cannot be backed up
-- [703](bug-703-wrong-site-and-unmounted-ledger.md): a store at the wrong site, and a ledger member whose disk is not mounted
-- [704](bug-704-survivors-set-aside.md): a disaster is taken for a wipe, or a wipe for a disaster
-- [705](bug-705-saved-withdrawn.md): `saved` could be withdrawn
+- [703](bug-703-wrong-site-and-unmounted-ledger.md): a store at the wrong site, and a ledger member whose disk is not mounted (open in part)
+- [704](bug-704-survivors-set-aside.md): a disaster is taken for a wipe, or a wipe for a disaster (open in part)
+- [705](bug-705-saved-withdrawn.md): `saved` could be withdrawn (open in part)
 - [706](bug-706-a-revoked-buffers-key.md): a revoked buffer's key can acknowledge frames (mended in part), and the cure for a false revocation
 - [707](bug-707-a-buffer-of-tiny-frames.md): nothing bounds a buffer's number of frames
 - [708](bug-708-four-cases-never-traced.md): four cases that were never traced (one is explained)
 - [801](bug-801-revocation-returns-before-it-cuts.md): a revocation returned before it had closed the open connections
-- [802](bug-802-a-near-stray-and-a-pause.md): a near stray and a pause have frames called lost before they are sent
+- [802](bug-802-a-near-stray-and-a-pause.md): a near stray and a pause have frames called lost before they are sent (open in part)
 - [803](bug-803-a-file-turns-out-incomplete.md): a pass was not marked when its calibration file turned out incomplete
 - [804](bug-804-a-replacement-is-taken-back.md): `get` gave a redo's bytes for an output that was only out of reach
 - [805](bug-805-up-to-date-before-the-audit.md): "Both sites are up to date" could come before a settled run's checksums were compared
@@ -240,7 +240,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [807](bug-807-an-answer-after-giving-up.md): the Go client could take an answer that its own hanging up had provoked
 - [808](bug-808-a-dead-stores-connection-counts.md): a dead store's quickest connection counted until its keeper restarted
 - [809](bug-809-stream-moved-back.md): a stream that was moved back had frames in its silent buffer called lost
-- [810](bug-810-recover-misses-lost-backups.md): `ledger recover` did not notice that the newest backups were gone
+- [810](bug-810-recover-misses-lost-backups.md): `ledger recover` did not notice that the newest backups were gone (open in part)
 - [811](bug-811-padded-numbers-were-octal.md): `send --first 000012` saved frame 10
 - [812](bug-812-an-extension-was-a-number.md): `send --follow` took the digits of an extension for the frame's number
 - [813](bug-813-abandoned-end-undoes-a-reopening.md): an end that was abandoned at a paused keeper undid a later reopening
@@ -262,7 +262,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [829](bug-829-second-restore-was-refused.md): `run restore` could not be run again once it had ended the run
 - [830](bug-830-old-disk-after-the-ledger-grew.md): a member with its disk from before the ledger grew exited at every start
 - [831](bug-831-keepers-that-are-apart.md): keepers that were apart left streams to nobody
-- [832](bug-832-workers-stay-with-a-blind-keeper.md): workers stayed with a keeper that reached none of its stores
+- [832](bug-832-workers-stay-with-a-blind-keeper.md): workers stayed with a keeper that reached none of its stores (open in part)
 - [833](bug-833-refusal-beyond-the-end.md): a frame that was refused beyond the end was listed as kept
 - [834](bug-834-complete-pass-was-not-stopped.md): pausing or cancelling a pass that was complete for now did nothing
 - [835](bug-835-late-request-undoes-a-command.md): a request that was given up arrived later, and deleted a run that had been undeleted
@@ -283,7 +283,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [850](bug-850-files-of-files.md): one question about a pass took exponential time
 - [851](bug-851-leaving-a-loop-of-results-panicked.md): leaving a loop over results could panic
 - [852](bug-852-any-pass-under-a-redos-name.md): the detector's token could begin any pass
-- [853](bug-853-unread-answers-hold-up-leases.md): jobs that left long answers unread could hold up other workers' leases
+- [853](bug-853-unread-answers-hold-up-leases.md): jobs that left long answers unread could hold up other workers' leases (open in part)
 - [854](bug-854-purge-took-an-unreadable-copy.md): a purge took an intact last copy that was in no bundle
 - [855](bug-855-unreadable-renamed-a-bundle.md): a bundle was renamed when an unreadable copy was given up
 - [856](bug-856-uploads-of-unknown-length-took-any-memory.md): uploads of unknown length took memory beyond a buffer's capacity
@@ -299,13 +299,13 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [866](bug-866-wait-passes-over-unknown-frames.md): `wait` passed over frames that nobody had accounted for
 - [867](bug-867-backups-lost-with-the-ledger.md): a restore is refused when a keeper's backups were lost just before the ledger (partly mended)
 - [868](bug-868-sites-redo-each-others-redos.md): two sites redid each other's redos without end
-- [869](bug-869-an-exit-passed-for-an-output.md): a function that exited had an empty output committed as ok
+- [869](bug-869-an-exit-passed-for-an-output.md): a function that exited had an empty output committed as ok (open in part)
 - [870](bug-870-a-file-that-is-open-for-writing.md): `send FILE...` saved half of a file that was still open for writing
 - [871](bug-871-a-follower-of-a-deleted-run.md): a follower of a deleted run waited for ever
 - [872](bug-872-a-cursor-of-another-listing.md): a cursor from another run or pass skipped results
 - [873](bug-873-a-group-without-results.md): Python's listings said nothing of results that were still to come
 - [874](bug-874-a-second-digest-line.md): a wrong digest in a second `Digest` line was passed over
-- [875](bug-875-a-shared-task-outlived-its-timeout.md): a shared program's task ran on after its timeout
+- [875](bug-875-a-shared-task-outlived-its-timeout.md): a shared program's task ran on after its timeout (open in part)
 - [876](bug-876-forced-delete-misses-a-reused-number.md): a forced deletion took a run that was being taken under a deleted number
 - [877](bug-877-added-machines-pass-for-a-new-cluster.md): stores and a keeper that were added passed for a new cluster
 - [878](bug-878-a-mark-is-lost-during-a-grace.md): the mark of an incomplete calibration was lost during a grace
@@ -343,7 +343,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [910](bug-910-a-revoked-workers-late-output.md): a revoked worker's outputs were committed after `redo WORKER`
 - [911](bug-911-a-result-waited-out-a-stores-grace.md): a result waits out a dead store's grace, though the other site has the frame
 - [912](bug-912-a-library-printed-into-the-output.md): what a library printed under Go's `Serve` was committed as output
-- [913](bug-913-a-changed-script-kept-its-build.md): a changed script kept its build's ID
+- [913](bug-913-a-changed-script-kept-its-build.md): a changed script kept its build's ID (open in part)
 - [914](bug-914-follow-hid-refused-frames.md): `send --follow` said nothing of refused frames
 - [915](bug-915-an-added-node-knows-no-revocation.md): an added node knows of no revocation (mended in the procedure only)
 - [916](bug-916-an-outdated-keeper-denied-a-file.md): a keeper that lacked the new stores denied an uploaded file
@@ -353,7 +353,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [920](bug-920-size-was-given-twice.md): a block cache and a pickled file raised TypeError; the block cache is now refused (bug 926)
 - [921](bug-921-get-hid-a-stalled-pass.md): `get --pass` with FRAMES said nothing of a conflict
 - [922](bug-922-the-wrong-stage-held-the-mark.md): a pipeline's stage that stopped with status 0 gave an empty output
-- [923](bug-923-a-line-was-misread.md): two kinds of shell line were misread for their build
+- [923](bug-923-a-line-was-misread.md): two kinds of shell line were misread for their build (open in part)
 - [924](bug-924-a-fork-lost-its-status.md): in a shared Python program, a fork's `sys.exit(3)` had status 0
 - [925](bug-925-a-moved-stdout-was-ignored.md): Go's `Serve` ignored an `os.Stdout` that the program had moved
 - [926](bug-926-a-block-cache-gave-zeros.md): fsspec's block cache gave zeros for a frame's bytes
@@ -369,7 +369,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [948](bug-948-a-copy-overwrote-its-own-files.md): a copy through fsspec overwrote its own files (mended)
 - [949, 950, 966 and 970](bug-949-tokens-that-outlast.md): work outlasts its token, and its issuer
 - [951](bug-951-checksums-that-were-passed-over.md): a sender's checksums were passed over
-- [952](bug-952-too-many-frames.md): too many frames a second cut the rate at which any were taken
+- [952](bug-952-too-many-frames.md): too many frames a second cut the rate at which any were taken (open in part)
 - [953](bug-953-streams-that-took-no-part.md): streams that took no part in a run were listed as lost
 - [954](bug-954-a-banner-became-output.md): what a library printed before `serve` became part of the output
 - [955](bug-955-anybody-cancels-a-pass.md): a physicist could cancel anybody's pass
@@ -378,10 +378,10 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [967](bug-967-last-only-in-the-command.md): run control could not use `last:`
 - [968](bug-968-a-full-site-floods-its-link.md): a full site flooded its link
 - [969](bug-969-verdicts-that-mislead.md): a healthy cluster warned, and a full one gave the wrong advice
-- [971](bug-971-a-needless-redo.md): work is repeated after two outages in a row
+- [971](bug-971-a-needless-redo.md): work is repeated after two outages in a row (open in part)
 - [973](bug-973-benchmarks-that-nothing-ran.md): lab/load's workers got no results, and nothing ran it
-- [1080 and 1081](bug-1080-links-are-not-files.md): two mends broke sound programs
-- [1101](bug-1101-a-queue-passes-for-distance.md): a store that is rightly listed was told to correct its location
+- [1080 and 1081](bug-1080-links-are-not-files.md): two mends broke sound programs (open in part)
+- [1101](bug-1101-a-queue-passes-for-distance.md): a store that is rightly listed was told to correct its location (open in part)
 - [1140](bug-1140-marks-without-an-identity.md): a keeper that died in a new cluster's first seconds refused a restored ledger (mended)
 - [1141](bug-1141-a-crash-cost-a-copy.md): each crash of a resident program cost a copy of its directory (mended)
 - [1388](bug-1388-a-rolling-upgrade-lost-frames.md): an upgrade of one node at a time made the buffers refuse frames
@@ -391,7 +391,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [1522](bug-1522-frames-stranded-at-a-slow-site.md): a full buffer waited for the slow site (mended)
 - [1422](bug-1422-pinned-frames-gave-way-past-their-deadline.md): pinned frames gave way past their deadline (mended)
 - [1440](bug-1440-busy-sites-bar-a-split.md): busy sites bar a split
-- [1480](bug-1480-lost-frames-that-turned-up.md): frames were called lost, and then turned up (no fault found)
+- [1480](bug-1480-lost-frames-that-turned-up.md): frames were called lost, and then turned up (no fault found) (open)
 - [1540](bug-1540-a-liar-hid-a-stall.md): a worker without outputs hid a stall
 - [1650 to 1659](bug-1650-the-dashboard-said-what-was-not-so.md): the dashboard said what was not so
 - [1690](bug-1690-brief-tasks-starved-other-passes.md): a pass of brief tasks starved every other later pass
@@ -399,7 +399,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [1711](bug-1711-verify-read-memory.md): `verify` checked memory in place of the disk
 - [1720](bug-1720-xrootd-loses-answers.md): XRootD loses answers, and two tests hung
 - [1730](bug-1730-stale-above-dir.md): a resident program read an old calibration from above its `dir`
-- [1634 to 1636](bug-1634-waste-on-crawling-disks.md): crawling disks wasted their time
+- [1634 to 1636](bug-1634-waste-on-crawling-disks.md): crawling disks wasted their time (1637 is open)
 - [1610 and 1611](bug-1610-starved-downloads.md): an idle store starved its readers
 - [1638](bug-1638-a-split-fed-itself.md): a split fed itself
 - [1752 to 1755](bug-1752-to-1755-output-files.md): half an output file was committed, and `get --dir` failed (partly mended)
@@ -433,7 +433,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [2101](bug-2101-a-repointed-link-was-not-seen.md): a link that was pointed elsewhere was not seen
 - [2102](bug-2102-recall-serves-other-bytes.md): a recall served other bytes than were evicted
 - [2103](bug-2103-a-run-opened-in-a-cut.md): a run that was opened in a cut got an old calibration
-- [2104](bug-2104-a-stopped-program-succeeded.md): a program that was told to stop had half an output committed
+- [2104](bug-2104-a-stopped-program-succeeded.md): a program that was told to stop had half an output committed (3182 is open)
 - [2105](bug-2105-a-killed-stage-went-unnoticed.md): a pipeline that lost a stage was ok
 - [2107](bug-2107-the-locale-garbles-parameters.md): the locale garbled a parameter
 - [2108](bug-2108-a-memory-limit-dropped-variables.md): a memory limit dropped exported functions
@@ -447,7 +447,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [2118](bug-2118-a-residents-output-directory-was-replaced.md): a resident program's output directory was replaced under it
 - [2119](bug-2119-a-sample-took-every-frame.md): a task read frames that its pass had left out
 - [2120](bug-2120-shared-tasks-share-too-much.md): shared tasks had one position in a file, and drew the same numbers
-- [2121](bug-2121-a-late-file-was-the-next-frames.md): a resident program's late file was committed as the next frame's
+- [2121](bug-2121-a-late-file-was-the-next-frames.md): a resident program's late file was committed as the next frame's (3183 is open)
 - [2122](bug-2122-a-workers-variables-passed-for-the-tasks.md): a worker's variables passed for the task's
 - [2123](bug-2123-unreplaced-variable.md): a program got a variable's name for its value (mended)
 - [2124](bug-2124-a-setup-replaces-anothers-files.md): one pass's setup replaced another's calibration
@@ -557,7 +557,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3128](bug-3128-order-of-bundles-chooses-a-content.md): the order of its files chose which of two contents a restore sent first
 - [3141](bug-3141-restarts-kept-the-scrubber-in-one-place.md): restarts kept the scrubber in one place
 - [3142](bug-3142-a-listing-vouched-for-a-copy.md): an index vouched for a copy that nobody had read
-- [3145](bug-3145-held-frames-stay-exposed.md): held frames stay exposed on a busy site
+- [3145](bug-3145-held-frames-stay-exposed.md): held frames stay exposed on a busy site (open)
 - [3221](bug-3221-restart-undoes-an-apply.md): a restart undid a later `cluster apply` (mended)
 - [3222](bug-3222-overruled-file-comes-back.md): a new disk revived an overruled file (mended)
 - [3223](bug-3223-a-new-store-excused-repair.md): a store that had never run stopped its site's repair
@@ -617,7 +617,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [2331](bug-2331-an-unused-mount-stopped-all-results.md): a hung mount that no program used stopped all results
 - [2332](bug-2332-a-replaced-member-woke.md): commits paused when a replaced ledger member's old machine woke
 - [2334](bug-2334-recover-waited-for-a-frozen-keeper.md): `ledger recover` waited for an hour if its keeper froze
-- [2502](bug-2502-a-program-read-other-jobs-keys.md): a sandboxed program read other workers' keys from Slurm
+- [2502](bug-2502-a-program-read-other-jobs-keys.md): a sandboxed program read other workers' keys from Slurm (3402 is open)
 - [2504](bug-2504-a-renamed-pass-was-open-to-all.md): a renamed pass was open to every physicist
 - [2505](bug-2505-the-process-scope-read-other-passes.md): the process scope gave a way to read
 - [2506](bug-2506-a-worker-killed-a-stranger.md): a worker killed an unrelated job
@@ -627,14 +627,14 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [2604](bug-2604-a-discarded-pass-stops-a-copy.md): a discarded pass stopped every recursive copy of its run
 - [2607](bug-2607-a-merge-of-a-sample-was-refused.md): a merge of a sample was refused
 - [2610](bug-2610-the-vote-idled-the-last-worker.md): the vote on a build idled the last worker
-- [2614](bug-2614-a-late-end-through-a-proxy.md): an end that a proxy had held up ended a reopened run
+- [2614](bug-2614-a-late-end-through-a-proxy.md): an end that a proxy had held up ended a reopened run (open in part)
 - [2616](bug-2616-small-faults-of-the-dashboard.md): small faults of the dashboard
 - [3101](bug-3101-a-threads-sender-is-terminated.md): a terminated child dropped the queue of another thread's sender
 - [3102](bug-3102-a-listing-of-no-run.md): a listing of a run that did not exist was an empty 200
 - [3104](bug-3104-setups-wrote-over-each-other.md): setups that ran at the same time wrote over each other (partly mended)
 - [3105](bug-3105-a-go-program-ate-a-piped-list.md): a Go program ate the list that was piped to its wrapper
-- [3121](bug-3121-a-late-frames-bundle-is-forgotten.md): a restore without a late frame's bundle recorded the frame as lost
-- [3123](bug-3123-tape-was-only-sampled.md): an eviction read only one bundle of each stream from tape
+- [3121](bug-3121-a-late-frames-bundle-is-forgotten.md): a restore without a late frame's bundle recorded the frame as lost (open in part)
+- [3123](bug-3123-tape-was-only-sampled.md): an eviction read only one bundle of each stream from tape (open in part)
 - [3124](bug-3124-a-restore-forgot-a-joined-streams-losses.md): a restore forgot a joined stream's last losses
 - [3125](bug-3125-verify-skipped-a-failures-log.md): `verify` did not read a failed task's log
 - [3129](bug-3129-overlapping-evictions.md): evictions that overlapped each took the whole excess
@@ -650,7 +650,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3166](bug-3166-a-ticket-outlived-its-token.md): a ticket outlived its token
 - [3167](bug-3167-a-twin-away-until-the-purge.md): a frame that two buffers took came back, if its store was away until after the purge (open in part)
 - [3181](bug-3181-a-seek-went-unnoticed.md): a seek in the output went unnoticed
-- [3184](bug-3184-a-copy-had-another-time-of-change.md): a copy had another time of change
+- [3184](bug-3184-a-copy-had-another-time-of-change.md): a copy had another time of change (3403 is open)
 - [3185](bug-3185-an-overlay-lost-a-lasting-write.md): an overlay lost a write that was meant to last
 - [3255](bug-3255-a-corrected-end-widened-a-choice.md): a corrected end widened a pass beyond its chosen frames
 - [3302](bug-3302-a-409-without-a-body.md): the OpenAPI description gave one 409 no body
@@ -678,7 +678,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3501](bug-3501-a-failed-removal-zeroed-a-file.md): a file read as zeros after its removal had failed
 - [3502](bug-3502-a-move-copied-its-target.md): a move into a directory copied all of that
 - [3503](bug-3503-a-large-dir-lost-its-overlay.md): a large dir lost its overlay to a write through $PWD
-- [3504](bug-3504-an-untraced-program-lost-its-overlay.md): an untraced program with a large dir got no result
+- [3504](bug-3504-an-untraced-program-lost-its-overlay.md): an untraced program with a large dir got no result (3405 is open)
 - [3505](bug-3505-a-lock-excluded-nobody.md): a lock on a file of dir excluded nobody
 - [3506](bug-3506-the-output-had-no-position.md): standard output had no position
 - [3507](bug-3507-unread-files-took-no-room.md): unread files seemed to take no room
@@ -790,6 +790,6 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3985](bug-3985-an-opening-just-before-an-edited-file.md): a run that was opened while the cluster started with an edited file took the old one
 - [3986](bug-3986-own-parameters-stalled-a-run.md): a run with parameters of its own stalled because the default had changed
 - [3988](bug-3988-a-sampled-pass-asked-for-a-redo-a-frame.md): a pass over every second frame asked for a redo for each
-- [3947](bug-3947-a-cure-that-cannot-finish.md): a printed cure cannot finish if the calibration's run is in its grace, or its prompt pass was cancelled
+- [3947](bug-3947-a-cure-that-cannot-finish.md): a printed cure cannot finish if the calibration's run is in its grace, or its prompt pass was cancelled (open in part)
 - [3945](bug-3945-a-run-in-its-grace-was-not-repaired.md): an evicted run in its grace was not repaired
 - [3946](bug-3946-a-purge-ignored-the-scrub.md): a purge removed the last copies of a run whose bundles the scrub had found gone

@@ -1,4 +1,4 @@
-# Bugs 1080 and 1081: two mends broke sound programs
+# Bugs 1080 and 1081: two mends broke sound programs (open in part)
 
 An independent tester found both, within half an hour of the mends of [942](bug-942-tasks-shared-a-directory.md) and [864](bug-864-a-second-process-was-cut-off.md).
 

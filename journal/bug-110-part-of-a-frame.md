@@ -1,4 +1,4 @@
-# Bug 110: part of a frame was saved as the frame
+# Bug 110: part of a frame was saved as the frame (open in part)
 
 **How it showed.** An independent review pressed Ctrl-C on a pipe into `send`, had a writer pause under `--follow`, and sent a PUT with `Content-Range`. Each time a part was saved, and the whole frame then got 409.
 

@@ -1,4 +1,4 @@
-# Bug 1101: a store that is rightly listed was told to correct its location
+# Bug 1101: a store that is rightly listed was told to correct its location (open in part)
 
 **How it showed.** A tester gave every node its own address, and filled a 100 Mbit/s queue towards one site's machines. A store of that site was restarted, and exited:
 its own site was 7.3 ms away, and the other 14 µs. With the queue idle, it started. The advice was to correct its location, which would have caused [bug 703](bug-703-wrong-site-and-unmounted-ledger.md).

@@ -1,4 +1,4 @@
-# Bug 114: a buffer set aside frames that it had acknowledged
+# Bug 114: a buffer set aside frames that it had acknowledged (open in part)
 
 [The founding](founding.md) has since replaced what this entry describes, and its scripts.
 

@@ -1,4 +1,4 @@
-# Bug 1480: frames were called lost, and then turned up
+# Bug 1480: frames were called lost, and then turned up (open)
 
 **How it showed.** In [a starved drill](small-frames.md), the detector gave up on 23,072 frames. The judge said of 57 frames that they had been called lost, and were at a site in the end. That play's history was not kept, so we cannot look at those 57.
 

@@ -1,4 +1,4 @@
-# Bugs 1634 to 1636: crawling disks wasted their time
+# Bugs 1634 to 1636: crawling disks wasted their time (1637 is open)
 
 **Problem.** Seeds 18 and 24 of `TestSlowDisks` failed. One had a result after 72 s, where the deadline is 60. The other refused a frame 13 s after the sites could take it.
 Any change redraws a seed's timing, so we measured rates: each schedule was played again with the same cluster and faults, and other timings and sizes. Schedules 13, 18 and 24 failed in 1, 1 and 4 of 12 plays.

@@ -1,4 +1,4 @@
-# Bugs 1752 to 1755: output files
+# Bugs 1752 to 1755: output files (1755 is open)
 
 ## 1755: half a file was committed (partly mended)
 

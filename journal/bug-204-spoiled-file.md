@@ -1,4 +1,4 @@
-# Bug 204: one pass's program changed a calibration file for another
+# Bug 204: one pass's program changed a calibration file for another (open in part)
 
 **How it showed.** A study ran `sed -i` on its file. The prompt pass had the same file, and 23 of 40 of its outputs were made from the edited bytes.
 

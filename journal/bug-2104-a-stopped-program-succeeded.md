@@ -1,4 +1,4 @@
-# Bug 2104: a program that was told to stop had half an output committed
+# Bug 2104: a program that was told to stop had half an output committed (3182 is open)
 
 **How it showed.** An independent test of the limits that the journal admits found it. A program caught SIGTERM, and exited 0 with half its output. Its worker got the signal 2 s later, and 2 of 2 short outputs were `ok`.
 

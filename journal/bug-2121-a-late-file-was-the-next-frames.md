@@ -1,4 +1,4 @@
-# Bug 2121: a resident program's late file was committed as the next frame's
+# Bug 2121: a resident program's late file was committed as the next frame's (3183 is open)
 
 **How it showed.** An independent test of the limits that the journal admits found it. A thread wrote each frame's file 200 ms after the answer. Of 16 `ok` results, 15 had another frame's file.
 

@@ -1,4 +1,4 @@
-# Bug 213: sound tasks were committed as failed
+# Bug 213: sound tasks were committed as failed (213 and 3401 are open)
 
 An independent review found these.
 

@@ -1,4 +1,4 @@
-# Bug 2502: a sandboxed program read other workers' keys from Slurm
+# Bug 2502: a sandboxed program read other workers' keys from Slurm (3402 is open)
 
 **Who found it.** An independent test of the limits that the documents admit.
 

@@ -1,4 +1,4 @@
-# Bug 2614: an end that a proxy had held up ended a reopened run
+# Bug 2614: an end that a proxy had held up ended a reopened run (open in part)
 
 **Who found it.** An independent review of what [bug 835](bug-835-late-request-undoes-a-command.md) had left.
 

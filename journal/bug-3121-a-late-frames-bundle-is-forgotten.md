@@ -1,4 +1,4 @@
-# Bug 3121: a restore without a late frame's bundle recorded the frame as lost
+# Bug 3121: a restore without a late frame's bundle recorded the frame as lost (open in part)
 
 **Who found it.** The mend of [bug 2206](bug-2206-left-out-frames-count-as-covered.md) left it.
 

@@ -1,4 +1,4 @@
-# Bug 3123: an eviction read only one bundle of each stream from tape
+# Bug 3123: an eviction read only one bundle of each stream from tape (open in part)
 
 **Who found it.** The mend of [bug 2015](bug-2015-unread-tape.md) left it.
 

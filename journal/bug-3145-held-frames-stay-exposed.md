@@ -1,4 +1,4 @@
-# Bug 3145: held frames stay exposed on a busy site
+# Bug 3145: held frames stay exposed on a busy site (open)
 
 It is open. [The measurements of parity](parity.md) found it.
 

@@ -1,4 +1,4 @@
-# Bug 3184: a copy had another time of change
+# Bug 3184: a copy had another time of change (3403 is open)
 
 **Who found it.** A review of [the program's view](the-programs-view.md), before that was released.
 

@@ -1,4 +1,4 @@
-# Bug 3504: an untraced program with a large dir got no result
+# Bug 3504: an untraced program with a large dir got no result (3405 is open)
 
 **Who found it.** An independent test of [the program's view](the-programs-view.md).
 

@@ -1,4 +1,4 @@
-# Bug 401: strangers could use up a node's memory
+# Bug 401: strangers could use up a node's memory (open in part)
 
 **How it showed.** With no credential, 2,250 connections took a store to 3 GB in 6 s. Each sent 64 kB of very short header lines, which take over a megabyte once they are parsed, and never ended them. An independent review found it.
 

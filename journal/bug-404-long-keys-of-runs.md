@@ -1,4 +1,4 @@
-# Bug 404: runs with long keys kept a restarted keeper from answering
+# Bug 404: runs with long keys kept a restarted keeper from answering (open in part)
 
 **How it showed.** An independent review found it. Eighteen runs were opened with 4 MB of `groups` each. A keeper that restarted then answered 503 for ever, also to the deletion that would have cured it.
 

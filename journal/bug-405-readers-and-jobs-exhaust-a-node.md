@@ -1,4 +1,4 @@
-# Bug 405: a reader or a job could take gigabytes from a node
+# Bug 405: a reader or a job could take gigabytes from a node (open in part)
 
 **How it showed.** Within every limit, 300 WebDAV listings or 600 requests for one large task's result took gigabytes from a keeper. Each download of a bundle of small frames held 12 MB at a store.
 A job's 800 calls, all decoded at once, took a gigabyte from a buffer. An independent review found it.

@@ -1,4 +1,4 @@
-# Bug 503: a frame that kills its worker got its result late
+# Bug 503: a frame that kills its worker got its result late (open in part)
 
 **How it showed.** An independent review found it. A frame that killed its worker after a minute got its result after 28.
 

@@ -1,4 +1,4 @@
-# Bug 701: what a lost part of the ledger's history leaves behind
+# Bug 701: what a lost part of the ledger's history leaves behind (open in part)
 
 An independent review found it.
 

@@ -1,4 +1,4 @@
-# Bug 703: a store at the wrong site, and a ledger member whose disk is not mounted
+# Bug 703: a store at the wrong site, and a ledger member whose disk is not mounted (open in part)
 
 An independent review found it.
 

@@ -1,4 +1,4 @@
-# Bug 704: a disaster is taken for a wipe, or a wipe for a disaster
+# Bug 704: a disaster is taken for a wipe, or a wipe for a disaster (open in part)
 
 [The founding](founding.md) has since replaced what this entry describes, and its scripts.
 

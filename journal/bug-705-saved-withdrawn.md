@@ -1,4 +1,4 @@
-# Bug 705: `saved` could be withdrawn
+# Bug 705: `saved` could be withdrawn (open in part)
 
 **How it showed.** An independent review found it. Two keepers of a site could not reach each other, and a store's news was slow. A client that changed keepers saw a saved frame become unsaved.
 The simulation's test allowed three seconds for that. Without the allowance it failed after ten seconds of virtual time.

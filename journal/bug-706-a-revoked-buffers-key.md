@@ -1,4 +1,4 @@
-# Bug 706: a revoked buffer's key can acknowledge frames (mended in part), and the cure for a false revocation
+# Bug 706: a revoked buffer's key can acknowledge frames (mended in part), and the cure for a false revocation (open in part)
 
 **How it showed.** An independent review found it by reading. We then revoked a buffer, killed it, and answered at its address with its key. `send` called the frame durable, though nothing kept it. The catalog did not call it saved.
 

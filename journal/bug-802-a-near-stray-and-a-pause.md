@@ -1,4 +1,4 @@
-# Bug 802: a near stray and a pause had frames called lost before they were sent
+# Bug 802: a near stray and a pause had frames called lost before they were sent (open in part)
 
 **Who found it.** The developer who mended [bug 211](bug-211-a-stray-number-spoils-its-run.md).
 

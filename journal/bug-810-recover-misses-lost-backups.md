@@ -1,4 +1,4 @@
-# Bug 810: `ledger recover` did not notice that the newest backups were gone
+# Bug 810: `ledger recover` did not notice that the newest backups were gone (open in part)
 
 [The quorum of stores](backup-quorum.md) has since replaced what this entry describes, and says what is left.
 

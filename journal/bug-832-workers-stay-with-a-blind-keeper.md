@@ -1,4 +1,4 @@
-# Bug 832: workers stayed with a keeper that reached none of its stores
+# Bug 832: workers stayed with a keeper that reached none of its stores (open in part)
 
 **How it showed.** An independent tester found it. The keeper of the only worker lost its route to the site's stores, beside a sound keeper. No frame got a result.
 

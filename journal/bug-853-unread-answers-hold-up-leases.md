@@ -1,4 +1,4 @@
-# Bug 853: jobs that left long answers unread could hold up other workers' leases
+# Bug 853: jobs that left long answers unread could hold up other workers' leases (open in part)
 
 **How it showed.** It was found while mending bug 405, whose fix had brought it. Five jobs that read no answers can fill a keeper's memory for them, and no worker is then told of a task of over 85 inputs.
 An independent tester played it with seven jobs and tasks of 1,600 inputs. The keeper kept their answers and grew by up to 380 MiB, but the machine was too busy to tell how much that delayed the prompt result. With the fix, the jobs were cut off.

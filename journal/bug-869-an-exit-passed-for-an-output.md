@@ -1,4 +1,4 @@
-# Bug 869: a function that exited had an empty output committed as ok
+# Bug 869: a function that exited had an empty output committed as ok (open in part)
 
 **How it showed.** An independent tester found it. A function under `butterfly.serve` gave a frame up with `sys.exit()`. With one process a frame the result was `ok`, with no bytes. As a resident program, the same script failed the frame.
 

@@ -1,4 +1,4 @@
-# Bug 875: a shared program's task ran on after its timeout
+# Bug 875: a shared program's task ran on after its timeout (open in part)
 
 **How it showed.** An independent tester found it. Ten attempts with a `timeout` of 4 s were still running, beside the worker's slots, 10 s after their frames had been committed as failed.
 

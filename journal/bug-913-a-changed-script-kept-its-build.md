@@ -1,4 +1,4 @@
-# Bug 913: a changed script kept its build's ID
+# Bug 913: a changed script kept its build's ID (open in part)
 
 An independent tester found it.
 

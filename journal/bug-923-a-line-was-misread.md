@@ -1,4 +1,4 @@
-# Bug 923: two kinds of shell line were misread for their build
+# Bug 923: two kinds of shell line were misread for their build (open in part)
 
 An independent tester found it. The mend of bug 913 had brought it in.
 

@@ -1,4 +1,4 @@
-# Bug 952: too many frames a second cut the rate at which any were taken
+# Bug 952: too many frames a second cut the rate at which any were taken (open in part)
 
 **The problem.** Offered four times what they could take, buffers took a quarter of their best rate, and most frames got no answer at all.
 

@@ -1,4 +1,4 @@
-# Bug 971: work is repeated after two outages in a row
+# Bug 971: work is repeated after two outages in a row (open in part)
 
 **How it shows.** Ridgeway is cut off from 15 to 45 s, and Corbel from 80 to 105 s, before Ridgeway has been repaid. 5,760 results take 6,460 attempts.
 

@@ -682,6 +682,11 @@ The reader wrote none of the mends, and read every line that was changed or remo
 | Python's test of a revoked key revokes every buffer | Yes. A standby would now take the frames, which a new test demands of every sender |
 | The keeper's random test of parities, the test of a mounted disk, and the test of a standby without its disk | Stricter. Each keeps its old steps, and has more |
 | Seven scripts of `lab/known` went with their bugs | Each has a successor in Go. Six were played once more, and hold. **That of bug 3045 could never be played:** it imported a module that does not exist, and its crash passed for the expected failure. A crash now counts as no verdict |
+| A restarted buffer takes only an outage's frames for a backlog | It follows the mend of bug 4061, and demands both sides across real restarts |
+| `TestNodesThatWereRevokedWhileDownActAsRevoked` revokes the keeper first | Stricter. That keeper has then missed the buffer's revocation |
+| The cases of bugs 832 and 3511 are demands, and seed 79 has lost its excuse | Stricter. What is left of the first two has narrower cases |
+| The test of the scrubber's pace sets up its slow disk before the store runs | Yes. No demand changed |
+| The scripts of bugs 3745, 3746, 3748 and 3749 went | Each was played once more, and holds |
 
 These three are older.
 
