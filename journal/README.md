@@ -790,6 +790,6 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3985](bug-3985-an-opening-just-before-an-edited-file.md): a run that was opened while the cluster started with an edited file took the old one
 - [3986](bug-3986-own-parameters-stalled-a-run.md): a run with parameters of its own stalled because the default had changed
 - [3988](bug-3988-a-sampled-pass-asked-for-a-redo-a-frame.md): a pass over every second frame asked for a redo for each
-- [3947](bug-3947-a-cure-that-cannot-finish.md): a printed cure cannot finish if the calibration's run is in its grace, or its prompt pass was cancelled (open in part)
+- [3947](bug-3947-a-cure-that-cannot-finish.md): a printed cure cannot finish if the calibration's run is in its grace, or its prompt pass was cancelled (open)
 - [3945](bug-3945-a-run-in-its-grace-was-not-repaired.md): an evicted run in its grace was not repaired
 - [3946](bug-3946-a-purge-ignored-the-scrub.md): a purge removed the last copies of a run whose bundles the scrub had found gone
