@@ -283,12 +283,35 @@ func TestATimeoutIsNoFailureIfTheWatchSlowedTheProgram(t *testing.T) {
 	}
 }
 
-// TestTwoNamesOfOneFileStayOne is expected to fail: see journal/bug-3966-a-hard-link-keeps-the-old-bytes.md.
-func TestTwoNamesOfOneFileStayOne(t *testing.T) {
+// Bug 3966.
+func TestViewKeepsTwoNamesOfOneFileOne(t *testing.T) {
 	t.Parallel()
-	dir := installOrdinary(t)
+	inEachView(t, func(t *testing.T, dir string, run func(string) string) {
+		assert.Must(0, os.Link(dir+"/tables/a", dir+"/twin"))
+		for line, want := range map[string]string{
+			"printf new >tables/a; cat twin":              "new",
+			"cat twin; printf new >>tables/a; cat twin":   "aanew",
+			"printf new >twin; rm twin; cat tables/*":     "newbc",
+			"mv tables t; printf new >twin; cat t/a":      "new",
+			"mv twin t; printf new >t; cat tables/a":      "new",
+			"sed -i s/a/new/ twin; cat twin tables/a":     "newa",
+			"rm twin; printf new >twin; cat tables/a":     "a",
+			"printf new >twin; cat " + dir + "/twin twin": "anew",
+		} {
+			if got := run(line); got != want {
+				t.Errorf("%s gave %q", line, got)
+			}
+		}
+	})
+}
+
+// TestTwoNamesInAHugeDirStayOne is expected to fail: see journal/bug-3966-a-hard-link-keeps-the-old-bytes.md.
+func TestTwoNamesInAHugeDirStayOne(t *testing.T) {
+	t.Parallel()
+	needOverlays(t)
+	dir, p := withHugeFile(t)
 	assert.Must(0, os.Link(dir+"/tables/a", dir+"/twin"))
-	if got := outputOf(t, evaluating(t, dir), "printf new >tables/a; cat twin"); got != "new" {
+	if got := outputOf(t, p, "printf new >tables/a; cat twin"); got != "new" {
 		t.Skipf("expected to fail: the other name has %q", got)
 	}
 }

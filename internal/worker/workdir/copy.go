@@ -144,6 +144,9 @@ func (t *tree) use(path string, use watch.Use) (err error) {
 		err = t.fill(path)
 	}
 	if use >= watch.Changes && !e.own {
+		if err == nil && use != watch.Removes && e.kind.IsRegular() {
+			err = t.joinTwins(path)
+		}
 		e.own = true
 		t.copied.LoadOrStore(path, e.shaped) // only a new process can show what becomes of its source
 	}

@@ -32,6 +32,7 @@ type tree struct {
 	room      int64                // the bytes that may still be copied
 	copied    sync.Map             // by path, the stamps of the sources whose change a running process may miss
 	orders    map[fileID]*order    // see order.go
+	twins     map[fileID]twins     // see twins.go
 	ordered   atomic.Int64         // how many names they have
 
 	locate func(place string) string // where the worker finds what the process has there
@@ -49,6 +50,7 @@ type entry struct {
 func newTree(s *Source, home, root string) (*tree, error) {
 	t := &tree{source: s, root: root, home: home, inode: stampOf(home).inode, room: s.roomIn(root)}
 	t.entries = map[string]*entry{"/": {kind: fs.ModeDir}}
+	t.twins = map[fileID]twins{}
 	t.locate = func(place string) string { return place }
 	t.lent, t.borrowers, t.orders = map[string]bool{}, map[int]*atomic.Bool{}, map[fileID]*order{}
 	for dir := home; dir != "/"; dir = filepath.Dir(dir) {
@@ -154,7 +156,10 @@ func (t *tree) reshape(path string, source fs.FileInfo, now stamp) (err error) {
 	case source.Mode().Type() == fs.ModeSymlink:
 		t.copied.LoadOrStore(path, now)
 	}
-	return errors.Join(err, resemble(t.place(path), source))
+	if err = errors.Join(err, resemble(t.place(path), source)); err != nil || !kind.IsRegular() {
+		return err
+	}
+	return t.noteTwin(path)
 }
 
 // renew replaces a file that has been filled in one step, since a process may be just about to open it.
@@ -338,7 +343,9 @@ func (t *tree) fillBelow(path string) error {
 	if err == nil {
 		err = t.fill(path)
 	}
-	if e := t.entries[path]; e != nil && e.kind.IsDir() {
+	if e := t.entries[path]; e != nil && e.kind.IsRegular() && !e.own && err == nil {
+		return t.joinTwins(path) // its writes may go unseen
+	} else if e != nil && e.kind.IsDir() {
 		names, _ := os.ReadDir(t.place(path)) // the process may have removed it
 		for i := 0; i < len(names) && err == nil; i++ {
 			err = t.fillBelow(filepath.Join(path, names[i].Name()))

@@ -72,6 +72,9 @@ func (w *wholeCopy) surround() error {
 			w.partial[path] = &partialDir{}
 		}
 	}
+	for _, all := range w.twins {
+		_ = os.Remove(all.joined) // no more names are to come, and the workspace's files would count twice
+	}
 	return errors.Join(w.orderChanges(), w.makeGaps())
 }
 

@@ -130,6 +130,10 @@ func (o *Overlay) checkRefusal(e watch.Event, path string) error {
 	if info, err := os.Lstat(path); err == nil && info.IsDir() && e.Use == watch.Moves {
 		return o.leaveHome("it renames the directory " + path)
 	}
+	writes := e.Use == watch.Changes || e.Use == watch.Empties && !e.Second || e.Use == watch.Moves
+	if writes && o.layerOf(path) == path && twinsID(path) != (fileID{}) && o.source.canCopy(o.home, o.layers) {
+		return o.leaveHome("it writes to " + path + ", which has other names")
+	}
 	for ; path != o.home; path = filepath.Dir(path) {
 		if isForeign(path) {
 			return o.leaveHome("it writes to " + path + ", which has another owner or group")
