@@ -778,7 +778,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3963](bug-3963-a-directory-changed-under-tar.md): a directory changed while `tar` only read it
 - [3964](bug-3964-asking-for-a-position-failed-frames.md): a program that kept asking for its position had sound frames failed
 - [3965](bug-3965-a-hung-neighbour-stopped-programs.md): one node's hung directory stopped every program on its machine
-- [3966](bug-3966-a-hard-link-keeps-the-old-bytes.md): two names of one file in `dir` come apart at a write (open)
+- [3966](bug-3966-a-hard-link-keeps-the-old-bytes.md): two names of one file in `dir` came apart at a write (partly mended)
 - [3967](bug-3967-a-renamed-directory-was-stale.md): a directory was a "stale file handle" once it had been renamed in the real `dir`
 - [4041](bug-4041-a-pipe-was-kept-for-good.md): a program that had failed once by chance could fail for good
 - [4042](bug-4042-an-unjoined-child-lost-its-file.md): a resident or shared task lost the file of a child that it had not joined
