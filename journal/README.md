@@ -138,6 +138,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [What the redesigns cost](cost-of-the-redesigns.md) | No decision: a comparison with f8cda1f | Workers use 74% more CPU in steady.yaml, and the other roles the same |
 | [What the control plane costs](control-plane-cost.md) | No change: two savings showed no gain | A keeper uses 0.4 cores at Halcyon's counts; overload still collapses |
 | [The cost at release 0.1.0](cost-at-the-release.md) | No decision: a comparison with f8cda1f | The whole job takes 10.9 CPU s/GB, where it took 15.0; the aim is 7.5 |
+| [The suspected bugs](suspicions.md) | No decision: each suspicion's outcome | Seven bugs, of which three are mended |
 
 ## Bugs
 
@@ -793,3 +794,10 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3947](bug-3947-a-cure-that-cannot-finish.md): a printed cure cannot finish if the calibration's run is in its grace, or its prompt pass was cancelled (open)
 - [3945](bug-3945-a-run-in-its-grace-was-not-repaired.md): an evicted run in its grace was not repaired
 - [3946](bug-3946-a-purge-ignored-the-scrub.md): a purge removed the last copies of a run whose bundles the scrub had found gone
+- [4121](bug-4121-one-owners-pass-paused-all.md): one owner's stalled pass slowed every other later pass
+- [4122](bug-4122-a-deletion-restored-in-three-turns.md): a deletion had cold objects restored in three turns
+- [4123](bug-4123-verify-did-not-wait-for-outputs.md): `verify` called outputs that were being restored a difference
+- [4124](bug-4124-a-ledger-lost-in-the-upgrade.md): a ledger that is lost in the upgrade from f8cda1f needs `--accept-loss` (open)
+- [4125](bug-4125-a-first-start-without-a-sites-only-store.md): a new cluster gives no results while a site's only store is down (open)
+- [4126](bug-4126-a-new-cluster-speaks-of-a-wipe.md): a new cluster warns for a second of disks from before a wipe (open)
+- [4127](bug-4127-a-cpp-sender-ends-after-a-lookup.md): the C++ sender's destructor waits for a silent name server (open)

@@ -23,7 +23,7 @@ Any rule that goes on in the first history therefore goes on in the second, and 
 
 **What could be mended, and was not.** The script stops the two cleanly, and the proof does not cover that. A member that stops could leave its last term and entry with the members that keep running. On its return they could vouch for a disk that matches,
 if no later life of it has surveyed any of them. That is a second way to become current, and needs its own argument and its own play in the model. It was not built, since a mistake in it is a second result.
-The documented restart, one member at a time, does not meet the bug.
+The documented restart, one member at a time, does not meet the bug, unless a location has only one. Any restart then waits while another member is down or revoked.
 
 **The tests.** `TestTwoRestartsBesideADarkSiteLookLikeLostCommits` plays both histories on real raft, and demands that the six members report the same in both.
 `lab/known/results/ledger_waits_for_dark_site.py` shows the wait, and is expected to fail.

@@ -46,7 +46,7 @@ Each call that may touch a disk now runs in its own goroutine, so that it can be
 
 No difference shows. The buffer's peak memory with 50 MB frames rose from 372 to about 440 MB, presumably for the heads of uploads.
 
-**Not done.** Two different contents under one name are flagged by a store only if they are on the same disk, which placement prefers but cannot ensure. Copies that a returning disk has twice are not merged.
+**Not done.** Copies that a returning disk has twice are not merged.
 A buffer whose disk is merely full or slow does not relay.
 
 ## How a disk is judged, and where copies go
