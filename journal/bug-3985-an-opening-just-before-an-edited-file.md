@@ -8,8 +8,8 @@
 
 **What failed.** We first had a keeper take no opening until it had compared its own file with the map. But a changed pass needs every keeper's consent, so the first to reach the ledger is refused, 400 ms before the second succeeds.
 
-**The mend.** A keeper whose edited file has yet to be compared puts that file's new streams into an opening. If the file has other defaults for it, the prompt pass stalls.
+**The mend.** A keeper whose edited file has yet to be compared, and is that of a buffer or a store in another location too, puts that file's new streams into an opening. If the file has other defaults for it, the prompt pass stalls.
 
-**The cost.** If the edit is then refused, that run has loss records for a stream that the cluster never got, or a needless stall.
+**The cost.** If such an edit is refused all the same, that run has loss records for a stream that the cluster never got, or a needless stall.
 
 **The test.** `TestAnOpeningBeforeAnEditedFileIsTheMapHidesNoneOfItsChanges`.

@@ -61,6 +61,24 @@ func TestAnOpeningBeforeAnEditedFileIsTheMapHidesNoneOfItsChanges(t *testing.T) 
 	s.expectBothChangesToShow(2)
 }
 
+// Bug 3989.
+func TestAnOpeningTakesNothingFromOneKeepersDraft(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.take(1, 1)
+	s.atBothSites(0, "gaps 1")
+	keepers, first := s.Config.Select(local.Ridgeway, cluster.Keeper), must(os.ReadFile(s.ConfigPath()))
+	s.kill(append(s.members(), keepers...)...)
+	s.edit(addAStreamAndADefault)
+	s.launch(keepers)
+	s.eventually(0, "run start 2 --site ridgeway", "the ledger has not confirmed")
+	must(0, os.WriteFile(s.ConfigPath(), first, 0o600))
+	s.start(s.members()...)
+	s.send(2, "s000", 0, 1)
+	s.send(2, "s001", 0, 1)
+	s.eventually(0, "run end 2 --frames 1")
+	s.atBothSites(0, "wait 2", "2 results", "0 frames lost")
+}
+
 func addAStreamAndADefault(c *cluster.Config) {
 	buffer := c.Select("", cluster.Buffer)[0]
 	buffer.Streams = append(buffer.Streams, "added")

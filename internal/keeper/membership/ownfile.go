@@ -159,11 +159,7 @@ func (m *Manager) seconded() bool {
 			return true
 		}
 	}
-	m.watch.Lock()
-	defer m.watch.Unlock()
-	return slices.ContainsFunc(m.watch.View.Sources(), func(s *catalog.Source) bool {
-		return s.Location != m.Self.Location && s.Map.Edited == m.digest
-	})
+	return m.watch.FileSeconded()
 }
 
 // dissenter names a keeper that is in both the map and this keeper's file, and has started with another file.

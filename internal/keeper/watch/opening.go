@@ -13,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clustermap"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/task"
 )
 
@@ -35,13 +36,23 @@ func namedByWildcards(q inventory.RunRequest, streams []string) []string {
 func (w *Watcher) UnderMap(q inventory.RunRequest, config *cluster.Config, given client.PassSpec) inventory.RunRequest {
 	q.Given = string(assert.Must(json.Marshal(given)))
 	q.Defaults = defaultsOf(config, q.Given)
-	if w.Maps.Edited() && !w.FileCompared.Load() {
+	if w.Maps.Edited() && !w.FileCompared.Load() && w.FileSeconded() {
 		q.Streams = inventory.Union(q.Streams, namedByWildcards(q, w.Maps.Own.Streams()))
 		if edited := defaultsOf(w.Maps.Own, q.Given); edited != q.Defaults {
 			q.Defaults += edited // which is that of no map
 		}
 	}
 	return q
+}
+
+// FileSeconded reports whether a buffer or a store in another location has started with this keeper's edited file.
+func (w *Watcher) FileSeconded() bool {
+	digest := w.Maps.OwnDigest()
+	w.Lock()
+	defer w.Unlock()
+	return slices.ContainsFunc(w.View.Sources(), func(s *catalog.Source) bool {
+		return s.Location != w.Self.Location && s.Map.Edited == digest
+	})
 }
 
 // TakeLedgersMap has the keeper go by the map in its mirror of the ledger, if that is newer than its own.
