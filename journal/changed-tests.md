@@ -656,6 +656,7 @@ The simulated ledger took a revision for a transaction that changed nothing, whi
 | Seed 24 of `TestSlowDisks` is expected to fail, with bug 1637, which one in thirteen of its timings has. The mends drew such a timing. It is played as before, and then again with a minute for the buffer to drain | None. **It is less strict:** it passed before, by its timing, and the system was not mended |
 | Schedule 24 of `TestMachinesWithLittleToSpareKeepThePromises` is expected to fail in the same way, with bug 3063 | None. **It is less strict:** its earlier timing refused nothing needlessly, and the system was not mended |
 | big-frames.yaml is expected to break promise 6, with bug 3064. The scenario and its judge are the same, and any other broken promise fails CI | None. **It is less strict:** it passes at `cc2766bd`, and the system was not mended. It has since been, and the excuse is gone |
+| `TestLargeFramesAreRebuiltFromTheirParity` sends its frames all at once. It had failed under load, with two copies of each frame: a frame waits only five seconds for a group. Pauses of 3 s between the sends gave the very same bytes | None. Its demands are the same |
 
 ## A second reading of the changes since `74b17363`
 

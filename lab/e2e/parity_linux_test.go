@@ -8,6 +8,8 @@ import (
 	"os"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
@@ -50,9 +52,16 @@ func TestLargeFramesAreRebuiltFromTheirParity(t *testing.T) {
 
 	r.each(local.Corbel, cluster.Store, r.Kill)
 	r.expect(0, "run start 1")
-	for n := range uint32(frames) {
-		must(0, r.client.Send(t.Context(), frameOfRun1(n), frameOf50MB(n), 0))
+	// A frame waits only five seconds for others to share a parity with, so none is sent after another.
+	var sending errgroup.Group
+	var data [frames][]byte
+	for n := range data {
+		data[n] = frameOf50MB(uint32(n))
 	}
+	for n := range uint32(frames) {
+		sending.Go(func() error { return r.client.Send(t.Context(), frameOfRun1(n), data[n], 0) })
+	}
+	must(0, sending.Wait())
 	r.awaitCatalog(local.Ridgeway, all(client.Held, frames))
 	awaitUse(1.2, 1.8)
 
