@@ -801,4 +801,5 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [4125](bug-4125-a-first-start-without-a-sites-only-store.md): a new cluster gives no results while a site's only store is down (open)
 - [4126](bug-4126-a-new-cluster-speaks-of-a-wipe.md): a new cluster warns for a second of disks from before a wipe (open)
 - [4127](bug-4127-a-cpp-sender-ends-after-a-lookup.md): the C++ sender's destructor waits for a silent name server (open)
-- [3990](bug-3990-a-stopped-graces-cure-is-refused.md): the printed cure for a stopped grace can be refused (open)
+- [3990](bug-3990-a-stopped-graces-cure-is-refused.md): the printed cure for a stopped grace could be refused
+- [3989](bug-3989-a-draft-gave-a-run-false-losses.md): one keeper's draft file gave a run loss records for a stream that the cluster never had

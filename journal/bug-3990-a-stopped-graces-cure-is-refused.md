@@ -1,4 +1,4 @@
-# Bug 3990: the printed cure for a stopped grace can be refused (open)
+# Bug 3990: the printed cure for a stopped grace could be refused
 
 **Who found it.** An independent test of the mend of [bug 3946](bug-3946-a-purge-ignored-the-scrub.md), which brought it in.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The repeat is a new deletion, and frames that have vanished make the run unfinished.
 
-**Not tried.** The refusal in `endGrace` could name `--force`, or a repeat could leave out the frames that the first deletion saw.
+**Mend.** The refusal now says that frames which are gone for good need `--force` too. A repeat could instead leave out the frames that the first deletion saw, but an admin should be told that they are lost.
 
-**Test.** `archive/cure_for_a_stopped_grace_is_refused.py` is expected to fail.
+**Test.** `TestAPurgeWaitsForBundlesThatAreLostInTheGrace` demands those words. The finder's script, which has the old cure written in, showed on the mended build that the two flags purge the run.

@@ -35,7 +35,7 @@ func TestAPurgeWaitsForBundlesThatAreLostInTheGrace(t *testing.T) {
 	})
 	lose(c.corbel, frameBundles)
 	c.eventually(0, "run list", "corbel's archive has lost frames")
-	c.expect(exitRefused, "run delete 1 --now", "corbel's archive has lost frames")
+	c.expect(exitRefused, "run delete 1 --now", "corbel's archive has lost frames", "with --force") // bug 3990
 	mended.Store(true)
 	c.eventually(0, "run delete 1 --now")
 	if bundles := c.corbel.Glob(frameBundles); len(bundles) != 4 {

@@ -111,7 +111,8 @@ func (m *Manager) endGrace(run uint64, surveyed inventory.Deletion, twins []inve
 		}
 		if site := m.purger.LackingArchive(*record); site != "" && record.Deletion.InGrace {
 			return wire.Errorf(http.StatusConflict, "%s's archive has lost frames of run %d since its deletion: wait "+
-				"until they are copied again, or first delete it again with --skip-archive-check", site, run)
+				"until they are copied again, or first delete it again with --skip-archive-check, and with --force "+
+				"if they are gone for good", site, run)
 		}
 		if m.purger.Purge(record, twins, guardians); record.Deletion.InGrace {
 			return wire.Errorf(http.StatusConflict, "run %d was deleted without a look at the archive that the "+
