@@ -90,7 +90,8 @@ func TestViewOfAHugeDirFollowsARenameOfTheRealDirectory(t *testing.T) {
 		installForAll(t, dir)
 	}
 	line := "find share >/dev/null; mv " + dir + "/share/deep " + dir + "/share/moved; find share -name log"
-	if got, _ := underALock(t, p, line); got != "share/moved/log\n" {
+	line += "; mv " + dir + "/share/moved " + dir + "/share/deep; find share -name log" // bug 3971
+	if got, _ := underALock(t, p, line); got != "share/moved/log\nshare/deep/log\n" {
 		t.Errorf("it found %q", got)
 	}
 }

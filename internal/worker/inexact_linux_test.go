@@ -315,3 +315,14 @@ func TestTwoNamesInAHugeDirStayOne(t *testing.T) {
 		t.Skipf("expected to fail: the other name has %q", got)
 	}
 }
+
+// TestAProcessStaysInADirectoryThatIsRenamed is expected to fail: see journal/bug-3972-a-swapped-directory.md.
+func TestAProcessStaysInADirectoryThatIsRenamed(t *testing.T) {
+	t.Parallel()
+	dir := installOrdinary(t)
+	p := evaluating(t, dir)
+	p.sandbox.Kind = sandbox.None
+	if got, _ := runLine(t, p, "cd tables; mv "+dir+"/tables "+dir+"/old; ls; :", 0); got != "a\nb\nc\n" {
+		t.Skipf("expected to fail: it listed %q", got)
+	}
+}

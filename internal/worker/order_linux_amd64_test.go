@@ -38,10 +38,12 @@ func TestACopyIsListedInItsSourcesOrder(t *testing.T) {
 	const seek = `perl -e 'opendir D, "many"; grep /0/, scalar readdir D for 1..9; $at = telldir D; @all = readdir D;
 		seekdir D, $at; print "@all" eq join " ", readdir D; rewinddir D; print grep /0/, readdir D'`
 	for own, same := range map[string]string{
-		list:                          list,
-		older:                         older,
-		seek:                          seek,
-		"test -s tables/a; " + list:   list,
+		list:                        list,
+		older:                       older,
+		seek:                        seek,
+		"test -s tables/a; " + list: list,
+		`perl -e 'opendir D, "tables"; while ($_ = readdir D) { next if /^\./ || length > 9; print "one\n";
+			rename "tables/$_", "tables/$_.x"; @all = <tables/*> }'`: "yes one | head -n 3", // bug 3970
 		"mv many moved; ls -U moved":  "ls -U many",
 		"rm tables/c; ls -U tables":   "ls -U tables | grep -v c",
 		": >tables/own; ls -U tables": "ls -U tables; echo own",

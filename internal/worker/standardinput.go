@@ -74,6 +74,9 @@ func (in *standardInput) position() int64 {
 	return int64(in.sent - unread(in.File))
 }
 
+// left is how many of the frame's bytes have yet to be read.
+func (in *standardInput) left() int64 { return int64(in.size) - in.position() }
+
 // ownDescriptor matches the paths by which a process opens one anew.
 var ownDescriptor = regexp.MustCompile(`^/(?:dev|proc/self)/fd/`)
 
@@ -129,8 +132,9 @@ func (p *process) learnOfInput(ctx context.Context, t *task, err error) error {
 			b.needsPipe.Store(false)
 		}
 	case b.readsFile.Load() || p.input.size == 0 || !p.watched:
-	case err == nil || handover.WasRead(p.input.File):
+	case handover.WasRead(p.input.File):
 		b.readsFile.Store(true)
+	case err == nil:
 	case ctx.Err() == nil && !errors.Is(err, errEnvironment) && !p.alive() && p.cmd.ProcessState.ExitCode() > 0:
 		b.pipeTrials.Store(t.Attempt, nil)
 		return disturbed("it failed before it read its frame, and may need that in a pipe")

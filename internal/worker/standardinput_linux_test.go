@@ -51,6 +51,7 @@ func TestAPipeMisleadsNoProgramThatFailedByChance(t *testing.T) {
 		`perl -e 'open I, "<&STDIN"; seek I, -3, 2; print <I>'`,
 		`wc -c`,
 		`tail -c 5`,
+		`perl -e 'sysread STDIN, $_, 7; ioctl STDIN, 0x541B, $n = "...."; print unpack "i", $n'`, // bug 3973
 		// Bug 3961.
 		`dd bs=8M count=1 | cksum`,
 		`dd bs=70001 conv=sync | cksum`,
@@ -98,5 +99,22 @@ func TestAProgramThatFailsWithAPipeGetsTheFileAgain(t *testing.T) {
 	_, _ = run(mapIt)
 	if got, err := run(mapIt); got != "5\n" {
 		t.Errorf("its second attempt gave %q: %v", got, err)
+	}
+}
+
+// Bug 3968.
+func TestATaskThatReadsNothingDoesNotRuleOutAPipe(t *testing.T) {
+	t.Parallel()
+	p := evaluating(t, t.TempDir())
+	var output []byte
+	var err error
+	const reads = `[ -p /dev/stdin ] && cat`
+	for _, line := range []string{reads, "exit 1", "exit 0", reads} {
+		task := frameOf("frame")
+		task.Parameters["line"] = line
+		output, err = p.run(t.Context(), "p", task)
+	}
+	if string(output) != "frame" {
+		t.Errorf("the last task gave %q: %v", output, err)
 	}
 }

@@ -42,7 +42,7 @@ func (p *process) extras() watch.Extras {
 	needs.Reads = needs.Reads || p.scratch.noexec || piped
 	needs.Seeks, needs.Signals = p.pipesOutput || piped, p.build.readsSignals.Load()
 	if needs.Tells = !p.build.reopensOutput.Load(); piped {
-		needs.Input = p.input.File
+		needs.Input, needs.InputLeft = p.input.File, p.input.left
 	}
 	return needs
 }

@@ -150,6 +150,14 @@ def test_shared_tasks_keep_only_a_state_that_the_script_chose(making: str, is_ch
         assert len({by_hand, give()(), give()()}) == (1 if is_chosen else 3)
 
 
+def test_shared_tasks_keep_a_seed_that_a_module_names(tmp_path: Path) -> None:
+    """Bug 3969."""
+    (tmp_path / "smear.py").write_text("import random\nSEED = 977\ndef load(_): random.seed(SEED)")
+    script = f"import random, sys; sys.path.append({str(tmp_path)!r}); import smear\n"
+    with started("shared", script + "butterfly.serve(lambda _: str(random.random()).encode(), setup=smear.load)", tmp_path) as give:
+        assert give()() == str(random.Random(977).random())
+
+
 def test_shared_tasks_keep_a_seed_from_their_parameters(tmp_path: Path) -> None:
     script = """import random
 butterfly.serve(lambda _: str(random.random()).encode(), setup=lambda given: random.seed(int(given.parameters['seed'])))"""

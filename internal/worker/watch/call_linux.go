@@ -37,7 +37,8 @@ func (t *tracer) calls(thread int) (request int) {
 	case failure == unix.ESRCH:
 	case n.architecture != ownArchitecture:
 		t.note(e)
-	case t.noteSending(&n), t.notePaths(&n), t.noteListing(&n), t.noteTelling(&n), t.noteReading(&n):
+	case t.noteSending(&n), t.notePaths(&n), t.noteListing(&n), t.noteTelling(&n), t.noteReading(&n),
+		t.noteMeasuring(&n):
 		if _, wanted := t.corrections[thread]; wanted {
 			return unix.PTRACE_SYSCALL
 		}

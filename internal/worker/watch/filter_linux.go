@@ -96,6 +96,7 @@ func filter(extras Extras) check {
 	}
 	if extras.Input != nil {
 		add(check{tell}, unix.SYS_LSEEK)
+		add(ifAmong(1, unix.TIOCINQ), unix.SYS_IOCTL)
 	}
 	if extras.Seeks {
 		add(check{tell}, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_FTRUNCATE)

@@ -21,6 +21,19 @@ func nameOfPipe(pipe *os.File) string {
 	return fmt.Sprintf("pipe:[%d]", info.Sys().(*syscall.Stat_t).Ino)
 }
 
+// noteMeasuring reports whether a call asks how many bytes can be read. For the input, that is all the rest.
+func (t *tracer) noteMeasuring(n *call) bool {
+	if n.number != unix.SYS_IOCTL {
+		return false
+	}
+	if name, _ := os.Readlink(n.descriptor()); t.input != nil && name == t.inputName {
+		t.corrections[n.thread] = func(*unix.PtraceRegs) {
+			n.write(n.arguments[2], binary.NativeEndian.AppendUint32(nil, uint32(t.inputLeft())))
+		}
+	}
+	return true
+}
+
 // fillRead has a read of a pipe give all that was asked for, as one of a file does.
 func (n *call) fillRead(pipe io.Reader) correction {
 	return func(r *unix.PtraceRegs) {

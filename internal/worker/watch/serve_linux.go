@@ -35,7 +35,7 @@ func Serve(child int, gate *os.File, extras Extras, note func(Event)) {
 		return
 	}
 	t := &tracer{note: note, living: map[int]bool{child: true}, corrections: map[int]correction{}}
-	t.input, t.inputName = extras.Input, nameOfPipe(extras.Input)
+	t.input, t.inputName, t.inputLeft = extras.Input, nameOfPipe(extras.Input), extras.InputLeft
 	for t.next() {
 	}
 }
@@ -50,6 +50,7 @@ type tracer struct {
 	corrections map[int]correction // by thread
 	input       *os.File           // see Extras
 	inputName   string
+	inputLeft   func() int64
 }
 
 // meet is told of a thread by its maker and by the thread itself, in either order.

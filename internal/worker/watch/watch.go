@@ -69,6 +69,8 @@ type Extras struct {
 	Tells bool
 	// Input is set if standard input is a pipe that stands for a file. Seeks on it are told, and no read is short.
 	Input *os.File
+	// InputLeft gives the answer to a thread that asks how many bytes that has.
+	InputLeft func() int64
 	// Signals has those told that are read from a descriptor, for which every read must stop.
 	Signals bool
 }

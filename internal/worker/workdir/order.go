@@ -17,11 +17,14 @@ import (
 
 // An order has the names that a copy's source has listed, and after those any that the process has made.
 // A position in the directory is an index of names. They only grow, so nothing shifts under a listing.
+// Its upper bits say how many there were when the listing began, so that a loop is not fed the files that it makes.
 type order struct {
 	names []string // an empty one ends a listing that began before the source changed
 	start int      // where one begins now
 	known map[string]bool
 }
+
+const indexBits = 26
 
 // A fileID stays the same when its directory is renamed.
 type fileID struct{ device, inode uint64 }
@@ -66,18 +69,18 @@ func (t *tree) addNames(o *order, names []string) {
 
 // keepOrder answers a listing, unless the directory is no copy.
 func (t *tree) keepOrder(l *watch.Listing) {
-	o, from := t.orders[idOf(l.Dir)], l.Position
+	o, from, end := t.orders[idOf(l.Dir)], l.Position%(1<<indexBits), int(l.Position>>indexBits)
 	if o == nil {
 		return
 	}
-	if from == 0 {
+	if l.Position == 0 {
 		dir, _ := os.Open(l.Dir) // a process that has just locked itself out misses only names of its own
 		names, _ := dir.Readdirnames(0)
 		dir.Close()
 		t.addNames(o, names)
-		from = int64(o.start)
+		from, end = int64(o.start), len(o.names)
 	}
-	l.Rest.Store(new(entriesOf(l.Dir, o.names, from)))
+	l.Rest.Store(new(entriesOf(l.Dir, o.names[:min(end, len(o.names))], from)))
 }
 
 // entriesOf gives those of some names that a directory has.
@@ -88,7 +91,8 @@ func entriesOf(dir string, names []string, from int64) iter.Seq[watch.Entry] {
 			if errors.Is(unix.Lstat(dir+"/"+names[i], &info), fs.ErrNotExist) {
 				continue
 			}
-			if !yield(watch.Entry{Name: names[i], Inode: info.Ino, Type: byte(info.Mode >> 12), Next: i + 1}) {
+			next := int64(len(names))<<indexBits + i + 1
+			if !yield(watch.Entry{Name: names[i], Inode: info.Ino, Type: byte(info.Mode >> 12), Next: next}) {
 				return
 			}
 		}

@@ -3,6 +3,7 @@ package workdir
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -128,6 +129,7 @@ func (t takeover) refresh(place string) error {
 	if known && was == now {
 		return nil
 	} else if known || t.isStale(path) {
+		maps.DeleteFunc(t.seen, func(_ string, inode uint64) bool { return !known && inode == now }) // its earlier name
 		if err := t.mount.Forget(); err != nil {
 			return err
 		}

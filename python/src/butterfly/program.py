@@ -716,9 +716,21 @@ _stated = {*os.environ.values(), *(word.rpartition("=")[2] for word in getattr(s
 def _is_stated(seed: object) -> bool:
     """Whether a seed is written down, and so is the same at each start. One from the clock is meant to differ between tasks."""
     with contextlib.suppress(ValueError):  # it has thousands of digits
-        text, callers = str(seed), traceback.walk_stack(sys._getframe(2))
-        return text in _stated or any(text in _literals(caller.f_code) for caller, _ in callers)
+        text, callers = str(seed), [caller for caller, _ in traceback.walk_stack(sys._getframe(2))]
+        if text in _stated or any(text in _literals(caller.f_code) for caller in callers):
+            return True
+        modules = (str(caller.f_globals.get("__name__")) for caller in callers)
+        return text in _named_in(next((name for name in modules if name not in ("random", __name__)), ""))
     return False
+
+
+@functools.cache
+def _named_in(module: str) -> set[str]:
+    """The literals at the top level of a module that has been imported."""
+    with contextlib.suppress(Exception):  # it has no source, or no loader
+        spec: Any = sys.modules[module].__spec__
+        return _literals(spec.loader.get_code(spec.name))
+    return set()
 
 
 @functools.cache
