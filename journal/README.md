@@ -803,3 +803,9 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [4127](bug-4127-a-cpp-sender-ends-after-a-lookup.md): the C++ sender's destructor waits for a silent name server (open)
 - [3990](bug-3990-a-stopped-graces-cure-is-refused.md): the printed cure for a stopped grace could be refused
 - [3989](bug-3989-a-draft-gave-a-run-false-losses.md): one keeper's draft file gave a run loss records for a stream that the cluster never had
+- [3968](bug-3968-a-bad-frame-unlearned-the-pipe.md): after one bad frame, a program that needs a pipe got a file for good
+- [3969](bug-3969-a-modules-seed-was-lost.md): shared tasks lost a seed that an imported module had named
+- [3970](bug-3970-a-listing-grew-without-end.md): a listing of a copy was fed the files that its loop made
+- [3971](bug-3971-a-directory-renamed-back-was-stale.md): a directory was stale once it had been renamed back
+- [3972](bug-3972-a-swapped-directory.md): a task whose directory is renamed under it reads nothing, or two versions (open)
+- [3973](bug-3973-a-pipe-told-its-own-size.md): a piped frame told a program that 64 KiB were available
