@@ -1,4 +1,4 @@
-# Bug 3947 (open): a printed cure cannot finish if the calibration's run is in its grace, or its prompt pass was cancelled (open in part)
+# Bug 3947 (open): a printed cure cannot finish if the calibration's run is in its grace, or its prompt pass was cancelled
 
 **Who found it.** An independent check of a recorded history.
 

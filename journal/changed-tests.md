@@ -687,6 +687,10 @@ The reader wrote none of the mends, and read every line that was changed or remo
 | `TestNodesThatWereRevokedWhileDownActAsRevoked` revokes the keeper first | Stricter. That keeper has then missed the buffer's revocation |
 | The cases of bugs 832 and 3511 are demands, and seed 79 has lost its excuse | Stricter. What is left of the first two has narrower cases |
 | The test of the scrubber's pace sets up its slow disk before the store runs | Yes. No demand changed |
+| `TestLargeFramesAreRebuiltFromTheirParity` sends its frames at once, and not in turn | The demands are the same, but **the workload is easier,** and the change followed a failure. The old premise was wrong: a group closes after five seconds, so on a busy machine frames in turn may rightly get copies |
+| `TestARunIsDeletedWhileEveryStoreIsFull` first has the backups fail beside room for outputs | Stricter. All its old steps follow |
+| The pretended keepers of the buffer's tests know some runs. The tests of a store's place give it the map by a function | Yes. No demand changed |
+| The case of bug 3966 is a demand, in every view | Stricter. A `dir` that is too large to copy has a narrower case |
 | The scripts of bugs 3745, 3746, 3748 and 3749 went | Each was played once more, and holds |
 
 These three are older.
