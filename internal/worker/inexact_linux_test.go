@@ -302,6 +302,10 @@ func TestViewKeepsTwoNamesOfOneFileOne(t *testing.T) {
 				t.Errorf("%s gave %q", line, got)
 			}
 		}
+		// Bug 3974. By now the program has a copy.
+		if got := run("sed -i s/a/new/ twin; stat -c %h tables/a"); got != "1\n" {
+			t.Errorf("the name that is left has %q links", got)
+		}
 	})
 }
 
@@ -316,13 +320,30 @@ func TestTwoNamesInAHugeDirStayOne(t *testing.T) {
 	}
 }
 
-// TestAProcessStaysInADirectoryThatIsRenamed is expected to fail: see journal/bug-3972-a-swapped-directory.md.
-func TestAProcessStaysInADirectoryThatIsRenamed(t *testing.T) {
+// Bug 3972.
+func TestATaskIsRepeatedIfItsDirectoryIsSwapped(t *testing.T) {
 	t.Parallel()
 	dir := installOrdinary(t)
 	p := evaluating(t, dir)
 	p.sandbox.Kind = sandbox.None
-	if got, _ := runLine(t, p, "cd tables; mv "+dir+"/tables "+dir+"/old; ls; :", 0); got != "a\nb\nc\n" {
-		t.Skipf("expected to fail: it listed %q", got)
+	write(t, dir+"/next/a", "A", 0o644)
+	write(t, dir+"/next/b", "B", 0o644)
+	swap := "(cd " + dir + "; test -d next && mv tables old && mv next tables)"
+	if got := outputOf(t, p, "cd tables; cat a; "+swap+"; cat b"); got != "AB" {
+		t.Errorf("it read %q", got)
+	}
+}
+
+// TestEverySwapOfADirectoryIsNoticed is expected to fail: see journal/bug-3972-a-swapped-directory.md.
+func TestEverySwapOfADirectoryIsNoticed(t *testing.T) {
+	t.Parallel()
+	dir := installOrdinary(t)
+	p := evaluating(t, dir)
+	p.sandbox.Kind = sandbox.None
+	write(t, dir+"/next/a", "A", 0o644)
+	write(t, dir+"/next/b", "B", 0o644)
+	swap := "(cd " + dir + "; test -d next && mv tables old && mv next tables)"
+	if got := outputOf(t, p, "cd tables; cat a; "+swap+"; test -d $PWD; cat b"); got == "aB" {
+		t.Skipf("expected to fail: it read %q", got)
 	}
 }

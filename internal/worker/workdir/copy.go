@@ -1,6 +1,7 @@
 package workdir
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -25,8 +26,8 @@ type lazyCopy struct {
 	linked   bool // the process has made a link, so a path from anywhere may lead here
 	escaped  bool
 	everLent map[string]bool
-	misled   atomic.Bool     // see Check
-	written  map[string]bool // the directories above all that the process has written
+	misled   atomic.Pointer[error] // see Check
+	written  map[string]bool       // the directories above all that the process has written
 }
 
 func newCopy(s *Source, home, root string) (*lazyCopy, error) {
@@ -60,6 +61,17 @@ func (c *lazyCopy) Note(e watch.Event) error {
 		}
 		return nil
 	}
+	return c.prepare(e)
+}
+
+// prepare makes the copies that a call with a path needs.
+func (c *lazyCopy) prepare(e watch.Event) error {
+	if from := c.sourceOf(e.From.Dir); c.entries[from] != nil && !c.entries[from].own {
+		c.checkStart(from, c.entries[from].shaped.inode)
+	}
+	if e.Second && e.Use == watch.Empties { // a rename takes the name, and writes nothing to its file
+		e.Use = watch.Removes
+	}
 	for range maxInterpreters {
 		path, err := c.follow(e)
 		if path == "" || err != nil {
@@ -78,6 +90,16 @@ func (c *lazyCopy) Note(e watch.Event) error {
 	}
 	return nil
 }
+
+// checkStart is told of a directory from which a path leads, and of the inode that it had when it was last looked up.
+// By hand a process stays in a directory that is renamed, but a view goes by its name.
+func (c *lazyCopy) checkStart(dir string, inode uint64) {
+	if inode != 0 && stampOf(dir).inode != inode {
+		c.mislead(dir + " was renamed or removed while it worked there")
+	}
+}
+
+func (c *lazyCopy) mislead(why string) { c.misled.Store(new(fmt.Errorf("%w: %s", ErrInexact, why))) }
 
 // keepStatus shows a process the source's, until it writes at or below a path. An overlay does the same.
 func (c *lazyCopy) keepStatus(path string, e watch.Event) {

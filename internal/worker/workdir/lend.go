@@ -2,7 +2,6 @@ package workdir
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -21,7 +20,7 @@ func onlyReads(e watch.Event) bool { return e.Follows && !e.Runs && e.Use <= wat
 func (c *lazyCopy) lend(path string, e watch.Event) (bool, error) {
 	if c.everLent[path] && e.Use >= watch.Changes && e.Use != watch.Removes {
 		c.source.written.Store(path, nil)
-		c.misled.Store(true)
+		c.mislead("it writes to a large file that it has read") // and may still have the source open
 	}
 	known := c.entries[path]
 	if known == nil || !known.kind.IsRegular() || known.filled || known.own {
@@ -38,10 +37,10 @@ func (c *lazyCopy) lend(path string, e watch.Event) (bool, error) {
 	return true, errors.Join(os.Symlink(path, c.spare()), c.replace(path))
 }
 
-// Check fails once the process has written a file that it was lent, since it may still have the source open.
+// Check fails once the process may have been misled.
 func (c *lazyCopy) Check() error {
-	if c.misled.Load() {
-		return fmt.Errorf("%w: it writes to a large file that it has read", ErrInexact)
+	if why := c.misled.Load(); why != nil {
+		return *why
 	}
 	return nil
 }

@@ -102,6 +102,8 @@ func (p *placedOverlay) Note(e watch.Event) (err error) {
 	p.noting.Lock()
 	defer p.noting.Unlock()
 	place, t := e.Path, takeover{p, e.Thread}
+	from := p.above.sourceOf(e.From.Dir)
+	p.above.checkStart(from, p.seen[from])
 	if err = p.above.Note(e); err == nil && e.Use > watch.Examines {
 		place, err = walk(p.Path(), e, t.refresh, p.above.readLink)
 	}
