@@ -807,5 +807,6 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3969](bug-3969-a-modules-seed-was-lost.md): shared tasks lost a seed that an imported module had named
 - [3970](bug-3970-a-listing-grew-without-end.md): a listing of a copy was fed the files that its loop made
 - [3971](bug-3971-a-directory-renamed-back-was-stale.md): a directory was stale once it had been renamed back
-- [3972](bug-3972-a-swapped-directory.md): a task whose directory is renamed under it reads nothing, or two versions (open)
+- [3972](bug-3972-a-swapped-directory.md): a task whose directory was renamed under it read nothing, or two versions (partly mended)
 - [3973](bug-3973-a-pipe-told-its-own-size.md): a piped frame told a program that 64 KiB were available
+- [3974](bug-3974-a-twin-had-a-link-too-many.md): after `sed -i` on one name of a file, the other had a link too many

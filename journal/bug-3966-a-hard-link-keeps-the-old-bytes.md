@@ -15,3 +15,4 @@
 **Cost.** One more `lstat` for each file that is copied. A program that writes to such a file works in a copy.
 
 **Left.** A `dir` that is too large to copy keeps its overlay, and `TestTwoNamesInAHugeDirStayOne` is expected to fail.
+In a watched copy, names that have been joined count one link too many. Until then they are two files, to `tar` and to a descriptor that is already open.

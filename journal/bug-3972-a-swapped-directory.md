@@ -1,10 +1,15 @@
-# Bug 3972: a task whose directory is renamed under it reads nothing, or two versions (open)
+# Bug 3972: a task whose directory was renamed under it read nothing, or two versions (partly mended)
 
 **Who found it.** An independent test of the program's view.
 
-**How it shows.** A program with a copy works in `calib/tpc`, while somebody renames `calib` and puts another in its place. By hand it stays in the old one. Under a worker it reads from both, or finds nothing, and is `ok`.
-In a huge `dir` of another user's, a plain rename does so too, which the last release got right. `TestAProcessStaysInADirectoryThatIsRenamed` is expected to fail.
+**How it showed.** A program with a copy worked in `calib/tpc`, while somebody renamed `calib` and put another in its place. By hand it stays in the old one. Under a worker it read from both, or found nothing, and was `ok`.
 
-**Cause.** A relative path is resolved from the working directory's name, and the copy follows what has that name now.
+**Cause.** A relative path is resolved from the working directory's name, and the view follows what has that name now.
 
-**No mend was tried.** The worker could void a task whose directory has another inode at its source. A program that makes the rename itself would then never get a result, so that needs care.
+**Mend.** If the directory from which a path leads has another inode than when it was last looked up, the task is repeated. The tester's two swaps now give the new version whole, and the two plain renames give no output.
+
+**Test.** `TestATaskIsRepeatedIfItsDirectoryIsSwapped`. Without the mend, the tester's script gave a mix.
+
+**Cost.** One `lstat` for each relative path in a copy. A program that renames the real directory in which it works is repeated too.
+
+**Left.** A process that first looks the directory up by its path, as by `$PWD`, renews that inode unnoticed. `TestEverySwapOfADirectoryIsNoticed` is expected to fail.
