@@ -810,3 +810,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3972](bug-3972-a-swapped-directory.md): a task whose directory was renamed under it read nothing, or two versions (partly mended)
 - [3973](bug-3973-a-pipe-told-its-own-size.md): a piped frame told a program that 64 KiB were available
 - [3974](bug-3974-a-twin-had-a-link-too-many.md): after `sed -i` on one name of a file, the other had a link too many
+- [4161](bug-4161-a-restore-locks-new-keepers-out.md): a restore locks out keepers that have new names (open)
+- [4162](bug-4162-one-chance-failure-kept-the-pipe.md): after one chance failure a program kept a pipe, which misled it (partly mended)
+- [4163](bug-4163-a-task-that-tidied-up-never-ended.md): a task that removed its own job directory was repeated without end
+- [4164](bug-4164-a-keeper-crashed-as-its-archive-went.md): a keeper crashed if the map lost its `archive` during a deletion's check

@@ -10,6 +10,6 @@
 
 **Test.** `TestATaskIsRepeatedIfItsDirectoryIsSwapped`. Without the mend, the tester's script gave a mix.
 
-**Cost.** One `lstat` for each relative path in a copy. A program that renames the real directory in which it works is repeated too.
+**Cost.** One `lstat` for each relative path in a copy.
 
-**Left.** A process that first looks the directory up by its path, as by `$PWD`, renews that inode unnoticed. `TestEverySwapOfADirectoryIsNoticed` is expected to fail.
+**Left.** A process that first looks the directory up by its path, as by `$PWD`, renews that inode unnoticed. Nor is a swap noticed once the task has itself removed or moved a real directory ([bug 4163](bug-4163-a-task-that-tidied-up-never-ended.md)). `TestEverySwapOfADirectoryIsNoticed` is expected to fail.

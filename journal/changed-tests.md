@@ -700,3 +700,11 @@ These three are older.
 | `TestAPythonProgramThatIsInterruptedFromOutsideIsHeld` | Stricter. The same program and signal must give no success at all, and a neighbouring test keeps the hold for a program's own signal |
 | `TestAnOperatorWhoSearchesScratchHasNothingCopied` | Stricter. It allowed one repeat of the task, and `TestAnOperatorWhoSearchesScratchHasNoTaskRepeated` allows none. Its program is unconfined, where the old one had a sandbox |
 | `TestRebuildFindsLongFilesAndPinsToBeSafe` | As strict. A buffer marks a frame after its write only to release it, or with the mark that it has just written. No test had an unpinned long file any longer, and the successor now has both |
+
+## Bugs 4162 and 4163
+
+| Test | Change |
+|---|---|
+| `TestAProgramThatTakesOnlyAPipeGetsOne` | It demands five starts for two tasks, where it demanded three. That is the mend's cost |
+| `TestAPipeMisleadsNoProgramThatFailedByChance` | Its programs now fail twice, since one failure no longer leaves them with a pipe. The lines and the demand are the same |
+| `TestATaskIsRepeatedIfItsDirectoryIsSwapped` and `TestEverySwapOfADirectoryIsNoticed` | Another process makes the swap, and not the task itself |

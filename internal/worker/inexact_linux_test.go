@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"net"
 	"os"
+	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -320,16 +322,26 @@ func TestTwoNamesInAHugeDirStayOne(t *testing.T) {
 	}
 }
 
-// Bug 3972.
-func TestATaskIsRepeatedIfItsDirectoryIsSwapped(t *testing.T) {
-	t.Parallel()
-	dir := installOrdinary(t)
+// swapping has a script run in dir's tables, which somebody else swaps for others once, at the script's $swap.
+func swapping(t *testing.T, script string) string {
+	dir, signals := installOrdinary(t), t.TempDir()
 	p := evaluating(t, dir)
 	p.sandbox.Kind = sandbox.None
 	write(t, dir+"/next/a", "A", 0o644)
 	write(t, dir+"/next/b", "B", 0o644)
-	swap := "(cd " + dir + "; test -d next && mv tables old && mv next tables)"
-	if got := outputOf(t, p, "cd tables; cat a; "+swap+"; cat b"); got != "AB" {
+	stranger := exec.CommandContext(t.Context(), "sh", "-c",
+		`until [ -e $0/now ]; do sleep 0.01; done; mv tables old && mv next tables; touch $0/done`, signals)
+	stranger.Dir = dir
+	assert.Must(0, stranger.Start())
+	t.Cleanup(func() { _ = stranger.Wait() }) // it is killed if the script never came so far
+	swap := "touch " + signals + "/now; until [ -e " + signals + "/done ]; do sleep 0.01; done"
+	return outputOf(t, p, "cd tables; "+strings.Replace(script, "$swap", swap, 1))
+}
+
+// Bug 3972.
+func TestATaskIsRepeatedIfItsDirectoryIsSwapped(t *testing.T) {
+	t.Parallel()
+	if got := swapping(t, "cat a; $swap; cat b"); got != "AB" {
 		t.Errorf("it read %q", got)
 	}
 }
@@ -337,13 +349,22 @@ func TestATaskIsRepeatedIfItsDirectoryIsSwapped(t *testing.T) {
 // TestEverySwapOfADirectoryIsNoticed is expected to fail: see journal/bug-3972-a-swapped-directory.md.
 func TestEverySwapOfADirectoryIsNoticed(t *testing.T) {
 	t.Parallel()
-	dir := installOrdinary(t)
-	p := evaluating(t, dir)
-	p.sandbox.Kind = sandbox.None
-	write(t, dir+"/next/a", "A", 0o644)
-	write(t, dir+"/next/b", "B", 0o644)
-	swap := "(cd " + dir + "; test -d next && mv tables old && mv next tables)"
-	if got := outputOf(t, p, "cd tables; cat a; "+swap+"; test -d $PWD; cat b"); got == "aB" {
+	if got := swapping(t, "cat a; $swap; test -d $PWD; cat b"); got == "aB" {
 		t.Skipf("expected to fail: it read %q", got)
+	}
+}
+
+// Bug 4163.
+func TestATaskMayRemoveTheRealDirectoryInWhichItWorks(t *testing.T) {
+	t.Parallel()
+	for _, tidy := range []string{"rm -r $job", "mv $job $job.done"} {
+		dir := installOrdinary(t)
+		p := evaluating(t, dir)
+		p.sandbox.Kind = sandbox.None
+		line := "printf . >>" + dir + "/tally; job=" + dir + "/job$$; mkdir $job; cd job$$; " + tidy + "; test -d ..; :"
+		line = "[ -s " + dir + "/tally ] && exit 1; " + line
+		if _, err := runLine(t, p, line, 0); err != nil {
+			t.Errorf("after %s: %v", tidy, err)
+		}
 	}
 }

@@ -16,17 +16,27 @@ import (
 )
 
 // In a trial by hand, standard input is a file. Some programs take only a pipe, as an event loop does. So one that
-// fails before it has read anything is tried with that. The watch sees to it that a pipe misleads no process.
+// fails before it has read anything is tried with that. A pipe can mislead a process in ways that the watch does not
+// see, so it is kept only if the file then fails again.
 
 type inputHabits struct {
 	readsFile, needsPipe atomic.Bool
-	pipeTrials           sync.Map // has as keys the attempts whose next process gets one
+	pipeTrials           sync.Map // has the trialStep of each attempt's next process
 }
+
+type trialStep uint8
+
+const (
+	noTrial trialStep = iota
+	tryPipe
+	tryFileAgain
+)
 
 // A standardInput is that of a process for one task.
 type standardInput struct {
 	*os.File
 	size int
+	step trialStep
 
 	// The rest is for a pipe.
 	writer *os.File
@@ -36,8 +46,9 @@ type standardInput struct {
 
 func (p *programs) newStandardInput(b *build, t *task) (_ *standardInput, err error) {
 	in := &standardInput{size: len(t.Data)}
-	_, onTrial := b.pipeTrials.LoadAndDelete(t.Attempt)
-	if !p.sandbox.CanWatch || !b.watchable() || b.readsFile.Load() || !onTrial && !b.needsPipe.Load() {
+	step, _ := b.pipeTrials.LoadAndDelete(t.Attempt)
+	in.step, _ = step.(trialStep)
+	if !p.sandbox.CanWatch || !b.watchable() || b.readsFile.Load() || in.step != tryPipe && !b.needsPipe.Load() {
 		in.File, err = handover.File(t.Data)
 	} else {
 		in.File, in.writer, err = os.Pipe()
@@ -126,18 +137,29 @@ func (in *standardInput) giveSize(s *watch.Status) { s.Size = int64(in.size) }
 func (p *process) learnOfInput(ctx context.Context, t *task, err error) error {
 	switch b := p.build; {
 	case p.input.isPipe():
-		if err == nil && p.input.position() > 0 {
-			b.needsPipe.Store(true)
-		} else if err != nil && !teaches(err) { // the pipe may be the cause, if the file had failed by chance
-			b.needsPipe.Store(false)
-		}
+		return p.learnOfPipe(t, err)
 	case b.readsFile.Load() || p.input.size == 0 || !p.watched:
 	case handover.WasRead(p.input.File):
 		b.readsFile.Store(true)
 	case err == nil:
 	case ctx.Err() == nil && !errors.Is(err, errEnvironment) && !p.alive() && p.cmd.ProcessState.ExitCode() > 0:
-		b.pipeTrials.Store(t.Attempt, nil)
+		if p.input.step == tryFileAgain {
+			b.needsPipe.Store(true)
+		} else {
+			b.pipeTrials.Store(t.Attempt, tryPipe)
+		}
 		return disturbed("it failed before it read its frame, and may need that in a pipe")
+	}
+	return err
+}
+
+func (p *process) learnOfPipe(t *task, err error) error {
+	switch b := p.build; {
+	case err == nil && p.input.step == tryPipe && !b.needsPipe.Load():
+		b.pipeTrials.Store(t.Attempt, tryFileAgain)
+		return disturbed("it succeeded with a pipe, but the file may have failed by chance")
+	case err != nil && !teaches(err): // the pipe may be the cause
+		b.needsPipe.Store(false)
 	}
 	return err
 }

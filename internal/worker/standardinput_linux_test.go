@@ -34,7 +34,7 @@ asyncio.run(main())'`,
 		`python3 -c 'import select, sys; select.epoll().register(0); print(len(sys.stdin.buffer.read()))'`,
 		`[ -p /dev/stdin ] && cat /dev/stdin | wc -c`,
 	} {
-		if got, starts := onFrames(t, line, strings.Repeat("x", 300_000)); got != "300000\n300000\n" || starts != 3 {
+		if got, starts := onFrames(t, line, strings.Repeat("x", 300_000)); got != "300000\n300000\n" || starts != 5 {
 			t.Errorf("%s gave %q in %d starts", line, got, starts)
 		}
 	}
@@ -58,6 +58,19 @@ func TestAPipeMisleadsNoProgramThatFailedByChance(t *testing.T) {
 		`dd if=/dev/stdin bs=99999 count=2 | cksum`,
 		`python3 -c 'import os; b = [bytearray(n) for n in (7, 99999, 0, 1 << 20)]; print(os.readv(0, b), b)' | cksum`,
 	} {
+		// It fails with the file both before and after its trial with a pipe, and so keeps that.
+		got, _ := onFrames(t, `case $(cat $tally) in .|...) exit 1;; ..) exec cat;; esac; `+line, frame)
+		if want := string(byHand(t, line, frame)); got != want+want {
+			t.Errorf("%s gave %.99q, and by hand %q", line, got, want)
+		}
+	}
+}
+
+// Bug 4162. A pipe would mislead each of these.
+func TestOneChanceFailureGivesNoProgramAPipeForGood(t *testing.T) {
+	t.Parallel()
+	frame := strings.Repeat("0123456789", 30_000)
+	for _, line := range []string{`head -c 16 /dev/stdin | wc -c; wc -c`, `[ -f /dev/stdin ]; echo $?; cksum`} {
 		got, _ := onFrames(t, `[ $(cat $tally) = . ] && exit 1; `+line, frame)
 		if want := string(byHand(t, line, frame)); got != want+want {
 			t.Errorf("%s gave %.99q, and by hand %q", line, got, want)
@@ -116,5 +129,15 @@ func TestATaskThatReadsNothingDoesNotRuleOutAPipe(t *testing.T) {
 	}
 	if string(output) != "frame" {
 		t.Errorf("the last task gave %q: %v", output, err)
+	}
+}
+
+// TestTwoChanceFailuresGiveNoProgramAPipeForGood is expected to fail: see
+// journal/bug-4162-one-chance-failure-kept-the-pipe.md.
+func TestTwoChanceFailuresGiveNoProgramAPipeForGood(t *testing.T) {
+	t.Parallel()
+	got, _ := onFrames(t, `case $(cat $tally) in .|...) exit 1;; esac; head -c 1 /dev/stdin; cat`, "frame")
+	if got != "fframefframe" {
+		t.Skipf("expected to fail: it gave %q", got)
 	}
 }

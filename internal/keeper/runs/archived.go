@@ -41,7 +41,7 @@ func (m *Manager) checkArchives(ctx context.Context, config *cluster.Config, run
 	if config.Archive == nil {
 		return m.checkSiteArchives(ctx, config, run)
 	}
-	frames, err := m.archivedFrames(ctx, run)
+	frames, err := m.archivedFrames(ctx, *config.Archive, run)
 	if err == nil && len(config.Retention.Archives) > 0 {
 		_, err = m.checkSiteArchives(ctx, config, run)
 	}

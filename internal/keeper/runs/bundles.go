@@ -252,7 +252,7 @@ func (m *Manager) Bundles(
 }
 
 // archivedFrames checks that the archive has every bundle of a run, and returns the frames in them.
-func (m *Manager) archivedFrames(ctx context.Context, id uint64) ([]inventory.Extent, error) {
+func (m *Manager) archivedFrames(ctx context.Context, at cluster.Archive, id uint64) ([]inventory.Extent, error) {
 	bundles, frames, err := m.Bundles(ctx, id, "")
 	if err != nil {
 		return nil, err
@@ -261,14 +261,13 @@ func (m *Manager) archivedFrames(ctx context.Context, id uint64) ([]inventory.Ex
 	for _, b := range bundles {
 		files = append(files, bundle.File{Path: b.ArchivePath, Size: b.Size, Adler32: b.Adler32})
 	}
-	archive, err := bundle.OpenArchive(*m.Config.Now().Archive)
+	archive, err := bundle.OpenArchive(at)
 	if err == nil {
 		defer archive.Close()
 		err = archive.Check(ctx, files, m.ReadBack)
 	}
 	if err != nil {
-		return nil, wire.Errorf(http.StatusConflict, "run %d is not safe in the archive at %s: %v", id,
-			m.Config.Now().Archive.URL, err)
+		return nil, wire.Errorf(http.StatusConflict, "run %d is not safe in the archive at %s: %v", id, at.URL, err)
 	}
 	return frames, nil
 }

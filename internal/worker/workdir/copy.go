@@ -27,6 +27,7 @@ type lazyCopy struct {
 	escaped  bool
 	everLent map[string]bool
 	misled   atomic.Pointer[error] // see Check
+	tidies   atomic.Bool           // the process has removed or moved a real directory, and would do so in any repeat
 	written  map[string]bool       // the directories above all that the process has written
 }
 
@@ -42,7 +43,7 @@ func (c *lazyCopy) Outdated(func() []string) bool { return c.hasOldCopies() || c
 
 func (c *lazyCopy) Heeds(e watch.Event) bool {
 	c.linked = c.linked || e.Use == watch.Links
-	return c.linked || e.Use == watch.Escapes ||
+	return c.linked || e.Use == watch.Escapes || e.Use >= watch.Removes ||
 		within(c.root, e.Path) || within(c.root, filepath.Clean(e.Path)) || isChannel(e.Path)
 }
 
@@ -66,6 +67,10 @@ func (c *lazyCopy) Note(e watch.Event) error {
 
 // prepare makes the copies that a call with a path needs.
 func (c *lazyCopy) prepare(e watch.Event) error {
+	if e.Use >= watch.Removes && !within(c.root, e.Path) {
+		info, err := os.Lstat(e.Path)
+		c.tidies.CompareAndSwap(false, err == nil && info.IsDir())
+	}
 	if from := c.sourceOf(e.From.Dir); c.entries[from] != nil && !c.entries[from].own {
 		c.checkStart(from, c.entries[from].shaped.inode)
 	}
@@ -94,7 +99,7 @@ func (c *lazyCopy) prepare(e watch.Event) error {
 // checkStart is told of a directory from which a path leads, and of the inode that it had when it was last looked up.
 // By hand a process stays in a directory that is renamed, but a view goes by its name.
 func (c *lazyCopy) checkStart(dir string, inode uint64) {
-	if inode != 0 && stampOf(dir).inode != inode {
+	if inode != 0 && !c.tidies.Load() && stampOf(dir).inode != inode {
 		c.mislead(dir + " was renamed or removed while it worked there")
 	}
 }
