@@ -814,3 +814,5 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [4162](bug-4162-one-chance-failure-kept-the-pipe.md): after one chance failure a program kept a pipe, which misled it (partly mended)
 - [4163](bug-4163-a-task-that-tidied-up-never-ended.md): a task that removed its own job directory was repeated without end
 - [4164](bug-4164-a-keeper-crashed-as-its-archive-went.md): a keeper crashed if the map lost its `archive` during a deletion's check
+- [4166](bug-4166-a-tidied-tmpdir-hid-a-swap.md): a task that removed any directory was no longer guarded against a swap
+- [4167](bug-4167-a-task-that-renames-its-directory.md): a task that renames the real directory in which it works then finds it empty (open)

@@ -12,4 +12,4 @@
 
 **Cost.** One `lstat` for each relative path in a copy.
 
-**Left.** A process that first looks the directory up by its path, as by `$PWD`, renews that inode unnoticed. Nor is a swap noticed once the task has itself removed or moved a real directory ([bug 4163](bug-4163-a-task-that-tidied-up-never-ended.md)). `TestEverySwapOfADirectoryIsNoticed` is expected to fail.
+**Left.** A process that first looks the directory up by its path, as by `$PWD`, renews that inode unnoticed. `TestEverySwapOfADirectoryIsNoticed` is expected to fail.

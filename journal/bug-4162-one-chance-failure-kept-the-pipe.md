@@ -8,7 +8,7 @@
 
 **The mend.** The output of that trial is thrown away, and the program gets the file once more. It keeps the pipe only if it fails with the file both before and after a success with the pipe. We did not teach the watch one more way in which a pipe differs, since each test had found another.
 
-**The cost.** A program that needs a pipe is started four times for its first frame on each worker, where it was twice.
+**The cost.** A program that needs a pipe is started four times for its first frame on each worker, where it was twice. So it is after each frame on which it fails: with 6 corrupt frames of 80, an independent test saw 28 sound runs thrown away.
 
 **What is left.** A program that fails by chance in just that pattern still keeps the pipe. `TestTwoChanceFailuresGiveNoProgramAPipeForGood` is expected to fail.
 

@@ -6,6 +6,6 @@
 
 **The cause.** The copy took the task's own removal for a stranger's swap, in every repeat.
 
-**The mend.** Once a process has removed or moved a real directory, its view no longer looks for a swap.
+**The mend.** The view looks for no swap at or below a real directory that the process has itself removed or moved, by whatever path.
 
 **The test.** `TestATaskMayRemoveTheRealDirectoryInWhichItWorks`.

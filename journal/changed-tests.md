@@ -708,3 +708,5 @@ These three are older.
 | `TestAProgramThatTakesOnlyAPipeGetsOne` | It demands five starts for two tasks, where it demanded three. That is the mend's cost |
 | `TestAPipeMisleadsNoProgramThatFailedByChance` | Its programs now fail twice, since one failure no longer leaves them with a pipe. The lines and the demand are the same |
 | `TestATaskIsRepeatedIfItsDirectoryIsSwapped` and `TestEverySwapOfADirectoryIsNoticed` | Another process makes the swap, and not the task itself |
+
+*Second reading:* all four are as strict, and each was seen to fail with its mend taken out. `TestAProgramThatFailsWithAPipeGetsTheFileAgain` could no longer fail, since one chance failure leaves no pipe. It now begins with a program that needs one, which is the reader's own form, and fails without bug 4041's mend.

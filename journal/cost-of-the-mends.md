@@ -32,3 +32,20 @@ That drill also failed once at `bda09b1f`, beside other work, while the machine 
 | The same: a lone frame's delay in ms | 33 (30 to 34) | 28 (28 to 32) |
 
 So a process with no `dir` costs about 3 ms more, which lies within the earlier range. That program is `cksum`, which opens few paths. [The view's entry](the-programs-view.md) has the cost of one that opens many.
+
+## After the last mends
+
+`488b4967` was timed in the same way.
+
+| | cc2766bd | 488b4967 |
+|---|---|---|
+| 50 MB frames, a resident program: CPU in s/GB | 12.6 (12.0 to 17.9) | 11.8 (11.1 to 13.6) |
+| The same: a lone frame's delay in ms | 225 (199 to 270) | 236 (213 to 256) |
+| 1 MB frames, `--process-each`: CPU in ms for each | 42.6 (41.8 to 49.4) | 61.8 (53.8 to 85.5) |
+| The same: the worker's part, in s/GB | 13.7 (10.5 to 14.9) | 24.5 (19.7 to 37.4) |
+| The same: a lone frame's delay in ms | 51 (46 to 56) | 59 (58 to 61) |
+| 4 kB frames: CPU in ms for each | 8.4 (8.1 to 9.3) | 7.7 (7.5 to 8.6) |
+| The same: a lone frame's delay in ms | 34 (33 to 38) | 37 (33 to 37) |
+
+A process for each frame now costs about 19 ms more CPU, which is outside the earlier range. We did not trace that to single mends. Since `9d79d1e5`, such a process has gained mounts over its neighbours' directories, and more stops of its watch.
+Copying alone, without the processing, stayed within the earlier ranges or close to them at `92f0daef`: 6.9 s/GB against 7.2 with 50 MB frames, and 1.38 ms against 1.47 for a frame of 4 kB.

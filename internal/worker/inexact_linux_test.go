@@ -341,8 +341,10 @@ func swapping(t *testing.T, script string) string {
 // Bug 3972.
 func TestATaskIsRepeatedIfItsDirectoryIsSwapped(t *testing.T) {
 	t.Parallel()
-	if got := swapping(t, "cat a; $swap; cat b"); got != "AB" {
-		t.Errorf("it read %q", got)
+	for _, first := range []string{"", "rm -r $(mktemp -d); "} { // the second is bug 4166
+		if got := swapping(t, first+"cat a; $swap; cat b"); got != "AB" {
+			t.Errorf("%sit read %q", first, got)
+		}
 	}
 }
 
@@ -357,14 +359,28 @@ func TestEverySwapOfADirectoryIsNoticed(t *testing.T) {
 // Bug 4163.
 func TestATaskMayRemoveTheRealDirectoryInWhichItWorks(t *testing.T) {
 	t.Parallel()
-	for _, tidy := range []string{"rm -r $job", "mv $job $job.done"} {
+	for _, tidy := range []string{"rm -r $job", "mv $job $job.done", "rmdir ../real/job$$"} {
 		dir := installOrdinary(t)
 		p := evaluating(t, dir)
 		p.sandbox.Kind = sandbox.None
+		assert.Must(0, os.Symlink(dir, dir+"/real"))
 		line := "printf . >>" + dir + "/tally; job=" + dir + "/job$$; mkdir $job; cd job$$; " + tidy + "; test -d ..; :"
 		line = "[ -s " + dir + "/tally ] && exit 1; " + line
 		if _, err := runLine(t, p, line, 0); err != nil {
 			t.Errorf("after %s: %v", tidy, err)
 		}
+	}
+}
+
+// TestATaskStaysInTheRealDirectoryThatItRenames is expected to fail: see
+// journal/bug-4167-a-task-that-renames-its-directory.md.
+func TestATaskStaysInTheRealDirectoryThatItRenames(t *testing.T) {
+	t.Parallel()
+	dir := installOrdinary(t)
+	p := evaluating(t, dir)
+	p.sandbox.Kind = sandbox.None
+	line := "job=" + dir + "/job$$; mkdir $job; echo hit >$job/hits; cd job$$; mv $job $job.done; cat hits | wc -l"
+	if got, err := runLine(t, p, line, 0); err == nil && got != "1\n" {
+		t.Skipf("expected to fail: it counted %q", got)
 	}
 }

@@ -100,14 +100,14 @@ func TestAToolMayReadStandardInputToItsEnd(t *testing.T) {
 // Bug 4041.
 func TestAProgramThatFailsWithAPipeGetsTheFileAgain(t *testing.T) {
 	t.Parallel()
-	p, tally := evaluating(t, t.TempDir()), t.TempDir()+"/tally"
+	p := evaluating(t, t.TempDir())
 	run := func(line string) (string, error) {
 		task := frameOf("frame")
 		task.Parameters["line"] = line
 		output, err := p.run(t.Context(), "p", task)
 		return string(output), err
 	}
-	assert.Must(run("mkdir " + tally + " && exit 1; cat"))
+	assert.Must(run("[ -p /dev/stdin ] && cat"))
 	const mapIt = `python3 -c 'import mmap; print(len(mmap.mmap(0, 0, prot=1)))'`
 	_, _ = run(mapIt)
 	if got, err := run(mapIt); got != "5\n" {

@@ -27,7 +27,7 @@ type lazyCopy struct {
 	escaped  bool
 	everLent map[string]bool
 	misled   atomic.Pointer[error] // see Check
-	tidies   atomic.Bool           // the process has removed or moved a real directory, and would do so in any repeat
+	tidied   sync.Map              // has as keys the real directories that the process has removed or moved
 	written  map[string]bool       // the directories above all that the process has written
 }
 
@@ -67,9 +67,8 @@ func (c *lazyCopy) Note(e watch.Event) error {
 
 // prepare makes the copies that a call with a path needs.
 func (c *lazyCopy) prepare(e watch.Event) error {
-	if e.Use >= watch.Removes && !within(c.root, e.Path) {
-		info, err := os.Lstat(e.Path)
-		c.tidies.CompareAndSwap(false, err == nil && info.IsDir())
+	if e.Use >= watch.Removes {
+		defer c.noteTidied(e.Path) // by then the links on its way are there
 	}
 	if from := c.sourceOf(e.From.Dir); c.entries[from] != nil && !c.entries[from].own {
 		c.checkStart(from, c.entries[from].shaped.inode)
@@ -99,9 +98,28 @@ func (c *lazyCopy) prepare(e watch.Event) error {
 // checkStart is told of a directory from which a path leads, and of the inode that it had when it was last looked up.
 // By hand a process stays in a directory that is renamed, but a view goes by its name.
 func (c *lazyCopy) checkStart(dir string, inode uint64) {
-	if inode != 0 && !c.tidies.Load() && stampOf(dir).inode != inode {
+	if inode != 0 && stampOf(dir).inode != inode && !c.wasTidied(dir) {
 		c.mislead(dir + " was renamed or removed while it worked there")
 	}
+}
+
+// noteTidied is told of a path that the process is about to remove or move, as it would in any repeat.
+func (c *lazyCopy) noteTidied(path string) {
+	if info, err := os.Lstat(path); err == nil && info.IsDir() {
+		path, _ = filepath.EvalSymlinks(path)
+		if c.entries[path] != nil {
+			c.tidied.Store(path, nil)
+		}
+	}
+}
+
+func (c *lazyCopy) wasTidied(dir string) bool {
+	for ; filepath.Dir(dir) != dir; dir = filepath.Dir(dir) {
+		if _, tidied := c.tidied.Load(dir); tidied {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *lazyCopy) mislead(why string) { c.misled.Store(new(fmt.Errorf("%w: %s", ErrInexact, why))) }
