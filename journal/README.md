@@ -82,7 +82,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Both links at 40%](half-links.md) | Only a link with room rescues a first copy; a trial lasts five seconds | A fifth of the traffic crossed twice. Eight guesses failed, and one trace found it |
 | [A full buffer behind a short link](full-buffers.md) | A frame waits a moment for room, while room is being made | Late refusals fell from 61 to 23. A plain sender has 31, or 7 if it waits too, but refuses more in all |
 | [The link as one queue of pieces](link-in-pieces.md) | Stores ask for pieces; a keeper divides one window, which follows the link's queue. It replaces the gate of the entries above | Slow connections use 0.96 of the link, from 0.71. big-frames.yaml is hardly better, and a gigabyte costs half as much CPU again |
-| [Seeds that fail](seeds-that-fail.md) | No decision: what a wider search found | 12 of 8,800 failed, and their causes are mended |
+| [Seeds that fail](seeds-that-fail.md) | No decision: what a wider search found | Most causes are mended |
 | [Where the link's time went](where-the-link-went.md) | Mend the frames that crossed twice and the probes, and leave the window as it is | Link use rose from 0.89 to 0.97 where packets are dropped (simulated) |
 | [Three tenths of the rate](three-tenths-of-the-rate.md) | Trials of a larger window were built and removed | 3.6 GB/s failed in three plays: extra copies saturate slow hosts, and go on after the outage |
 | [The first version at scale](first-version-at-scale.md) | No decision: the record of its large runs | 260 machines with small frames; 2.4 GB/s with no faults |
@@ -139,6 +139,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [What the control plane costs](control-plane-cost.md) | No change: two savings showed no gain | A keeper uses 0.4 cores at Halcyon's counts; overload still collapses |
 | [The cost at release 0.1.0](cost-at-the-release.md) | No decision: a comparison with f8cda1f | The whole job takes 10.9 CPU s/GB, where it took 15.0; the aim is 7.5 |
 | [The suspected bugs](suspicions.md) | No decision: each suspicion's outcome | Seven bugs, of which three are mended |
+| [The last check](the-last-check.md) | No decision: what an independent check of all the mends played | It found no lost data, and played only a part of lab/verification |
 
 ## Bugs
 

@@ -57,3 +57,12 @@ We played the 4,000 seeds from 31,000,000, in batches of 200 that were in turn o
 | 31000859 | A restore is refused, which is [bug 867](bug-867-backups-lost-with-the-ledger.md) |
 
 The judge's two faults were read from the plays' traces. Both seeds pass with the mended judge, which proves little, since that shifts their timing too.
+
+## The search at 06bd7701
+
+We played the 1,800 seeds from 32,000,000, in the same way.
+
+| Seed | What happens |
+|---|---|
+| 32001223 | **Failed.** A result came 64 s after its frame's close. The links carried 1.5 times the data rate, and had a backlog from two cuts. The frame was at a store after 15 s, and waited for its turn while results came seconds apart. We count it as [bug 3061](bug-3061-late-results-on-slow-machines.md), and did not trace it further |
+| 32000873 | A restore is refused, which is [bug 867](bug-867-backups-lost-with-the-ledger.md) |
