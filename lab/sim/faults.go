@@ -27,6 +27,7 @@ const (
 	Preempt    Kind = "preempt"   // a worker gets SIGTERM
 	Cut        Kind = "cut"       // a location, from Other or from both
 	Sag        Kind = "sag"       // a site's link, To a share of itself
+	SlowLink   Kind = "slow-link" // each machine moves To times its own share of the data rate. See uneven.go
 	Reroute    Kind = "reroute"   // a site's messages take Delay each way
 	Lossy      Kind = "lossy"     // messages are held up and connections broken, everywhere
 	NoLedger   Kind = "no-ledger"
@@ -65,7 +66,7 @@ func (f Fault) String() string {
 		text += " from " + f.Other
 	case HangDisk, FailDisk:
 		text += fmt.Sprint(" disk ", f.Disk)
-	case Sag:
+	case Sag, SlowLink:
 		text += fmt.Sprintf(" to %.2f", f.To)
 	case Reroute:
 		text += " to " + f.Delay.String()
@@ -127,11 +128,7 @@ func (w *world) apply(f Fault, hit []*machine, by int) {
 			}
 		}
 	case Sag:
-		if i := slices.Index(w.sags[here], f.To); by < 0 {
-			w.sags[here] = slices.Delete(w.sags[here], i, i+1)
-		} else {
-			w.sags[here] = append(w.sags[here], f.To)
-		}
+		w.sags[here] = inForce(w.sags[here], f.To, by)
 	case Reroute:
 		w.longer[here] += time.Duration(by) * (f.Delay - wanDelay)
 	case Lossy:
@@ -151,6 +148,14 @@ func (w *world) apply(f Fault, hit []*machine, by int) {
 			m.apply(f, by)
 		}
 	}
+}
+
+// inForce adds a fault's number to those in force, or takes it out.
+func inForce(all []float64, to float64, by int) []float64 {
+	if i := slices.Index(all, to); by < 0 {
+		return slices.Delete(all, i, i+1)
+	}
+	return append(all, to)
 }
 
 // preemptNotice is the time from SIGTERM to SIGKILL.
@@ -201,6 +206,8 @@ func (m *machine) apply(f Fault, by int) {
 		}
 	case SlowDisk:
 		m.slow += by
+	case SlowLink:
+		m.slowLinks = inForce(m.slowLinks, f.To, by)
 	}
 	if m.down > 0 && m.life != nil {
 		m.life.kill()

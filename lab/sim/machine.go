@@ -48,6 +48,13 @@ type machine struct {
 	estranged                                [2]int      // by circle
 	failed, hung                             map[int]int // by disk
 
+	// These decide its speed. See uneven.go.
+	noise     float64 // the logarithm of a factor on it
+	stalled   bool
+	slowLinks []float64 // the To of each such fault in force
+	limit     bottleneck
+	figures   MachineFigures
+
 	drops map[*protocol.DropRequest]time.Duration // see noteDrop
 	// hampered is when its process was last not running, or its disk full or slow.
 	hampered time.Duration

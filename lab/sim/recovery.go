@@ -48,6 +48,8 @@ type Moment struct {
 	Refused, Extras, Results, Tried int
 	// These are by site, in seconds of data. All but the first are sums since the start.
 	Lacks, Crossed, Written, Carried [2]float64
+	// Window is each site's, in seconds of data too.
+	Window [2]float64
 }
 
 const momentEvery = 5 * time.Second
@@ -64,6 +66,7 @@ func (w *world) noteMoment() {
 	}
 	for site := range Sites {
 		m.Lacks[site], m.Crossed[site] = float64(w.debt(site))/w.rate, float64(f.crossed[site])/w.rate
+		m.Window[site] = w.window(site)
 		m.Written[site], m.Carried[site] = float64(f.wrote[site])/w.rate, float64(f.moved[site])/w.rate
 	}
 	f.Timeline = append(f.Timeline, m)
