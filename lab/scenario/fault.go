@@ -29,6 +29,7 @@ const (
 	Pause     Kind = "pause"
 	SkewClock Kind = "skew_clock"
 	SlowCPU   Kind = "slow_cpu"
+	SlowLink  Kind = "slow_link"
 
 	PowerLoss Kind = "power_loss"
 	Wipe      Kind = "wipe"
@@ -95,7 +96,7 @@ type Fault struct {
 	Share   float64 // 0 if not given
 	Disks   int     // of each machine; 0 for all
 
-	To     float64       // sag, lossy: a share. slow_disk: bytes a second. slow_cpu: cores
+	To     float64       // sag, lossy: a share. slow_disk, slow_link: bytes a second. slow_cpu: cores
 	Delay  time.Duration // reroute's `to`, one way
 	From   []Target      // cut: the other side; everyone else if empty
 	OneWay bool          // cut
@@ -218,7 +219,7 @@ func (s *Scenario) readFault(m strictyaml.Mapping) Fault {
 	case Kill, Pause, PowerLoss, Wipe, Corrupt, FillDisk, FailDisk, HangDisk:
 	case Rollback:
 		f.Age = m.Required("age").Duration(0, time.Millisecond)
-	case SlowDisk:
+	case SlowDisk, SlowLink:
 		f.To = m.Required("to").Rate()
 	case SlowCPU:
 		f.To = m.Required("to").Number(1, 0.01, 1e4) // the kernel hands out no less than 1 ms in a period

@@ -134,7 +134,7 @@ func (f *fault) stops() bool {
 
 // hampers reports whether the struck nodes may be unable to store anything meanwhile.
 func (f *fault) hampers() bool {
-	return f.stops() || f.Is(scenario.FillDisk, scenario.SlowDisk, scenario.SlowCPU)
+	return f.stops() || f.Is(scenario.FillDisk, scenario.SlowDisk, scenario.SlowCPU, scenario.SlowLink)
 }
 
 // severs reports whether no connection works between two locations meanwhile.

@@ -205,6 +205,8 @@ func (c *Case) idealShare(f *fault, site int) float64 {
 	case f.Do == scenario.SlowDisk:
 		disks := c.scenario.Sites[site].Stores * c.scenario.Sites[site].Disks
 		return min(f.To*float64(disks)/c.capacity(c.scenario.WAN.Link), 1)
+	case f.Do == scenario.SlowLink:
+		return min(f.To*float64(c.scenario.Sites[site].Stores)/c.capacity(c.scenario.WAN.Link), 1)
 	case f.ofLinks() && !(f.severs(name, cluster.Readout) && (f.severs(name, other) || f.severs(other, cluster.Readout))):
 		return 1 // the frames can still come, if by way of the other site
 	}

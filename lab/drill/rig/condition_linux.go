@@ -17,6 +17,8 @@ type condition struct {
 	// starvedBy is the seed of the slow_cpu fault that leaves the fewest cores, or 0.
 	starvedBy uint64
 	cores     float64
+	// network is the bytes a second of the slowest slow_link fault, or 0.
+	network float64
 }
 
 // takesDown lists the faults that end a node's process.
@@ -36,6 +38,10 @@ func conditionOf(faults []scenario.Fault, spare bool) condition {
 		case scenario.SlowCPU:
 			if c.cores == 0 || f.To < c.cores {
 				c.starvedBy, c.cores = f.Seed, f.To
+			}
+		case scenario.SlowLink:
+			if c.network == 0 || f.To < c.network {
+				c.network = f.To
 			}
 		case scenario.SkewClock:
 			c.clockOffset += f.Offset

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"math/bits"
 	"net"
 	"os"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/lab/drill/rig/wan"
 )
 
 type dialer = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -103,6 +105,43 @@ func TestStarvedProcessesShareTheirCoresWithTheirPrograms(t *testing.T) {
 	if _, err := os.Stat(string(r.cpuGroups[r.scenario.Faults[0].Seed])); err == nil {
 		t.Error("the cgroup was left behind")
 	}
+}
+
+func TestASlowLinkCapsEachDirectionInsideALocationUntilItEnds(t *testing.T) {
+	const rate = 500_000
+	r := start(t, "{at: 1s, do: slow_link, target: corbel/store, count: 1, to: 500kB/s}",
+		"{at: 2s, do: slow_link, target: corbel/store, to: 1GB/s}")
+	slow := r.play(0)
+	// The lower of two caps counts, and outlasts the other.
+	r.check(r.play(1).Undo())
+	capped, neighbour := r.machine(slow.Hit[0]).host, r.clients["corbel"]
+	// send times a second's worth of the cap.
+	send := func(from, to *wan.Host) time.Duration {
+		var listener net.Listener
+		r.check(to.Do(func() (err error) {
+			listener, err = net.Listen("tcp", net.JoinHostPort(to.Addr.String(), "0"))
+			return err
+		}))
+		defer listener.Close()
+		sender, err := from.Dial(t.Context(), "tcp", listener.Addr().String())
+		r.check(err)
+		defer sender.Close()
+		receiver, err := listener.Accept()
+		r.check(err)
+		defer receiver.Close()
+		began := time.Now()
+		go func() { _, _ = sender.Write(make([]byte, rate)) }()
+		_, err = io.ReadFull(receiver, make([]byte, rate))
+		r.check(err)
+		return time.Since(began)
+	}
+	if out, in := send(capped, neighbour), send(neighbour, capped); min(out, in) < 900*time.Millisecond {
+		t.Errorf("a second's worth took %s to leave, and %s to arrive", out, in)
+	}
+	r.check(slow.Undo())
+	eventually(t, "both directions are quick again", func() bool {
+		return max(send(capped, neighbour), send(neighbour, capped)) < 500*time.Millisecond
+	})
 }
 
 func TestSkewsAddUp(t *testing.T) {

@@ -91,6 +91,9 @@ func (m *machine) settle() error {
 	} else if was.blackHole && !now.blackHole {
 		errs = append(errs, os.Remove(m.file("black-hole")))
 	}
+	if now.network != was.network {
+		errs = append(errs, m.host.Cap(now.network))
+	}
 	errs = append(errs, m.settleDisks())
 	if m.process == nil && !now.down {
 		errs = append(errs, m.start())

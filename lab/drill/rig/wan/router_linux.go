@@ -18,6 +18,8 @@ const (
 	tunQueue = 1 << 14
 	// detourTable is the routing table that sends a location's own traffic to the mover.
 	detourTable = 100
+	// hostCard is a host's end of its cable. The router's end is named after the host's address.
+	hostCard = "eth0"
 )
 
 var (
@@ -133,7 +135,7 @@ func (r *router) plug(h *Host, mtu int) error {
 	own := &net.IPNet{IP: h.Addr.AsSlice(), Mask: net.CIDRMask(32, 32)}
 	cable := &netlink.Veth{
 		LinkAttrs: netlink.LinkAttrs{Name: h.Addr.String(), MTU: mtu, HardwareAddr: routerMAC, Flags: net.FlagUp},
-		PeerName:  "eth0", PeerHardwareAddr: hostMAC, PeerNamespace: netlink.NsFd(h.Fd()),
+		PeerName:  hostCard, PeerHardwareAddr: hostMAC, PeerNamespace: netlink.NsFd(h.Fd()),
 	}
 	err := r.net.Do(func() error {
 		if err := netlink.LinkAdd(cable); err != nil {

@@ -25,7 +25,8 @@ type WAN struct {
 // A Host is one machine: a network namespace with one address.
 type Host struct {
 	*namespace.Net
-	Addr netip.Addr
+	Addr   netip.Addr
+	router *router
 }
 
 // New starts a WAN with no hosts.
@@ -58,7 +59,7 @@ func (w *WAN) AddHost(location int) (*Host, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	r := w.routers[location]
-	h := &Host{Net: ns, Addr: hostAddr(location, len(r.hosts))}
+	h := &Host{Net: ns, Addr: hostAddr(location, len(r.hosts)), router: r}
 	r.hosts = append(r.hosts, h)
 	if err := r.plug(h, w.settings.MTU); err != nil {
 		return nil, fmt.Errorf("plugging in host %s: %w", h.Addr, err)
