@@ -62,7 +62,7 @@ type Vote struct {
 	Build string
 	// Firm says that it did not merely come first, and so a pass may take it at once.
 	Firm bool
-	// Replaced says that most workers have moved on from it, and so no pass takes it unless it is named.
+	// Replaced says that most workers have once moved on from it and it has not been rolled back to, and so no pass takes it unless it is named.
 	Replaced bool
 	since    time.Time
 	asOf     int64 // see Census.Map
@@ -138,15 +138,20 @@ func (c Census) Vote(now time.Time, program string, last Vote, workers []string)
 	if len(ranked) > 1 {
 		rival = c.Builds[program][ranked[1]].Len()
 	}
+	// A worker that was up to date at the last win is not stale, whatever it has been given since.
+	current := slices.ContainsFunc(backers, v.History.backedBy)
+	// An earlier winner never comes back by its numbers. It takes a rollback: such a worker has it, and none has the last winner.
+	if i := slices.Index(v.History.Winners, v.Build); i >= 0 && i < len(v.History.Winners)-1 {
+		if v.Replaced = !current || slices.Contains(ranked, v.History.Winners[len(v.History.Winners)-1]); v.Replaced {
+			return v
+		}
+	}
 	// A worker that lacks the program may be installing it, and so may yet vote, like one that is absent.
 	if unbeatable := votes > rival+listed-voters.Len(); unbeatable {
 		v.Firm, v.History = true, v.History.with(v.Build, backers)
 		return v
 	}
-	// A worker that was up to date at the last win is not stale, whatever it has been given since.
-	current := slices.ContainsFunc(backers, v.History.backedBy)
-	v.Replaced = !current && slices.Contains(v.History.Winners, v.Build)
-	enough := current || 2*voters.Len() >= listed && !v.Replaced
+	enough := current || 2*voters.Len() >= listed
 	// A site may stay dark for days, and a cluster file may have just one name for each.
 	// But those that are there without the program must be too few to turn the vote.
 	// The last winner needs no second voice while it has no rival.
@@ -196,8 +201,8 @@ func (t *Table) Census() (c Census) {
 // whyUndecided says why a pass has yet to take the commonest build.
 func (t *Table) whyUndecided(p *pass, v Vote) string {
 	if v.Replaced {
-		return fmt.Sprintf("the workers that are up have build %s of program %q, which has been replaced on most; "+
-			"bring the others back, update these, or run `butterfly pass switch-build`", v.Build, p.program)
+		return fmt.Sprintf("most workers that are up have build %s of program %q, which has been replaced before; "+
+			"give all of them one build, name one in programs.%[2]s.id, or run `butterfly pass switch-build`", v.Build, p.program)
 	}
 	return fmt.Sprintf("too few workers agree on a build of program %q, so it will wait up to %s for more, "+
 		"or for `butterfly pass switch-build`; the commonest is %s",

@@ -186,6 +186,8 @@ func TestAVoteRemembersWhatMostWorkersHad(t *testing.T) {
 		"aabbbb aa....":               {Build: "a"},
 		"aaaaaa aabbbb aa....":        {Build: "a", Replaced: true},
 		"aaaaaa aabbbb ...... aa....": {Build: "a", Replaced: true},
+		"aaaaaa aabbbb aaaabb":        {Build: "a", Replaced: true},
+		"aaaaaa aabbbb aa....aaaaaa":  {Build: "a", Replaced: true},
 		"aaaaaa aabbbb aaaaaa":        {Build: "a", Firm: true},
 	} {
 		v, now := Vote{}, time.Unix(1e9, 0)
