@@ -332,6 +332,13 @@ func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
 		return
 	}
 	a.copyFailures++
+	if c.State == work.Failed {
+		if a.copyFailures >= maxCopyFailures { // the store with its log may be gone for good, so the third attempt is made again
+			it.provenFailure, it.strikes, it.sentenced = nil, strikesToFail-1, false
+			it.wake()
+		}
+		return
+	}
 	if a.copyFailures >= maxCopyFailures {
 		// Its store may be gone for good. Keep trying, but count on it no longer.
 		a.overdue, a.retryAt = true, now.Add(backoff(a.copyFailures-maxCopyFailures+1))

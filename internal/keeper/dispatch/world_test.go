@@ -49,7 +49,8 @@ type world struct {
 	complaint string // what an attempt says that does not finish
 	cause     work.Cause
 	copies    func(Commit) bool
-	deaf      bool // claims are made, but their answers are lost
+	copiesLog func(Commit) bool // nil if every failure's log can be copied
+	deaf      bool              // claims are made, but their answers are lost
 	starts    []start
 	recalled  []Report // from before a restart
 	doubtful  bool     // failures may be suspect
@@ -300,7 +301,7 @@ func (w *world) commit(k *keeper, c Commit) Outcome {
 	id := PassID{c.Key.Run, c.Key.Pass}
 	control := w.controls[id]
 	switch e := w.entries(c.Key.Series()); {
-	case c.State == work.Finished && !w.copies(c):
+	case c.State == work.Finished && !w.copies(c), c.State == work.Failed && w.copiesLog != nil && !w.copiesLog(c):
 		return NotCopied
 	case !k.self.Ledger || control.Halted != "" || control.ProgramID != "" && control.ProgramID != c.ProgramID:
 		return Undecided

@@ -116,7 +116,7 @@ func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (disp
 		r.Failed, r.Suspect = true, c.Suspect
 	}
 	object, err := d.copyObject(ctx, c)
-	if err == nil && !r.Failed && !c.Annex.Fits(object.Size) {
+	if err == nil && hasObject(c) && !c.Annex.Fits(object.Size) {
 		err = annex.ErrMalformed
 	}
 	if err != nil {
@@ -146,21 +146,15 @@ func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (disp
 	return dispatch.Decided, nil
 }
 
-// copyObject has a second store read what an attempt has stored, and describe it, since the worker's word is not
-// enough. A failure is committed without its log if that cannot be had soon.
+// hasObject is false for a failure that has no log, or none that fits max_output.
+func hasObject(c dispatch.Commit) bool {
+	return c.State != work.Failed || c.Store != "" && c.Annex != nil
+}
+
+// copyObject has a second store read what an attempt has stored, and describe it, since the worker's word is not enough.
 func (d *Dispatcher) copyObject(ctx context.Context, c dispatch.Commit) (frame.Copy, error) {
-	copyIt := func(ctx context.Context) (frame.Copy, error) {
-		return d.site.CopyOutput(ctx, frame.Copy{Key: c.Key, Sum: c.Sum, Size: c.Size}, d.node.Config.Node(c.Store))
+	if !hasObject(c) {
+		return frame.Copy{}, nil
 	}
-	if c.State != work.Failed {
-		return copyIt(ctx)
-	}
-	if c.Store != "" && c.Annex != nil {
-		ctx, cancel := context.WithTimeout(ctx, commitTimeout)
-		defer cancel()
-		if log, err := copyIt(ctx); err == nil && c.Annex.Fits(log.Size) {
-			return log, nil
-		}
-	}
-	return frame.Copy{}, nil
+	return d.site.CopyOutput(ctx, frame.Copy{Key: c.Key, Sum: c.Sum, Size: c.Size}, d.node.Config.Node(c.Store))
 }
