@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"net/http"
 	"strings"
@@ -146,23 +145,6 @@ func TestACallerMayLeaveTheResultsOfAKeeperThatIsBehind(t *testing.T) {
 			t.Error(err)
 		}
 		break
-	}
-}
-
-func TestAnOpeningThatNobodyElseHasHeardOfIsRepeated(t *testing.T) {
-	var asked atomic.Int32
-	slowForAMoment := func(w http.ResponseWriter, r *http.Request) {
-		answer(http.StatusAccepted, fmt.Sprintf(`{"unheard": %t}`, asked.Add(1) <= 3))(w, r)
-	}
-	c := twoSites(t, slowForAMoment, hangUp)
-	if err := c.StartRun(t.Context(), 1, RunSpec{Period: "1s"}); err != nil {
-		t.Errorf("after a slow moment: %v", err)
-	}
-
-	c = twoSites(t, answer(http.StatusAccepted, `{"unheard": true}`), hangUp)
-	c.Patience = 100 * time.Millisecond
-	if err := c.StartRun(t.Context(), 1, RunSpec{Period: "1s"}); !errors.Is(err, ErrUnheard) {
-		t.Errorf("at a site that stays cut off: %v", err)
 	}
 }
 

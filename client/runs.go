@@ -63,7 +63,8 @@ func (c *Client) changeRun(ctx context.Context, method, path string, in, out any
 
 // StartRun opens a run, and fixes its prompt pass's program and parameters. It is a 409 if that
 // pass has begun otherwise. It succeeds without the ledger too, but the pass is then Waiting, and
-// stalls with a Conflict if it turns out to have begun otherwise. At a site that stays cut off for all of Patience it may be ErrUnheard.
+// stalls with a Conflict if it turns out to have begun otherwise.
+// A site that reaches no other location opens a run only with the defaults, and otherwise gives ErrUnheard.
 func (c *Client) StartRun(ctx context.Context, run uint64, spec RunSpec) error {
 	_, err := c.RequestStart(ctx, run, spec)
 	return err
@@ -74,21 +75,17 @@ func (c *Client) RequestStart(ctx context.Context, run uint64, spec RunSpec) (Ru
 	if err := checkParameters(spec.Parameters); err != nil {
 		return Run{}, err
 	}
-	// A keeper cannot tell a cut from a slow moment, so an opening that nobody else has heard of is repeated like any that failed.
-	for b := new(backoff); ; {
-		var opened Run
-		if err := c.changeRun(ctx, http.MethodPut, runPath(run), spec, &opened); err != nil || !opened.Unheard {
-			return opened, err
-		}
-		if b.wait(ctx, c.Patience, transient{ErrUnheard}) != nil {
-			return opened, ErrUnheard
-		}
+	var opened Run
+	err := c.changeRun(ctx, http.MethodPut, runPath(run), spec, &opened)
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Detail == ErrUnheard.Error() {
+		return opened, ErrUnheard
 	}
+	return opened, err
 }
 
-// ErrUnheard says that a run is open, but that the other site may take it for one with the defaults.
-var ErrUnheard = errors.New("the run is open, but only this site has heard of it, so the other may process it " +
-	"with the default streams, period, program and parameters: open it there too, in the same way")
+// ErrUnheard refuses an opening that asks for more than the defaults, at a site that reaches no other location.
+var ErrUnheard = errors.New("the run was not opened, since this site is cut off, and the other would process it " +
+	"with the default streams, period, program and parameters: open it there")
 
 // EndRun says that every stream should have frames 0 to frames-1. It is for the detector, which
 // knows: it fails only if a later frame has been seen, or the run has ended with another length.

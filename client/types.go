@@ -392,8 +392,6 @@ type Run struct {
 	Passes []Pass `json:"passes"`
 	// PassesStale says that the passes were left out, or that the keeper is not following the ledger, and so may lack passes and results.
 	PassesStale bool `json:"passes_stale,omitempty"`
-	// Unheard, in the answer to an opening, is ErrUnheard.
-	Unheard bool `json:"unheard,omitempty"`
 }
 
 // A Copy is a frame or an output on one machine.

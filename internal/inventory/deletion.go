@@ -165,11 +165,6 @@ func (d *Deletion) Undelete() {
 	d.InGrace, d.Hidden, d.HiddenBy = false, nil, Warrant{}
 }
 
-// UndoneWithinGrace reports whether the last deletion was withdrawn, and its grace would still be running.
-func (d Deletion) UndoneWithinGrace(now time.Time) bool {
-	return !d.InGrace && !d.Purged && now.Sub(time.UnixMilli(d.At)) < d.Grace
-}
-
 // Purge makes final a deletion that is in its grace.
 func (d *Deletion) Purge() {
 	if d.InGrace {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -67,24 +68,46 @@ func TestALateRequestWithoutAVersionUndoesNoLaterCommand(t *testing.T) {
 	}
 }
 
-// One client keeps its connections, and the other makes a new one for each request, as curl does.
-func TestPlainRequestsInTurnAtBothSitesAreAllCarriedOut(t *testing.T) {
+// One client keeps its connections, and the other makes a new one for each request, as curl does. The first two commands
+// on a pass or an end need no version. A later one that could be a late copy gets 428, and is carried out with the version.
+func TestPlainRequestsInTurnAtBothSitesAreCarriedOutWithTheVersionThatTheyAreGiven(t *testing.T) {
 	s := newOperator(t, leanShape())
 	s.take(1, 2)
 	s.atBothSites(0, "gaps 1", "all 4 frames")
-	length := 1 // one that was withdrawn would need a version
+	given := 0
 	for _, likeCurl := range []bool{false, true} {
 		o := s.outsider()
 		o.http.Transport.(*http.Transport).DisableKeepAlives = likeCurl
-		o.http.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-		for i := range 20 {
-			path := []string{"passes/prompt/pause", "passes/prompt/resume", "end", "reopen"}[i%4]
-			length++
-			body := fmt.Appendf(nil, `{"frames": %d}`, length)
-			url := o.keepers()[i%2] + "/v1/runs/1/" + path
-			if status, answer := o.ask(http.MethodPost, url, body); status != http.StatusOK {
-				t.Errorf("%s got %d: %s", path, status, answer)
+		for range 20 {
+			path := []string{"passes/prompt/pause", "passes/prompt/resume", "end", "reopen"}[given%4]
+			keeper, body := o.keepers()[given%2], fmt.Sprintf(`{"frames": %d}`, given+2)
+			status, version := o.versioned(keeper, http.MethodPost, path, body, "")
+			if given++; given > 4 && path != "end" {
+				if status != http.StatusPreconditionRequired {
+					t.Fatalf("command %d, %s, got %d with no version", given, path, status)
+				}
+				status, _ = o.versioned(keeper, http.MethodPost, path, body, version)
+			}
+			if status != http.StatusOK {
+				t.Fatalf("command %d, %s, got %d", given, path, status)
 			}
 		}
 	}
+	if status, _ := s.outsider().versioned(s.outsider().keepers()[0], http.MethodPost, "passes/prompt/cancel", "", ""); status != http.StatusOK {
+		t.Errorf("cancelling undoes nothing, yet got %d", status)
+	}
+}
+
+// versioned makes a plain request about run 1, and returns the answer's status and version.
+func (o outsider) versioned(keeper, method, path, body, version string) (int, string) {
+	url := strings.TrimSuffix(keeper+"/v1/runs/1/"+path, "/")
+	req := must(http.NewRequestWithContext(o.t.Context(), method, strings.Replace(url, "/?", "?", 1), strings.NewReader(body)))
+	req.Header.Set("Authorization", "Bearer "+o.bearer)
+	if version != "" {
+		req.Header.Set(client.VersionHeader, version)
+	}
+	resp := must(o.http.Do(req))
+	defer resp.Body.Close()
+	must(io.Copy(io.Discard, resp.Body))
+	return resp.StatusCode, resp.Header.Get(client.VersionHeader)
 }

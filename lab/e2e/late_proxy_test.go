@@ -3,23 +3,41 @@ package e2e
 import (
 	"net/http"
 	"testing"
+
+	"github.com/halcyon-daq/butterfly/client"
 )
 
-// Bug 2614. A proxy sends what it has held up on a new connection, so only the request itself shows its age.
-func TestAnEndThatAProxyHeldUpDoesNotEndAReopenedRun(t *testing.T) {
+// Bug 2614. A proxy sends what it has held up on a new connection, so only the request itself can show its age.
+func TestARequestThatAProxyHeldUpUndoesNoLaterCommand(t *testing.T) {
 	s := newOperator(t, leanShape())
 	s.take(1, 2)
 	s.atBothSites(0, "gaps 1", "all 4 frames")
-	s.expect(0, "run end 1 --frames 2")
-	s.expect(0, "run reopen 1")
-	for _, keeper := range s.outsider().keepers() {
-		status, answer := s.outsider().ask(http.MethodPost, keeper+"/v1/runs/1/end", []byte(`{"frames": 2}`))
-		if status != http.StatusPreconditionRequired && status != http.StatusServiceUnavailable {
-			t.Errorf("the late end got %d: %.80s", status, answer)
+	run := func() client.Run { return must(s.client.Run(t.Context(), 1)) }
+	paused := func() bool { return run().Passes[0].State == client.Paused }
+
+	const post, remove = http.MethodPost, http.MethodDelete
+	for _, c := range []struct {
+		method, path, body, twin, later string
+		stands                          func() bool
+	}{
+		{post, "passes/prompt/pause", "", "pass pause 1 prompt", "pass resume 1 prompt", func() bool { return !paused() }},
+		{post, "passes/prompt/resume", "", "pass resume 1 prompt", "pass pause 1 prompt", paused},
+		{post, "end", `{"frames": 2}`, "run end 1 --frames 2", "run reopen 1", func() bool { return !run().Ended }},
+		{post, "reopen", "", "run reopen 1", "run end 1 --frames 2", func() bool { return run().Ended }},
+		{post, "pin", "", "run pin 1", "run unpin 1", func() bool { return !run().Pinned }},
+		{post, "unpin", "", "run unpin 1", "run pin 1", func() bool { return run().Pinned }},
+		{post, "tags/good", "", "run tag 1 good", "run untag 1 good", func() bool { return run().Tags == nil }},
+		{remove, "tags/good", "", "run untag 1 good", "run tag 1 good", func() bool { return run().Tags != nil }},
+		{remove, "?force=true", "", "run delete 1 --force", "run undelete 1", func() bool { return run().Deleted.IsZero() }},
+		{post, "undelete", "", "run undelete 1", "run delete 1 --force", func() bool { return !run().Deleted.IsZero() }},
+	} {
+		s.expect(0, c.twin)
+		s.expect(0, c.later)
+		for _, keeper := range s.outsider().keepers() {
+			status, _ := s.outsider().versioned(keeper, c.method, c.path, c.body, "")
+			if status != http.StatusPreconditionRequired && status != http.StatusServiceUnavailable || !c.stands() {
+				t.Errorf("a late %s %s got %d after `%s`", c.method, c.path, status, c.later)
+			}
 		}
 	}
-	if must(s.client.Run(t.Context(), 1)).Ended {
-		t.Error("the reopened run has ended")
-	}
-	s.expect(0, "run end 1 --frames 2")
 }

@@ -26,8 +26,8 @@ func TestASiteThatIsAloneQueuesOpeningsAndEnds(t *testing.T) {
 	if status, answer := o.ask(http.MethodPost, url, []byte(`{"frames": 3}`)); status != http.StatusAccepted {
 		t.Errorf("an end that only one site has is answered %d: %s", status, answer)
 	}
-	s.expect(1, "run start 2 --streams s000 --site corbel --patience 1s", "only this site has heard of it") // bug 2226
-	s.expect(1, "run start 3 --period 5s --site corbel --patience 1s", "only this site has heard of it")
+	s.expect(1, "run start 2 --streams s000 --site corbel --patience 1s", "was not opened") // bug 2226
+	s.expect(1, "run start 3 --period 5s --site corbel --patience 1s", "was not opened")
 	s.expect(0, "run start 4 --site corbel", "the ledger has not confirmed")
 	s.expect(0, "run end 2 --frames 1 --force --site corbel", "the end is queued")
 	for _, change := range []string{"end 1 --frames 1 --force", "reopen 1"} {
@@ -42,7 +42,7 @@ func TestASiteThatIsAloneQueuesOpeningsAndEnds(t *testing.T) {
 	s.expect(0, "run end 1 --frames 2 --site ridgeway")
 
 	s.start(s.dataNodes(local.Corbel)...)
-	s.atBothSites(0, "run list", "1 settled 6 4 0 0 2", "2 settled 1 0 0 0 1")
+	s.atBothSites(0, "run list", "1 settled 6 4 0 0 2", "2 settled 2 0 0 0 2")
 	s.atBothSites(0, "status", "ALARM", "Run 1 was also ended with 2 frames")
 	s.expect(0, "run end 1 --frames 2")
 	s.eventually(0, "gaps 1", "all 4 frames")

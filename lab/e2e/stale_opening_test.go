@@ -26,10 +26,11 @@ func TestAnOpeningUnderAnOldMapHidesNoStreamAndNoChangedDefault(t *testing.T) {
 
 	s.launch(corbel)
 	s.eventually(0, "run start 2 --site corbel", "the ledger has not confirmed")
-	s.eventually(1, "run start 3 --site corbel --param gain=7 --patience 1s", "only this site has heard of it")
+	s.eventually(1, "run start 3 --site corbel --param gain=7 --patience 1s", "was not opened")
 	s.start(others...)
 	s.expectBothChangesToShow(2)
 
+	s.expect(0, "run start 3 --site corbel --param gain=7")
 	s.expect(0, "run start 4 --site corbel")
 	for run := 3; run <= 4; run++ { // neither has taken an old default (bug 3986)
 		s.send(run, "s000", 0, 1)

@@ -6,7 +6,6 @@ import warnings
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
-import msgspec
 import pytest
 import urllib3
 from cluster import data_of, take_run, until
@@ -156,18 +155,6 @@ def test_a_run_is_ended_at_a_site_that_is_connected(cluster, client, monkeypatch
     monkeypatch.setattr(urllib3.PoolManager, "urlopen", cut_corbel_off)
     cluster.client().end_run(1, frames)
     assert not asked[-1].startswith(corbel)
-
-
-def test_an_opening_that_nobody_else_has_heard_of_is_repeated(cluster, monkeypatch):
-    client = cluster.client()
-    heard = client.run(1)
-    unheard = msgspec.structs.replace(heard, unheard=True)
-    answers = iter([unheard, unheard, heard])
-    monkeypatch.setattr(client, "_change_run", lambda *_: next(answers, unheard))
-    assert client.start_run(1) == heard
-    monkeypatch.setattr(client._connection, "patience", 0.1)
-    with pytest.raises(butterfly.UnreachableError, match="open it there too"):
-        client.start_run(1)
 
 
 def test_a_provisional_replacement_is_not_given_for_the_output(client, monkeypatch):

@@ -112,7 +112,9 @@ func (s *Service) Pin(pinned bool) request.Handler {
 			return err
 		}
 		if err := s.command(r.Context(), t.Run, func(kept *inventory.Retention) error {
-			if p.HoldsAt(kept.PinVersion) {
+			if kept.Pinned != pinned && p.MayBeLate(kept.PinVersion) {
+				return request.DemandVersion(w, kept.PinVersion)
+			} else if p.HoldsAt(kept.PinVersion) {
 				kept.Pinned, kept.PinVersion = pinned, kept.PinVersion+1
 			} else if p.Asks || kept.Pinned != pinned {
 				return p.Refuse(w, kept.PinVersion)

@@ -11,7 +11,7 @@ info:
 
     A keeper that is cut off, or cannot reach the ledger's majority, may be behind. Its answers about runs, catalogs, frames, bundles, passes and results
     then have the header Butterfly-Behind, which says why. Such an answer may be short or out of date: ask another keeper, and otherwise do not take it for the whole.
-    In place of such a listing of runs, frames, bundles or results, and of an opening that is `unheard`, a request gets 503 unless it has Butterfly-Accept-Doubt: true.
+    In place of such a listing of runs, frames, bundles or results, a request gets 503 unless it has Butterfly-Accept-Doubt: true.
     A keeper confirms each of these answers with other machines first, but a catalog only if the request has Cache-Control: no-cache.
     A followed listing that began without the header breaks off when its keeper falls behind.
 
@@ -38,7 +38,7 @@ components:
       description: >-
         Send `ask` first. Unless there is nothing to change, the answer is 409 with a number in the same header. Send that number with every attempt at the command.
         An attempt that comes after a later command then changes nothing, and is 409 if it would have. Without the header, a request gets 503 if a command came since its connection was last answered. Otherwise it is carried out.
-        Some such requests get 428, such as ending a run with a length that was withdrawn, deleting an undeleted run before its old grace would have ended, and revoking the successor of a revoked credential.
+        But it gets 428 if it may be the late copy of a command that was overruled: a pause, resumption, reopening, deletion, undeletion, pin or tag after two such commands, an end with a length that was withdrawn, or revoking the successor of a revoked credential.
     range: {name: Range, in: header, schema: {type: string}, example: bytes=0-3, description: One byte range or several}
 
   headers:
@@ -52,7 +52,7 @@ components:
     Conflict: {description: It contradicts what was done before. The detail says what to do, content: *problem}
     Gone: {description: "The run was deleted, or the bytes were destroyed", content: *problem}
     FileNotReady: {description: "The pass of a RUN:PASS or last:PASS is not complete, or its result awaits a redo", content: *problem}
-    VersionNeeded: {description: "It would undo a recent command, and so must name a version. The header Butterfly-Version has it", content: *problem}
+    VersionNeeded: {description: "It would undo a command, and so must name a version. The header Butterfly-Version has it", content: *problem}
     TooLarge: {description: "The body is too large, or defines a pass that would cost the keepers too much", content: *problem}
     OverLimit:
       description: The token is over its limit at this node. Ask the same node again later
@@ -240,7 +240,6 @@ components:
         passes: {type: array, items: {$ref: "#/components/schemas/Pass"}}
         queued: {type: boolean, description: "An opening or an end is waiting for the ledger, and is shown as if it had been taken"}
         overruled_ends: {type: array, items: {$ref: "#/components/schemas/FrameCount"}, description: Lengths that lost to a longer end or to a reopening. Ending the run again clears them}
-        unheard: {type: boolean, description: "In the answer to an opening: only this site has heard of it, so the other may begin the prompt pass without its keys"}
         passes_stale: {type: boolean, description: "The passes were left out, or the keeper is not following the ledger, and so may lack passes and results"}
 
     Catalog:

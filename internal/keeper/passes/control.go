@@ -150,7 +150,7 @@ func (m *Manager) commandControl(
 	err = m.changeControl(r.Context(), t, func(c *results.Control) {
 		next := *c
 		change(&next)
-		twin = p.Implied && mayBeLateTwin(*c, next)
+		twin = p.HoldsAt(c.Commands) && p.MayBeLate(c.Commands) && mayUndo(*c, next)
 		holds := p.HoldsAt(c.Commands) && !twin
 		if overtaken = !holds && next != *c; holds {
 			*c = next
@@ -166,10 +166,10 @@ func (m *Manager) commandControl(
 	return p.Refuse(w, version())
 }
 
-// mayBeLateTwin reports whether a change could repeat a command that was overruled, and so commit unwanted results.
-// A late pause or resumption costs only time, and must stay open to plain HTTP.
-func mayBeLateTwin(now, next results.Control) bool {
-	return now.Overruled && (next.ProgramID != now.ProgramID || next.AcceptFailures != now.AcceptFailures)
+// mayUndo reports whether a change could be one that was made before and then overruled. Cancelling is final.
+func mayUndo(now, next results.Control) bool {
+	return next.Paused != now.Paused && !next.Cancelled ||
+		now.Overruled && (next.ProgramID != now.ProgramID || next.AcceptFailures != now.AcceptFailures)
 }
 
 func (m *Manager) changeControl(

@@ -56,6 +56,10 @@ func ParsePremise(r *http.Request) (Premise, error) {
 // HoldsAt reports whether the request may change something that has the given version.
 func (p Premise) HoldsAt(version uint64) bool { return !p.Asks && version <= p.version }
 
+// MayBeLate reports whether the request names no version, though what it would switch has had two commands. It may then
+// be a copy of the first, which a proxy held up until after the second. Only the version can tell.
+func (p Premise) MayBeLate(commands uint64) bool { return p.Implied && commands >= 2 }
+
 // Refuse answers a request whose premise does not hold, and tells it the version.
 func (p Premise) Refuse(w http.ResponseWriter, version uint64) error {
 	w.Header().Set(client.VersionHeader, strconv.FormatUint(version, 10))
@@ -73,10 +77,10 @@ func (p Premise) Refuse(w http.ResponseWriter, version uint64) error {
 			"again if it is still wanted")
 }
 
-// DemandVersion answers a request that is too harmful to take without one.
+// DemandVersion answers a request that may be the late copy of a command that was overruled.
 func DemandVersion(w http.ResponseWriter, version uint64) error {
 	w.Header().Set(client.VersionHeader, strconv.FormatUint(version, 10))
-	return wire.Errorf(http.StatusPreconditionRequired, "this would undo a recent command, and may be older than "+
+	return wire.Errorf(http.StatusPreconditionRequired, "this would undo a command, and may be older than "+
 		"it: if it is still wanted, repeat the request with %s: %d", client.VersionHeader, version)
 }
 

@@ -298,11 +298,11 @@ func (m *Manager) commandDeletion(
 ) error {
 	var overtaken, twin bool
 	checked := func(record *inventory.RunRecord, guardians results.Guardians) error {
-		// Without a version, this may be the late twin of the very request that was undone.
-		was := record.Deletion
-		twin = p.Implied && was.UndoneWithinGrace(clock.Now())
+		was, wasDeleted := record.Deletion, record.Deleted()
 		err := step(record, guardians)
-		if overtaken = false; !p.HoldsAt(uint64(was.Step)) || twin {
+		holds := p.HoldsAt(uint64(was.Step))
+		twin = holds && p.MayBeLate(uint64(was.Step)) && record.Deleted() != wasDeleted
+		if overtaken = false; !holds || twin {
 			overtaken = record.Deletion.InGrace != was.InGrace || record.Deletion.Met != was.Met
 			record.Deletion = was
 		}

@@ -96,8 +96,8 @@ func (m *Manager) changeEnd(
 		return record, wire.Errorf(http.StatusServiceUnavailable, "the client has hung up")
 	case p.Asks, changes && !holds:
 		return record, p.Refuse(w, record.EndVersion)
-	case changes && p.Implied && next.Ended && record.Lengths[next.Frames] > 0:
-		// That length was given and withdrawn, so this may be the very request, held up by a proxy.
+	case changes && p.MayBeLate(record.EndVersion) && (!next.Ended || record.Lengths[next.Frames] > 0):
+		// An end with a length that was never given is no copy of an earlier command.
 		return record, request.DemandVersion(w, record.EndVersion)
 	case !holds:
 		return record, nil

@@ -30,7 +30,8 @@ type opening struct {
 	prompt results.Pass
 }
 
-// OpenRun opens a run, and begins its prompt pass. Without the ledger it queues the opening.
+// OpenRun opens a run, and begins its prompt pass. Without the ledger it queues the opening, but one that asks for
+// more than the defaults only if another location takes it first. Otherwise the other site would use the defaults.
 func (m *Manager) OpenRun(w http.ResponseWriter, r *http.Request, t request.Target) error {
 	o, err := m.readOpening(w, r, t)
 	if err != nil {
@@ -47,17 +48,18 @@ func (m *Manager) OpenRun(w http.ResponseWriter, r *http.Request, t request.Targ
 	} else if err != nil {
 		return err
 	}
-	heardElsewhere, err := m.watch.SpreadRun(r.Context(), t.Run, queued...)
-	if err != nil {
+	mustBeHeard := queued != nil && !m.isAssumed(o)
+	if mustBeHeard && !m.watch.QueueElsewhere(r.Context(), t.Run, o.RunRequest) {
+		return wire.Errorf(http.StatusServiceUnavailable, "%v", client.ErrUnheard)
+	}
+	if inTwoLocations, err := m.watch.SpreadRun(r.Context(), t.Run, queued...); err != nil {
 		return err
+	} else if mustBeHeard && !inTwoLocations {
+		return unconfirmed("opening", t.Run, watch.ErrUndecided)
 	}
 	run, err := m.progress.Summary(t.Run)
 	if err != nil {
 		return err
-	}
-	run.Unheard = queued != nil && !heardElsewhere && !m.isAssumed(o)
-	if run.Unheard && !request.HeedsDoubt(r) {
-		return wire.Errorf(http.StatusServiceUnavailable, "%v", client.ErrUnheard)
 	}
 	return wire.WriteJSON(w, status, run)
 }

@@ -23,6 +23,8 @@ func (m *Manager) Tag(w http.ResponseWriter, r *http.Request, t request.Target) 
 		switch _, has := tags.ByName[name]; {
 		case !has && len(tags.ByName) >= maxTags:
 			return wire.Errorf(http.StatusConflict, "run %d has %d tags, and may have no more", t.Run, maxTags)
+		case !has && tags.Removed > 0 && p.MayBeLate(tags.Version):
+			return request.DemandVersion(w, tags.Version)
 		case p.HoldsAt(tags.Removed):
 			*tags = tags.With(name, wire.Bearer(r))
 		case p.Asks || !has:
@@ -40,6 +42,8 @@ func (m *Manager) Untag(w http.ResponseWriter, r *http.Request, t request.Target
 		case has && tag.Owner != wire.Bearer(r) && !admin:
 			return wire.Errorf(http.StatusForbidden,
 				"%s gave run %d the tag %s: ask them or an admin", tag.Owner, t.Run, name)
+		case has && tags.Removed > 0 && p.MayBeLate(tags.Version):
+			return request.DemandVersion(w, tags.Version)
 		case p.HoldsAt(tag.Given):
 			*tags = tags.Without(name)
 		case p.Asks || has:

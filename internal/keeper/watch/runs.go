@@ -129,6 +129,25 @@ func (w *Watcher) SpreadRun(
 	return locations > 1, nil
 }
 
+// QueueElsewhere leaves a request for the ledger with the buffers and the other site's stores, and reports whether one
+// of them has it. This site keeps nothing of it. It does not try unless machines of two locations answer.
+func (w *Watcher) QueueElsewhere(ctx context.Context, run uint64, request inventory.RunRequest) bool {
+	records := inventory.Records{Runs: map[uint64]inventory.RunRecord{run: w.RunCopy(run).Queue(request)}}
+	up := slices.DeleteFunc(w.UpSources(), func(s *catalog.Source) bool { return w.Foreign(s.Node) })
+	if !slices.ContainsFunc(up, func(s *catalog.Source) bool { return s.Location != up[0].Location }) {
+		return false
+	}
+	elsewhere := slices.DeleteFunc(up, func(s *catalog.Source) bool { return s.Location == w.Self.Location })
+	for _, err := range Ask(NodesOf(elsewhere), func(n *cluster.Node) (protocol.Done, error) {
+		return protocol.Note.Call(ctx, w.Client, n, records)
+	}) {
+		if err == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // ReadRun merges a run's record from two locations into the view. It returns the number of locations that answered,
 // but those of a keeper that is not informed count as one.
 func (w *Watcher) ReadRun(ctx context.Context, run uint64) int {

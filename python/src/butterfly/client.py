@@ -184,15 +184,12 @@ class Client:
         return catalog
 
     def start_run(self, run: int, period: str = "1s", *, streams: Sequence[str] | None = None, **prompt: Unpack[PassKeys]) -> Run:
-        """Opens a run, and fixes its prompt pass. Raises UnreachableError if a site that stays cut off cannot see to that.
+        """Opens a run, and fixes its prompt pass. A site that reaches no other location opens one only with the defaults.
 
         The run has all streams, or those that `streams` names, in which `*` matches as in a shell.
         """
         spec = {"period": period, **prompt} | ({} if streams is None else {"streams": streams})
-        backoff = Backoff(self._connection.patience)  # a keeper cannot tell a cut from a slow moment
-        while (opened := self._change_run("PUT", _run_path(run), spec)).unheard:
-            backoff.wait(UnreachableError(f"run {run} is open, but the other site may process it without these keys: open it there too"))
-        return opened
+        return self._change_run("PUT", _run_path(run), spec)
 
     def end_run(self, run: int, frames: int) -> Run:
         """Says that every stream should have the frames from 0 to `frames` - 1."""

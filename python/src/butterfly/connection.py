@@ -255,7 +255,7 @@ class Connection:
         """
         headers = dict(headers or {})
         headers["Cache-Control"] = "no-cache"  # a keeper then confirms even a catalog
-        headers["Butterfly-Accept-Doubt"] = "true"  # BEHIND_HEADER and `unheard` are heeded
+        headers["Butterfly-Accept-Doubt"] = "true"  # BEHIND_HEADER is heeded
         # urllib3 sends the body under its timeout for connecting, and a node may be slow to take one that no socket buffer holds.
         is_large = len(body or b"") > 1 << 16
         timeout = urllib3.Timeout(connect=STALL_TIMEOUT + wait if is_large else CONNECT_TIMEOUT, read=STALL_TIMEOUT + wait)

@@ -228,7 +228,6 @@ class Run(Struct, frozen=True):
     removed: int = 0
     pinned: bool = False
     tags: list[str] = []
-    unheard: bool = False
     queued: bool = False
     overruled_ends: list[int] | None = None
     beyond_end: int = 0
