@@ -444,6 +444,8 @@ type NodeStatus struct {
 	Role          string  `json:"role"`
 	Up            bool    `json:"up"`
 	SilentSeconds float64 `json:"silent_s"`
+	// SilentLonger says that the keeper has not heard the node since it started, so the silence may have begun earlier.
+	SilentLonger bool `json:"silent_longer,omitempty"`
 	// Draining says that the node is given nothing new: it is a store that is marked so, or a buffer without a stream.
 	// It must stay while it has CopiesLeft.
 	Draining   bool `json:"draining,omitempty"`

@@ -142,13 +142,14 @@ func (b *buffer) lookup(ctx context.Context, key frame.Key) (copies []frame.Copy
 func (b *buffer) tidy(ctx context.Context) {
 	for clock.Sleep(ctx, tidyEvery) {
 		_, free := b.storage.Disk.Usage()
+		sure := b.storage.Disk.SureRoom()
 		if b.storage.Disk.Problem() != nil {
-			free = int64(b.Self.Capacity) // relayed frames need no disk
+			free, sure = int64(b.Self.Capacity), int64(b.Self.Capacity) // relayed frames need no disk
 		}
 		b.tell(func(c *custody.Custody) {
 			c.DiskHas(free)
 			used, _ := c.Usage()
-			b.diskFull = free < (int64(b.Self.Capacity)-used)/10
+			b.diskFull = sure < (int64(b.Self.Capacity)-used)/10
 			b.followContacts(ctx)
 			b.cancel(c.Discard(b.noteIfDeleted))
 		})

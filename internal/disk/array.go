@@ -293,6 +293,15 @@ func (a *Array) Usage() (used, free int64) {
 	return used, free
 }
 
+// SureRoom is the free room of Usage, without that of disks which refuse copies all the same, as under a quota.
+// It is for reports. A smaller copy may still fit on such a disk, so nothing is refused by it.
+func (a *Array) SureRoom() (free int64) {
+	for _, v := range a.volumes {
+		free += v.sureRoom()
+	}
+	return free
+}
+
 // Promised is the room that is kept for the copies that are still being written.
 func (a *Array) Promised() (bytes int64) {
 	for _, v := range a.inService() {

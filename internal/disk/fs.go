@@ -18,6 +18,7 @@ const (
 	logName    = "log"
 	newLogName = "log.new"
 	probeName  = "probe"
+	trialName  = "probe.room"
 	dataDir    = "data"
 	damagedDir = "damaged"
 )
@@ -100,6 +101,9 @@ func (root osFS) Free() (int64, error) {
 	defer f.Close()
 	var st unix.Statfs_t
 	err = unix.Fstatfs(int(f.Fd()), &st)
+	if st.Files > 0 && st.Ffree == 0 { // no file can be made; a filesystem that has no fixed number of inodes gives 0 for both
+		return 0, err
+	}
 	return int64(st.Bavail * uint64(st.Bsize)), err
 }
 

@@ -73,8 +73,7 @@ func (a *Array) Create(key frame.Key, size int64) (*ArrayWriter, error) {
 func (a *Array) CreateWhere(key frame.Key, size int64, allowed func(*Volume) bool) (*ArrayWriter, error) {
 	var candidates []candidate
 	for _, v := range a.inService() {
-		_, room := v.Usage()
-		candidates = append(candidates, candidate{v, room, v.disk.needs(size), v.disk.Lag(), v.has(key)})
+		candidates = append(candidates, candidate{v, v.sureRoom(), v.disk.needs(size), v.disk.Lag(), v.has(key)})
 	}
 	if len(candidates) == 0 {
 		return nil, cmp.Or(a.Problem(), ErrOutOfService)
@@ -203,6 +202,9 @@ func use[T any](w *ArrayWriter, f func() (T, error)) (none T, _ error) {
 		}
 		return result, err
 	}, nil)
+	if errors.Is(err, ErrFull) {
+		w.volume.disk.refused.Store(max(w.promised, w.size, alignment))
+	}
 	if errors.Is(err, ErrOutOfService) {
 		w.err = err
 	}

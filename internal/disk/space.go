@@ -194,6 +194,23 @@ func (d *Disk) measureRoom() {
 	}
 }
 
+// retryRoom finds out whether a copy that the filesystem refused would fit by now. A quota shows in no other way.
+func (d *Disk) retryRoom() {
+	size := d.refused.Load()
+	if size == 0 || d.failure() != nil {
+		return
+	}
+	_ = d.fs.Remove(trialName) // a crash may have left it
+	f, err := d.fs.Create(trialName, true)
+	if err == nil {
+		_, err = f.WriteAt(makeAligned(alignment), 0)
+		err = errors.Join(err, f.Allocate(0, size), f.Sync(), f.Close(), d.fs.Remove(trialName))
+	}
+	if !errors.Is(err, ErrFull) {
+		d.refused.CompareAndSwap(size, 0)
+	}
+}
+
 func (d *Disk) reclaimUntilClosed() {
 	defer close(d.stopped)
 	ticker := time.NewTicker(reclaimPeriod)
@@ -203,6 +220,7 @@ func (d *Disk) reclaimUntilClosed() {
 		case <-ticker.C:
 			d.reclaim()
 			d.measureRoom()
+			d.retryRoom()
 		case <-d.stop:
 			return
 		}

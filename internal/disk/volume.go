@@ -133,6 +133,13 @@ func (v *Volume) Usage() (used, room int64) {
 	return used, max(room, 0)
 }
 
+func (v *Volume) sureRoom() int64 {
+	if _, room := v.Usage(); room > 0 && v.disk.refused.Load() == 0 {
+		return room
+	}
+	return 0
+}
+
 // Lag is Disk.Lag, while the volume is in service.
 func (v *Volume) Lag() time.Duration {
 	if v.Problem() != nil {

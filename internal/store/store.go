@@ -270,7 +270,8 @@ func (s *store) gauges() inventory.Gauges {
 		takingFor = max(takingFor, time.Since(t.began))
 	}
 	s.mu.Unlock()
-	used, free := s.storage.Disk.Usage()
+	used, _ := s.storage.Disk.Usage()
+	free := s.storage.Disk.SureRoom()
 	return inventory.Gauges{
 		Used: used, Capacity: used + free, Live: s.receiver.live.Load(), Backfill: s.receiver.backfill.Load(),
 		Unenlisted: s.enlisted() == nil, Taking: taking, TakingFor: takingFor,

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -263,18 +264,38 @@ func (s *Summary) Catalog(name string) client.StreamCatalog {
 	}
 }
 
-// explainLosses gives the lost frames among some gaps their records.
+// explainLosses gives the lost frames among some gaps their records. It takes all the records of a reason in one step,
+// since a run can have tens of thousands.
 func (s *Summary) explainLosses(g *gaps) {
-	for _, l := range s.records {
-		lost := frame.Span(l.From, l.To).Intersect(s.losses[l.Reason])
-		gap := func(reason inventory.Reason) client.Gap {
-			return client.Gap{State: client.Lost, Reason: string(reason), LostAt: time.UnixMilli(l.At).UTC()}
+	for records := s.records; len(records) > 0; {
+		reason := records[0].Reason
+		count := sort.Search(len(records), func(i int) bool { return records[i].Reason > reason })
+		if reason.Public() == inventory.Destroyed {
+			g.explainLost(s.losses[reason].Intersect(s.keptUnread), records[:count], inventory.Unreadable)
 		}
-		if l.Reason.Public() == inventory.Destroyed {
-			g.explain(lost.Intersect(s.keptUnread), gap(inventory.Unreadable))
-		}
-		g.explain(lost, gap(l.Reason.Public()))
+		g.explainLost(s.losses[reason], records[:count], reason.Public())
+		records = records[count:]
 	}
+}
+
+// explainLost explains those of some frames that have one of the records, which are in order and do not overlap.
+func (g *gaps) explainLost(frames frame.Set, records []inventory.Loss, reason inventory.Reason) {
+	var explained frame.Set
+	for rest := g.rest.Intersect(frames); len(rest) > 0 && len(records) > 0; {
+		l := records[0]
+		if r := (frame.Range{From: max(l.From, rest[0].From), To: min(l.To, rest[0].To)}); r.From < r.To {
+			explained = frame.Extend(explained, r)
+			g.list = append(g.list, client.Gap{
+				From: r.From, To: r.To, State: client.Lost, Reason: string(reason), LostAt: time.UnixMilli(l.At).UTC(),
+			})
+		}
+		if l.To < rest[0].To {
+			records = records[1:]
+		} else {
+			rest = rest[1:]
+		}
+	}
+	g.rest = g.rest.Minus(explained)
 }
 
 // gaps gives each frame of a set the first explanation that fits it.

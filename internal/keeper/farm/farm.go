@@ -35,10 +35,13 @@ type Farm struct {
 	Conduct dispatch.Conduct
 	Report  dispatch.Report // of one keeper only
 	watch.Reach
+	Silences map[string]time.Duration // of one keeper only: see SilentFor
 
 	votes          map[string]dispatch.Vote // by program
 	quick, sitting []string                 // see Conduct.Named
 	silentSince    map[string]time.Time     // of the keepers that did not answer
+
+	sourcesSilentSince map[string]time.Time // of buffers and stores, as this site's keepers tell it
 }
 
 // Suspects names the workers whose conduct stands out: see dispatch.Conduct.Named.
@@ -52,7 +55,7 @@ func (c *Counter) ownFarm() Farm {
 		Census: c.tasks.Dispatcher.Census(),
 	}
 	own.Conduct, own.Report, own.Builds = c.tasks.Dispatcher.Conduct(), c.ownReport(), c.latest.Load().Builds
-	own.Reach = c.watch.OwnReach()
+	own.Reach, own.Silences = c.watch.OwnReach(), c.silences()
 	for _, run := range slices.Backward(c.db.Runs()) {
 		for _, pass := range c.db.Passes(run) {
 			fits := len(own.Stalled) < maxStalled || pass.Name == frame.Prompt
@@ -102,7 +105,9 @@ func (c *Counter) Run(ctx context.Context) {
 		answers, silent := watch.AskAll(asking, c.Client, census, others, struct{}{})
 		all.noteSilent(silent, last)
 		var reaches []watch.Reach
-		for _, answer := range append(answers, watch.Answer[Farm]{Node: c.Self, Value: c.ownFarm()}) {
+		withOwn := append(slices.Clip(answers), watch.Answer[Farm]{Node: c.Self, Value: c.ownFarm()})
+		all.noteSilences(c.Self.Location, withOwn)
+		for _, answer := range withOwn {
 			reaches = append(reaches, answer.Value.Reach)
 			all.add(answer.Value)
 		}

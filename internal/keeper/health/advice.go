@@ -5,6 +5,7 @@ type advice struct{ entry, action string }
 
 var (
 	framesLost    = advice{"FramesLost", "Find the reason with `butterfly gaps`, and put the loss in the logbook. Wipe nothing."}
+	neverSent     = advice{"FramesLost", "Ask whether the detector sent them, and put the loss in the logbook. Wipe nothing."}
 	cannotTell    = advice{"SiteSilent", "Open the other site's dashboard, and believe the one that hears the buffers."}
 	notSaved      = advice{"FramesNotSaved", "Get either site back: one is enough. Look at the readout's uplink first."}
 	unaccounted   = advice{"FramesUnaccountedFor", "Bring back the machines that are silent, with their disks."}

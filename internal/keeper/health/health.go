@@ -71,8 +71,10 @@ type Stream struct {
 	// Unsaved frames are neither saved nor lost. Exposed ones are not on two stores either.
 	Unsaved, Exposed, Unprocessed frame.Set
 	Throttled                     int
-	// Unknown is the Exposed frames that no buffer has either.
-	Unknown frame.Set
+	// Unknown is the Exposed frames that no buffer has either, and Held the Unsaved ones that one site has twice.
+	Unknown, Held frame.Set
+	// Skipped is the lost frames that no machine has ever seen or refused.
+	Skipped frame.Set
 	// Waited is the age of the first Unprocessed frame, if that is known better than by when the keeper heard of it.
 	Waited time.Duration
 	// Unheard says that the stream's buffer does not answer, and that no standby is taking its frames.
@@ -100,6 +102,10 @@ type Monitor struct {
 type overdue struct {
 	frames   int
 	inBuffer time.Duration // the age of the oldest that a buffer has, or 0
+	// first is the oldest of them.
+	first frame.Key
+	// held is the age of the oldest held frame, which is not exposed.
+	held time.Duration
 }
 
 // A reading is the part of a Sample that trends are drawn from.
@@ -247,6 +253,12 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 			f.turningAway, f.holdingUp = n, s.RoomWait > holdUp
 		}
 	}
+	for _, stream := range s.Streams {
+		if f.skipped == 0 && !stream.Skipped.Empty() {
+			f.firstSkipped = stream.Series.At(stream.Skipped[0].From)
+		}
+		f.skipped += stream.Skipped.Len()
+	}
 	h.Refusing = f.refuses()
 	for _, v := range []client.Verdict{f.data(), f.processing(), f.readout(), f.sites(), f.room()} {
 		if m.streaks[v.Topic].headline != v.Headline {
@@ -314,7 +326,10 @@ func (m *Monitor) age(now time.Time, streams []Stream, early bool, h *client.Hea
 		}
 		h.OldestUnsavedSeconds = max(h.OldestUnsavedSeconds, a.oldest(now, s, s.Unsaved).Seconds())
 		exposed := a.stillExposed(s.Exposed)
-		h.OldestExposedSeconds = max(h.OldestExposedSeconds, a.oldest(now, s, exposed).Seconds())
+		if age := a.oldest(now, s, exposed).Seconds(); age > h.OldestExposedSeconds {
+			h.OldestExposedSeconds, m.overdue.first = age, s.Series.At(exposed[0].From)
+		}
+		m.overdue.held = max(m.overdue.held, a.oldest(now, s, s.Held))
 		m.overdue.frames += exposed.Len()
 		m.overdue.inBuffer = max(m.overdue.inBuffer, a.oldest(now, s, exposed.Minus(s.Unknown)))
 		if waited := max(s.Waited, a.oldest(now, s, s.Unprocessed)); waited.Seconds() > h.OldestUnprocessedSeconds {

@@ -17,21 +17,30 @@ const (
 	forecastFrom = 0.5
 )
 
-// A growth is the bytes that a site's stores have gained, and the seconds that this took. Both fade with age.
+// A growth is the bytes that a site's stores have gained or are owed, and the seconds that this took. Both fade with age.
 type growth struct{ bytes, seconds float64 }
 
 // note adds the step between two readings. Room that is freed takes nothing back, and what a store had gained while it
-// or a disk was away does not count. Nor does idle time, since the room is wanted for the next run.
+// or a disk was away does not count. Nor does idle time, since the room is wanted for the next run. Nor does repaying
+// a debt, whose bytes were taken in earlier seconds.
 func (g *growth) note(site string, before, now reading) {
 	step := now.at.Sub(before.at).Seconds()
 	fade := math.Exp(-step / fillMemory.Seconds())
 	g.bytes, g.seconds = g.bytes*fade, g.seconds*fade
 	var gained int64
+	sameStores := !now.silent(site)
 	for i, n := range now.nodes {
 		was := before.nodes[i]
-		if n.Location == site && n.Up && was.Up && n.Disks-len(n.DisksOut) == was.Disks-len(was.DisksOut) {
+		switch {
+		case n.Location != site:
+		case n.Up != was.Up || n.Disks-len(n.DisksOut) != was.Disks-len(was.DisksOut):
+			sameStores = false
+		case n.Up:
 			gained += max(n.UsedBytes-was.UsedBytes, 0)
 		}
+	}
+	if sameStores {
+		g.bytes += float64(now.total.owedBytes[site] - before.total.owedBytes[site])
 	}
 	if g.bytes += float64(gained); !now.silent(site) && (gained > 0 || now.taking) {
 		g.seconds += step
@@ -51,7 +60,7 @@ func (m *Monitor) forecastRoom(site *client.SiteHealth, g growth, status client.
 			}
 		}
 	}
-	kept -= float64(archiveOf(status, site.Name).EvictableBytes)
+	kept += float64(site.DebtBytes - archiveOf(status, site.Name).EvictableBytes)
 	site.RoomSeconds = max(((1-cluster.FrameReserve)*capacity-kept)*g.seconds/g.bytes, 1)
 	if kept > forecastFrom*capacity {
 		site.FullSeconds = site.RoomSeconds

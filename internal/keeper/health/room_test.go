@@ -80,3 +80,14 @@ func TestAStoreThatComesBackIsNoGrowth(t *testing.T) {
 	f.pass(2)
 	f.lasts(10*hour, 0.02)
 }
+
+// Bug 5015.
+func TestRepayingADebtIsNoGrowth(t *testing.T) {
+	f := newFilling(t, 0)
+	f.pass(100)
+	f.corbelPace, f.pace = 0, 0
+	f.pass(600)
+	f.corbelPace, f.pace = 3, 3
+	f.pass(300)
+	f.lasts(19*hour-1020, 0.02)
+}

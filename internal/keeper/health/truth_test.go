@@ -31,6 +31,34 @@ func TestASkippedFrameDoesNotHideThatFramesAreAtOneSite(t *testing.T) {
 	w.says("Nothing shows 1 frame to be safe")
 }
 
+// Bug 5013. Among many streams, some new frame is nearly always held for a moment.
+func TestASkippedFrameIsNotBlamedOnASiteWhileNewFramesAreOnTheirWay(t *testing.T) {
+	w := newWorld(t)
+	w.pass(5)
+	w.alter = func(s *Sample) {
+		skip(frame.SetOf(3))(s)
+		s.Streams[0].Series = frame.Series{Run: 9, Stream: "s017"}
+		s.Streams[0].Held, s.Status.Runs[0].Held = frame.SetOf(w.closed-1), 1
+	}
+	w.pass(20)
+	w.troubles("warning: Some frames are unaccounted for")
+	w.says("frame 3 of s017 in run 9")
+	if action := w.health.Verdicts[0].Action; action != skipped.action {
+		t.Errorf("the advice is %q", action)
+	}
+
+	w.alter = func(s *Sample) {
+		s.Streams[0].Series, s.Streams[0].Skipped = frame.Series{Run: 9, Stream: "s017"}, frame.SetOf(3)
+		s.Runs[0].Lost, s.Status.Runs[0].Lost = 1, 1
+	}
+	w.pass(10)
+	w.troubles("alarm: Frames have just been lost")
+	w.says("frame 3 of s017 in run 9")
+	if action := w.health.Verdicts[0].Action; action != neverSent.action {
+		t.Errorf("the advice for the loss is %q", action)
+	}
+}
+
 // Bug 1650.
 func TestALongGapDoesNotHideThatFramesAreNotBeingSaved(t *testing.T) {
 	w := newWorld(t)

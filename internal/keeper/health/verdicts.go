@@ -21,7 +21,8 @@ type facts struct {
 	status                        client.Status
 	total                         Totals
 	overdue                       overdue
-	uncompared                    int
+	uncompared, skipped           int
+	firstSkipped                  frame.Key
 	losing, refusing, overrunning bool
 	holdingUp                     bool    // senders wait for room
 	debtIsNew                     [2]bool // by site: too new to have a trend
@@ -56,7 +57,11 @@ func (f facts) data() client.Verdict {
 	d := begin("data", "Data is safe")
 	f.vanished(d)
 	if f.losing {
-		d.raise(client.Alarm, "Frames have just been lost", framesLost, "A loss record was written in the last minute.")
+		todo := framesLost
+		if f.skipped > 0 && f.skipped >= f.total.Lost {
+			todo = neverSent
+		}
+		d.raise(client.Alarm, "Frames have just been lost", todo, "A loss record was written in the last minute.")
 	}
 	if f.cutOff() {
 		d.raise(client.Warning, "This keeper cannot tell", cannotTell, "It hears no buffer, so it knows nothing of new frames. Ask the other site.")
@@ -75,15 +80,16 @@ func (f facts) data() client.Verdict {
 	if f.SavedUnreachable > 0 {
 		d.raise(client.Warning, "Some frames are unaccounted for", unaccounted, "No machine that answers has %s.", count(f.SavedUnreachable, "saved frame"))
 	}
-	if f.total.Held > 0 && f.OldestUnsavedSeconds > timing.UnsavedAlarm.Seconds() {
+	if f.overdue.held > timing.UnsavedAlarm {
 		d.raise(client.Warning, "Frames are at one site only", f.orRoomAt(atOneSite, f.Sites...),
 			"%s held, the oldest for %s. They would survive a machine's loss, but not that site's.",
-			count(f.total.Held, "frame"), span(f.OldestUnsavedSeconds))
+			count(f.total.Held, "frame"), span(f.overdue.held.Seconds()))
 	}
 	if f.OldestExposedSeconds > 0 && !notBeingSaved { // after the held frames, since any gap is so while a site is away
 		d.raise(client.Warning, "Some frames are unaccounted for", f.orSilence(skipped),
-			"Nothing shows %s to be safe. The oldest closed %s ago.",
-			count(f.overdue.frames, "frame"), span(f.OldestExposedSeconds))
+			"Nothing shows %s to be safe. The oldest is frame %d of %s in run %d, which closed %s ago.",
+			count(f.overdue.frames, "frame"), f.overdue.first.N, f.overdue.first.Stream, f.overdue.first.Run,
+			span(f.OldestExposedSeconds))
 	}
 	f.disks(d)
 	f.oldDisks(d)
@@ -105,6 +111,10 @@ func (f facts) tally(d *draft) {
 	}
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.LostBeyondEnd > 0 }) {
 		d.say("Run %d has lost %s beyond its end: `butterfly gaps %[1]d`", r.Run, count(r.LostBeyondEnd, "frame"))
+	}
+	if first := f.firstSkipped; f.skipped > 0 {
+		d.say("No buffer has a record of %s, such as frame %d of %s in run %d.",
+			count(f.skipped, "lost frame"), first.N, first.Stream, first.Run)
 	}
 	if slices.ContainsFunc(f.status.Runs, func(r client.Run) bool { return r.Lost+r.LostBeyondEnd > 0 }) {
 		d.say("If a disk was replaced or given up, it may have the only copies. Keep it for `butterfly salvage`.")
@@ -278,7 +288,7 @@ func (f facts) sites() client.Verdict {
 	for _, site := range f.Sites {
 		if silent := f.silent(site.Name); site.Silent {
 			latest := slices.MinFunc(silent, bySilence)
-			d.raise(client.Warning, title(site.Name)+" does not answer", siteSilent, "No store at %s has answered for %s.", title(site.Name), span(latest.SilentSeconds))
+			d.raise(client.Warning, title(site.Name)+" does not answer", siteSilent, "No store at %s has answered for %s.", title(site.Name), silentFor(latest))
 		} else if len(silent) > 0 {
 			d.raise(client.Warning, "A store is silent", f.forSilent(nodeDown, silent), "%s", silence(silent))
 		}
@@ -343,7 +353,7 @@ func (f facts) silent(location string) []client.NodeStatus {
 
 func silence(nodes []client.NodeStatus) string {
 	longest := slices.MaxFunc(nodes, bySilence)
-	text := fmt.Sprintf("%s has been silent for %s", longest.Name, span(longest.SilentSeconds))
+	text := fmt.Sprintf("%s has been silent for %s", longest.Name, silentFor(longest))
 	if longest.Disks > 0 && len(longest.DisksOut) == longest.Disks {
 		text = longest.Name + " has no disk in service"
 	}

@@ -33,6 +33,13 @@ func some(names []string) string {
 	return strings.Join(names, ", ")
 }
 
+func silentFor(n client.NodeStatus) string {
+	if n.SilentLonger && n.SilentSeconds >= 1 {
+		return span(n.SilentSeconds) + " or more"
+	}
+	return span(n.SilentSeconds)
+}
+
 func bySilence(a, b client.NodeStatus) int { return cmp.Compare(a.SilentSeconds, b.SilentSeconds) }
 
 func number(n int) string { return humanize.Comma(int64(n)) }

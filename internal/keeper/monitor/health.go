@@ -120,7 +120,8 @@ func (mo *Monitor) sampleRun(run uint64, onStandby map[string]string) (streams [
 			return slices.Contains(b.Now().Streams, name.Stream)
 		})
 		s.Exposed = s.Unsaved.Minus(summary.Held).Minus(summary.KeptHere().Intersect(summary.KeptThere()))
-		s.Unknown = s.Exposed.Minus(summary.Buffered)
+		s.Unknown, s.Held = s.Exposed.Minus(summary.Buffered), summary.Held
+		s.Skipped = summary.Lost.Minus(record.Offered())
 		if opening.Opened != 0 {
 			s.Age = clock.Now().Sub(time.UnixMilli(opening.Opened))
 		}

@@ -3,7 +3,6 @@ package monitor
 import (
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -94,7 +93,7 @@ func (mo *Monitor) statusOf(runs []client.Run, debt catalog.Debt) client.Status 
 			n.DisksOut = append(n.DisksOut, client.DiskProblem(out))
 		}
 		if !s.Up {
-			n.SilentSeconds = min(time.Since(s.Asked), time.Since(mo.watch.Awake())).Seconds()
+			n.SilentSeconds, n.SilentLonger = mo.farm.SilentFor(s).Seconds(), s.Asked.IsZero()
 		}
 		status.Nodes = append(status.Nodes, n)
 	}
