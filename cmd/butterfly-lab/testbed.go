@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,12 +17,50 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "testbed",
 		Short: "Play a scenario on many machines",
-		Long: `Prepare a plan, and copy it to every host with both programs. Run "plain" and then
-"play" on every host. Gather the records, and give them to "drill judge".
+		Long: `Run "survey" on every host. Prepare a plan, and copy it to every host with both programs.
+Run "plain" and then "play" on every host. Gather the records, and give them to "drill judge".
 docs/testbed.md has the steps.`,
 	}
-	cmd.AddCommand(testbedPrepareCommand(), testbedPlainCommand(), testbedPlayCommand())
+	cmd.AddCommand(testbedSurveyCommand(), testbedPrepareCommand(), testbedPlainCommand(), testbedPlayCommand())
 	root.AddCommand(cmd)
+}
+
+const (
+	hostsUsage = "a `FILE` of the hosts' names or addresses"
+	startUsage = "when to begin, in RFC 3339 or Unix seconds; give every host the same `TIME`"
+)
+
+func testbedSurveyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "survey --hosts FILE --host NAME --start TIME --out DIR",
+		Short: "Take this host's part in measuring every host's network, disk and stolen time",
+		Args:  cobra.NoArgs,
+	}
+	var survey testbed.Survey
+	hosts := cmd.Flags().String("hosts", "", hostsUsage)
+	host := cmd.Flags().String("host", "", "this host's `NAME` in that file")
+	start := cmd.Flags().String("start", "", startUsage)
+	cmd.Flags().StringVar(&survey.Out, "out", "", "the `DIR` for this host's records")
+	cmd.Flags().StringVar(&survey.Data, "data", "/var/tmp", "a `DIR` on the disk that the nodes will use")
+	cmd.Flags().IntVar(&survey.Port, "port", 7000, "the `PORT` to listen on")
+	cmd.Flags().DurationVar(&survey.Turn, "turn", 3*time.Second, "how long each of the seven measurements takes")
+	for _, flag := range []string{"hosts", "host", "start", "out"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(flag))
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		begins, startErr := parseStart(*start)
+		listed, hostsErr := testbed.LoadHosts(*hosts)
+		if err := cmp.Or(startErr, hostsErr); err != nil {
+			return cli.UsageError(err)
+		}
+		survey.Hosts, survey.Start = listed, time.UnixMicro(int64(begins))
+		capacity, err := survey.Measure(cmd.Context(), *host)
+		if err != nil {
+			return err
+		}
+		return cli.Print(cmd.OutOrStdout(), false, nil, capacity.Print)
+	}
+	return cmd
 }
 
 func testbedPrepareCommand() *cobra.Command {
@@ -33,18 +69,24 @@ func testbedPrepareCommand() *cobra.Command {
 		Short: "Make the cluster file, the keys and each host's part, and print the network's timetable",
 		Args:  cobra.ExactArgs(2),
 	}
-	hostsFile := cmd.Flags().String("hosts", "", "a `FILE` of the hosts' names or addresses, which the layout's groups take in order")
+	hostsFile := cmd.Flags().String("hosts", "", hostsUsage)
+	surveyDir := cmd.Flags().String("survey", "", "a `DIR` with the survey's records; without it the layout's groups take the hosts in order")
 	dir := cmd.Flags().String("out", "", "the directory for the `PLAN`")
 	firstPort := cmd.Flags().Int("first-port", 7000, "the lowest `PORT` to listen on; allow three for each host")
 	cobra.CheckErr(cmp.Or(cmd.MarkFlagRequired("hosts"), cmd.MarkFlagRequired("out")))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		s, scenarioErr := scenario.Load(args[0])
 		layout, layoutErr := testbed.LoadLayout(args[1])
-		hosts, hostsErr := os.ReadFile(*hostsFile)
-		if err := cmp.Or(scenarioErr, layoutErr, hostsErr); err != nil {
+		hosts, hostsErr := testbed.LoadHosts(*hostsFile)
+		var survey map[string]testbed.Capacity
+		var surveyErr error
+		if *surveyDir != "" {
+			survey, surveyErr = testbed.LoadSurvey(*surveyDir)
+		}
+		if err := cmp.Or(scenarioErr, layoutErr, hostsErr, surveyErr); err != nil {
 			return cli.UsageError(err)
 		}
-		plan, err := testbed.Prepare(*dir, s, layout, strings.Fields(string(hosts)), *firstPort)
+		plan, err := testbed.Prepare(*dir, s, layout, hosts, survey, *firstPort)
 		if err != nil {
 			return err
 		}
@@ -90,7 +132,7 @@ observers have finished, or on SIGTERM, stop the nodes and remove their data.`,
 // hostCommand gives its flags to a command that every host runs.
 func hostCommand(cmd *cobra.Command, run func(context.Context, *testbed.Plan, testbed.Options) error) *cobra.Command {
 	host := cmd.Flags().String("host", "", "this host's `NAME` in the plan")
-	start := cmd.Flags().String("start", "", "when to begin, in RFC 3339 or Unix seconds; give every host the same `TIME`")
+	start := cmd.Flags().String("start", "", startUsage)
 	out := cmd.Flags().String("out", "", "the `DIR` for this host's records")
 	cobra.CheckErr(cmp.Or(cmd.MarkFlagRequired("host"), cmd.MarkFlagRequired("start"), cmd.MarkFlagRequired("out")))
 	cmd.Args = cobra.ExactArgs(1)

@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -26,13 +27,15 @@ type Layout struct {
 type Group struct {
 	Name     string `yaml:"name"`
 	Count    int    `yaml:"count"`
-	Cores    int    `yaml:"cores"` // only to tell the operator what to provide
+	Cores    int    `yaml:"cores"` // the least that each host should have
 	Location string `yaml:"location"`
 	// Zone is the part of the network that the hosts are in, if that is not their location.
 	// The operator sets delays and caps between zones.
 	Zone string         `yaml:"zone"`
 	Runs []cluster.Role `yaml:"runs"`
 }
+
+func (g Group) zone() string { return cmp.Or(g.Zone, g.Location) }
 
 // LoadLayout reads a layout file.
 func LoadLayout(path string) (*Layout, error) {

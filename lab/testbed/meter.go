@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"io"
 	"math"
 	"net"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
@@ -30,7 +32,11 @@ type sample map[string]float64
 // The figures of a host. Those that end in _total only ever count up.
 const (
 	sampledAt   = "t" // seconds from the detector's start
-	cpuBusy     = "busy_seconds_total"
+	cpuUser     = "user_seconds_total"
+	cpuKernel   = "kernel_seconds_total"
+	cpuStolen   = "stolen_seconds_total"
+	cpuDiskWait = "disk_wait_seconds_total"
+	cpuIdle     = "idle_seconds_total"
 	cpuAll      = "all_seconds_total"
 	memoryUsed  = "memory_bytes"
 	diskFree    = "disk_free_bytes"
@@ -41,15 +47,23 @@ const (
 	sentAgain   = "tcp_retransmits_total"
 )
 
-// The figures of a node. The last three are among its own metrics.
+// The figures of a node. All but the first three are among its own metrics.
 const (
-	nodeCPU      = "cpu_seconds_total"
-	nodeMemory   = "resident_bytes"
-	nodeFiles    = "descriptors"
-	liveBytes    = `store_link_bytes_total{class="live"}`
-	backfill     = `store_link_bytes_total{class="backfill"}`
-	storedBytes  = "disk_used_bytes"
-	metricPrefix = "butterfly_"
+	nodeCPU        = "cpu_seconds_total"
+	nodeMemory     = "resident_bytes"
+	nodeFiles      = "descriptors"
+	liveBytes      = `store_link_bytes_total{class="live"}`
+	backfill       = `store_link_bytes_total{class="backfill"}`
+	storedBytes    = "disk_used_bytes"
+	diskLag        = "disk_lag_seconds"
+	transfers      = "store_transfers"
+	bufferUsed     = "buffer_used_bytes"
+	bufferCapacity = "buffer_capacity_bytes"
+	turnedAway     = "buffer_turned_away_total"
+	keptInMemory   = `buffer_frames_total{outcome="relayed"}`
+	busySlots      = "dispatch_busy_slots"
+	allSlots       = "dispatch_slots"
+	metricPrefix   = "butterfly_"
 )
 
 // recordLoad samples the host and its nodes each second, until ctx ends.
@@ -60,14 +74,17 @@ func (p *player) recordLoad(ctx context.Context) error {
 	}
 	client := &http.Client{Timeout: time.Second / 2, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
 	defer client.CloseIdleConnections()
-	device := deviceOf(p.Host.Name)
+	device, heard := deviceOf(p.Host.Name), &echoes{heard: map[string]time.Time{}}
+	var echoing errgroup.Group
+	echoing.Go(func() error { return heard.run(ctx, p.plan, p.Host) })
 	elapsed := func() time.Duration { return history.Now().Sub(p.Options.Start) }
-	return writeZipped(p.record(loadFile), func(w io.Writer) error {
+	err = writeZipped(p.record(loadFile), func(w io.Writer) error {
 		lines := json.NewEncoder(w)
 		err := lines.Encode(p.Host)
 		for next := time.Duration(0); err == nil && p.SleepUntil(ctx, next); next = elapsed().Truncate(time.Second) + time.Second {
 			s := sample{sampledAt: elapsed().Round(time.Millisecond).Seconds()}
 			s.readHost(device, p.dir)
+			heard.read(s)
 			for _, n := range p.cluster.Info().Nodes {
 				if n.PID != 0 {
 					s.readProcess(n.Name, n.PID)
@@ -80,6 +97,7 @@ func (p *player) recordLoad(ctx context.Context) error {
 		}
 		return err
 	})
+	return errors.Join(err, echoing.Wait())
 }
 
 // deviceOf names the network device that has a host's address. Others may carry the same bytes again, in a tunnel.
@@ -109,8 +127,13 @@ func (s sample) readHost(device, dir string) {
 	}
 	if stat, err := fs.Stat(); err == nil {
 		c := stat.CPUTotal
-		busy := c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
-		s[cpuBusy], s[cpuAll] = math.Round(100*busy)/100, math.Round(100*(busy+c.Idle+c.Iowait))/100
+		for figure, seconds := range map[string]float64{
+			cpuUser: c.User + c.Nice, cpuKernel: c.System + c.IRQ + c.SoftIRQ, cpuStolen: c.Steal,
+			cpuDiskWait: c.Iowait, cpuIdle: c.Idle,
+		} {
+			s[figure] = math.Round(100*seconds) / 100
+			s[cpuAll] += s[figure]
+		}
 	}
 	if m, err := fs.Meminfo(); err == nil && m.MemTotalBytes != nil && m.MemAvailableBytes != nil {
 		s[memoryUsed] = float64(*m.MemTotalBytes - *m.MemAvailableBytes)
@@ -136,7 +159,8 @@ func (s sample) readProcess(node string, pid int) {
 	}
 }
 
-// readMetrics keeps what a node says of the link, and the sum of what its disks hold.
+// readMetrics keeps what a node says of the link, its queues and its buffer. Of its disks it keeps the sum of what they
+// hold, and the longest lag.
 func (s sample) readMetrics(client *http.Client, node, addr, token string) {
 	request, err := http.NewRequest(http.MethodGet, "https://"+addr+"/metrics", nil)
 	if err != nil {
@@ -155,9 +179,14 @@ func (s sample) readMetrics(client *http.Client, node, addr, token string) {
 		if !ours || err != nil || math.IsNaN(value) || math.IsInf(value, 0) {
 			continue
 		}
-		if strings.HasPrefix(name, storedBytes) {
+		switch {
+		case strings.HasPrefix(name, storedBytes):
 			s[node+" "+storedBytes] += value
-		} else if strings.Contains(name, "link_") && !strings.Contains(name, "_bucket") {
+		case strings.HasPrefix(name, diskLag):
+			s[node+" "+diskLag] = max(s[node+" "+diskLag], value)
+		case strings.Contains(name, "_bucket"):
+		case strings.Contains(name, "link_"), strings.HasPrefix(name, "buffer_"),
+			slices.Contains([]string{transfers, busySlots, allSlots}, name):
 			s[node+" "+name] = value
 		}
 	}

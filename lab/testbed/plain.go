@@ -74,8 +74,7 @@ func (p *Plan) send(ctx context.Context, from *Host, site string, begins time.Ti
 	return senders.Wait()
 }
 
-// receive counts what arrives in the middle of a turn. The first third lets the
-// connections leave their slow start, and the last tenth allows for the hosts' clocks.
+// receive counts what arrives in a turn.
 func (p *Plan) receive(ctx context.Context, o Options, begins time.Time, turn time.Duration) error {
 	listener, err := net.Listen("tcp", o.Host.Addr)
 	if err != nil {
@@ -83,24 +82,33 @@ func (p *Plan) receive(ctx context.Context, o Options, begins time.Time, turn ti
 	}
 	defer listener.Close()
 	var arrived atomic.Int64
-	go accept(listener, func(conn net.Conn) {
-		defer conn.Close()
-		room := make([]byte, 256<<10)
-		for n, err := conn.Read(room); err == nil; n, err = conn.Read(room) {
-			arrived.Add(int64(n))
-		}
-	})
-	clock.Sleep(ctx, time.Until(begins.Add(turn/3)))
-	since, before := time.Now(), arrived.Load()
-	if !clock.Sleep(ctx, time.Until(begins.Add(turn*9/10))) {
-		return ctx.Err()
-	}
+	go accept(listener, func(conn net.Conn) { drain(conn, &arrived) })
 	site := o.Host.Location
 	result := plainResult{Start: o.Start, Site: site, Hosts: len(p.running(site, cluster.Store)), Capped: p.capped(site)}
-	result.Rate = float64(arrived.Load()-before) / time.Since(since).Seconds()
+	if result.Rate = rateInTurn(ctx, &arrived, begins, turn); ctx.Err() != nil {
+		return ctx.Err()
+	}
 	fmt.Fprintf(o.Progress, "%.0f MB/s into %s\n", result.Rate/1e6, site)
 	clock.Sleep(ctx, time.Until(begins.Add(turn)))
 	return os.WriteFile(o.record(plainFile), statefile.JSON(result), 0o644)
+}
+
+// drain counts what a connection brings, until it ends.
+func drain(conn net.Conn, arrived *atomic.Int64) {
+	defer conn.Close()
+	room := make([]byte, 256<<10)
+	for n, err := conn.Read(room); err == nil; n, err = conn.Read(room) {
+		arrived.Add(int64(n))
+	}
+}
+
+// rateInTurn is how fast a count rises in the middle of a turn. The first third lets the
+// connections leave their slow start, and the last tenth allows for the hosts' clocks.
+func rateInTurn(ctx context.Context, count *atomic.Int64, begins time.Time, turn time.Duration) float64 {
+	clock.Sleep(ctx, time.Until(begins.Add(turn/3)))
+	since, before := time.Now(), count.Load()
+	clock.Sleep(ctx, time.Until(begins.Add(turn*9/10)))
+	return ratio(float64(count.Load()-before), time.Since(since).Seconds())
 }
 
 // plainInto adds up a site's results. Some alone would understate the link, and so flatter Butterfly's use of it.

@@ -1,14 +1,13 @@
 // Package testbed plays a scenario on many machines. It is `butterfly-lab testbed`.
 //
-// Prepare turns a scenario, a layout and a list of hosts into a directory, which the operator copies to
-// every host. Each host then runs Plain and Play by itself. No host gives another an order: all work from
+// A Survey measures the hosts. Prepare turns a scenario, a layout and those hosts into a directory, which the operator
+// copies to every host. Each host then runs Plain and Play by itself. No host gives another an order: all work from
 // the same plan and the same start time. The network's faults are the operator's, who gets a timetable.
 // The hosts' records are judged as a drill's are, and Records sums up the machines' load.
 // docs/testbed.md has the steps.
 package testbed
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -42,6 +41,8 @@ type Plan struct {
 	AuditOneIn int     `json:"audit_one_in"`
 	Hosts      []*Host `json:"hosts"`
 	Timetable  []Step  `json:"timetable"`
+	// Spares are the listed hosts that have no part.
+	Spares []string `json:"spares,omitempty"`
 
 	dir      string
 	scenario *scenario.Scenario
@@ -54,10 +55,13 @@ type Host struct {
 	Cores    int    `json:"cores"`
 	Location string `json:"location"`
 	Zone     string `json:"zone"`
-	// Addr is where it takes the plain TCP, or shows that its observer is at work.
+	// Addr is where it takes the plain TCP and other hosts' datagrams, or shows that its observer is at work.
 	Addr  string         `json:"addr"`
 	Runs  []cluster.Role `json:"runs"`
 	Nodes []Node         `json:"nodes"`
+	// Capacity is from the survey, if there was one. Margin is that over the load of a host which carries frames.
+	Capacity *Capacity `json:"capacity,omitempty"`
+	Margin   *float64  `json:"margin,omitempty"`
 }
 
 // A Node is one of a host's processes.
@@ -85,14 +89,17 @@ func (p *Plan) share(h *Host, role cluster.Role) witness.Share {
 	return witness.Share{Index: slices.Index(peers, h), Of: len(peers)}
 }
 
-// Prepare writes a plan into a new directory. The layout's groups take the
-// hosts in order. Every listener gets a port of its own, counting up from firstPort.
-func Prepare(dir string, s *scenario.Scenario, layout *Layout, hosts []string, firstPort int) (*Plan, error) {
+// Prepare writes a plan into a new directory. The survey may be nil.
+// Every listener gets a port of its own, counting up from firstPort.
+func Prepare(
+	dir string, s *scenario.Scenario, layout *Layout, hosts []Listed, survey map[string]Capacity, firstPort int,
+) (*Plan, error) {
 	if err := errors.Join(layout.check(s), checkFaults(s)); err != nil {
 		return nil, err
 	}
-	if different := len(slices.Compact(slices.Sorted(slices.Values(hosts)))); different != len(hosts) || len(hosts) < layout.Hosts() {
-		return nil, fmt.Errorf("the layout needs %d hosts, each listed once; the list has %d, of which %d differ", layout.Hosts(), len(hosts), different)
+	chosen, spares, err := layout.assign(s, hosts, survey)
+	if err != nil {
+		return nil, err
 	}
 	if local.Exists(dir) {
 		return nil, fmt.Errorf("%s has a cluster in it already: remove it, or choose another directory", dir)
@@ -103,15 +110,15 @@ func Prepare(dir string, s *scenario.Scenario, layout *Layout, hosts []string, f
 		return net.JoinHostPort(host, strconv.Itoa(port))
 	}
 	p := &Plan{AuditOneIn: layout.AuditOneIn, dir: dir, scenario: s}
-	for _, g := range layout.Groups {
-		for range g.Count {
-			name := hosts[len(p.Hosts)]
-			p.Hosts = append(p.Hosts, &Host{
-				Name: name, Group: g.Name, Cores: g.Cores, Location: g.Location, Zone: cmp.Or(g.Zone, g.Location), Addr: newAddr(name), Runs: g.Runs,
-			})
+	for i, g := range layout.Groups {
+		for _, listed := range chosen[i] {
+			p.Hosts = append(p.Hosts, newHost(listed.Name, newAddr(listed.Name), g, survey, layout.needOf(g, s)))
 		}
 	}
-	if err := p.checkSags(); err != nil {
+	for _, h := range spares {
+		p.Spares = append(p.Spares, h.Name)
+	}
+	if err := errors.Join(p.checkSags(), p.checkMargins()); err != nil {
 		return nil, err
 	}
 	c, err := local.Prepare(dir, p.shape(newAddr), "")
@@ -123,6 +130,16 @@ func Prepare(dir string, s *scenario.Scenario, layout *Layout, hosts []string, f
 	return p, errors.Join(
 		os.WriteFile(filepath.Join(dir, scenarioFile), []byte(s.Source), 0o644),
 		os.WriteFile(filepath.Join(dir, planFile), statefile.JSON(p), 0o644))
+}
+
+func newHost(name, addr string, g Group, survey map[string]Capacity, need Capacity) *Host {
+	h := &Host{Name: name, Group: g.Name, Cores: g.Cores, Location: g.Location, Zone: g.zone(), Addr: addr, Runs: g.Runs}
+	if c, surveyed := survey[name]; surveyed {
+		if h.Capacity = &c; need != (Capacity{}) {
+			h.Margin = new(c.margin(need))
+		}
+	}
+	return h
 }
 
 // shape is the scenario's cluster, with a keeper or a ledger member for each host that runs one.

@@ -82,6 +82,13 @@ func (r *Records) sites() (sites []string) {
 	return slices.Compact(sites)
 }
 
+func (r *Records) locations() (locations []string) {
+	for _, h := range r.hosts {
+		locations = append(locations, h.Location)
+	}
+	return slices.Compact(locations)
+}
+
 // Goodput is what plain TCP got through the link that has a cap, or the slower if both have. It is 0 if that is not known.
 func (r *Records) Goodput() (goodput float64) {
 	for _, site := range r.sites() {
@@ -108,10 +115,18 @@ func (r *Records) rates(hosts []*Host, figure string, from, to float64) numbers 
 	return each(hosts, func(h *Host) float64 { return r.figures[h][figure].rate(from, to) })
 }
 
-// busy is the percentage of its processors that each host used.
+// share is the percentage of each host's processors that went to one figure.
+func (r *Records) share(hosts []*Host, figure string, from, to float64) numbers {
+	return each(hosts, func(h *Host) float64 {
+		return 100 * ratio(r.figures[h][figure].rate(from, to), r.figures[h][cpuAll].rate(from, to))
+	})
+}
+
+// busy is the percentage of its processors that each host used, of the time that was not stolen from it.
 func (r *Records) busy(hosts []*Host, from, to float64) numbers {
 	return each(hosts, func(h *Host) float64 {
-		return 100 * ratio(r.figures[h][cpuBusy].rate(from, to), r.figures[h][cpuAll].rate(from, to))
+		rate := func(figure string) float64 { return r.figures[h][figure].rate(from, to) }
+		return 100 * ratio(rate(cpuUser)+rate(cpuKernel), rate(cpuAll)-rate(cpuStolen))
 	})
 }
 
@@ -130,7 +145,9 @@ func (r *Records) Print(w io.Writer) {
 	if len(r.hosts) == 0 {
 		return
 	}
-	for _, print := range []func(io.Writer){r.printSteps, r.printHosts, r.printNodes, r.printSites} {
+	for _, print := range []func(io.Writer){
+		r.printSteps, r.printStrain, r.printCuts, r.printTime, r.printHosts, r.printNodes, r.printSites,
+	} {
 		fmt.Fprintln(w)
 		print(w)
 	}

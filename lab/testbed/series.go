@@ -23,6 +23,11 @@ func (s series) rate(from, to float64) (rate float64) {
 	return rate
 }
 
+// within is the readings from one time up to another.
+func (s series) within(from, to float64) series {
+	return slices.DeleteFunc(slices.Clone(s), func(r reading) bool { return r.at < from || r.at >= to })
+}
+
 func (s series) values() numbers { return each(s, func(r reading) float64 { return r.value }) }
 
 func (s series) peak() float64 { return s.values().most() }

@@ -40,11 +40,11 @@ func shipped(t *testing.T, name, old, replacement string) (*Plan, error) {
 	check(t, err)
 	layout, err := LoadLayout("../../scenarios/testbed/hosts/" + name + ".yaml")
 	check(t, err)
-	var hosts []string
+	var hosts []Listed
 	for i := range layout.Hosts() {
-		hosts = append(hosts, fmt.Sprint("host", i))
+		hosts = append(hosts, Listed{Name: fmt.Sprint("host", i)})
 	}
-	return Prepare(t.TempDir(), s, layout, hosts, 7000)
+	return Prepare(t.TempDir(), s, layout, hosts, nil, 7000)
 }
 
 // TestTimetables lists what changes, and how the caps begin.
@@ -186,6 +186,19 @@ func TestRehearsalOnLoopback(t *testing.T) {
 		if each(records.ofNodes("ridgeway", cluster.Store, figure), series.peak).sum() == 0 {
 			t.Errorf("no store's %s was recorded", figure)
 		}
+	}
+	for role, figures := range map[cluster.Role][]string{
+		cluster.Buffer: {bufferUsed, bufferCapacity, turnedAway, keptInMemory},
+		cluster.Store:  {transfers, diskLag}, cluster.Keeper: {busySlots, allSlots},
+	} {
+		for _, figure := range figures {
+			if len(slices.Concat(records.ofNodes("", role, figure)...)) == 0 {
+				t.Errorf("no %s's %s was recorded", role, figure)
+			}
+		}
+	}
+	if last := records.hosts[len(records.hosts)-1]; len(records.figures[last]["corbel "+silentFor]) == 0 {
+		t.Errorf("%s never heard from Corbel", last.Name)
 	}
 	if left, _ := os.ReadDir(filepath.Join(dir, "data")); len(left) > 0 {
 		t.Errorf("the hosts left %v behind", left)

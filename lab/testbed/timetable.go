@@ -213,6 +213,7 @@ func (p *Plan) Print(w io.Writer) {
 			fmt.Fprintf(w, "The link of %s has no cap.\n", site.Name)
 		}
 	}
+	p.printSurvey(w)
 	fmt.Fprintln(w)
 	cli.Row(w, "WHEN", "BETWEEN", "SET")
 	for _, step := range p.Timetable {

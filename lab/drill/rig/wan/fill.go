@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"math"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,7 +24,10 @@ func Enough(rate float64, roundTrip time.Duration, window int) int {
 }
 
 // Fill sends as fast as it can, with BBR where the kernel has it, until ctx ends or the connection breaks.
-func Fill(ctx context.Context, conn *net.TCPConn) {
+func Fill(ctx context.Context, conn *net.TCPConn) { FillCounting(ctx, conn, new(atomic.Int64)) }
+
+// FillCounting is Fill, and adds up the bytes that the kernel has taken.
+func FillCounting(ctx context.Context, conn *net.TCPConn, sent *atomic.Int64) {
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	_ = conn.SetLinger(0) // unsent bytes would keep the link, or a namespace, for minutes
 	preferBBR(conn)
@@ -33,5 +37,6 @@ func Fill(ctx context.Context, conn *net.TCPConn) {
 		if _, err := conn.Write(chunk); err != nil {
 			return
 		}
+		sent.Add(int64(len(chunk)))
 	}
 }
