@@ -1,4 +1,6 @@
-# Bug 207: a keeper that was behind answered for the cluster (open in part)
+# Bug 207: a keeper that was behind answered for the cluster
+
+**Ended** by [a refusal](late-and-unheard-commands.md), which supersedes what this entry leaves open.
 
 **How it showed.** An independent review found it. With Corbel cut off, `results` listed 0 of 12, `verify`, `gaps`, `wait` and `get` exited 0 on part of a run,
 `export` replaced a whole manifest by a short one, and Python's listings were short. A keeper that had been paused did the same for a moment.

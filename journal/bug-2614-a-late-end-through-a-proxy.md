@@ -1,4 +1,6 @@
-# Bug 2614: an end that a proxy had held up ended a reopened run (open in part)
+# Bug 2614: an end that a proxy had held up ended a reopened run
+
+**Ended** by [a refusal](late-and-unheard-commands.md), which supersedes what this entry leaves open.
 
 **Who found it.** An independent review of what [bug 835](bug-835-late-request-undoes-a-command.md) had left.
 

@@ -70,7 +70,11 @@ func testbedPrepareCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 	}
 	hostsFile := cmd.Flags().String("hosts", "", hostsUsage)
-	surveyDir := cmd.Flags().String("survey", "", "a `DIR` with the survey's records; without it the layout's groups take the hosts in order")
+	surveyDir := cmd.Flags().String(
+		"survey",
+		"",
+		"a `DIR` with the survey's records; without it the layout's groups take the hosts in order",
+	)
 	dir := cmd.Flags().String("out", "", "the directory for the `PLAN`")
 	firstPort := cmd.Flags().Int("first-port", 7000, "the lowest `PORT` to listen on; allow three for each host")
 	cobra.CheckErr(cmp.Or(cmd.MarkFlagRequired("hosts"), cmd.MarkFlagRequired("out")))

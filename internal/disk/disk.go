@@ -98,10 +98,11 @@ type Disk struct {
 	// free is what the filesystem has. promised is the size of the unfinished copies, and
 	// allocated is the part of that which the filesystem has already given them.
 	free, promised, allocated atomic.Int64
-	// refused is the size of a copy for which the filesystem had no room, whatever it calls free, until that much fits again.
+	// refused is the size of a copy for which the filesystem had no room, whatever it calls free, until that much fits
+	// again.
 	refused atomic.Int64
-	pace                      pace
-	backlog                   backlog
+	pace    pace
+	backlog backlog
 
 	recomputing ioLock // the block checksums of a copy whose trailer is damaged
 

@@ -101,7 +101,8 @@ func (root osFS) Free() (int64, error) {
 	defer f.Close()
 	var st unix.Statfs_t
 	err = unix.Fstatfs(int(f.Fd()), &st)
-	if st.Files > 0 && st.Ffree == 0 { // no file can be made; a filesystem that has no fixed number of inodes gives 0 for both
+	// No file can be made; a filesystem that has no fixed number of inodes gives 0 for both.
+	if st.Files > 0 && st.Ffree == 0 {
 		return 0, err
 	}
 	return int64(st.Bavail * uint64(st.Bsize)), err

@@ -68,8 +68,9 @@ func TestALateRequestWithoutAVersionUndoesNoLaterCommand(t *testing.T) {
 	}
 }
 
-// One client keeps its connections, and the other makes a new one for each request, as curl does. The first two commands
-// on a pass or an end need no version. A later one that could be a late copy gets 428, and is carried out with the version.
+// One client keeps its connections, and the other makes a new one for each request, as curl does. The first two
+// commands on a pass or an end need no version. A later one that could be a late copy gets 428, and is carried out with
+// the version.
 func TestPlainRequestsInTurnAtBothSitesAreCarriedOutWithTheVersionThatTheyAreGiven(t *testing.T) {
 	s := newOperator(t, leanShape())
 	s.take(1, 2)
@@ -93,7 +94,13 @@ func TestPlainRequestsInTurnAtBothSitesAreCarriedOutWithTheVersionThatTheyAreGiv
 			}
 		}
 	}
-	if status, _ := s.outsider().versioned(s.outsider().keepers()[0], http.MethodPost, "passes/prompt/cancel", "", ""); status != http.StatusOK {
+	if status, _ := s.outsider().versioned(
+		s.outsider().keepers()[0],
+		http.MethodPost,
+		"passes/prompt/cancel",
+		"",
+		"",
+	); status != http.StatusOK {
 		t.Errorf("cancelling undoes nothing, yet got %d", status)
 	}
 }
@@ -101,7 +108,9 @@ func TestPlainRequestsInTurnAtBothSitesAreCarriedOutWithTheVersionThatTheyAreGiv
 // versioned makes a plain request about run 1, and returns the answer's status and version.
 func (o outsider) versioned(keeper, method, path, body, version string) (int, string) {
 	url := strings.TrimSuffix(keeper+"/v1/runs/1/"+path, "/")
-	req := must(http.NewRequestWithContext(o.t.Context(), method, strings.Replace(url, "/?", "?", 1), strings.NewReader(body)))
+	req := must(
+		http.NewRequestWithContext(o.t.Context(), method, strings.Replace(url, "/?", "?", 1), strings.NewReader(body)),
+	)
 	req.Header.Set("Authorization", "Bearer "+o.bearer)
 	if version != "" {
 		req.Header.Set(client.VersionHeader, version)

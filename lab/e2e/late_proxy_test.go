@@ -14,13 +14,15 @@ func TestARequestThatAProxyHeldUpUndoesNoLaterCommand(t *testing.T) {
 	s.atBothSites(0, "gaps 1", "all 4 frames")
 	run := func() client.Run { return must(s.client.Run(t.Context(), 1)) }
 	paused := func() bool { return run().Passes[0].State == client.Paused }
+	deleted := func() bool { return !run().Deleted.IsZero() }
+	not := func(is func() bool) func() bool { return func() bool { return !is() } }
 
 	const post, remove = http.MethodPost, http.MethodDelete
 	for _, c := range []struct {
 		method, path, body, twin, later string
 		stands                          func() bool
 	}{
-		{post, "passes/prompt/pause", "", "pass pause 1 prompt", "pass resume 1 prompt", func() bool { return !paused() }},
+		{post, "passes/prompt/pause", "", "pass pause 1 prompt", "pass resume 1 prompt", not(paused)},
 		{post, "passes/prompt/resume", "", "pass resume 1 prompt", "pass pause 1 prompt", paused},
 		{post, "end", `{"frames": 2}`, "run end 1 --frames 2", "run reopen 1", func() bool { return !run().Ended }},
 		{post, "reopen", "", "run reopen 1", "run end 1 --frames 2", func() bool { return run().Ended }},
@@ -28,8 +30,8 @@ func TestARequestThatAProxyHeldUpUndoesNoLaterCommand(t *testing.T) {
 		{post, "unpin", "", "run unpin 1", "run pin 1", func() bool { return run().Pinned }},
 		{post, "tags/good", "", "run tag 1 good", "run untag 1 good", func() bool { return run().Tags == nil }},
 		{remove, "tags/good", "", "run untag 1 good", "run tag 1 good", func() bool { return run().Tags != nil }},
-		{remove, "?force=true", "", "run delete 1 --force", "run undelete 1", func() bool { return run().Deleted.IsZero() }},
-		{post, "undelete", "", "run undelete 1", "run delete 1 --force", func() bool { return !run().Deleted.IsZero() }},
+		{remove, "?force=true", "", "run delete 1 --force", "run undelete 1", not(deleted)},
+		{post, "undelete", "", "run undelete 1", "run delete 1 --force", deleted},
 	} {
 		s.expect(0, c.twin)
 		s.expect(0, c.later)

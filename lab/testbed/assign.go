@@ -67,8 +67,14 @@ func (l *Layout) assign(
 			return h.Zone != "" && h.Zone != g.zone() || survey != nil && (!surveyed || c.Cores < g.Cores)
 		})
 		if len(fit) < g.Count {
-			return nil, nil, fmt.Errorf("the group %s needs %d hosts of %d cores in the zone %s, and %d are left for it",
-				g.Name, g.Count, g.Cores, g.zone(), len(fit))
+			return nil, nil, fmt.Errorf(
+				"the group %s needs %d hosts of %d cores in the zone %s, and %d are left for it",
+				g.Name,
+				g.Count,
+				g.Cores,
+				g.zone(),
+				len(fit),
+			)
 		}
 		slices.SortStableFunc(fit, func(a, b Listed) int {
 			x, y := survey[a.Name], survey[b.Name]
@@ -106,7 +112,10 @@ func (p *Plan) printSurvey(w io.Writer) {
 	if p.Hosts[0].Capacity == nil {
 		return
 	}
-	fmt.Fprintln(w, "\nEach group's worst figures in the survey. A margin is a host's speed over its load with no fault.")
+	fmt.Fprintln(
+		w,
+		"\nEach group's worst figures in the survey. A margin is a host's speed over its load with no fault.",
+	)
 	cli.Row(w, "GROUP", "MB/S OUT", "MB/S IN", "MB/S TO DISK", "STOLEN", "PACKETS", "MARGIN")
 	for _, group := range groups(p.Hosts) {
 		of := func(figure func(Capacity) float64) numbers {

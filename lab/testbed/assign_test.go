@@ -41,7 +41,8 @@ func TestListsOfHostsAreReadAsPeopleWriteThem(t *testing.T) {
 	}
 }
 
-// prepareWith plans the rehearsal at 100 MB/s, on hosts that send, receive and write at the given MB/s. 0 is not surveyed.
+// prepareWith plans the rehearsal at 100 MB/s, on hosts that send, receive and write at the given MB/s. 0 is not
+// surveyed.
 func prepareWith(t *testing.T, surveyed bool, speeds ...float64) (*Plan, error) {
 	s, err := scenario.Parse([]byte(strings.Replace(rehearsal, "300kB/s", "100MB/s", 1)))
 	check(t, err)
@@ -79,7 +80,11 @@ func TestPrepareRefusesHostsThatDoNotFitTheLayout(t *testing.T) {
 		{true, []float64{300, 300, 300, 300, 0}, "0 are left for it"},
 		{true, []float64{90, 90, 90, 90, 90}, "the group buffer carry only 0.90"},
 	} {
-		if _, err := prepareWith(t, test.surveyed, test.speeds...); err == nil || !strings.Contains(err.Error(), test.want) {
+		if _, err := prepareWith(
+			t,
+			test.surveyed,
+			test.speeds...); err == nil ||
+			!strings.Contains(err.Error(), test.want) {
 			t.Errorf("%v: got %v", test.speeds, err)
 		}
 	}
@@ -103,7 +108,13 @@ func TestEveryHostMeetsOtherPartnersInTheSurvey(t *testing.T) {
 }
 
 func TestASurveyMeasuresTheHostsThatTakePart(t *testing.T) {
-	s := Survey{Port: freePorts(t), Start: time.Now().Add(time.Second), Turn: time.Second, Out: t.TempDir(), Data: t.TempDir()}
+	s := Survey{
+		Port:  freePorts(t),
+		Start: time.Now().Add(time.Second),
+		Turn:  time.Second,
+		Out:   t.TempDir(),
+		Data:  t.TempDir(),
+	}
 	for i := range 4 {
 		s.Hosts = append(s.Hosts, Listed{Name: fmt.Sprint("127.0.0.", i+1)})
 	}

@@ -91,7 +91,8 @@ func (e *echoes) read(into sample) {
 	}
 }
 
-// cutsIn lists the spans of silence in a series of silentFor. One that never ends is left out, since hosts stop in turn.
+// cutsIn lists the spans of silence in a series of silentFor. One that never ends is left out, since hosts stop in
+// turn.
 func cutsIn(s series) (cuts [][2]float64) {
 	for i := 1; i < len(s); i++ {
 		before, now := s[i-1], s[i]

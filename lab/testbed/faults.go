@@ -27,13 +27,14 @@ func checkFaults(s *scenario.Scenario) error {
 	part := func(t scenario.Target) bool { return t.Role != "" || leader(t) }
 	for _, f := range s.Faults {
 		ofLocations := f.Count == 0 && f.Share == 0 && !slices.ContainsFunc(slices.Concat(f.Targets, f.From), part)
+		ofNodes := f.Disks == 0 && !slices.ContainsFunc(f.Targets, leader)
 		switch {
 		case f.OfDetector():
 		case f.Is(ofNetwork...) && ofLocations:
-		case f.Is(ofProcesses...) && f.Disks == 0 && !slices.ContainsFunc(f.Targets, leader):
+		case (f.Is(ofProcesses...) || f.Do == scenario.SlowLink) && ofNodes:
 		default:
 			return fmt.Errorf("line %d, %v: a testbed plays only the detector's faults, %v of whole locations, and %v of whole nodes other than the leader",
-				f.Line, f, ofNetwork, ofProcesses)
+				f.Line, f, ofNetwork, append(slices.Clip(ofProcesses), scenario.SlowLink))
 		}
 	}
 	return nil

@@ -133,7 +133,15 @@ func Prepare(
 }
 
 func newHost(name, addr string, g Group, survey map[string]Capacity, need Capacity) *Host {
-	h := &Host{Name: name, Group: g.Name, Cores: g.Cores, Location: g.Location, Zone: g.zone(), Addr: addr, Runs: g.Runs}
+	h := &Host{
+		Name:     name,
+		Group:    g.Name,
+		Cores:    g.Cores,
+		Location: g.Location,
+		Zone:     g.zone(),
+		Addr:     addr,
+		Runs:     g.Runs,
+	}
 	if c, surveyed := survey[name]; surveyed {
 		if h.Capacity = &c; need != (Capacity{}) {
 			h.Margin = new(c.margin(need))

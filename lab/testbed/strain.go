@@ -27,7 +27,10 @@ func (r *Records) worstNode(role cluster.Role, format string, score func(figure 
 
 // printStrain shows, for each step, which part of the cluster was falling behind.
 func (r *Records) printStrain(w io.Writer) {
-	fmt.Fprintln(w, "The worst node in each step, the frames that buffers turned away or kept only in memory, and the slots in use.")
+	fmt.Fprintln(
+		w,
+		"Each step's worst nodes, the frames turned away or kept only in memory, and the slots in use.",
+	)
 	cli.Row(w, "FROM", "FULLEST BUFFER", "TURNED AWAY", "IN MEMORY", "LONGEST QUEUE OF COPIES", "SLOWEST DISK", "SLOTS")
 	for _, step := range r.steps() {
 		from, to := step[0], step[1]
@@ -36,23 +39,42 @@ func (r *Records) printStrain(w io.Writer) {
 			return fmt.Sprintf("%.0f", rates.sum()*(to-from))
 		}
 		slots := func(figure string) float64 {
-			return each(r.ofNodes("", cluster.Keeper, figure), func(s series) float64 { return s.within(from, to).values().median() }).sum()
+			return each(
+				r.ofNodes("", cluster.Keeper, figure),
+				func(s series) float64 { return s.within(from, to).values().median() },
+			).sum()
 		}
-		cli.Row(w, fmt.Sprint(from, " s"),
+		cli.Row(
+			w,
+			fmt.Sprint(from, " s"),
 			r.worstNode(cluster.Buffer, "%.0f%%", func(figure func(string) series) float64 {
 				return 100 * ratio(figure(bufferUsed).within(from, to).peak(), figure(bufferCapacity).peak())
 			}),
-			counted(turnedAway), counted(keptInMemory),
-			r.worstNode(cluster.Store, "%.0f", func(figure func(string) series) float64 { return figure(transfers).within(from, to).peak() }),
-			r.worstNode(cluster.Store, "%.1f s", func(figure func(string) series) float64 { return figure(diskLag).within(from, to).peak() }),
-			fmt.Sprintf("%.0f%%", 100*ratio(slots(busySlots), slots(allSlots))))
+			counted(turnedAway),
+			counted(keptInMemory),
+			r.worstNode(
+				cluster.Store,
+				"%.0f",
+				func(figure func(string) series) float64 { return figure(transfers).within(from, to).peak() },
+			),
+			r.worstNode(
+				cluster.Store,
+				"%.1f s",
+				func(figure func(string) series) float64 { return figure(diskLag).within(from, to).peak() },
+			),
+			fmt.Sprintf("%.0f%%", 100*ratio(slots(busySlots), slots(allSlots))),
+		)
 	}
 }
 
 // printTime says where each group's processors spent their time, while the stores were taking bytes.
 func (r *Records) printTime(w io.Writer) {
 	end := r.lastArrival()
-	fmt.Fprintf(w, "Each group's processors until %.0f s, when the last byte reached a store: the median host, and in brackets the highest.\n", end)
+	fmt.Fprintf(
+		w,
+		"CPU time until the last byte reached a store, at %.0f s: the median host, and in brackets the highest.\n",
+		end,
+	)
 	cli.Row(w, "GROUP", "PROGRAMS", "KERNEL", "STOLEN", "WAITING FOR DISK", "IDLE")
 	for _, group := range groups(r.hosts) {
 		row := []any{group[0].Group}

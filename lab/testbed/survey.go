@@ -164,6 +164,15 @@ func LoadSurvey(dir string) (map[string]Capacity, error) {
 
 // Print gives the figures on one line.
 func (c Capacity) Print(w io.Writer) {
-	fmt.Fprintf(w, "%s sends %.0f, receives %.0f and writes %.0f MB/s, with packets of %d bytes. %.0f%% of its %d cores was stolen.\n",
-		c.Host, c.Send/1e6, c.Receive/1e6, c.Disk/1e6, c.MTU, 100*c.Stolen, c.Cores)
+	fmt.Fprintf(
+		w,
+		"%s sends %.0f, receives %.0f and writes %.0f MB/s. Its MTU is %d. %.0f%% of its %d cores was stolen.\n",
+		c.Host,
+		c.Send/1e6,
+		c.Receive/1e6,
+		c.Disk/1e6,
+		c.MTU,
+		100*c.Stolen,
+		c.Cores,
+	)
 }

@@ -81,6 +81,27 @@ func TestTimetables(t *testing.T) {
 	}
 }
 
+func TestASlowLinkCapsItsNodesHost(t *testing.T) {
+	p, err := shipped(
+		t,
+		"quarter-size",
+		"do: cut, target: corbel",
+		"do: slow_link, target: corbel/store, count: 1, to: 25MB/s",
+	)
+	check(t, err)
+	var got []string
+	for _, step := range p.Timetable {
+		if step.Card != nil {
+			h, err := p.Host(step.Card.Host)
+			check(t, err)
+			got = append(got, fmt.Sprint(*step.At, " ", h.Location, " ", h.runs(cluster.Store), " ", step.Card.Cap))
+		}
+	}
+	if want := []string{"90 corbel true 200", "125 corbel true 0"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
 func TestPrepareRefusesWhatWouldNotBePlayedAsWritten(t *testing.T) {
 	for _, test := range [][3]string{
 		{"do: sag, target: corbel", "do: sag, target: ridgeway", "without a cap"},
@@ -164,7 +185,7 @@ func TestRehearsalOnLoopback(t *testing.T) {
 		}
 		check(t, all.Wait())
 	}
-	_, err := run("testbed prepare scenario layout --hosts hosts --out plan --first-port %d", freePorts(t))
+	_, err := run("testbed prepare scenario layout --hosts hosts --out plan --first-port %d", freePorts(t)+1)
 	check(t, err)
 	everywhere("plain --turn 2s", 6*time.Second)
 	everywhere("play --data data", 10*time.Second)
@@ -220,7 +241,8 @@ func struckNodes(t *testing.T, dir string) (struck [2]int) {
 	return struck
 }
 
-// freePorts holds one of the blocks of 32 that local clusters share out, and returns its first port.
+// freePorts holds one of the blocks of 32 that local clusters share out, and returns its first port, whose UDP is
+// taken.
 func freePorts(t *testing.T) int {
 	for {
 		first := 12000 + 32*rand.IntN(600)

@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -13,12 +14,19 @@ import (
 	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
-// A Step is one thing for the operator to do. Exactly one of Path and Cut is set.
+// A Step is one thing for the operator to do. Exactly one of Path, Cut and Card is set.
 type Step struct {
 	// At is in seconds from the detector's start. It is absent from the steps that set the network up.
 	At   *float64 `json:"at_s,omitempty"`
 	Path *Path    `json:"path,omitempty"`
 	Cut  *Cut     `json:"cut,omitempty"`
+	Card *Card    `json:"card,omitempty"`
+}
+
+// A Card is a cap on all that one host sends, and on all that it receives. 0 lifts it.
+type Card struct {
+	Host string  `json:"host"`
+	Cap  float64 `json:"cap_mbit_s"`
 }
 
 // A Path is all the conditions between two zones, or inside one.
@@ -163,7 +171,7 @@ func (p *Plan) timetable(c *cluster.Config) (steps []Step) {
 		times = append(times, f.At, f.At+f.For)
 	}
 	slices.Sort(times)
-	last := map[[2]string]Path{}
+	last, caps := map[[2]string]Path{}, map[string]float64{}
 	for _, at := range slices.Compact(times) {
 		var when *float64
 		if at >= 0 {
@@ -174,6 +182,13 @@ func (p *Plan) timetable(c *cluster.Config) (steps []Step) {
 				last[path.Zones], steps = *path, append(steps, Step{At: when, Path: path})
 			}
 		})
+		now := p.cardCaps(c, at)
+		for _, h := range p.Hosts {
+			if now[h.Name] != caps[h.Name] {
+				steps = append(steps, Step{At: when, Card: &Card{h.Name, now[h.Name]}})
+			}
+		}
+		caps = now
 		for _, f := range p.scenario.Faults {
 			if f.Do == scenario.Cut && (at == f.At || at == f.At+f.For) {
 				steps = append(steps, Step{At: when, Cut: &Cut{Sides: sides(f, c), OneWay: f.OneWay, Ends: at > f.At}})
@@ -181,6 +196,21 @@ func (p *Plan) timetable(c *cluster.Config) (steps []Step) {
 		}
 	}
 	return steps
+}
+
+// cardCaps is the lowest cap at a time, in Mbit/s, of each host that has a node with a slow link.
+func (p *Plan) cardCaps(c *cluster.Config, at time.Duration) map[string]float64 {
+	caps := map[string]float64{}
+	for _, f := range p.scenario.Faults {
+		if f.Do != scenario.SlowLink || at < f.At || f.For > 0 && at >= f.At+f.For {
+			continue
+		}
+		for _, n := range draw(f, c) {
+			host := p.Hosts[slices.IndexFunc(p.Hosts, func(h *Host) bool { return h.has(n.Name) })].Name
+			caps[host] = min(cmp.Or(caps[host], math.Inf(1)), max(math.Round(f.To*8/1e6), 1))
+		}
+	}
+	return caps
 }
 
 // sides names the locations on each side of a cut.
@@ -221,12 +251,22 @@ func (p *Plan) Print(w io.Writer) {
 		if step.At != nil {
 			when = fmt.Sprint(*step.At, " s")
 		}
-		if step.Cut != nil {
+		switch {
+		case step.Cut != nil:
 			cli.Row(w, when, fmt.Sprint("locations ", step.Cut.Sides[0], " and ", step.Cut.Sides[1]), step.Cut)
-		} else {
+		case step.Card != nil:
+			cli.Row(w, when, "host "+step.Card.Host+" and all others", step.Card)
+		default:
 			cli.Row(w, when, "zones "+strings.Join(step.Path.Zones[:], " and "), step.Path)
 		}
 	}
+}
+
+func (c *Card) String() string {
+	if c.Cap == 0 {
+		return "lift the cap"
+	}
+	return fmt.Sprintf("cap %g Mbit/s each way", c.Cap)
 }
 
 func (p *Path) String() string {

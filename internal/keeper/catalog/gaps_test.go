@@ -31,7 +31,8 @@ func TestScatteredLossesAreExplainedInOneStep(t *testing.T) {
 		t.Fatalf("%d gaps are listed", len(unsaved))
 	}
 	for n, gap := range unsaved {
-		if gap.From != uint32(2*n+1) || gap.To != gap.From+1 || gap.State != client.Lost || gap.LostAt.UnixMilli() != int64(n) {
+		if gap.From != uint32(2*n+1) || gap.To != gap.From+1 || gap.State != client.Lost ||
+			gap.LostAt.UnixMilli() != int64(n) {
 			t.Fatalf("gap %d is %+v", n, gap)
 		}
 	}

@@ -4,16 +4,31 @@ package health
 type advice struct{ entry, action string }
 
 var (
-	framesLost    = advice{"FramesLost", "Find the reason with `butterfly gaps`, and put the loss in the logbook. Wipe nothing."}
-	neverSent     = advice{"FramesLost", "Ask whether the detector sent them, and put the loss in the logbook. Wipe nothing."}
-	cannotTell    = advice{"SiteSilent", "Open the other site's dashboard, and believe the one that hears the buffers."}
-	notSaved      = advice{"FramesNotSaved", "Get either site back: one is enough. Look at the readout's uplink first."}
-	unaccounted   = advice{"FramesUnaccountedFor", "Bring back the machines that are silent, with their disks."}
-	skipped       = advice{"FramesUnaccountedFor", "Every machine answers, so ask whether the detector sent them."}
-	atOneSite     = advice{"FramesAtOneSite", "Put off any work on the site that has them, and restore the other site or its link."}
-	inOneLocation = advice{"FramesAtOneSite", "Take no disk or machine away until repair has copied them, and bring back any that is silent."}
-	oldDisk       = advice{"DiskFromBeforeAWipe", "Keep the disk until you know it was a wipe."}
-	storeDiskOut  = advice{"StoreDiskOutOfService", "Repair is replacing its copies. If the disk does not return by itself, have it replaced."}
+	framesLost = advice{
+		"FramesLost",
+		"Find the reason with `butterfly gaps`, and put the loss in the logbook. Wipe nothing.",
+	}
+	neverSent = advice{
+		"FramesLost",
+		"Ask whether the detector sent them, and put the loss in the logbook. Wipe nothing.",
+	}
+	cannotTell  = advice{"SiteSilent", "Open the other site's dashboard, and believe the one that hears the buffers."}
+	notSaved    = advice{"FramesNotSaved", "Get either site back: one is enough. Look at the readout's uplink first."}
+	unaccounted = advice{"FramesUnaccountedFor", "Bring back the machines that are silent, with their disks."}
+	skipped     = advice{"FramesUnaccountedFor", "Every machine answers, so ask whether the detector sent them."}
+	atOneSite   = advice{
+		"FramesAtOneSite",
+		"Put off any work on the site that has them, and restore the other site or its link.",
+	}
+	inOneLocation = advice{
+		"FramesAtOneSite",
+		"Take no disk or machine away until repair has copied them, and bring back any that is silent.",
+	}
+	oldDisk      = advice{"DiskFromBeforeAWipe", "Keep the disk until you know it was a wipe."}
+	storeDiskOut = advice{
+		"StoreDiskOutOfService",
+		"Repair is replacing its copies. If the disk does not return by itself, have it replaced.",
+	}
 	bufferDiskOut = advice{"BufferDiskOutOfService", "Warn the shift leader. Mend the disk, or replace and salvage it."}
 
 	promptStopped = advice{"PromptPassStopped", "Find out who stopped it, and why, before you run that command."}

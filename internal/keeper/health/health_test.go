@@ -94,10 +94,21 @@ func (w *world) sample() Sample {
 				node(cluster.Readout, cluster.Buffer, true, pinned+int64(w.closed-w.ridgeway)*frameSize, w.closed),
 			},
 		},
-		Streams: []Stream{{
-			Known: w.closed, Period: time.Second, Age: w.now.Sub(time.Unix(1e9, 0)), Throttled: w.refused,
-			Unsaved: frame.Span(saved, w.closed), Held: frame.Span(saved, w.ridgeway), Exposed: frame.Span(w.ridgeway, w.closed), Unprocessed: frame.Span(w.done, w.closed),
-		}},
+		Streams: []Stream{
+			{
+				Known:     w.closed,
+				Period:    time.Second,
+				Age:       w.now.Sub(time.Unix(1e9, 0)),
+				Throttled: w.refused,
+				Unsaved: frame.Span(
+					saved,
+					w.closed,
+				),
+				Held:        frame.Span(saved, w.ridgeway),
+				Exposed:     frame.Span(w.ridgeway, w.closed),
+				Unprocessed: frame.Span(w.done, w.closed),
+			},
+		},
 		Waits: []time.Duration{9 * time.Second, time.Second, 2 * time.Second},
 	}
 }

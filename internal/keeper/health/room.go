@@ -17,7 +17,8 @@ const (
 	forecastFrom = 0.5
 )
 
-// A growth is the bytes that a site's stores have gained or are owed, and the seconds that this took. Both fade with age.
+// A growth is the bytes that a site's stores have gained or are owed, and the seconds that this took. Both fade with
+// age.
 type growth struct{ bytes, seconds float64 }
 
 // note adds the step between two readings. Room that is freed takes nothing back, and what a store had gained while it

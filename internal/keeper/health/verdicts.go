@@ -288,7 +288,14 @@ func (f facts) sites() client.Verdict {
 	for _, site := range f.Sites {
 		if silent := f.silent(site.Name); site.Silent {
 			latest := slices.MinFunc(silent, bySilence)
-			d.raise(client.Warning, title(site.Name)+" does not answer", siteSilent, "No store at %s has answered for %s.", title(site.Name), silentFor(latest))
+			d.raise(
+				client.Warning,
+				title(site.Name)+" does not answer",
+				siteSilent,
+				"No store at %s has answered for %s.",
+				title(site.Name),
+				silentFor(latest),
+			)
 		} else if len(silent) > 0 {
 			d.raise(client.Warning, "A store is silent", f.forSilent(nodeDown, silent), "%s", silence(silent))
 		}
