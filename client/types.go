@@ -45,8 +45,6 @@ type Catalog struct {
 	// Settled says that the run has ended and every frame is saved or lost.
 	Settled bool            `json:"settled"`
 	Streams []StreamCatalog `json:"streams"`
-	// Awaited names a machine that has yet to say if it has frames of a stream which the ended run left out.
-	Awaited string `json:"awaited,omitempty"`
 }
 
 // A StreamCatalog is one stream's part of a Catalog.
@@ -317,10 +315,8 @@ type RunSpec struct {
 	// Period is the time between a stream's frames, such as "1s".
 	Period string `json:"period"`
 	// Streams are the run's streams, in which * matches as in a shell. By default they are all.
-	// Frames of any other are kept and processed too, but it is not expected to have every frame.
+	// Frames of any other are kept and processed too, and it then owes all its frames too, unless it has an Extent.
 	Streams []string `json:"streams,omitzero"`
-	// Joining are other streams, which owe every frame from the first that they send. A restore sets it.
-	Joining []string `json:"joining,omitempty"`
 	// The rest is the prompt pass's, as in a PassSpec.
 	Program    string              `json:"program,omitempty"`
 	Parameters map[string]string   `json:"parameters,omitempty"`

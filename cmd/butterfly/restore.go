@@ -63,6 +63,9 @@ and gives way to one that starts meanwhile. After an interruption, run the same 
 				return err
 			}
 		}
+		if err := s.restoreExtents(ctx, run, old); err != nil {
+			return err
+		}
 		if *partial {
 			fmt.Fprintf(s.notes, "After the last bundles: butterfly run end %d --frames %d --force\n", run, old.Frames)
 			return s.printRunState(run, "open")
@@ -73,6 +76,23 @@ and gives way to one that starts meanwhile. After an interruption, run the same 
 		}
 		return s.printRunState(run, "restored")
 	})
+}
+
+// restoreExtents gives the new run's streams the extents of the old. It follows the frames, so that those which had
+// been excused as misnumbered can be so again.
+func (s *session) restoreExtents(ctx context.Context, run uint64, old restorable) error {
+	for _, stream := range stillIn(s.client.Streams(), slices.Sorted(maps.Keys(old.extents))) {
+		e := old.extents[stream]
+		asked := client.Extent{From: e.From, To: &e.To}
+		now, err := s.client.CorrectExtent(ctx, run, stream, asked)
+		if asked.Force = err == nil && (*now.To != e.To || e.From != nil && *now.From != *e.From); asked.Force {
+			_, err = s.client.CorrectExtent(ctx, run, stream, asked)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // withBundle opens a bundle. The digest in its file's name is what vouches for its index.
@@ -145,7 +165,7 @@ func (old restorable) spec(program string, streams []string) (client.RunSpec, er
 	if spec.Exact = program == "" && old.DescribesPrompt(); spec.Exact && spec.Program == client.Prompt {
 		spec.Program = "" // which is the same, but that a cluster with no such program takes it
 	}
-	spec.Streams, spec.Joining = stillIn(streams, old.whole), stillIn(streams, old.joining)
+	spec.Streams = stillIn(streams, old.Streams)
 	maps.Copy(spec.Parameters, old.Parameters)
 	spec.Parameters[client.RestoredFrom] = fmt.Sprint(old.Number)
 	if len(old.OtherKeys) > 0 && program == "" {

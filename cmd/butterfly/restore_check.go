@@ -19,9 +19,9 @@ import (
 // A restorable is a run as all its bundles describe it.
 type restorable struct {
 	bundle.Run
-	whole, joining []string // see bundle.Collection.Streams
-	count          int      // of its frames
-	filled         []string // the streams that have any
+	extents map[string]bundle.Extent
+	count   int      // of its frames
+	filled  []string // the streams that have any
 	// later is the contents that some bundle marks as a conflict.
 	later map[content]bool
 }
@@ -57,7 +57,7 @@ func checkBundles(files []string, partial bool) (restorable, error) {
 		}
 	}
 	old.Run, old.count = all.Run, all.Frames()
-	old.whole, old.joining = all.Streams()
+	old.extents = all.Extents()
 	if err := old.checkContents(bundleOf); err != nil || partial {
 		return old, err
 	}

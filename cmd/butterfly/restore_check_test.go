@@ -35,22 +35,21 @@ func TestAJoinedStreamIsAsLongAsAnyBundleSays(t *testing.T) {
 // Bug 3124.
 func TestARestoredStreamOwesWhatItHadLost(t *testing.T) {
 	for name, test := range map[string]struct {
-		lost           frame.Set
-		length         uint32
-		whole, joining int
+		lost         frame.Set
+		length, from uint32
 	}{
-		"nothing":                {nil, 3, 0, 0},
-		"its last frame":         {frame.SetOf(3), 4, 0, 1},
-		"its first and its last": {frame.SetOf(0, 3), 4, 1, 0},
+		"nothing":                {nil, 3, 1},
+		"its last frame":         {frame.SetOf(3), 4, 1},
+		"its first and its last": {frame.SetOf(0, 3), 4, 0},
 	} {
 		var lost []bundle.Loss
 		for _, r := range test.lost {
 			lost = append(lost, bundle.Loss{Range: r, Reason: "never_received"})
 		}
-		file := indexFile(t, joinedUpTo(test.length), frame.Range{To: test.length}, lost, 1, 2)
+		file := indexFileOwing(t, joinedUpTo(test.length), frame.Range{To: test.length}, test.lost, lost, 1, 2)
 		old, err := checkBundles([]string{file}, true)
-		if err != nil || len(old.whole) != test.whole || len(old.joining) != test.joining {
-			t.Errorf("it lost %s: %v owe all, and %v all from their first: %v", name, old.whole, old.joining, err)
+		if e := old.extents["s"]; err != nil || e.From == nil || *e.From != test.from || e.To != test.length {
+			t.Errorf("it lost %s, and gets the extent %+v: %v", name, e, err)
 		}
 	}
 }

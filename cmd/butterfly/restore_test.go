@@ -18,11 +18,17 @@ func runOfFour() bundle.Run {
 
 // indexFile writes the index of a bundle with some frames of a range. The rest are lost or left out.
 func indexFile(t *testing.T, run bundle.Run, r frame.Range, lost []bundle.Loss, members ...uint32) string {
+	return indexFileOwing(t, run, r, frame.Set{r}, lost, members...)
+}
+
+func indexFileOwing(
+	t *testing.T, run bundle.Run, r frame.Range, owed frame.Set, lost []bundle.Loss, members ...uint32,
+) string {
 	var copies []frame.Copy
 	for _, n := range members {
 		copies = append(copies, frame.Copy{Key: frame.Key{Run: 7, Stream: "s", N: n}})
 	}
-	laid := bundle.Contents{Run: run, Stream: "s", Range: r, Lost: lost}.Of(copies, frame.Span(r.From, r.To)).Lay()
+	laid := bundle.Contents{Run: run, Stream: "s", Range: r, Lost: lost}.Of(copies, owed).Lay()
 	file := filepath.Join(t.TempDir(), laid.Name)
 	if err := os.WriteFile(file, laid.Parts[0].Text, 0o600); err != nil {
 		t.Fatal(err)

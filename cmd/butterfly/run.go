@@ -23,7 +23,7 @@ func init() {
 		Use: "run", Short: "Start, end, tag, list and delete runs", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(runStartCommand(), runEndCommand(), runListCommand(), runDeleteCommand(), runRestoreCommand(),
+	cmd.AddCommand(runStartCommand(), runEndCommand(), runExtentCommand(), runListCommand(), runDeleteCommand(), runRestoreCommand(),
 		runChangeCommand("reopen", "Withdraw the end of a run that was ended by mistake", "open", (*client.Client).ReopenRun),
 		runChangeCommand("undelete", "Bring back a deleted run and its results, while its grace lasts", "kept", (*client.Client).UndeleteRun))
 	cmd.AddCommand(runRecallCommand(),
@@ -70,7 +70,7 @@ func runEndCommand() *cobra.Command {
 		Use:   "end RUN --frames N",
 		Short: "End a run, saying how many frames each stream should have",
 		Long: `End a run, saying how many frames each stream should have. A frame below N that never
-arrives is recorded as lost.
+arrives is recorded as lost. A stream that has an end of its own keeps that: see "run extent".
 
 N must be the length of the longest stream that the site has seen. Use --force if it is right all
 the same: when the last frames of every stream were lost, say, or the site cannot hear the readout.

@@ -24,10 +24,10 @@ const RevokedPath = basePath + "/revoked"
 // None of them gives Admin, so no outside issuer can have a run deleted.
 var wlcgScopes = map[string][]Scope{
 	"storage.read":      {Read},
-	"storage.create":    {Write},
-	"storage.modify":    {Write}, // the profile makes it a superset of create
+	"storage.create":    {Write, Declare},
+	"storage.modify":    {Write, Declare}, // the profile makes it a superset of create
 	"compute.create":    {Process},
-	"butterfly.control": {Control},
+	"butterfly.control": {Control, Declare},
 }
 
 // An issuer checks JSON Web Tokens.

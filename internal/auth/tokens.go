@@ -27,6 +27,7 @@ const (
 	Read    Scope = "read"    // catalogs, frames, results, status and metrics
 	Write   Scope = "write"   // sending frames
 	Control Scope = "control" // opening and ending runs, controlling the passes that every run gets
+	Declare Scope = "declare" // stating a stream's extent, which whoever may write or control may do
 	Process Scope = "process" // beginning and controlling any other pass
 	Admin   Scope = "admin"   // deleting runs, revoking, profiling nodes
 )
@@ -56,10 +57,10 @@ const (
 const TokenPrefix = "token:"
 
 var staticScopes = map[string][]Scope{
-	AdminToken:     {Read, Write, Control, Process, Admin},
+	AdminToken:     {Read, Write, Control, Declare, Process, Admin},
 	PhysicistToken: {Read, Process},
 	ReaderToken:    {Read},
-	DetectorToken:  {Write, Control},
+	DetectorToken:  {Write, Control, Declare},
 }
 
 // A static token is NAME-SERIAL-SIGNATURE. The authority signs it as it does a certificate,

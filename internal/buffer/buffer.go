@@ -64,8 +64,6 @@ type buffer struct {
 	knowsAllSince atomic.Pointer[int64]
 	// newRuns is above every run that an earlier life took frames of. It is set before the witness KnowsAll.
 	newRuns atomic.Uint64
-	// queuedBefore is as in inventory.Gauges, and nil until a keeper has answered.
-	queuedBefore atomic.Pointer[[]uint64]
 
 	door door
 	// relayedSums has the latest frames that were relayed, of which the disk knows nothing.
@@ -334,9 +332,6 @@ func (b *buffer) read(by wire.Peer, p protocol.Piece) (protocol.PieceSource, err
 func (b *buffer) gauges() inventory.Gauges {
 	gauges := b.door.gauges()
 	gauges.Witness = b.witness()
-	if queued := b.queuedBefore.Load(); queued != nil {
-		gauges.Recalled, gauges.QueuedBefore = true, *queued
-	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	gauges.Used, gauges.Pinned = b.custody.Usage()

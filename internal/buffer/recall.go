@@ -54,7 +54,6 @@ func (b *buffer) witness() inventory.Witness {
 // Unless since is zero, it waits for a keeper that has heard every store since then.
 func (b *buffer) recallFrom(ctx context.Context, site string, since time.Time) (newRuns uint64) {
 	var req protocol.RecallRequest
-	var queued []uint64
 	pause := protocol.Redial
 	for i := rand.IntN(len(b.Config.Select(site, cluster.Keeper))); ctx.Err() == nil; i++ {
 		keepers := b.Config.Select(site, cluster.Keeper) // dead ones may have been replaced
@@ -68,15 +67,10 @@ func (b *buffer) recallFrom(ctx context.Context, site string, since time.Time) (
 		}
 		b.storage.Remember(page.Records)
 		b.noteRetaken()
-		for run, record := range page.Records.Runs {
+		for run := range page.Records.Runs {
 			newRuns = max(newRuns, run+1)
-			if r := record.Expected(); r.Unconfirmed && !r.Settled && !r.Deleted() {
-				queued = append(queued, run)
-			}
 		}
 		if req.Before = page.Before; page.Before == 0 {
-			slices.Sort(queued)
-			b.queuedBefore.CompareAndSwap(nil, &queued)
 			break
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -95,19 +94,4 @@ func TestABufferIsAWitnessByTheMapThatItHasNow(t *testing.T) {
 		t.Error("it speaks for a buffer that has left")
 	}
 	awaitWitness()
-}
-
-// Bug 3163.
-func TestABufferSaysWhichQueuedRunsItFoundOpen(t *testing.T) {
-	n := assert.Must(node.New(node.System, withKeepers(t, new(atomic.Bool)), "buffer", slog.New(slog.DiscardHandler)))
-	defer n.Client.Close()
-	b := &buffer{Node: n, custody: custody.New(n.Config.Now(), n.Self)}
-	b.storage = assert.Must(storage.Open(t.Context(), n))
-	defer b.storage.Disk.Close()
-	for _, site := range n.Config.Sites {
-		b.recallFrom(t.Context(), site, time.Time{})
-	}
-	if queued := *b.queuedBefore.Load(); !slices.Equal(queued, []uint64{2, 3}) {
-		t.Errorf("it found the queued runs %v", queued)
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"maps"
+	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -12,9 +13,10 @@ import (
 type Collection struct {
 	// Run has the newest end that any of them gives, and the most final prompt pass.
 	Run Run
-	// members is by stream. So are spanned, told, which is that without what is LeftOut, and lost. Only bundles with
+	// members is by stream. So are spanned, told, which is that without what is LeftOut, and listed, which is the lost
+	// and the LeftOut. Only bundles with
 	// the newest end count for those: an older one may list as lost a frame that has turned up since.
-	members, spanned, told, lost map[string]frame.Set
+	members, spanned, told, listed map[string]frame.Set
 }
 
 // Add reports whether the bundle is of the same run as the others. A run is known by its cluster, number and opening.
@@ -35,7 +37,7 @@ func (c *Collection) Add(x Index) bool {
 		cmp.Compare(len(other.Streams), len(c.Run.Streams)))
 	if first || newer > 0 {
 		c.Run, c.spanned, c.told = other, map[string]frame.Set{}, map[string]frame.Set{}
-		c.lost = map[string]frame.Set{}
+		c.listed = map[string]frame.Set{}
 	}
 	c.Run.Program, c.Run.Parameters, c.Run.OtherKeys = prompt.Program, prompt.Parameters, prompt.OtherKeys
 	if newer >= 0 {
@@ -46,7 +48,7 @@ func (c *Collection) Add(x Index) bool {
 			told = told.Minus(frame.Span(l.From, l.To))
 		}
 		c.told[x.Stream] = c.told[x.Stream].Union(told).Union(trueLosses(x.Lost))
-		c.lost[x.Stream] = c.lost[x.Stream].Union(trueLosses(x.Lost))
+		c.listed[x.Stream] = c.listed[x.Stream].Union(frame.Span(x.From, x.To).Minus(told))
 	}
 	var members []frame.Range
 	for _, m := range x.Members {
@@ -80,19 +82,30 @@ func (c *Collection) Frames() (count int) {
 	return count
 }
 
-// Streams says how a run must be opened to have the same losses. Some streams owe it every frame, and some owe it all
-// from their first. The rest owe only the frames between their first and their last.
-func (c *Collection) Streams() (whole, joining []string) {
-	for _, stream := range c.Run.Streams {
-		_, joined := c.Run.Joined[stream]
-		switch lost := c.lost[stream].Minus(c.members[stream]); {
-		case !joined || lost.Has(0) && c.Run.LengthOf(stream) == c.Run.Frames:
-			whole = append(whole, stream)
-		case lost.Has(c.Run.Frames - 1):
-			joining = append(joining, stream)
+// Extents has the extent of each stream that has its own. From is nil if the stream's first bundle is not in the
+// collection. Where run control has excused misnumbered frames, the extent is the longest range that the stream owed.
+func (c *Collection) Extents() map[string]Extent {
+	extents := map[string]Extent{}
+	for stream, length := range c.Run.Joined {
+		e := Extent{To: length}
+		owed := c.members[stream].Union(c.listed[stream]).Intersect(frame.Span(0, length))
+		switch {
+		case owed.Empty():
+		case c.Lacks(stream).Empty():
+			r := slices.MaxFunc(owed, func(a, b frame.Range) int { return cmp.Compare(a.To-a.From, b.To-b.From) })
+			e = Extent{&r.From, r.To}
+		case c.spanned[stream].Prefix() > owed[0].From:
+			e.From = &owed[0].From
 		}
+		extents[stream] = e
 	}
-	return whole, joining
+	return extents
+}
+
+// An Extent is a stream's first frame, if that is known, and one more than its last.
+type Extent struct {
+	From *uint32
+	To   uint32
 }
 
 // DescribesPrompt is false for an earlier version's bundles of a run that nobody opened.

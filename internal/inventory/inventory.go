@@ -110,10 +110,6 @@ type Gauges struct {
 	// Notices counts those that this process has had from each buffer.
 	Fenced  bool
 	Notices map[string]uint64
-	// Recalled says that some keeper has told a buffer of earlier frames. QueuedBefore is the unsettled runs of that
-	// first answer whose openings had been queued. Any other such run began after the buffer had started.
-	Recalled     bool
-	QueuedBefore []uint64
 }
 
 // A DiskProblem is why a disk is out of service.

@@ -35,6 +35,8 @@ type RunRequest struct {
 	After  uint64 `cbor:"11,keyasint,omitempty"`
 	// Copied says that the end was never queued, but stood in an earlier copy of the record.
 	Copied bool `cbor:"12,keyasint,omitempty"`
+
+	Bounds map[string]Bounds `cbor:"20,keyasint,omitempty"`
 }
 
 // A RequestKind is what a RunRequest asks for.
@@ -49,6 +51,8 @@ const (
 	// Join says that machines on empty disks took frames of the run, from the number Frames on, before a restore
 	// joined them to the cluster. Its After tells it from other joins.
 	Join
+	// Bound states again the Bounds of a copy from before a restore of the ledger.
+	Bound
 )
 
 // OpeningRequest asks for the record's opening.
@@ -108,6 +112,8 @@ func (r RunRecord) Expected() RunRecord {
 			r = r.takeEnd(q)
 		case q.Kind == Join:
 			r = r.takeJoin(q)
+		case q.Kind == Bound:
+			r = r.takeBounds(q.Bounds)
 		default:
 			r.Forked = true
 		}
@@ -131,6 +137,8 @@ func (r RunRecord) answers(q RunRequest) bool {
 		return r.Opened != 0 && hasStreams && !r.openedAnewBy(q) && (r.Stall != NoStall || r.hasPromptOf(q))
 	case q.Kind == Join:
 		return slices.Contains(r.Joined, q.After)
+	case q.Kind == Bound:
+		return r.statesAll(q.Bounds)
 	case q.Copied:
 		return r.Lengths[q.Frames] > q.After
 	case q.Kind == End:
@@ -150,7 +158,7 @@ func (r RunRecord) hasPromptOf(q RunRequest) bool {
 
 // WithOpening is the record of the run opened as a request asks.
 func (r RunRecord) WithOpening(q RunRequest) RunRecord {
-	r.Sequence, r.Patterns, r.Streams = q.Sequence, q.Patterns, q.Streams
+	r.Sequence, r.Patterns, r.Streams, r.JoinersOweAll = q.Sequence, q.Patterns, q.Streams, true
 	r.Opened, r.Period, r.Program, r.Parameters, r.Keys = q.Opened, q.Period, q.Program, q.Parameters, q.Keys
 	return r
 }
@@ -184,7 +192,7 @@ func (r RunRecord) takeJoin(q RunRequest) RunRecord {
 // reopening. But it does not bring back a length that has been corrected, since it may be that very mistake.
 func (r RunRecord) takeEnd(q RunRequest) RunRecord {
 	if r.Sequence == 0 {
-		r.Sequence, r.Patterns, r.Streams = q.Sequence, q.Patterns, q.Streams
+		r.Sequence, r.Patterns, r.Streams, r.JoinersOweAll = q.Sequence, q.Patterns, q.Streams, true
 	}
 	reopened, givenSince, overruled := !r.Ended && r.EndVersion > q.After, r.Lengths[q.Frames] > q.After, r.Overruled
 	r.EndVersion, r.Dequeued = max(r.EndVersion, q.After), raised(r.Dequeued, q.Frames, q.After+1)
@@ -206,7 +214,7 @@ func (q RunRequest) compare(o RunRequest) int {
 	order := cmp.Or(cmp.Compare(q.Kind, o.Kind), cmp.Compare(q.After, o.After), cmp.Compare(o.Frames, q.Frames),
 		cmp.Compare(q.Opened, o.Opened), cmp.Compare(q.Period, o.Period), slices.Compare(q.Streams, o.Streams),
 		cmp.Compare(q.Program, o.Program), cmp.Compare(q.Keys, o.Keys), CompareBools(q.Copied, o.Copied),
-		cmp.Compare(q.Defaults, o.Defaults), cmp.Compare(q.Given, o.Given))
+		cmp.Compare(q.Defaults, o.Defaults), cmp.Compare(q.Given, o.Given), compareBounds(q.Bounds, o.Bounds))
 	if order != 0 || maps.Equal(q.Parameters, o.Parameters) {
 		return order
 	}

@@ -37,8 +37,8 @@ const (
 	// made the frame so, and does not keep the frame saved if the others are gone.
 	Retaken Reason = "retaken"
 
-	// Forgotten records that a buffer lost its disk while a stream that a run did not begin with had come up to this
-	// number. Frames from there on may have died with it, so they cannot be said to be outside the run.
+	// Forgotten is only in runs of earlier releases. It records that a buffer lost its disk while a stream that the run
+	// did not begin with had come up to this number.
 	Forgotten Reason = "forgotten"
 
 	// DestroyedSaved is Destroyed for a frame that was already saved, and is shown as that. Records have

@@ -20,8 +20,12 @@ type RunRecord struct {
 	// Patterns name the run's streams, as in a shell. A run that an earlier release began has none.
 	Patterns []string `cbor:"51,keyasint,omitempty"`
 	// Streams are those that the Patterns matched when the run was opened, or else when it began, in order.
-	// They owe all the run's frames. Any other stream joins the run with its first frame.
+	// Any other stream joins the run with its first frame, or with its Bounds.
 	Streams []string `cbor:"6,keyasint,omitempty"`
+	// Bounds has, by stream, what has been stated of its extent. Any other stream owes all the run's frames.
+	Bounds map[string]Bounds `cbor:"90,keyasint,omitempty"`
+	// JoinersOweAll is false only in a run that an earlier release began, where a stream that joined owed less.
+	JoinersOweAll bool `cbor:"91,keyasint,omitempty"`
 	// Layouts is set in a run that is older than the cluster's first map. Any buffer may have taken its streams.
 	Layouts []uint64 `cbor:"13,keyasint,omitempty"`
 
@@ -40,10 +44,10 @@ type RunRecord struct {
 	// Stall is why the run's passes must not go on unasked.
 	Stall Stall `cbor:"52,keyasint,omitempty"`
 
-	// Frames is the length of every stream, if the run has Ended.
+	// Frames is the length of every stream that has no end of its own, if the run has Ended.
 	Ended  bool   `cbor:"4,keyasint,omitempty"`
 	Frames uint32 `cbor:"5,keyasint,omitempty"`
-	// Corrections counts the ends that were withdrawn.
+	// Corrections counts the ends that were withdrawn, and the changes of Bounds after an end.
 	Corrections uint32 `cbor:"11,keyasint,omitempty"`
 	// EndVersion grows with every end and reopening, even one that changes nothing else.
 	EndVersion uint64 `cbor:"53,keyasint,omitempty"`
@@ -119,6 +123,9 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 	if o.FromLedger() && o.Version.Ledger < r.LastLoss { // that restore may not have heard of the run
 		r = r.Queue(RunRequest{Kind: Fork})
 	}
+	if o.Version.Ledger < r.Version.Ledger && len(o.Bounds) > 0 {
+		r = r.Queue(RunRequest{Kind: Bound, Bounds: o.Bounds})
+	}
 	return r.Queue(o.Queued...)
 }
 
@@ -172,10 +179,11 @@ func (r RunRecord) Names(stream string) bool {
 	})
 }
 
-// Joins reports whether a stream owes the run no frame before the first that it sends.
+// Joins reports whether a stream is in the run only once it has offered a frame.
 func (r RunRecord) Joins(stream string) bool {
 	_, listed := slices.BinarySearch(r.Streams, stream)
-	return !listed && len(r.Patterns) > 0
+	_, bounded := r.Bounds[stream]
+	return !listed && !bounded && len(r.Patterns) > 0
 }
 
 // WithEnd is the record of the run ended with the given length, in place of any earlier end.

@@ -18,7 +18,7 @@ const (
 func (r RunRecord) Size() int {
 	size := fixedBytes + r.OpeningRequest().size() + len(r.EndTag) + len(r.Deletion.Archive) + len(r.Deletion.Met)
 	size += numberBytes*(len(r.Layouts)+len(r.Overruled)+2*len(r.Lengths)+2*len(r.Dequeued)) + sizeOfNames(r.Unheard)
-	size += r.Retention.size() + r.Tags.size()
+	size += r.Retention.size() + r.Tags.size() + sizeOfBounds(r.Bounds)
 	size += r.Deletion.HiddenBy.size() + r.Deletion.RemovedBy.size() + 2*numberBytes*len(r.Deletion.Withdrawn)
 	for _, q := range r.Queued {
 		size += q.size()
@@ -41,7 +41,7 @@ func sizeOfNames(names []string) (size int) {
 
 func (q RunRequest) size() int {
 	size := fixedBytes + len(q.Program) + len(q.Keys) + len(q.Given) + len(q.Defaults)
-	size += sizeOfNames(q.Patterns) + sizeOfNames(q.Streams)
+	size += sizeOfNames(q.Patterns) + sizeOfNames(q.Streams) + sizeOfBounds(q.Bounds)
 	for name, value := range q.Parameters {
 		size += 2*numberBytes + len(name) + len(value)
 	}

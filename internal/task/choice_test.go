@@ -19,10 +19,10 @@ func TestALaterEndAddsNoFrameThatWasNotChosen(t *testing.T) {
 		{[]client.PassSpec{{Span: span(4), Frames: set("0-2,5")}}, "0: a0/0 a0/1 a0/2 4: a0/5"},
 	} {
 		plan := last(t, streams, c.specs...)
-		if err := plan.CheckUndivided(3); err != nil {
+		if err := plan.CheckUndivided(frame.Span(0, 3)); err != nil {
 			t.Fatal(err)
 		}
-		plan.Omits = plan.Unchosen(3)
+		plan.Omits = plan.Unchosen(frame.Span(0, 3))
 		if got := listed(plan, "a0", ended(8), map[string]Supply{"a0": {Here: set("0-7")}}); got != c.want {
 			t.Errorf("the frames %s give the tasks %s", plan.Frames, got)
 		}
@@ -64,7 +64,7 @@ func TestAMergeOfASampleCountsOnlyTheSample(t *testing.T) {
 	sample := client.PassSpec{Frames: set("0,1000,50000,99000")}
 	for _, frames := range []uint32{0, 50_000} {
 		merge := last(t, streams, sample, client.PassSpec{Span: span(frames), Groups: groups{"all": {"*"}}})
-		if err := merge.TooLarge(100_000); err != nil {
+		if err := merge.TooLarge(streams, ended(100_000)); err != nil {
 			t.Error(err)
 		}
 	}

@@ -26,22 +26,24 @@ type Group struct {
 	// TooLarge says why tasks that have their inputs are not Ready, or is nil. Every lease is of a Ready task, so none has too many inputs.
 	TooLarge error
 
-	width, end uint32                 // the inputs of each member in a task, and in the run
-	missing    []frame.Set            // of each member
-	replaced   []map[string]frame.Set // likewise
-	joined     []string
+	width            uint32                 // the inputs of each member in a task
+	expected         frame.Set              // of any member
+	missing, outside []frame.Set            // of each member
+	replaced         []map[string]frame.Set // likewise
+	joined           []string
 }
 
 // Group works out which of a group's tasks are ready.
-func (p Plan) Group(group string, length Length, supply func(frame.Series) Supply) Group {
+func (p Plan) Group(group string, owed Owed, supply func(frame.Series) Supply) Group {
 	g := Group{width: p.width, joined: p.joined[group]}
 	var all, awaited, here, unknown frame.Set // each in numbers of tasks
 	var inputs int64                          // of the largest task, at most
 	for _, source := range p.Sources(group) {
-		expected, s := p.expected(source, length), supply(source)
+		expected, s := p.expected(source, owed), supply(source)
 		inputs += mostInATask(expected, p.width)
 		missing := s.Missing.Union(s.Unknown).Minus(s.Here).Intersect(expected)
-		g.end, g.missing = max(g.end, expected.End()), append(g.missing, missing)
+		g.expected, g.missing = g.expected.Union(expected), append(g.missing, missing)
+		g.outside = append(g.outside, p.expected(source, Endless).Minus(expected))
 		g.replaced = append(g.replaced, s.Replaced)
 
 		all = all.Union(touching(expected, p.width))
@@ -52,10 +54,13 @@ func (p Plan) Group(group string, length Length, supply func(frame.Series) Suppl
 	// With no input here, going on without the unknown ones would get no frame its result sooner.
 	awaited = awaited.Union(unknown.Minus(here))
 	g.Ready = p.Select(group, all.Minus(awaited))
-	if places := int64(len(g.missing)) * int64(min(g.width, g.end)); places > wholeRun {
+	if g.Ready.Empty() {
+		return g
+	}
+	if places := int64(len(g.missing)) * int64(min(g.width, g.expected.End()-g.expected[0].From)); places > wholeRun {
 		inputs = places // a Scope could not number them, however few are wanted
 	}
-	if err := tooLarge(inputs); err != nil && !g.Ready.Empty() {
+	if err := tooLarge(inputs); err != nil {
 		g.Ready, g.TooLarge = nil, err
 	}
 	return g
@@ -64,7 +69,11 @@ func (p Plan) Group(group string, length Length, supply func(frame.Series) Suppl
 // Scope fixes the inputs of an attempt at a task that is ready.
 func (g Group) Scope(task uint32) (scope work.Scope) {
 	from := task * g.width
-	scope.Length = min(g.width, g.end-from)
+	if expected := g.expected.Intersect(spanOf(task, g.width)); !expected.Empty() {
+		scope.First = expected[0].From - from
+		from = expected[0].From
+		scope.Length = expected.End() - from
+	}
 	place := func(places frame.Set, member int, inputs frame.Set) frame.Set {
 		for _, r := range inputs.Intersect(frame.Span(from, from+scope.Length)) {
 			first := uint32(member)*scope.Length + r.From - from
@@ -72,65 +81,83 @@ func (g Group) Scope(task uint32) (scope work.Scope) {
 		}
 		return places
 	}
-	var without frame.Set
+	var without, outside frame.Set
 	replaced := map[string]frame.Set{}
 	for i, missing := range g.missing {
-		without = place(without, i, missing)
+		without, outside = place(without, i, missing), place(outside, i, g.outside[i])
 		for redo, inputs := range g.replaced[i] {
 			replaced[redo] = place(replaced[redo], i, inputs)
 		}
 	}
+	scope.Outside = outside.String()
 	scope.Without, scope.Joined, scope.Instead = without.String(), strings.Join(g.joined, " "), work.FormatReplaced(replaced)
 	return scope
 }
 
-// Lacks reports whether a task's result was made without an input that exists by now: one that was
-// missing, that lay beyond what was then taken for the run's end, or whose stream had yet to join the run.
-func (p Plan) Lacks(task frame.Key, scope work.Scope, length Length, exists func(frame.Series) frame.Set) bool {
-	if !p.Gathers() || scope.Without == "" && scope.Length == p.width && len(p.joined[task.Stream]) == 0 {
+// spanOf is the numbers of a task's inputs, given how many it may have of each member.
+func spanOf(task, width uint32) frame.Set {
+	from := task * width
+	return frame.Span(from, from+min(width, wholeRun-from))
+}
+
+// given is the numbers that an attempt covered of one member, without those at some places.
+func (p Plan) given(task frame.Key, scope work.Scope, member int, but frame.Set) frame.Set {
+	from, first := task.N*p.width+scope.First, uint32(member)*scope.Length
+	var left frame.Set
+	for _, r := range but.Intersect(frame.Span(first, first+scope.Length)) {
+		left = append(left, frame.Range{From: from + r.From - first, To: from + r.To - first})
+	}
+	return frame.Span(from, from+scope.Length).Minus(left)
+}
+
+// Lacks reports whether a task's result was made without an input that exists by now: one that was missing, that lay
+// outside what was then taken for its stream's extent, or whose stream had yet to join the run.
+func (p Plan) Lacks(task frame.Key, scope work.Scope, owed Owed, exists func(frame.Series) frame.Set) bool {
+	if !p.Gathers() || scope.Without == "" && p.Full(scope) && len(p.joined[task.Stream]) == 0 {
 		return false
 	}
-	from, missing, had := task.N*p.width, scope.Missing(), p.sources(task.Stream, strings.Fields(scope.Joined))
+	absent, had := scope.Missing().Union(scope.NotOwed()), p.sources(task.Stream, strings.Fields(scope.Joined))
 	for _, source := range p.Sources(task.Stream) {
-		without := frame.Span(from, from+min(p.width, wholeRun-from))
+		without := spanOf(task.N, p.width)
 		if i, given := slices.BinarySearchFunc(had, source, frame.Series.Compare); given {
-			without = without.Minus(frame.Span(from, from+scope.Length))
-			first := uint32(i) * scope.Length
-			for _, r := range missing.Intersect(frame.Span(first, first+scope.Length)) {
-				without = without.Union(frame.Span(from+r.From-first, from+r.To-first))
-			}
+			without = without.Minus(p.given(task, scope, i, absent))
 		}
-		if without = without.Intersect(p.expected(source, length)); !without.Empty() && !without.Intersect(exists(source)).Empty() {
+		if without = without.Intersect(p.expected(source, owed)); !without.Empty() && !without.Intersect(exists(source)).Empty() {
 			return true
 		}
 	}
 	return false
 }
 
-// Full reports whether an attempt's inputs reached the end of its task's span.
-func (p Plan) Full(scope work.Scope) bool { return scope.Length == p.width }
+// Full reports whether an attempt covered all of its task's span, in every stream.
+func (p Plan) Full(scope work.Scope) bool { return scope.Length == p.width && scope.Outside == "" }
 
-// FallsShort reports whether a task's result was cut short by an earlier end than that which its run has now.
-func (p Plan) FallsShort(task frame.Key, scope work.Scope, length Length) bool {
-	if !p.Gathers() || scope.Length == p.width {
+// FallsShort reports whether a task's result was cut short by an end or an extent that has been widened since.
+func (p Plan) FallsShort(task frame.Key, scope work.Scope, owed Owed) bool {
+	if !p.Gathers() || p.Full(scope) {
 		return false
 	}
-	from := task.N * p.width
-	rest := frame.Span(from+scope.Length, from+min(p.width, wholeRun-from))
-	return slices.ContainsFunc(p.sources(task.Stream, strings.Fields(scope.Joined)), func(source frame.Series) bool {
-		return !p.expected(source, length).Intersect(rest).Empty()
-	})
+	outside := scope.NotOwed()
+	for i, source := range p.sources(task.Stream, strings.Fields(scope.Joined)) {
+		if !p.expected(source, owed).Intersect(spanOf(task.N, p.width)).Minus(p.given(task, scope, i, outside)).Empty() {
+			return true
+		}
+	}
+	return false
 }
 
 // Overruns reports whether a task's result was made with an input that lies beyond the run's end, which has been moved since.
 // A missing one counts only below the longest end that the run has had, since the program took it for lost.
-func (p Plan) Overruns(task frame.Key, scope work.Scope, length Length, longestEnd uint32) bool {
-	end := length(task.Stream)
+func (p Plan) Overruns(task frame.Key, scope work.Scope, owed Owed, end, longestEnd uint32) bool {
 	if !p.Gathers() || task.N < end/p.span {
 		return false
 	}
+	expected := map[string]frame.Set{}
+	for _, source := range p.Sources(task.Stream) {
+		expected[source.Stream] = p.expected(source, owed)
+	}
 	for in := range p.Inputs(task, scope) {
-		if in.Frame >= end && (!in.Missing || in.Frame < longestEnd) {
+		if in.Frame >= end && !expected[in.Key.Stream].Has(in.Key.N) && (!in.Missing || in.Frame < longestEnd) {
 			return true
 		}
 	}

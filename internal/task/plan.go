@@ -205,7 +205,7 @@ func (p Plan) checkSize(members []string) error {
 	if p.span == wholeRun {
 		return nil
 	}
-	return tooLarge(int64(len(members)) * p.mostInputs(wholeRun))
+	return tooLarge(int64(len(members)) * p.mostInputs(Endless("")))
 }
 
 func tooLarge(inputs int64) error {
@@ -215,18 +215,29 @@ func tooLarge(inputs int64) error {
 	return nil
 }
 
-// TooLarge says why the pass cannot process a run with so many frames a stream, or is nil.
-func (p Plan) TooLarge(frames uint32) error {
+// TooLarge says why the pass cannot process a run that has ended, or is nil.
+func (p Plan) TooLarge(streams []string, owed Owed) error {
 	members := 1
 	for group, m := range p.Members {
 		members = max(members, len(m)+len(p.joined[group]))
 	}
-	return tooLarge(int64(members) * p.mostInputs(frames))
+	if int64(members)*p.mostInputs(owed("")) <= MaxInputs { // which spares nearly every pass the exact count
+		return nil
+	}
+	var most int64
+	for _, group := range p.GroupNames(streams) {
+		var inputs int64
+		for _, source := range p.Sources(group) {
+			inputs += mostInATask(p.expected(source, owed), p.width)
+		}
+		most = max(most, inputs)
+	}
+	return tooLarge(most)
 }
 
-// mostInputs bounds the inputs that a task has of each member, in a run of some length.
-func (p Plan) mostInputs(frames uint32) int64 {
-	inputs := frame.Span(0, frames).Minus(p.Omits)
+// mostInputs bounds the inputs that a task has of each member, in a run with some frames.
+func (p Plan) mostInputs(frames frame.Set) int64 {
+	inputs := frames.Minus(p.Omits)
 	if p.input != nil {
 		inputs = p.input.TasksOf(p.input.covered(inputs))
 	}
@@ -395,32 +406,39 @@ func (p Plan) names(group string) bool {
 	return found || len(p.Streams) == 0
 }
 
-// A Length says how many frames one of a run's streams has.
-type Length func(stream string) uint32
+// Owed gives the frames that a stream owes its run, and for "" those that any stream does.
+type Owed func(stream string) frame.Set
 
-// Endless is the Length of a run that has not ended.
-func Endless(string) uint32 { return wholeRun }
+// Endless is what is Owed to a run that has not ended, and has no extents.
+func Endless(string) frame.Set { return frame.Span(0, wholeRun) }
 
-// Tasks is all the tasks that a group has, in a run of some length.
-func (p Plan) Tasks(group string, length Length) frame.Set {
+// Below leaves out the frames from some end on.
+func (o Owed) Below(end uint32) Owed {
+	return func(stream string) frame.Set { return o(stream).Intersect(frame.Span(0, end)) }
+}
+
+// Tasks is all the tasks that a group has. A span of which none of its streams owes a frame is no task.
+func (p Plan) Tasks(group string, owed Owed) frame.Set {
 	var inputs frame.Set
 	for _, source := range p.Sources(group) {
-		inputs = inputs.Union(p.expected(source, length))
+		inputs = inputs.Union(p.expected(source, owed))
 	}
 	return p.Select(group, touching(inputs, p.width))
 }
 
-// InWholeSpans leaves out the frames of a last span that is not yet full.
-func (p Plan) InWholeSpans(length Length) Length {
-	return func(stream string) uint32 { return length(stream) / p.span * p.span }
+// InWholeSpans is the frames that an open run's streams have reached, without those of a last span that is not yet full.
+func (p Plan) InWholeSpans(owed Owed, known func(stream string) uint32) Owed {
+	return func(stream string) frame.Set {
+		return owed(stream).Intersect(frame.Span(0, known(stream)/p.span*p.span))
+	}
 }
 
 // expected is the inputs that a source should have.
-func (p Plan) expected(source frame.Series, length Length) frame.Set {
+func (p Plan) expected(source frame.Series, owed Owed) frame.Set {
 	if p.input != nil {
-		return p.input.Tasks(source.Stream, length).Minus(p.input.Beginning(p.Omits))
+		return p.input.Tasks(source.Stream, owed).Minus(p.input.Beginning(p.Omits))
 	}
-	return frame.Span(0, length(source.Stream)).Minus(p.Omits)
+	return owed(source.Stream).Minus(p.Omits)
 }
 
 // An Input is a raw frame or an output that a task reads.
@@ -440,9 +458,10 @@ func (p Plan) Inputs(task frame.Key, scope work.Scope) iter.Seq[Input] {
 		scope.Length = 1
 	}
 	return func(yield func(Input) bool) {
-		from, missing, replaced := task.N*p.width, scope.Missing(), scope.Replaced()
+		from, missing, replaced := task.N*p.width+scope.First, scope.Missing(), scope.Replaced()
+		outside := scope.NotOwed()
 		for i, source := range p.sources(task.Stream, strings.Fields(scope.Joined)) {
-			for n := range p.expected(source, Endless).Intersect(frame.Span(from, from+scope.Length)).All() {
+			for n := range p.expected(source, Endless).Intersect(p.given(task, scope, i, outside)).All() {
 				place := uint32(i)*scope.Length + n - from
 				in := Input{Key: source.At(n), Frame: n, Missing: missing.Has(place)}
 				if p.input != nil {

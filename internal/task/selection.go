@@ -8,21 +8,21 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// CheckUndivided refuses a choice of frames that cuts through a task, in a run of some length, since the task would
+// CheckUndivided refuses a choice of frames that cuts through a task, in a run with some frames, since the task would
 // read the rest too. A redo's choice only names tasks, which must read what they read before.
-func (p Plan) CheckUndivided(length uint32) error {
-	if rest := p.unchosen(length); !rest.Empty() {
+func (p Plan) CheckUndivided(frames frame.Set) error {
+	if rest := p.unchosen(frames); !rest.Empty() {
 		return fmt.Errorf("its tasks would also read the frames %.80s, since a span is never divided: choose whole "+
 			"spans, or choose the frames in a pass with no span, and take that as the input", rest)
 	}
 	return nil
 }
 
-// Unchosen is the Omits of a pass that is about to begin, in a run of some length. A choice that names every frame
+// Unchosen is the Omits of a pass that is about to begin, in a run with some frames. A choice that names every frame
 // that it reads is one of frames and not of outputs, so it also omits the rest of an input which the end cuts short.
-func (p Plan) Unchosen(length uint32) frame.Set {
-	omits := p.Omits.Union(p.unchosen(wholeRun))
-	read := p.covered(frame.Span(0, length))
+func (p Plan) Unchosen(frames frame.Set) frame.Set {
+	omits := p.Omits.Union(p.unchosen(Endless("")))
+	read := p.covered(frames)
 	if p.input == nil || p.Redoes != "" || !read.Minus(p.Frames).Empty() {
 		return omits
 	}
@@ -42,8 +42,8 @@ func (p Plan) ShortInput() (task, end uint32, ok bool) {
 	return 0, 0, false
 }
 
-// unchosen is the frames that whole tasks would read beside the chosen ones, in a run of some length.
-func (p Plan) unchosen(length uint32) frame.Set {
+// unchosen is the frames that whole tasks would read beside the chosen ones, in a run with some frames.
+func (p Plan) unchosen(frames frame.Set) frame.Set {
 	if p.Frames.Empty() || p.Redoes != "" {
 		return nil
 	}
@@ -51,7 +51,7 @@ func (p Plan) unchosen(length uint32) frame.Set {
 	if p.input != nil { // an output is known by its first frame
 		chosen = p.input.Spans(p.input.Beginning(chosen))
 	}
-	return p.covered(frame.Span(0, length)).Minus(chosen.Union(p.Frames))
+	return p.covered(frames).Minus(chosen.Union(p.Frames))
 }
 
 // covered is those of some frames that go into the pass, in any stream.

@@ -31,7 +31,7 @@ func last(t testing.TB, streams []string, specs ...client.PassSpec) (plan Plan) 
 	return plan
 }
 
-func ended(frames uint32) Length { return func(string) uint32 { return frames } }
+func ended(frames uint32) Owed { return Owed(Endless).Below(frames) }
 
 func set(text string) frame.Set {
 	s, _ := frame.ParseSet(text)
@@ -39,7 +39,7 @@ func set(text string) frame.Set {
 }
 
 // listed writes each ready task as FIRST: INPUT INPUT, with a ! after those that are missing.
-func listed(p Plan, group string, length Length, supply map[string]Supply) string {
+func listed(p Plan, group string, length Owed, supply map[string]Supply) string {
 	g := p.Group(group, length, func(s frame.Series) Supply { return supply[s.Stream] })
 	var words []string
 	for n := range g.Ready.All() {
@@ -55,7 +55,7 @@ func TestWhichTasksAreReady(t *testing.T) {
 	pairs := client.PassSpec{Groups: groups{"a": {"a*"}}, Span: span(2)}
 	for name, c := range map[string]struct {
 		specs  []client.PassSpec
-		length Length
+		length Owed
 		supply map[string]Supply
 		want   string
 	}{
@@ -143,7 +143,7 @@ func TestMistakesInAChainAreNamed(t *testing.T) {
 
 func TestAWholeRunMayTurnOutTooLarge(t *testing.T) {
 	whole := client.PassSpec{Groups: groups{"all": {"*"}}, Span: span(0)}
-	if last(t, streams, whole).TooLarge(36_000) == nil || last(t, streams, client.PassSpec{Span: span(2)}, whole).TooLarge(36_000) != nil {
+	if last(t, streams, whole).TooLarge(streams, ended(36_000)) == nil || last(t, streams, client.PassSpec{Span: span(2)}, whole).TooLarge(streams, ended(36_000)) != nil {
 		t.Error("108,000 inputs are too many, and 54,000 are not")
 	}
 }

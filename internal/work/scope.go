@@ -16,6 +16,10 @@ import (
 type Scope struct {
 	// Length is how many inputs the task has of each stream. The run's end cuts the last task short.
 	Length uint32
+	// First is how many numbers at the start of the task's span no stream owes. The Length begins after them.
+	First uint32
+	// Outside is the places, numbered as in Missing, that lie outside their streams' extents and so are no inputs.
+	Outside string
 	// Without is Missing, and Instead is Replaced.
 	Without, Instead string
 	// Joined is the task's streams that came to the run after the pass began, with spaces between them.
@@ -23,6 +27,12 @@ type Scope struct {
 	// Skipped is the withdrawn outputs of each rolling file, in whose place the attempt reads an earlier one.
 	// It is written as Instead is, and is the only field that a task of one frame can have.
 	Skipped string
+}
+
+// NotOwed is Outside, as a set.
+func (s Scope) NotOwed() frame.Set {
+	outside, _ := frame.ParseSet(s.Outside) // a keeper wrote it
+	return outside
 }
 
 // Missing is the inputs that the attempt does without. They are numbered from 0, stream after stream.
@@ -62,6 +72,9 @@ func (s Scope) OneFrame() bool { return s.Length == 0 }
 
 // MarshalCBOR writes an array. It leaves out the later fields while they are empty.
 func (s Scope) MarshalCBOR() ([]byte, error) {
+	if s.First != 0 || s.Outside != "" {
+		return cbor.Marshal([]any{s.Length, s.Without, s.Instead, s.Joined, s.Skipped, s.First, s.Outside})
+	}
 	if s.Skipped != "" {
 		return cbor.Marshal([]any{s.Length, s.Without, s.Instead, s.Joined, s.Skipped})
 	}
@@ -77,11 +90,12 @@ func (s *Scope) UnmarshalCBOR(data []byte) error {
 	if err := cbor.Unmarshal(data, &values); err != nil {
 		return err
 	}
-	if len(values) != 2 && len(values) != 4 && len(values) != 5 {
-		return errors.New("a scope has two, four or five fields")
+	if len(values) != 2 && len(values) != 4 && len(values) != 5 && len(values) != 7 {
+		return errors.New("a scope has two, four, five or seven fields")
 	}
 	*s = Scope{}
-	for i, field := range []any{&s.Length, &s.Without, &s.Instead, &s.Joined, &s.Skipped}[:len(values)] {
+	fields := []any{&s.Length, &s.Without, &s.Instead, &s.Joined, &s.Skipped, &s.First, &s.Outside}
+	for i, field := range fields[:len(values)] {
 		if err := cbor.Unmarshal(values[i], field); err != nil {
 			return err
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 // Bug 953.
-func TestAnAddedStreamHasLostNothingFromBeforeItExisted(t *testing.T) {
+func TestAnAddedStreamOwesEveryFrameUntilItHasAnExtent(t *testing.T) {
 	s := newOperator(t, leanShape())
 	s.take(1, 3)
 	buffer := s.Config.Select("", cluster.Buffer)[0]
@@ -24,7 +24,9 @@ func TestAnAddedStreamHasLostNothingFromBeforeItExisted(t *testing.T) {
 		t.Fatalf("the added stream's frame got %d: %s", status, answer)
 	}
 	s.eventually(0, "run end 1 --frames 3 --force")
-	// From its first frame on, it owes them all.
+	// It owes every frame until it has an extent.
+	s.atBothSites(exitUnfinished, "gaps 1", "9 frames are known", "added lost: never_received no: lost 2 0,2")
+	s.expect(0, "run extent 1 added --from 1")
 	s.atBothSites(exitUnfinished, "gaps 1", "8 frames are known", "added lost: never_received no: lost 1 2")
 	s.atBothSites(0, "run list", "1 settled 8 7 0 0 1 - prompt 7/7")
 }
@@ -56,6 +58,7 @@ func TestARunHasOnlyTheStreamsThatItNames(t *testing.T) {
 	s.expect(0, "run start 2 --streams s000")
 	s.send(2, "s000", 0, 3)
 	stray := s.send(2, "s001", 1, 1)
+	s.expect(0, "run extent 2 s001 --from 1 --to 2")
 	s.expect(0, "run end 2 --frames 3")
 	s.atBothSites(0, "run list", "2 settled 4 4 0 0 0 - prompt 4/4")
 	s.eventually(0, "gaps 2", "all 4 frames are saved")
@@ -91,21 +94,4 @@ func TestARunHasOnlyTheStreamsThatItNames(t *testing.T) {
 	s.send(4, "s001", 1, 1)
 	s.expect(0, "run end 4 --frames 2")
 	s.expect(0, "wait 4 --timeout 1m", "2 results")
-}
-
-// Bug 1384.
-func TestARunIsNotWholeWhileTheBufferOfAStreamThatItLeftOutIsSilent(t *testing.T) {
-	s := newOperator(t, leanShape())
-	s.expect(0, "run start 1 --streams s000")
-	s.send(1, "s000", 0, 1)
-	s.atBothSites(0, "run list", "prompt 1/1")
-	s.eventually(0, "gaps 1", "all 1 frames")
-	buffer := s.Config.Select("", cluster.Buffer)[0].Name
-	must(0, s.Kill(buffer))
-	s.expect(0, "run end 1 --frames 1")
-	s.expect(exitUnfinished, "gaps 1", buffer)
-	s.expect(exitUnfinished, "wait 1 --timeout 3s", buffer)
-	must(0, s.StartNode(buffer))
-	s.expect(0, "wait 1")
-	s.eventually(0, "gaps 1")
 }

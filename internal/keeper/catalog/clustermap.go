@@ -35,9 +35,6 @@ func (v *View) SetMap(now time.Time, config *cluster.Config) {
 	v.listed.Store(new(v.sources))
 	v.setTakers(config.Takers())
 	for _, removed := range before {
-		if removed.Role == cluster.Buffer && !removed.Up {
-			v.BufferForgot(removed, now)
-		}
 		removed.Up, removed.Gone, removed.boot = false, true, 0
 		v.forgetStale(removed)
 		v.groups.forgetStale(removed)

@@ -56,7 +56,6 @@ func (v *View) Conclude(now, wall time.Time) {
 	v.review()
 	v.passTime(now)
 	v.dateNotices(now)
-	v.continueRollCalls()
 	answered := v.upStoresAnswered(now)
 	catchingUp := slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.Up && !s.CaughtUp })
 	v.recorded = catchingUp && len(v.queue) == 0

@@ -29,8 +29,9 @@ func (v *View) knownDeniers(name frame.Series, neverCame bool) (stores, buffers 
 	neverCame = neverCame && !slices.ContainsFunc(buffers, v.missedARemoval)
 	if len(buffers) == 0 { // it is an output, or its stream has been removed, or there never was such a stream
 		run, _ := v.Run(name.Run)
+		_, bounded := run.Bounds[name.Stream]
 		neverCame = name.Raw() && len(run.Streams) > 0 && !slices.Contains(run.Streams, name.Stream) &&
-			v.Record(name).Offered().Empty()
+			!bounded && v.Record(name).Offered().Empty()
 	}
 	if !neverCame {
 		stores = v.stores()
@@ -106,7 +107,7 @@ func (v *View) RecordFor(role cluster.Role, name frame.Series) inventory.Record 
 // on to that site.
 func (v *View) MayLackFrames(name frame.Series) bool {
 	run, _ := v.Run(name.Run)
-	if run.Ended && v.Record(name).Seen.Union(v.Summary(name).Lost).Prefix() >= run.Frames || run.Settled {
+	if sum := v.Summary(name); run.Ended && sum.Expected().Minus(v.Record(name).Seen).Minus(sum.Lost).Empty() || run.Settled {
 		return false
 	}
 	silentSince, silent := v.siteSilentSince()

@@ -75,7 +75,7 @@ func (v *View) Begin(record inventory.RunRecord) inventory.RunRecord {
 	if record.Sequence != 0 {
 		return record
 	}
-	record.Sequence = v.NextSequence()
+	record.Sequence, record.JoinersOweAll = v.NextSequence(), true
 	if len(record.Streams) == 0 {
 		record.Patterns = []string{inventory.EveryStream}
 		record.Streams = slices.Sorted(slices.Values(v.config.Streams()))
@@ -107,6 +107,18 @@ func (v *View) Longest(id uint64) (frames uint32) {
 		frames = max(frames, v.Record(name).Offered().End())
 	}
 	return frames
+}
+
+// LongestUnbounded is Longest, among the streams that have no end of their own.
+func (v *View) LongestUnbounded(id uint64) (stream string, frames uint32) {
+	record, _ := v.Run(id)
+	for _, name := range v.Series(id, "") {
+		bounds := record.Bounds[name.Stream]
+		if end := v.Record(name).Offered().Minus(bounds.Strays).End(); bounds.To == nil && end > frames {
+			stream, frames = name.Stream, end
+		}
+	}
+	return stream, frames
 }
 
 // NextRecord is what the ledger should make of a run's record, if anything is due. A run begins once its first frame

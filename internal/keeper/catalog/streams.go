@@ -1,108 +1,79 @@
 package catalog
 
 import (
-	"maps"
-	"slices"
-	"time"
-
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
-// A loss record means that a frame should have existed. The streams in a run's record owe it every frame.
-// Any other stream joins the run by sending one, and owes nothing before that. If it was added to the cluster during
-// the run, it owes the rest. If the run left it out, it owes only the frames between its first and its last.
-// Only a buffer that remembers can say which were the first and the last.
+// A loss record means that a frame should have existed. A stream is in a run if the run's record names it, if it has a
+// stated extent there, or if it has offered a frame. It then owes every frame of its extent, which is the whole run
+// unless somebody has said otherwise.
 
 // includes reports whether a series is a part of its run. One that is not may be left from before the run was opened.
 func (r *run) includes(s *series) bool {
-	return !s.name.Raw() || !r.record.Joins(s.name.Stream) || !s.record.Offered().Union(s.record.Saved).Empty()
+	return !s.name.Raw() || !r.record.Joins(s.name.Stream) || !s.offered().Empty()
 }
 
-// absentFrom is the numbers that a stream does not owe a run, given those that it has had.
-func absentFrom(run inventory.RunRecord, stream string, had frame.Set, record inventory.Record) (absent frame.Set) {
-	switch {
-	case !run.Joins(stream):
+// offered is the frames that the detector is known to have sent.
+func (s *series) offered() frame.Set { return s.record.Offered().Union(s.record.Saved) }
+
+// owed is the numbers that belong to a raw series. They have no end while neither its run nor the stream has one.
+func (r *run) owed(s *series) frame.Set {
+	if !r.includes(s) {
 		return nil
-	case had.Empty():
-		return frame.Span(0, frame.MaxN+1)
 	}
-	forgotten := record.Lost(inventory.Forgotten)
+	stream, offered := s.name.Stream, s.offered()
+	extent := r.record.Extent(stream, offered)
+	if r.record.Joins(stream) && !r.record.JoinersOweAll {
+		extent = formerExtent(r.record, s, extent)
+	}
+	return frame.Span(extent.From, extent.To).Union(r.record.Bounds[stream].Strays)
+}
+
+// formerExtent is the extent of a stream that joined a run which an earlier release began. Its first and last frames
+// were taken for its ends, unless a buffer had lost its disk.
+func formerExtent(run inventory.RunRecord, s *series, extent frame.Range) frame.Range {
+	offered, forgotten := s.offered(), s.record.Lost(inventory.Forgotten)
 	if !forgotten.Has(0) {
-		absent = frame.Span(0, had[0].From)
+		extent.From = offered[0].From
 	}
-	if run.Names(stream) || !forgotten.Empty() {
-		return absent
+	if run.Ended && !run.Names(s.name.Stream) && forgotten.Empty() {
+		extent.To = min(extent.To, offered.End())
 	}
-	return absent.Union(frame.Span(had.End(), frame.MaxN+1))
+	return extent
 }
 
-// BufferForgot records how far the streams that may join a run had come when a buffer that took them lost its disk, or
-// was given up. Call it while the view still has what the buffer last said.
-func (v *View) BufferForgot(buffer *Source, wall time.Time) {
-	streams := slices.Concat(buffer.Now().Streams, v.StreamsOf(buffer.Name))
-	for _, id := range slices.Sorted(maps.Keys(v.runs)) {
-		run, _ := v.Run(id)
-		if run.Deleted() || run.Ended && v.Awaited(id) == "" {
-			continue
-		}
-		for _, stream := range streams {
-			name := frame.Series{Run: id, Stream: stream}
-			if reached, took := v.reachedAtBuffers(name, buffer); took && run.Joins(stream) {
-				mark := inventory.Losses(frame.SetOf(reached), inventory.Forgotten, wall)
-				v.merge(name, inventory.Record{Losses: mark})
+// Owed gives the numbers that each stream owes a run as of now, and for "" those that any does. The result may be used
+// without the view's lock.
+func (v *View) Owed(id uint64) func(stream string) frame.Set {
+	r := v.runs[id]
+	if r == nil {
+		r = &run{}
+	}
+	if r.owedAt != r.version || r.owedByStream == nil {
+		r.owedAt, r.owedByStream = r.version, map[string]frame.Set{}
+		for name, s := range r.series {
+			if name.Raw() && r.includes(s) {
+				owed := r.owed(s)
+				r.owedByStream[name.Stream], r.owedByStream[""] = owed, owed.Union(r.owedByStream[""])
 			}
 		}
 	}
-}
-
-// BufferRestarted is BufferForgot for a keeper that need not have heard the buffer's earlier life. A stream had come as
-// far as the frames that the buffer was told of, and that no buffer has. If there are any, its disk is empty or old.
-// The runs are those that may have begun before its present life.
-func (v *View) BufferRestarted(buffer *Source, empty bool, runs []uint64, wall time.Time) {
-	for _, id := range runs {
-		run, _ := v.Run(id)
-		for _, stream := range buffer.Now().Streams {
-			name := frame.Series{Run: id, Stream: stream}
-			if run.Deleted() || run.Settled || !run.Joins(stream) || !v.Record(name).Lost(inventory.Forgotten).Empty() {
-				continue
-			}
-			// A run that was opened with the ledger away may be later than the new life, which no memo could then note.
-			older := !run.Unconfirmed || slices.Contains(buffer.Gauges.QueuedBefore, id)
-			if forgotten := v.forgottenBy(buffer, name); empty && older || !forgotten.Empty() {
-				mark := inventory.Losses(frame.SetOf(forgotten.End()), inventory.Forgotten, wall)
-				v.merge(name, inventory.Record{Losses: mark})
-			}
+	byStream, record := r.owedByStream, r.record
+	return func(stream string) frame.Set {
+		if owed, listed := byStream[stream]; listed {
+			return owed
 		}
+		if stream != "" && record.Joins(stream) {
+			return nil
+		}
+		extent := record.Extent(stream, nil)
+		return frame.Span(extent.From, extent.To)
 	}
 }
 
-func (v *View) forgottenBy(buffer *Source, name frame.Series) frame.Set {
-	var told, kept frame.Set
-	for _, h := range v.Holders(name) {
-		if h.Source == buffer {
-			told = h.record.Seen.Union(h.record.Saved)
-		}
-		if h.Role == cluster.Buffer {
-			kept = kept.Union(h.All())
-		}
-	}
-	return told.Minus(kept)
-}
-
-// reachedAtBuffers is the end of a stream's frames by its buffers' word, and whether it goes to one of them. The stores
-// may already have frames from that buffer's new life.
-func (v *View) reachedAtBuffers(name frame.Series, buffer *Source) (reached uint32, took bool) {
-	took = slices.Contains(buffer.Now().Streams, name.Stream)
-	for _, h := range v.Holders(name) {
-		if h.Role == cluster.Buffer {
-			end := max(h.All().End(), h.record.Offered().End())
-			reached, took = max(reached, end), took || h.Source == buffer && !h.All().Empty()
-		}
-	}
-	return reached, took
-}
+// Offered is the frames of a raw series that the detector is known to have sent.
+func (v *View) Offered(name frame.Series) frame.Set { return v.series(name).offered() }
 
 // Expected is the frames that should exist.
 func (s *Summary) Expected() frame.Set { return frame.Span(0, s.Known).Minus(s.Absent) }

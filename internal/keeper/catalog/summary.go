@@ -23,7 +23,7 @@ type Summary struct {
 	InStep uint32
 	// Each frame is in at most one of these four. The rest below Known are unknown.
 	Saved, Held, Buffered, Lost frame.Set
-	// Absent is the numbers, also beyond Known, that the stream does not owe its run. They are in no other set.
+	// Absent is the numbers below Known that the stream does not owe its run. They are in no other set.
 	Absent frame.Set
 
 	Here     frame.Set // at a store of this site that is answering
@@ -105,28 +105,29 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	should := seen.Union(s.record.Refused())
 	offered := s.record.Offered()
 	sum.Known = max(offered.End(), s.record.Saved.End())
-	run, _ := v.Run(name.Run)
+	record, _ := v.Run(name.Run)
 	if name.Raw() {
-		had, period := offered.Union(s.record.Saved), cmp.Or(run.Period, time.Second)
-		sum.Absent = absentFrom(run, name.Stream, had, s.record)
+		r, had, period := cmp.Or(v.runs[name.Run], &run{}), s.offered(), cmp.Or(record.Period, time.Second)
+		owed := r.owed(s)
+		if record.Ended {
+			sum.Known, sum.BeyondEnd = owed.End(), had.Minus(owed)
+		}
+		sum.Absent = frame.Span(0, sum.Known).Minus(owed).Minus(sum.BeyondEnd)
 		had = had.Union(sum.Absent.Intersect(frame.Span(0, had.End()))) // they are no gap
 		sum.overtaken = closedBy(had, period)
 		sum.Closed = sum.overtaken
 		sum.InStep = inStep(had.Union(s.record.Lost(inventory.NeverReceived).Intersect(frame.Span(0, sum.Closed))), period, v.config.Deadline)
-		if run.Ended {
-			beyond := frame.Span(run.Frames, sum.Known)
-			sum.BeyondEnd = beyond.Intersect(offered).Union(beyond.Intersect(s.record.Saved))
-			length := frame.Span(0, run.Frames).Minus(sum.Absent).End()
-			sum.Known, sum.Closed, sum.InStep = length, length, length
+		if record.Ended {
+			sum.Closed, sum.InStep = sum.Known, sum.Known
 		}
 		should = should.Union(frame.Span(0, sum.Closed).Minus(sum.Absent)).Union(sum.BeyondEnd)
 	}
 
 	// Last, their states. A verified copy supersedes a loss record, so no frame is both lost and saved. So does
 	// a corrected end: a frame that should never have existed is not lost.
-	throttled := v.refusedForGood(s, run)
+	throttled := v.refusedForGood(s, record)
 	if len(s.record.Losses) > 0 {
-		byEnd := run.NeverReceivedByEnd()
+		byEnd := record.NeverReceivedByEnd()
 		unreceived := s.record.Lost(inventory.NeverReceived).Union(s.record.Lost(byEnd)).Minus(seen).Minus(throttled).Intersect(should)
 		sum.losses = map[inventory.Reason]frame.Set{
 			inventory.Throttled:     throttled,
@@ -211,7 +212,7 @@ func (s *Summary) settledPrefix() uint32 { return s.Saved.Union(s.Lost).Union(s.
 func (v *View) Settled(run uint64) bool {
 	record, _ := v.Run(run)
 	unsettled := func(s frame.Series) bool { return !v.Summary(s).Settled() }
-	return record.Ended && v.Awaited(run) == "" && !slices.ContainsFunc(v.Series(run, ""), unsettled)
+	return record.Ended && !slices.ContainsFunc(v.Series(run, ""), unsettled)
 }
 
 // Heard is when the buffer that has been silent longest was last asked and

@@ -153,8 +153,10 @@ type run struct {
 	// undated is when a frame was last heard of in a machine's first answer, which does not say when it came.
 	undated time.Time
 	// filled is when a frame that had a loss record was last heard of for the first time, after the run's end.
-	filled   time.Time
-	rollCall rollCall
+	filled time.Time
+	// owedByStream is what Owed worked out at the version owedAt. It is replaced, and never changed.
+	owedByStream map[string]frame.Set
+	owedAt       uint64
 	// conflicted is the raw series that have ever had a conflict. Every result that is shown asks for those.
 	conflicted []frame.Series
 	// debt is as it was last worked out; see Debt.
@@ -256,8 +258,7 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	}
 	merged := latest.Expected()
 	forked := merged.Forked != r.record.Forked
-	endChanged := merged.Ended != r.record.Ended || merged.EndTag != r.record.EndTag
-	if r.record.Ended && (!merged.Ended || merged.Frames != r.record.Frames) {
+	if was := r.record; was.Ended && (!merged.Ended || merged.Frames != was.Frames || merged.Corrections != was.Corrections) {
 		v.corrected = append(v.corrected, id)
 	}
 	v.countUnopened(r.record, merged)
@@ -265,11 +266,10 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	r.recordVersion++
 	r.version++
 	v.touched[id] = struct{}{}
-	v.beginRollCall(id, r, endChanged)
 	if merged.Settled {
 		v.enqueue(r)
 	}
-	for _, stream := range merged.Streams {
+	for _, stream := range slices.Concat(merged.Streams, slices.Sorted(maps.Keys(merged.Bounds))) {
 		v.touch(frame.Series{Run: id, Stream: stream})
 	}
 	for name, s := range r.series {

@@ -191,7 +191,7 @@ func (t *Table) finish(a *attempt, r work.Report) {
 	if !a.adopted {
 		a.pass.took.add(t.since(a.started))
 		a.pass.turnover.add(t.now, t.now.Sub(a.started))
-		if shape, differs := a.shape(); differs && a.Scope.Without == "" {
+		if shape, differs := a.shape(); differs && a.Scope.Without == "" && a.Scope.Outside == "" {
 			a.pass.longestOf[shape] = max(a.pass.longestOf[shape], t.since(a.started))
 		}
 		a.worker.succeededIn, a.worker.succeededAt = a.pass, a.started

@@ -38,6 +38,9 @@ func macOf(l work.Lease, key []byte, to WorkerID) uint64 {
 	if l.Scope.Skipped != "" {
 		fmt.Fprintf(mac, " %q", l.Scope.Skipped)
 	}
+	if l.Scope.First != 0 || l.Scope.Outside != "" {
+		fmt.Fprintf(mac, " %d %q", l.Scope.First, l.Scope.Outside)
+	}
 	return binary.BigEndian.Uint64(mac.Sum(nil))
 }
 

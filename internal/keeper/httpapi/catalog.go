@@ -119,7 +119,7 @@ func (a *API) encodeCatalog(run uint64, last encodedCatalog) (e encodedCatalog, 
 	e = encodedCatalog{version: version, made: time.Now()}
 	c := client.Catalog{
 		Site: a.Self.Location, Run: run, AsOf: wallTime(a.watch.View.AsOf(run)), Ended: record.Ended,
-		Settled: a.watch.View.Settled(run), Awaited: a.watch.View.Awaited(run),
+		Settled: a.watch.View.Settled(run),
 	}
 	names := a.watch.RawSeries(run)
 	summaries := make([]*catalog.Summary, len(names))

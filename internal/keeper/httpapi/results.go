@@ -70,6 +70,9 @@ type listing struct {
 	inputs bool // each result is to list them
 	over   bool
 	end    uint32 // the run's, when it was last looked up
+	// owed is set if the run has ended and some of its streams have extents. The plan then says which tasks it has.
+	owed task.Owed
+	plan task.Plan
 	// beyondEnd has the run listed as if it had no end. That lets `butterfly redo` find the results which a corrected
 	// end would bring back. It is off because they are no part of the pass. Turn it on to audit a worker. See
 	// journal/bug-879-redo-passes-over-hidden-results.md.
@@ -133,13 +136,24 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 // advance gives the cursor that follows a result. It moves the listing there at once if the result is not to be listed.
 func (l *listing) advance(r results.Result, position string) (next cursor, listed bool, _ error) {
 	first := l.db.Plan(r.Key.Run, r.Key.Pass).First(r.Key.N)
-	if first >= l.end { // which may have been corrected since
+	inRun := func() bool {
+		if l.owed == nil {
+			return first < l.end
+		}
+		return l.plan.Tasks(r.Key.Stream, l.owed).Has(r.Key.N)
+	}
+	if !inRun() { // the end may have been corrected since
 		if err := l.checkEnd(); err != nil {
 			return next, false, err
 		}
 	}
 	next = l.cursor
-	if listed = next.pass(position, first, l.end); !listed {
+	if listed = inRun(); listed == (first < l.end) {
+		next.pass(position, first, l.end)
+	} else { // the stream's own extent has decided, so the run's end may move
+		next.position = position
+	}
+	if !listed {
 		l.cursor = next
 	}
 	return next, listed, nil
@@ -194,9 +208,12 @@ func (l *listing) explain(err error) error {
 // checkEnd looks up the run's end, and fails if the reader has been given other results than that calls for. It takes
 // the keeper's lock.
 func (l *listing) checkEnd() error {
-	l.end = noEnd
+	l.end, l.owed = noEnd, nil
 	if run := l.watch.RunRecord(l.target.Run); run.Ended && !l.beyondEnd {
-		l.end = run.Frames
+		if l.end = run.Frames; len(run.Bounds) > 0 {
+			l.owed = l.Lineage.OwedTo(l.target.Run)
+			l.plan = l.db.Plan(l.target.Run, l.target.Pass).WithStreams(l.watch.StreamsOf(l.target.Run))
+		}
 	}
 	if err := l.cursor.check(l.end); err != nil {
 		return wire.Errorf(http.StatusConflict, "%w", err)

@@ -40,6 +40,7 @@ func (a *API) route() {
 	a.handle("PUT "+run, auth.Control, watch.OnFrames, a.refreshed(a.Runs.OpenRun))
 	a.handle("POST "+run+"/end", auth.Control, watch.OnFrames, a.refreshed(a.Runs.EndRun))
 	a.handle("POST "+run+"/reopen", auth.Control, watch.OnFrames, a.refreshed(a.Runs.ReopenRun))
+	a.handle("PUT "+run+"/streams/{stream}/extent", auth.Declare, watch.OnFrames, a.refreshed(a.Runs.PutExtent))
 	a.handle("DELETE "+run, auth.Admin, watch.OnResults, a.refreshed(a.Runs.DeleteRun))
 	a.handle("POST "+run+"/undelete", auth.Admin, watch.OnResults, a.refreshed(a.Runs.UndeleteRun))
 	a.handle("POST "+run+"/pin", auth.Admin, watch.OnResults, a.Archiving.Pin(true))
@@ -145,7 +146,7 @@ func (a *API) vouched(answer request.Handler) request.Handler {
 // for false.
 func checkFlags(query url.Values) error {
 	for _, name := range []string{
-		"accept_loss", "beyond_end", "connected", "follow", "force", "inputs", "join", "local", "now", "passes",
+		"accept_loss", "beyond_end", "connected", "follow", "force", "inputs", "join", "local", "now", "once", "passes",
 		"skip_archive_check",
 	} {
 		if values := query[name]; len(values) > 1 || len(values) == 1 && values[0] != "true" && values[0] != "false" {

@@ -222,5 +222,5 @@ func (a *API) beyondEnd(name frame.Series) frame.Set {
 	if name.Raw() || !run.Ended {
 		return nil
 	}
-	return frame.Span(0, frame.MaxN+1).Minus(a.db.Plan(name.Run, name.Pass).TasksOf(frame.Span(0, run.Frames)))
+	return frame.Span(0, frame.MaxN+1).Minus(a.db.Plan(name.Run, name.Pass).TasksOf(a.Lineage.OwedTo(name.Run)("")))
 }

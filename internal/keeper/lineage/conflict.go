@@ -15,7 +15,7 @@ func (j *Judge) conflictsIn(run uint64) map[string]frame.Set {
 // readsConflict reports whether such a frame goes into any of a pass's tasks, directly or through a chain.
 func (q *Inquiry) readsConflict(plan task.Plan) bool {
 	for stream, frames := range q.conflicts() {
-		inRun := frames.Intersect(frame.Span(0, LengthOf(q.record())(stream)))
+		inRun := frames.Intersect(q.owed()(stream))
 		if read, _ := plan.Reads(stream, inRun); !read.Empty() {
 			return true
 		}

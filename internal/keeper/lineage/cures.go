@@ -27,7 +27,7 @@ func (q *Inquiry) OnlyMends(ctx context.Context, redo results.Pass) bool {
 	plan := q.db.PlanOf(redo)
 	for _, group := range plan.GroupNames(q.watch.StreamsOf(q.run)) {
 		outputs := frame.Series{Run: q.run, Pass: FirstOf(redo.Redoes, q.passes), Stream: group}
-		tasks := plan.Tasks(group, LengthOf(q.record()))
+		tasks := plan.Tasks(group, q.owed())
 		if !q.db.OwedByRedos(outputs, tasks).Empty() {
 			return false
 		}

@@ -44,6 +44,7 @@ type Inquiry struct {
 	*Judge
 	run    uint64
 	record func() inventory.RunRecord
+	owed   func() task.Owed
 	passes []results.Pass
 	plans  map[string]task.Plan
 	Judged map[frame.Key]soundness
@@ -85,6 +86,7 @@ func (s soundness) with(o soundness) soundness {
 func (j *Judge) Inquire(run uint64) *Inquiry {
 	return &Inquiry{
 		Judge: j, run: run, record: sync.OnceValue(func() inventory.RunRecord { return j.watch.RunRecord(run) }),
+		owed:      sync.OnceValue(func() task.Owed { return j.OwedTo(run) }),
 		conflicts: sync.OnceValue(func() map[string]frame.Set { return j.conflictsIn(run) }),
 		passes:    j.db.Passes(run), plans: map[string]task.Plan{}, Judged: map[frame.Key]soundness{},
 		Files: map[FileSource]fileVerdict{}, doubted: map[doubtedAlike][]Doubt{},
@@ -197,7 +199,7 @@ func (q *Inquiry) soundnessOf(ctx context.Context, r results.Result) (s soundnes
 
 // withInputs adds to a result's soundness that of the results which it read.
 func (q *Inquiry) withInputs(ctx context.Context, s soundness, plan task.Plan, r results.Result) (soundness, error) {
-	inputs, err := q.doubtfulInputs(ctx, plan, r, LengthOf(q.record()))
+	inputs, err := q.doubtfulInputs(ctx, plan, r)
 	if err != nil {
 		return s, err
 	}
@@ -220,7 +222,7 @@ func (q *Inquiry) withInputs(ctx context.Context, s soundness, plan task.Plan, r
 // a failure, a redo or a distrust covers it, or its files are not. They are in the order of frames, which opens each
 // pack of results once. Those beyond the run's end are left out.
 func (q *Inquiry) doubtfulInputs(
-	ctx context.Context, plan task.Plan, r results.Result, length task.Length,
+	ctx context.Context, plan task.Plan, r results.Result,
 ) (inputs []task.Input, _ error) {
 	if plan.Input == "" {
 		return nil, nil
@@ -235,9 +237,10 @@ func (q *Inquiry) doubtfulInputs(
 	if err != nil || !all && len(family) <= 1 && r.Scope.Without == "" {
 		return nil, err
 	}
+	end := q.owed()("").End()
 	for in := range plan.Inputs(r.Key, r.Scope) {
 		redone := func(p results.Pass) bool { return p.Redoes != "" && q.covers(p, in.Key) }
-		if in.Frame < length(in.Key.Stream) && (all || in.Missing || slices.ContainsFunc(family, redone)) {
+		if in.Frame < end && (all || in.Missing || slices.ContainsFunc(family, redone)) {
 			inputs = append(inputs, in)
 		}
 	}

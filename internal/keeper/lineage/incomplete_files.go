@@ -148,7 +148,7 @@ func (q *Inquiry) judgeFile(ctx context.Context, public frame.Key, checksum stri
 	if s, err := q.soundnessOf(ctx, r); err != nil || s.Sound {
 		return v, err
 	}
-	if public.N >= LengthOf(q.record())("") { // the run has no such task to redo
+	if public.N >= q.owed()("").End() { // the run has no such task to redo
 		q.relyOn(question{Topic: aboutEnd})
 		v.Sound, v.incurable = false, true
 		return v, nil

@@ -3,6 +3,8 @@ package lineage
 import (
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
@@ -77,6 +79,9 @@ func (q *Inquiry) text(asked question) string {
 		facts = []any{q.db.Identity(), record.Purged(), record.Stall, q.conflicts(), q.watch.StreamsOf(q.run)}
 	case aboutEnd:
 		facts = []any{record.Ended, record.Frames, record.LongestEnd()}
+		for _, stream := range slices.Sorted(maps.Keys(record.Bounds)) {
+			facts = append(facts, stream, q.owed()(stream))
+		}
 	case aboutFamily:
 		var latest results.Place
 		for _, d := range q.db.Distrusts(q.run, asked.Pass) {
@@ -100,7 +105,7 @@ func (q *Inquiry) text(asked question) string {
 func (q *Inquiry) among(asked question, numbers frame.Set) frame.Set {
 	switch s := (frame.Series{Run: q.run, Pass: asked.Pass, Stream: asked.Stream}); asked.Topic {
 	case inRun:
-		return frame.Span(0, LengthOf(q.record())(""))
+		return frame.Span(0, endOf(q.record()))
 	case withResult:
 		done, _ := q.db.Done(s)
 		return done
@@ -142,8 +147,8 @@ func (q *Inquiry) is(t topic, key frame.Key) bool {
 // hadAllInputs reports whether a result was made of all the inputs that its task has by now, and of no others.
 func (q *Inquiry) hadAllInputs(plan task.Plan, r results.Result) bool {
 	record, frames := q.record(), plan.Spans(frame.SetOf(r.Key.N))
-	length := LengthOf(record)
-	if plan.Full(r.Scope) && frames.End() <= length("") { // so a run's end outdates no verdict on its earlier spans
+	owed := q.owed()
+	if plan.Full(r.Scope) && frames.End() <= endOf(record) { // so a run's end outdates no verdict on its earlier spans
 		q.relyOnSet(inRun, frame.Series{}, frames, nil)
 	} else {
 		q.relyOn(question{Topic: aboutEnd})
@@ -152,7 +157,7 @@ func (q *Inquiry) hadAllInputs(plan task.Plan, r results.Result) bool {
 	if plan.Input != "" {
 		inputs = plan.InputPlan().TasksOf(frames)
 	}
-	lacks := plan.Lacks(r.Key, r.Scope, length, func(s frame.Series) frame.Set {
+	lacks := plan.Lacks(r.Key, r.Scope, owed, func(s frame.Series) frame.Set {
 		asked[s] = q.existing(s).Intersect(inputs)
 		found := asked[s]
 		for redo, redone := range plan.Instead[s.Stream] { // a failure may have replaced an output
@@ -168,6 +173,6 @@ func (q *Inquiry) hadAllInputs(plan task.Plan, r results.Result) bool {
 			q.relyOnSet(atHand, s, nil, inputs.Minus(found))
 		}
 	}
-	return !lacks && !plan.Overruns(r.Key, r.Scope, length, record.LongestEnd()) &&
-		(!record.Ended || !plan.FallsShort(r.Key, r.Scope, length))
+	return !lacks && !plan.Overruns(r.Key, r.Scope, owed, endOf(record), record.LongestEnd()) &&
+		(!record.Ended || !plan.FallsShort(r.Key, r.Scope, owed))
 }

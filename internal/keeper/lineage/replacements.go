@@ -36,9 +36,8 @@ func (j *Judge) Unreadable(outputs frame.Series) frame.Set {
 	if unreadable.Empty() {
 		return nil
 	}
-	record, _ := j.watch.View.Run(outputs.Run)
 	return unreadable.Minus(j.FramesLost(outputs)).
-		Intersect(j.db.Plan(outputs.Run, outputs.Pass).Tasks(outputs.Stream, LengthOf(record)))
+		Intersect(j.db.Plan(outputs.Run, outputs.Pass).Tasks(outputs.Stream, j.watch.View.Owed(outputs.Run)))
 }
 
 // Unreplaced is the unreadable outputs that have no replacement to read either. The caller holds the view's lock.
@@ -144,13 +143,15 @@ func (j *Judge) restoreIfSame(ctx context.Context, key frame.Key, redo string) (
 	return true, err
 }
 
-// LengthOf is how many frames a run's streams are to have.
-func LengthOf(run inventory.RunRecord) task.Length {
-	if !run.Ended {
-		return task.Endless
-	}
-	return func(string) uint32 { return run.Frames }
+// OwedTo is what a run's streams owe it. It takes the view's lock.
+func (j *Judge) OwedTo(run uint64) task.Owed {
+	j.watch.Lock()
+	defer j.watch.Unlock()
+	return j.watch.View.Owed(run)
 }
+
+// endOf is the end of those of a run's streams that have none of their own.
+func endOf(run inventory.RunRecord) uint32 { return run.Extent("", nil).To }
 
 // LostForGood is the raw frames that are lost, or the outputs that nobody has and nobody can make. The caller holds the
 // view's lock.

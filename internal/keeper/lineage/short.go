@@ -17,13 +17,14 @@ import (
 // asReadBy is the inquiry that judges an output as a pass's input. For a short one, the run ends where the choice does.
 func (q *Inquiry) asReadBy(reader task.Plan, input frame.Key) *Inquiry {
 	short, end, ok := reader.ShortInput()
-	if !ok || input.N != short || LengthOf(q.record())("") <= end {
+	if !ok || input.N != short || q.owed()("").End() <= end {
 		return q
 	}
 	q.relyOn(question{Topic: aboutEnd}) // the true one
 	record, then := q.record(), q.Inquire(q.run)
 	record.Ended, record.Frames = true, end
 	then.record = func() inventory.RunRecord { return record }
+	then.owed = func() task.Owed { return q.owed().Below(end) }
 	then.passes, then.Files, then.walk, then.premises = q.passes, q.Files, q.walk, q.premises
 	return then
 }

@@ -36,7 +36,6 @@ type Manager struct {
 	// refusal is nil until the keeper's own file has been compared with the map. It then says why the file's changes
 	// are not made, or is empty.
 	refusal atomic.Pointer[string]
-	sights  map[string]firstSight // by buffer; only Run uses it
 
 	mu   sync.Mutex
 	last stored
@@ -62,9 +61,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB) *Manager {
 // Run keeps the keeper's map and the ledger's the same, and offers the keeper's own file, until ctx ends.
 func (m *Manager) Run(ctx context.Context) {
 	var seen sighting
-	m.sights = map[string]firstSight{}
 	for pause := watch.Tick; clock.Tick(ctx, pause); {
-		m.sightBuffers()
 		if !m.db.Loaded() || m.db.Problem() != nil {
 			continue
 		}
@@ -75,7 +72,6 @@ func (m *Manager) Run(ctx context.Context) {
 		}
 		if err == nil && m.offerOwnFile(step, current) == nil {
 			pause = watch.ChoreEvery // what has failed is tried again
-			m.noteLives(step)
 		}
 		cancel()
 	}

@@ -58,12 +58,15 @@ func (mo *Monitor) GetFailures(w http.ResponseWriter, r *http.Request, t request
 		return err
 	}
 	plan, record := mo.db.Plan(t.Run, t.Pass).WithStreams(mo.watch.StreamsOf(t.Run)), mo.watch.RunRecord(t.Run)
+	mo.watch.Lock()
+	owed := mo.watch.View.Owed(t.Run)
+	mo.watch.Unlock()
 	failures := web.Failures{Tasks: []web.Task{}}
 	for _, group := range mo.tasks.GroupsOf(t.Run, t.Pass) {
 		outputs := frame.Series{Run: t.Run, Pass: t.Pass, Stream: group}
 		_, failed := mo.db.Done(outputs)
 		if record.Ended { // a forced end leaves results beyond it, which are no part of the pass
-			failed = failed.Intersect(plan.Tasks(group, func(string) uint32 { return record.Frames }))
+			failed = failed.Intersect(plan.Tasks(group, owed))
 		}
 		failures.Add(group, failed.Minus(mo.db.Suspects(outputs).Recovered), plan.First)
 	}

@@ -154,7 +154,6 @@ components:
       properties:
         period: {$ref: "#/components/schemas/Duration", description: The time between a stream's frames}
         streams: {type: array, minItems: 1, items: {type: string}, description: "The run's streams, in which * matches as in a shell. By default all. Frames of any other are kept too"}
-        joining: {type: array, items: {type: string}, description: "Other streams, which owe every frame from the first that they send. A restore sets it"}
         program: {type: string, description: This and the keys below are the prompt pass's}
         parameters: {$ref: "#/components/schemas/Parameters"}
         files: {$ref: "#/components/schemas/Files"}
@@ -175,12 +174,21 @@ components:
         rolling: {type: boolean, description: The run's own outputs serve its later frames}
         note: {type: string, description: Why the run did not begin with the output of the run before}
 
+    Extent:
+      type: object
+      additionalProperties: false
+      minProperties: 1
+      properties:
+        from: {$ref: "#/components/schemas/FrameCount", description: The stream's first frame in the run}
+        to: {$ref: "#/components/schemas/FrameCount", description: One more than its last}
+        force: {type: boolean, description: "Only for run control. The frames that have been offered outside were misnumbered: they stay in the run, but do not widen the extent"}
+
     RunEnd:
       type: object
       additionalProperties: false
       required: [frames]
       properties:
-        frames: {$ref: "#/components/schemas/FrameCount", description: The length of every stream}
+        frames: {$ref: "#/components/schemas/FrameCount", description: The length of every stream that has no end of its own}
         check: {type: boolean, description: "Refuse a length that is not that of the longest stream. If it is, correct an earlier end"}
         force: {type: boolean, description: Take the length whatever has been seen. Frames that never arrive are recorded as lost}
 
@@ -252,7 +260,6 @@ components:
         ended: {type: boolean}
         settled: {type: boolean}
         streams: {type: array, items: {$ref: "#/components/schemas/StreamCatalog"}}
-        awaited: {type: string, description: A machine that has yet to say if it has frames of a stream which the ended run left out}
 
     StreamCatalog:
       type: object
@@ -667,6 +674,24 @@ paths:
   /v1/runs/{run}/reopen:
     parameters: *run
     post: {operationId: reopenRun, summary: Withdraw a run's end, security: *control, parameters: *ofEnd, responses: *ofRunChange}
+
+  /v1/runs/{run}/streams/{stream}/extent:
+    parameters: [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/stream"}]
+    put:
+      operationId: putExtent
+      summary: Say where a stream begins or ends in a run. It then owes just those frames, whatever the run's length
+      description: >-
+        An end that is left out stays as it is, and the same end again is a success. A frame that is offered outside the extent widens it.
+        Another value for an end that has been stated gets 409, unless the token has the control scope and is not the detector's.
+        Without the ledger's majority the answer is 503. No frame waits for this request.
+      security: [{token: [declare]}]
+      parameters:
+        - {$ref: "#/components/parameters/connected"}
+        - {name: once, in: query, schema: {type: boolean}, description: "Change no end that has been stated, whatever the token allows. Senders set it"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Extent"}, example: {from: 0}}}}
+      responses:
+        <<: *ofRunChange
+        "200": {description: The extent as the stream's frames have widened it, content: {application/json: {schema: {$ref: "#/components/schemas/Extent"}}}}
 
   /v1/runs/{run}/undelete:
     parameters: *run

@@ -108,7 +108,7 @@ func (m *Manager) BeginPass(w http.ResponseWriter, r *http.Request, t request.Ta
 	if err := m.checkAgainstRun(wanted); err != nil {
 		return err
 	}
-	wanted.Omits = m.db.PlanOf(wanted).Unchosen(lineage.LengthOf(m.watch.RunRecord(t.Run))(""))
+	wanted.Omits = m.db.PlanOf(wanted).Unchosen(m.lineage.OwedTo(t.Run)(""))
 	begun, fresh, err := m.beginFor(r.Context(), wire.Bearer(r), wanted)
 	if err != nil {
 		return err

@@ -275,7 +275,7 @@ func (m *Manager) lastWhole(
 	}
 	outputs, _ := plan.OnlyOutputs()
 	done, _ := m.db.Done(outputs)
-	inRun := plan.TasksOf(frame.Span(0, lineage.LengthOf(run)("")))
+	inRun := plan.TasksOf(m.lineage.OwedTo(plan.Run)(""))
 	for _, n := range slices.Backward(slices.Collect(done.Intersect(inRun).All())) {
 		output, whole, err := q.Calibration(ctx, outputs.At(n))
 		if err != nil || whole && m.inReach(output, c) {

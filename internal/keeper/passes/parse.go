@@ -43,11 +43,12 @@ func (m *Manager) checkAgainstRun(p results.Pass) error {
 	if _, begun := m.db.Pass(p.Run, p.Name); begun || p.Frames.Empty() {
 		return nil
 	}
-	if record.Ended && p.Frames[0].From >= record.Frames {
+	frames := m.lineage.OwedTo(p.Run)("")
+	if record.Ended && p.Frames[0].From >= frames.End() {
 		return wire.Errorf(http.StatusBadRequest, "run %d has %d frames a stream, and so none of %.80s", p.Run,
-			record.Frames, p.Frames)
+			frames.End(), p.Frames)
 	}
-	if err := m.db.PlanOf(p).CheckUndivided(lineage.LengthOf(record)("")); err != nil {
+	if err := m.db.PlanOf(p).CheckUndivided(frames); err != nil {
 		return Refusal(err)
 	}
 	return nil
@@ -188,7 +189,7 @@ func (m *Manager) resolve(p *results.Pass, streams []string) error {
 	case err == nil && p.Name == frame.Prompt:
 		_, err = m.Config.Now().Chain(p.Run, p.PassSpec, streams)
 	case err == nil && record.Ended:
-		err = plan.TooLarge(record.Frames)
+		err = plan.TooLarge(streams, m.lineage.OwedTo(p.Run))
 	}
 	return err
 }

@@ -46,7 +46,7 @@ func (m *Manager) framesOf(ctx context.Context, run uint64) (frame.Set, error) {
 	if !record.Ended {
 		return nil, wire.Errorf(http.StatusConflict, "run %d has not ended, so say which frames to sample too", run)
 	}
-	return frame.Span(0, record.Frames), nil
+	return m.lineage.OwedTo(run)(""), nil
 }
 
 func multiples(of uint64, among frame.Set) (sample frame.Set, _ error) {

@@ -16,15 +16,15 @@ func (tr *Tracker) notes(p results.Pass) (notes []string) {
 	if p.Name != frame.Prompt {
 		return nil
 	}
-	rolling := tr.db.Rolling(p)
+	rolling, owed := tr.db.Rolling(p), tr.watch.View.Owed(p.Run)("")
 	for _, name := range slices.Sorted(maps.Keys(p.Newest)) {
 		if note := p.Newest[name].Note; note != "" {
 			notes = append(notes,
 				fmt.Sprintf("it began with %s as its file %s, since %s", cmp.Or(p.Files[name], "nothing"), name, note))
 		}
-		if r, rolls := rolling[name]; rolls && !r.PassedOver().Empty() {
+		if r, rolls := rolling[name]; rolls && !r.PassedOver().Intersect(owed).Empty() {
 			notes = append(notes, fmt.Sprintf("it kept an older file %s after the frames %.200s, "+
-				"since pass %s had no whole output of those in time", name, r.PassedOver(), r.Source.Name))
+				"since pass %s had no whole output of those in time", name, r.PassedOver().Intersect(owed), r.Source.Name))
 		}
 		if r, rolls := rolling[name]; rolls && !r.Withdrawn().Empty() {
 			notes = append(notes, fmt.Sprintf("it went back to an older file %s after the frames %.200s, "+

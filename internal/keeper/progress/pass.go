@@ -49,7 +49,7 @@ func (tr *Tracker) Count(p results.Pass) client.Pass {
 			lost, _ := plan.Reads(raw.Stream, summary.Lost.Minus(summary.BeyondEnd))
 			unknown, _ := plan.Reads(
 				raw.Stream,
-				frame.Span(0, record.Frames).Minus(summary.Absent).Minus(summary.Lost).Minus(lineage.TurnedUp(summary)),
+				summary.Expected().Minus(summary.Lost).Minus(lineage.TurnedUp(summary)),
 			)
 			pass.Lost, unaccounted = pass.Lost+lost.Len(), unaccounted+unknown.Len()
 		}
@@ -58,7 +58,7 @@ func (tr *Tracker) Count(p results.Pass) client.Pass {
 	pass.Stalled = tr.tasks.Conflict(p.Run, p.Name, record)
 	pass.Conflict = pass.Stalled != "" && !control.Cancelled
 	pass.Stalled = cmp.Or(pass.Stalled, tr.conflictAbove(p, record))
-	pass.Incomplete = cmp.Or(whyIncomplete(pass, control, record, unaccounted), tr.whyRunMayGrow(p.Run))
+	pass.Incomplete = whyIncomplete(pass, control, record, unaccounted)
 	switch {
 	case pass.Incomplete == "":
 		pass.State, pass.Complete = client.Complete, true
@@ -88,15 +88,13 @@ func (tr *Tracker) countResults(pass *client.Pass, plan task.Plan, record invent
 	known := func(stream string) uint32 {
 		return tr.watch.View.Summary(frame.Series{Run: p.Run, Stream: stream}).Known
 	}
-	length := task.Length(known)
+	owed := task.Owed(tr.watch.View.Owed(p.Run))
 	if !record.Ended {
-		length = plan.InWholeSpans(known)
-	} else if plan.Gathers() { // its tasks go on to the run's end, even for a stream that has stopped
-		length = lineage.LengthOf(record)
+		owed = plan.InWholeSpans(owed, known)
 	}
 	for _, group := range plan.GroupNames(tr.watch.Streams(p.Run)) {
 		outputs := frame.Series{Run: p.Run, Pass: p.Name, Stream: group}
-		selected := plan.Tasks(group, length).Minus(tr.lineage.Absent(outputs))
+		selected := plan.Tasks(group, owed)
 		done, failed := tr.db.Done(outputs)
 		if record.Ended { // a forced end leaves results beyond it, which are no part of the pass
 			done, failed = done.Intersect(selected), failed.Intersect(selected)
@@ -192,14 +190,6 @@ func whyIncomplete(pass client.Pass, control results.Control, run inventory.RunR
 				"gaps %d` lists them", unaccounted, pass.Run)
 	case pass.OutputsUnreadable > 0:
 		return fmt.Sprintf("%d outputs cannot be read, and have not yet been made again", pass.OutputsUnreadable)
-	}
-	return ""
-}
-
-func (tr *Tracker) whyRunMayGrow(run uint64) string {
-	if machine := tr.watch.View.Awaited(run); machine != "" {
-		return fmt.Sprintf("%s has yet to say if it has frames of a stream that the run left out. If it is down, "+
-			"start it, or give it up with `butterfly cluster apply FILE --give-up %[1]s`", machine)
 	}
 	return ""
 }

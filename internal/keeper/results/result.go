@@ -122,7 +122,7 @@ func (r Result) weight() int {
 		fixed += 80
 	}
 	return fixed + len(r.Key.Stream) + len(r.Error) + len(r.Attempt) + len(r.Site) + len(r.Worker) + len(r.ProgramID) +
-		len(r.Scope.Without) + len(r.Scope.Joined) + len(r.Scope.Instead)
+		len(r.Scope.Without) + len(r.Scope.Joined) + len(r.Scope.Instead) + len(r.Scope.Outside)
 }
 
 // A Pass is fixed when it begins; its Control is not.

@@ -60,14 +60,14 @@ func (m *Manager) describe(ctx context.Context, summary client.Run, final bool) 
 	}, nil
 }
 
-// joined is the length of each stream that a run did not begin with.
+// joined is the length of each stream that a run did not begin with, or that has an extent of its own.
 func (m *Manager) joined(id uint64) map[string]uint32 {
 	m.watch.Lock()
 	defer m.watch.Unlock()
 	record, _ := m.watch.View.Run(id)
 	lengths := map[string]uint32{}
 	for _, name := range m.watch.View.Series(id, "") {
-		if record.Joins(name.Stream) {
+		if _, bounded := record.Bounds[name.Stream]; bounded || record.Joins(name.Stream) {
 			lengths[name.Stream] = m.watch.View.Summary(name).Known
 		}
 	}

@@ -3,6 +3,7 @@ package runs
 import (
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
@@ -121,6 +122,8 @@ func (m *Manager) checkEnd(run uint64, record inventory.RunRecord, end client.Ru
 	m.watch.Lock()
 	_, version := m.watch.View.Run(run)
 	longest, noRoom := m.watch.View.Longest(run), m.watch.View.CheckRoomToBegin()
+	stream, least := m.watch.View.LongestUnbounded(run)
+	goesByEnd := slices.ContainsFunc(m.watch.Streams(run), func(s string) bool { return record.Bounds[s].To == nil })
 	m.watch.Unlock()
 	switch {
 	case record.Sequence == 0 && noRoom != nil:
@@ -131,12 +134,13 @@ func (m *Manager) checkEnd(run uint64, record inventory.RunRecord, end client.Ru
 		return wire.Errorf(http.StatusConflict, "run %d has already ended, with %d frames a stream", run, record.Frames)
 	case version == 0 && end.Check:
 		return m.watch.UnheardOf(run)
-	case end.Frames < longest:
+	case end.Frames < least:
 		return wire.Errorf(http.StatusConflict,
 			"run %d cannot end with %d frames a stream, since its longest stream has %d. "+
+				"If %s alone is that long, say so with `butterfly run extent`. "+
 				"If the later frames were sent by mistake, force the end: they are then kept, but not processed", run,
-			end.Frames, longest)
-	case end.Frames > longest && end.Check:
+			end.Frames, least, stream)
+	case end.Frames > longest && end.Check && goesByEnd:
 		return wire.Errorf(http.StatusConflict,
 			"the longest stream of run %d has %d frames, not %d, as far as %s has heard. "+
 				"If %[3]d is right, force the end: frames that never arrive are then recorded as lost", run, longest,

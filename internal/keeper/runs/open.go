@@ -178,12 +178,6 @@ func (m *Manager) readOpening(w http.ResponseWriter, r *http.Request, t request.
 	if asked.Streams, err = task.MatchStreams(asked.Patterns, m.Config.Streams()); err != nil {
 		return o, wire.Errorf(http.StatusBadRequest, "streams: %w", err)
 	}
-	for _, stream := range spec.Joining {
-		if !slices.Contains(m.Config.Streams(), stream) {
-			return o, wire.Errorf(http.StatusBadRequest, "joining: the cluster has no stream %.80q", stream)
-		}
-	}
-	asked.Patterns = patternsOf(slices.Concat(asked.Patterns, spec.Joining))
 	o.prompt, err = m.readPrompt(w, r, t.Run, spec)
 	o.RunRequest = tasks.WithPrompt(asked, o.prompt.PassSpec).OpeningRequest()
 	if !spec.Exact {

@@ -59,7 +59,7 @@ func (m *Manager) gatherOutputs(ctx context.Context, name frame.Series, r frame.
 		return wire.Errorf(http.StatusNotFound, "pass %s has no stream %s", name.Pass, name.Stream)
 	}
 	done, _ := m.db.Done(name)
-	tasks := m.db.Plan(name.Run, name.Pass).TasksOf(frame.Span(0, c.Run.Frames))
+	tasks := m.db.Plan(name.Run, name.Pass).TasksOf(m.lineage.OwedTo(name.Run)(""))
 	if r.To = min(r.To, tasks.End()); done.Empty() {
 		r.To = 0
 	}

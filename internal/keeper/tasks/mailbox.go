@@ -96,7 +96,7 @@ func (m *mailbox) postReadable(view *catalog.View, name frame.Series, getsFirstC
 	if run, _ := view.Run(name.Run); run.Deleted() {
 		now.frames = nil
 	} else if run.Ended {
-		now.frames = now.frames.Intersect(frame.Span(0, run.Frames))
+		now.frames = now.frames.Intersect(view.Owed(name.Run)(name.Stream))
 	} else if next := now.frames.End(); getsFirstCopies && next > 0 && onlyBuffered(holders, next) {
 		now.coming = frame.Span(next, next+1)
 	}

@@ -44,6 +44,8 @@ func (b *Board) decideNext(prompt task.Plan, r task.Rolling) {
 		overdue = awaited
 	}
 	done, failed := b.db.Done(r.Outputs)
+	source := r.Source.WithStreams(b.watch.Streams(prompt.Run))
+	overdue = overdue.Union(awaited.Minus(source.Tasks(r.Outputs.Stream, b.watch.View.Owed(prompt.Run))))
 	summary := b.watch.View.Summary(r.Outputs)
 	here := summary.Here.Intersect(done)
 	ready := here
@@ -65,7 +67,9 @@ func (b *Board) otherSiteAnswers() bool {
 // tries, and the first wins. The caller holds the view's lock.
 func (b *Board) decide(outputs frame.Series, tasks frame.Range, ready, overdue frame.Set) {
 	const atOnce = 256
-	tasks.To = min(tasks.To, tasks.From+atOnce)
+	if toJudge := ready.Intersect(frame.Set{tasks}); toJudge.Len() > atOnce {
+		tasks.To = toJudge.Lowest(atOnce).End()
+	}
 	b.deciding[outputs] = true
 	b.watch.Background.Go(func() {
 		ctx, cancel := context.WithTimeout(b.watch.Life, max(timing.LedgerSession, b.Config.Now().WaitForCalibration()))

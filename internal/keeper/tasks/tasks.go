@@ -12,7 +12,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
-	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -81,10 +80,12 @@ func (b *Board) findTasks(run uint64) map[frame.Series]task.Group {
 }
 
 // TooLarge says why some of a pass's tasks cannot be leased, or is nil. In an open run that shows only once a task has
-// its inputs.
+// its inputs. The caller holds the view's lock.
 func (b *Board) TooLarge(plan task.Plan, run inventory.RunRecord) error {
-	if run.Ended && plan.TooLarge(run.Frames) != nil {
-		return plan.TooLarge(run.Frames)
+	if run.Ended {
+		if err := plan.TooLarge(b.watch.Streams(plan.Run), b.watch.View.Owed(plan.Run)); err != nil {
+			return err
+		}
 	}
 	return b.mailbox.tooLarge(plan.Run, plan.Name)
 }
@@ -92,7 +93,8 @@ func (b *Board) TooLarge(plan task.Plan, run inventory.RunRecord) error {
 // findReady adds the state of each of a pass's groups. The caller holds the view's lock.
 func (b *Board) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 	record, _ := b.watch.View.Run(plan.Run)
-	if record.Ended && plan.TooLarge(record.Frames) != nil {
+	streams, owed := b.watch.Streams(plan.Run), task.Owed(b.watch.View.Owed(plan.Run))
+	if record.Ended && plan.TooLarge(streams, owed) != nil {
 		return
 	}
 	if _, restored := record.Parameters[client.RestoredFrom]; restored && !record.Ended {
@@ -106,13 +108,13 @@ func (b *Board) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 	wait := b.unknownWait()
 	// A keeper that was cut off may find the ledger again before it hears of the frames that came meanwhile.
 	behind := time.Since(b.ledgerMissed) < timing.PeerSilence
-	for _, group := range plan.GroupNames(b.watch.Streams(plan.Run)) {
+	for _, group := range plan.GroupNames(streams) {
 		outputs := frame.Series{Run: plan.Run, Pass: plan.Name, Stream: group}
 		done, _ := b.db.Done(outputs)
 		awaited, toCome := due.Minus(plan.Spans(done)), rest.Minus(plan.Spans(done))
-		groups[outputs] = plan.Group(group, lineage.LengthOf(record), func(s frame.Series) task.Supply {
+		groups[outputs] = plan.Group(group, owed, func(s frame.Series) task.Supply {
 			_, failed := b.db.Done(s)
-			supply := task.Supply{Missing: b.lineage.LostForGood(s).Union(b.lineage.Absent(s)).Union(failed)}
+			supply := task.Supply{Missing: b.lineage.LostForGood(s).Union(failed)}
 			own := frame.Span(0, math.MaxUint32)
 			for redo, redone := range plan.Instead[s.Stream] {
 				b.supplyFrom(&supply, s.InPass(redo), redone)
@@ -122,7 +124,7 @@ func (b *Board) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 			}
 			b.supplyFrom(&supply, s, own)
 			if plan.Name == frame.Prompt { // no other pass has a deadline
-				if overdue := b.overdue(s, awaited.Minus(supply.Missing), toCome, wait); !behind {
+				if overdue := b.overdue(s, awaited.Intersect(owed(s.Stream)).Minus(supply.Missing), toCome.Intersect(owed(s.Stream)), wait); !behind {
 					supply.Unknown = overdue
 				}
 			}
@@ -160,7 +162,7 @@ func (b *Board) supplyFrom(supply *task.Supply, s frame.Series, wanted frame.Set
 // strays, since the other streams have yet to close those frames. The caller holds the view's lock.
 func (b *Board) reached(plan task.Plan) frame.Set {
 	if record, _ := b.watch.View.Run(plan.Run); record.Ended {
-		return frame.Span(0, record.Frames)
+		return b.watch.View.Owed(plan.Run)("")
 	}
 	var numbers frame.Set
 	for _, s := range b.watch.View.Series(plan.Run, "") {
@@ -278,7 +280,6 @@ type source struct {
 	frame.Series
 	stores                  []catalog.Holder // this site's that are up
 	lost, failed, conflicts frame.Set
-	absent                  frame.Set
 }
 
 func (b *Board) source(name frame.Series) source {
@@ -287,7 +288,7 @@ func (b *Board) source(name frame.Series) source {
 	b.watch.Lock()
 	defer b.watch.Unlock()
 	summary := b.watch.View.Summary(name)
-	s.lost, s.conflicts, s.absent = summary.Lost, summary.Conflicts, b.lineage.Absent(name)
+	s.lost, s.conflicts = summary.Lost, summary.Conflicts
 	s.stores = slices.DeleteFunc(slices.Clone(b.watch.View.Holders(name)), func(h catalog.Holder) bool {
 		return h.Location != b.Self.Location || !h.Up
 	})
@@ -307,8 +308,6 @@ func (s source) whyMissing(n uint32) string {
 	switch {
 	case s.failed.Has(n):
 		return client.Failed
-	case s.absent.Has(n):
-		return client.NotInRun
 	case s.Raw() && !s.lost.Has(n):
 		return client.Unknown
 	}

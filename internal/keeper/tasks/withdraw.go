@@ -74,8 +74,8 @@ func (b *Board) withoutResults(plan task.Plan, tasks frame.Set) (waiting frame.S
 		done, _ := b.db.Done(outputs)
 		mine, others := b.db.Claims(outputs) // whoever has one of those has the file
 		done = done.Union(mine).Union(others)
-		needless := done.Union(b.lineage.FramesLost(outputs)).Union(b.lineage.Absent(outputs))
-		waiting = waiting.Union(plan.Select(group, tasks).Minus(needless))
+		needless := done.Union(b.lineage.FramesLost(outputs))
+		waiting = waiting.Union(plan.Tasks(group, b.watch.View.Owed(plan.Run)).Intersect(tasks).Minus(needless))
 	}
 	return waiting
 }

@@ -50,7 +50,7 @@ func (w *Watcher) tryToDecide(ctx context.Context, run uint64, step RunStep) (re
 	}
 	err = w.db.SwapRun(ctx, run, stored, next)
 	w.hearLedger(run)
-	if err == nil && next.Corrections > stored.Corrections {
+	if err == nil && stored.Ended && next.EndTag != stored.EndTag {
 		w.Log.Warn("withdrew the end of a run", "run", run, "from", stored.Frames, "to", next.Frames,
 			"ended", next.Ended)
 	}

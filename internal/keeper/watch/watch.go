@@ -87,7 +87,6 @@ func (w *Watcher) hear(
 		if page.Emptied && source.Role == cluster.Store && req.Boot != 0 {
 			defer w.Background.Go(func() { w.db.StoreEmptied(ctx) }) // once the view has every page
 		}
-		w.noteEmptyBuffer(source, req, page)
 		for _, piece := range page.Pieces(pieceSize) {
 			w.takeIn(asked, source, piece)
 		}
@@ -97,21 +96,6 @@ func (w *Watcher) hear(
 			return req, nil
 		}
 	}
-}
-
-func (w *Watcher) noteEmptyBuffer(source *catalog.Source, req protocol.WatchRequest, page inventory.Update) {
-	if !page.Emptied || source.Role != cluster.Buffer {
-		return
-	}
-	if w.emptyBoots.Store(source.Name, page.Boot); req.Boot != 0 && !page.Gauges.Unread {
-		w.Change(func() { w.View.BufferForgot(source, clock.Now()) })
-	}
-}
-
-// StartedEmpty reports whether a buffer began its present life with an empty disk. The caller holds the lock.
-func (w *Watcher) StartedEmpty(source *catalog.Source) bool {
-	boot, _ := w.emptyBoots.Load(source.Name)
-	return boot == source.Boot()
 }
 
 // takeIn gives the view a piece of an update. Sources queue for that among themselves, or whoever else wants the view's

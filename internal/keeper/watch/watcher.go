@@ -62,7 +62,6 @@ type Watcher struct {
 	awake, ticked time.Time
 	resultChanges map[uint64]uint64 // counted by run; see RunVersion
 
-	emptyBoots sync.Map // by name, the last boot that a buffer began with an empty disk
 }
 
 // Listeners are the parts of a keeper that follow the view. All but PermitKey are called under the view's lock.

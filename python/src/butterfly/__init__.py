@@ -21,6 +21,7 @@ from .sender import Sender
 from .types import (
     Bundle,
     Catalog,
+    Extent,
     Frame,
     Gap,
     OutputFile,
@@ -42,6 +43,7 @@ __all__ = [
     "ChecksumError",
     "Client",
     "Error",
+    "Extent",
     "Frame",
     "Gap",
     "GapWarning",

@@ -29,7 +29,7 @@ from .errors import (
 )
 from .sender import Sender
 from .spans import outside, some
-from .types import Bundle, Catalog, Frame, OutputFile, Owner, Pass, PassKeys, Recall, Result, Run, StreamCatalog
+from .types import Bundle, Catalog, Extent, Frame, OutputFile, Owner, Pass, PassKeys, Recall, Result, Run, StreamCatalog
 from .values import as_bytes, as_numbers
 
 if TYPE_CHECKING:
@@ -194,6 +194,21 @@ class Client:
     def end_run(self, run: int, frames: int) -> Run:
         """Says that every stream should have the frames from 0 to `frames` - 1."""
         return self._change_run("POST", f"{_run_path(run)}/end", {"frames": frames})
+
+    def state_extent(self, run: int, stream: str, *, start: int | None = None, stop: int | None = None) -> Extent:
+        """Says that a stream's first frame is `start`, that its last is `stop` - 1, or both. It then owes just those.
+
+        It fails if an end has been stated otherwise. It returns the extent as the stream's frames have widened it.
+        """
+        return self._call("PUT", f"{_run_path(run)}/streams/{_checked(stream)}/extent?once=true", Extent, {"from": start, "to": stop})
+
+    def correct_extent(self, run: int, stream: str, *, start: int | None = None, stop: int | None = None, force: bool = False) -> Extent:
+        """Is `state_extent` for run control, and also changes ends that have been stated. The detector's token cannot do that.
+
+        With `force`, the frames that have come outside the extent were misnumbered. They are kept, but do not widen it.
+        """
+        body = {"from": start, "to": stop, "force": force}
+        return self._call("PUT", f"{_run_path(run)}/streams/{_checked(stream)}/extent", Extent, body)
 
     def tag(self, runs: int | Iterable[int | Run], tag: str) -> None:
         """Marks some runs, so that `runs(tags=...)` finds them."""

@@ -32,6 +32,13 @@ class Gap(Struct, frozen=True):
         return range(self.start, self.stop)
 
 
+class Extent(Struct, frozen=True):
+    """A stream owes its run the frames from start to stop - 1. It has no stop until it or its run is given an end."""
+
+    start: int = field(name="from")
+    stop: int | None = field(name="to", default=None)
+
+
 class StreamCatalog(Struct, frozen=True):
     """One stream's part of a catalog. The frames below `known` should exist."""
 
@@ -54,7 +61,6 @@ class Catalog(Struct, frozen=True):
     ended: bool
     settled: bool
     streams: list[StreamCatalog]
-    awaited: str = ""
 
 
 class Frame(Struct, frozen=True):
