@@ -11,20 +11,8 @@ import (
 // for a ledger that is in use, and, unless acceptLoss is set, if a result may have been shown that the stores lack.
 // acceptLoss brings results back after such a refusal; there is no gain to measure. It is off because frames can get a second result. Turn it
 // on only when what the refusal names is gone for good. See journal/ledger-backups.md.
-func (c *Client) RestoreLedger(ctx context.Context, acceptLoss bool) (Restored, error) {
-	return c.RestoreLedgerWith(ctx, Restore{AcceptLoss: acceptLoss})
-}
-
-// A Restore says what the operator answers for when a ledger is restored.
-type Restore struct {
-	AcceptLoss bool // see RestoreLedger
-	// Join makes one cluster of the machines that survived a disaster and those that began empty without them.
-	Join bool
-}
-
-// RestoreLedgerWith is RestoreLedger with all its options.
-func (c *Client) RestoreLedgerWith(ctx context.Context, how Restore) (r Restored, err error) {
-	path := fmt.Sprintf("/v1/ledger/restore?accept_loss=%t&join=%t", how.AcceptLoss, how.Join)
+func (c *Client) RestoreLedger(ctx context.Context, acceptLoss bool) (r Restored, err error) {
+	path := fmt.Sprintf("/v1/ledger/restore?accept_loss=%t", acceptLoss)
 	answer, err := c.exchange(ctx, path, request{method: http.MethodPost})
 	if err == nil {
 		err = json.Unmarshal(answer, &r)

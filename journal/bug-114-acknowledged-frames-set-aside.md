@@ -1,5 +1,7 @@
 # Bug 114: a buffer set aside frames that it had acknowledged (open in part)
 
+This has ended, and its scripts are gone: [an operator now founds a cluster](an-operator-founds.md).
+
 [The founding](founding.md) has since replaced what this entry describes, and its scripts.
 
 **How it showed.** An independent review found it. Every disk but one buffer's was emptied under the same name. That buffer started while no keeper answered, and gave ten frames 201. Then it learned that its disk was old, and set all of it aside.

@@ -1,5 +1,7 @@
 # Bug 2615: with two stores at each site, a dark site and one dead store have frames refused (open)
 
+[`cluster create` now refuses the smallest shapes](an-operator-founds.md), outside a rehearsal.
+
 **Who found it.** An independent test of faults.
 
 **How it showed.** 10 of 90 frames were refused, although the fault model said that none is.

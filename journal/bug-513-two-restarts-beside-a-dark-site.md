@@ -1,5 +1,7 @@
 # Bug 513: with a site dark, two restarted members stop the results (open)
 
+[`cluster create` now refuses the smallest shapes](an-operator-founds.md), outside a rehearsal.
+
 **How it showed.** An independent review found it. Corbel was dark, and two of the readout's three members restarted together with their own disks. Six of nine members ran, and nothing was committed until Corbel returned.
 Frames are still saved, and no answer is wrong.
 

@@ -1,5 +1,7 @@
 # Bug 703: a store at the wrong site, and a ledger member whose disk is not mounted (open in part)
 
+[`cluster create` now refuses the smallest shapes](an-operator-founds.md), outside a rehearsal.
+
 An independent review found it.
 
 **The ledger member is mended.** It made its directory on the root filesystem and began empty, and what it wrote there was hidden when the disk was mounted. With `mount_check`, a member now refuses a

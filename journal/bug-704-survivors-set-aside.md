@@ -1,5 +1,7 @@
 # Bug 704: a disaster is taken for a wipe, or a wipe for a disaster (open in part)
 
+This has ended, and its scripts are gone: [an operator now founds a cluster](an-operator-founds.md).
+
 [The founding](founding.md) has since replaced what this entry describes, and its scripts.
 
 **How it showed.** An independent review found it in the documents. It has two halves.

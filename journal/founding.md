@@ -1,5 +1,7 @@
 # A cluster's founding is drawn by the ledger, and doubt goes to the operator
 
+[An operator now founds a cluster](an-operator-founds.md), which replaces the rules below.
+
 **The problem.** Bugs [114](bug-114-acknowledged-frames-set-aside.md), [215](bug-215-old-results-pass-for-todays.md), [704](bug-704-survivors-set-aside.md) and [846](bug-846-one-run-taken-for-two.md) have one cause.
 Disks that were emptied under the old name look like a disaster, and the cluster guessed which it was. It then either moved a disk's files aside, or joined two runs.
 

@@ -16,15 +16,17 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 func init() {
 	// Without a RunE, cobra would answer a mistyped subcommand with help and exit code 0.
 	group := &cobra.Command{
-		Use: "cluster", Short: "Show or change the cluster's nodes, streams, programs and settings", Args: cobra.NoArgs,
+		Use: "cluster", Short: "Found the cluster, or show or change its nodes, streams, programs and settings",
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	group.AddCommand(applyCommand(), showClusterCommand(), checkClusterCommand())
+	group.AddCommand(createCommand(), applyCommand(), showClusterCommand(), checkClusterCommand())
 	root.AddCommand(group)
 }
 
@@ -39,11 +41,45 @@ func checkClusterCommand() *cobra.Command {
 			if err != nil {
 				return cli.UsageError(err)
 			}
+			if err := config.CheckFitForData(); err != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: `cluster create` refuses the file, because %v.\n", err)
+			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is valid, and has %d nodes and %d streams.\n",
 				args[0], len(config.Nodes), len(config.Streams()))
 			return err
 		},
 	}
+}
+
+func createCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create FILE",
+		Short: "Found a new cluster, once its nodes have started on empty disks",
+		Long: `Found a new cluster, once its nodes have started with this file on empty disks.
+It needs the admin token, and an answer from every buffer and store. A cluster
+is founded once: machines and disks that come later need no command.
+
+It refuses a cluster with fewer than three stores at a site, with fewer than
+three ledger members in a location, or with both sites on one computer, unless
+the file says "rehearsal: true".`,
+		Args: cobra.ExactArgs(1),
+	}
+	return connected(cmd, func(ctx context.Context, s *session, args []string) error {
+		config, err := cluster.Load(args[0])
+		if err == nil {
+			err = errors.Join(config.CheckFitForData(), config.CheckCommands(nil))
+		}
+		if err != nil {
+			return cli.UsageError(err)
+		}
+		req := client.CreateRequest{File: config.Text(), Incarnation: uint64(inventory.NewIncarnation())}
+		if err := s.client.Create(ctx, req); err != nil {
+			return err
+		}
+		return s.print(map[string]string{"founded": config.Name}, func(w io.Writer) {
+			fmt.Fprintf(w, "The cluster %s is founded.\n", config.Name)
+		})
+	})
 }
 
 func showClusterCommand() *cobra.Command {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/ledger"
 )
@@ -27,14 +26,10 @@ docs/operations.md has the whole procedure.`,
 	// This brings results back when a recovery is refused; there is no gain to measure. It is off because frames can get a second result. Turn it
 	// on only when what the refusal names is gone for good. See journal/ledger-backups.md.
 	acceptLoss := cmd.Flags().Bool("accept-loss", false, "go on without keepers, stores or backups that are gone for good; frames that only they knew of get a second result")
-	// This brings a disaster's survivors back into service; there is no gain to measure. It is off because after a wipe
-	// it would mix old frames into today's runs. See journal/founding.md.
-	join := cmd.Flags().Bool("join", false, "after a disaster, never after a wipe: make one cluster of the machines "+
-		"that kept their data and those that began empty")
 	role := addRole(cluster.Ledger,
 		"Run a member of the ledger, where the sites agree on results; or restore a lost ledger", thrifty(ledger.Run))
 	role.AddCommand(connected(cmd, func(ctx context.Context, s *session, _ []string) error {
-		r, err := s.client.RestoreLedgerWith(ctx, client.Restore{AcceptLoss: *acceptLoss, Join: *join})
+		r, err := s.client.RestoreLedger(ctx, *acceptLoss)
 		if err != nil {
 			return err
 		}

@@ -35,6 +35,9 @@ type Config struct {
 	Secrets string `yaml:"secrets,omitempty"`
 	// Sites names the two host sites.
 	Sites [2]string `yaml:"sites,flow"`
+	// Rehearsal declares that the cluster's data does not matter, so that it may be too small to keep the promises, or
+	// lie on one computer. There is no gain to measure. Set it only for tests. See journal/an-operator-founds.md.
+	Rehearsal bool `yaml:"rehearsal,omitempty"`
 	// SiteNetworks lists the networks of each site's stores, which shows a store that is listed at the wrong one.
 	// Round trips show that unasked, so set it if the sites are under 2 ms apart.
 	// See journal/bug-703-wrong-site-and-unmounted-ledger.md.

@@ -119,7 +119,11 @@ func TestTheDocumentedExample(t *testing.T) {
 	}
 	_, example, _ := strings.Cut(string(page), "```yaml\n")
 	example, _, _ = strings.Cut(example, "```")
-	if _, err := Parse("example", []byte(example)); err != nil {
+	c, err := Parse("example", []byte(example))
+	if err == nil {
+		err = c.CheckFitForData()
+	}
+	if err != nil {
 		t.Error(err)
 	}
 }

@@ -28,6 +28,7 @@ type RunRequest struct {
 	Given    string `cbor:"15,keyasint,omitempty"`
 	Defaults string `cbor:"14,keyasint,omitempty"`
 	// Unfounded says that an opening's keeper had heard only empty disks, and could not know if the number was taken.
+	// Only earlier releases made such openings, and disks may still have them.
 	Unfounded bool `cbor:"13,keyasint,omitempty"`
 
 	// Frames is an end's length, and After the run's EndVersion as far as its keeper knew.
@@ -49,7 +50,7 @@ const (
 	// Fork marks the run as Forked.
 	Fork
 	// Join says that machines on empty disks took frames of the run, from the number Frames on, before a restore
-	// joined them to the cluster. Its After tells it from other joins.
+	// joined them to the cluster. Its After tells it from other joins. Only earlier releases made these.
 	Join
 	// Bound states again the Bounds of a copy from before a restore of the ledger.
 	Bound

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
@@ -31,9 +30,6 @@ const (
 // ErrForeign refuses a request because of a disk from another incarnation of the cluster.
 var ErrForeign = wire.Errorf(http.StatusServiceUnavailable,
 	"a disk is of another incarnation of the cluster, so its node is out of service; see `butterfly status`")
-
-var errUnstamped = wire.Errorf(http.StatusServiceUnavailable,
-	"no keeper has yet told this store whether what it holds is of the copy's incarnation of the cluster")
 
 // membership is which incarnation of the cluster a node belongs to.
 type membership struct {
@@ -87,27 +83,12 @@ func (h *Host) Incarnation() inventory.Incarnation {
 	return m.own
 }
 
-// reportedIncarnation is what keepers are told.
-func (h *Host) reportedIncarnation() inventory.Incarnation {
-	own := h.Incarnation()
-	if own != inventory.NoIncarnation || h.Disk.Problem() != nil {
-		return own
-	}
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	if h.inventory.Empty() {
-		return own
-	}
-	return inventory.Unfounded
-}
-
 // hearOffer takes a keeper's word on the incarnation. It waits for no disk.
 func (h *Host) hearOffer(offer inventory.Offer) {
-	mayTake := offer.Incarnation.Founded() && (h.reportedIncarnation() == inventory.NoIncarnation || offer.Certain)
 	m := &h.membership
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if mayTake && m.own == inventory.NoIncarnation {
+	if offer.Incarnation.Founded() && m.own == inventory.NoIncarnation {
 		m.own = offer.Incarnation
 		clock.Wake(m.news)
 	}
@@ -116,8 +97,7 @@ func (h *Host) hearOffer(offer inventory.Offer) {
 		if m.clusters = m.own; offer.Certain {
 			m.unvouched = nil
 		}
-	// A keeper may be the last to hear of a founding. That must not make a buffer refuse the detector.
-	case offer.Certain && (offer.Incarnation.Founded() || h.role == cluster.Store):
+	case offer.Certain:
 		m.clusters = offer.Incarnation
 	}
 }
@@ -152,17 +132,13 @@ func (h *Host) foreignDisks() (dirs []string) {
 	return dirs
 }
 
-// Admit checks that a store may take a copy of an incarnation. A store that holds nothing joins that incarnation.
-// One that holds something unstamped must wait for a keeper: the copy may be from before a wipe, and its own today's.
+// Admit checks that a store may take a copy of an incarnation. A store with no stamp joins that incarnation.
 func (h *Host) Admit(of inventory.Incarnation) error {
 	if h.Incarnation() == inventory.NoIncarnation {
 		h.hearOffer(inventory.Offer{Incarnation: of})
 	}
-	switch own := h.Incarnation(); {
-	case of.Conflicts(own):
+	if of.Conflicts(h.Incarnation()) {
 		return ErrForeign
-	case of.Founded() && own == inventory.NoIncarnation:
-		return errUnstamped
 	}
 	return h.Foreign()
 }
@@ -186,8 +162,6 @@ func (h *Host) IncarnationOf(key frame.Key) inventory.Incarnation {
 	h.membership.mu.Unlock()
 	own := h.Incarnation()
 	switch {
-	case own == inventory.NoIncarnation:
-		return h.clustersIncarnation() // which keeps an Unfounded cluster's frames off an old site's disks
 	case unvouched:
 		return inventory.NoIncarnation
 	case h.Foreign() != nil:
@@ -205,7 +179,15 @@ func (h *Host) Serving(ctx context.Context, n *node.Node) error {
 			_ = h.stamp() // a failure is tried again, and is reported as the disk's
 		}
 	}()
-	return n.Serve(ctx, func() error { return cmp.Or(h.Disk.Problem(), h.Foreign()) })
+	return n.Serve(ctx, func() error { return cmp.Or(h.Disk.Problem(), h.Foreign(), h.unfounded()) })
+}
+
+// unfounded keeps a node with no stamp from being ready. It takes frames all the same, since its disks may just be new.
+func (h *Host) unfounded() error {
+	if h.Incarnation() == inventory.NoIncarnation {
+		return inventory.ErrUnfounded
+	}
+	return nil
 }
 
 // stamp writes the node's incarnation on the disks that lack it.
@@ -220,8 +202,8 @@ func (h *Host) stamp() (failures error) {
 	return failures
 }
 
-// found takes a new cluster's incarnation, and returns once the disks in service have it.
-func (h *Host) found(i inventory.Incarnation) error {
+// Found takes a new cluster's incarnation, and returns once the disks in service have it.
+func (h *Host) Found(i inventory.Incarnation) error {
 	h.hearOffer(inventory.Offer{Incarnation: i, Certain: true})
 	return cmp.Or(h.Foreign(), h.stamp(), h.Disk.Problem())
 }

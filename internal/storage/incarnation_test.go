@@ -15,8 +15,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
 
-// Bug 114. The store has one of today's frames, and a buffer that missed the wipe offers it an old one.
-func TestAStoreOfAnUnfoundedClusterRefusesAnOldBuffer(t *testing.T) {
+// A store on new disks may take a restarted buffer's frame, which has no incarnation, while no keeper answers.
+func TestAStoreOnNewDisksTakesFramesWithNoKeeper(t *testing.T) {
 	const old, today = inventory.Incarnation(5), inventory.Incarnation(7)
 	h := assert.Must(Open(t.Context(), &node.Node{
 		Self: &cluster.Node{Role: cluster.Store, Dir: t.TempDir()}, Env: node.Env{OpenDisk: disk.Open},
@@ -28,11 +28,10 @@ func TestAStoreOfAnUnfoundedClusterRefusesAnOldBuffer(t *testing.T) {
 	assert.Must(w.ReadFrom(strings.NewReader("frame")))
 	assert.Must(w.Commit(frame.Copy{Mark: frame.Primary}))
 
-	beforeTheFounding := h.Admit(old)
-	if err := h.found(today); err != nil || h.Admit(old) == nil {
-		t.Fatalf("the store is not founded, or takes old frames even then: %v", err)
+	if err := h.Admit(today); err != nil {
+		t.Errorf("the store refuses a stamped buffer's frame: %v", err)
 	}
-	if beforeTheFounding == nil {
-		t.Errorf("before its founding, the store takes frames of incarnation %d", old)
+	if h.Admit(old) == nil {
+		t.Error("the store takes frames of two incarnations")
 	}
 }

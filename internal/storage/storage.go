@@ -165,12 +165,12 @@ func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 			update.Map.Edited = h.node.Maps.OwnDigest()
 		}
 		// Only now, so that the incarnation covers every disk that the update tells of.
-		update.Incarnation, update.Gauges.ForeignDisks = h.reportedIncarnation(), h.foreignDisks()
+		update.Incarnation, update.Gauges.ForeignDisks = h.Incarnation(), h.foreignDisks()
 		update.Unreadable, update.Gauges.Notices = h.unreadable(), h.notices.all()
 		return update, nil
 	})
 	protocol.Found.Serve(s, func(_ context.Context, _ wire.Peer, i inventory.Incarnation) (protocol.Done, error) {
-		return protocol.Done{}, h.found(i)
+		return protocol.Done{}, h.Found(i)
 	})
 	protocol.Survey.Serve(s, func(_ context.Context, _ wire.Peer, run uint64) ([]inventory.Extent, error) { return h.survey(run) })
 	protocol.ReadRun.Serve(s, func(_ context.Context, _ wire.Peer, req protocol.RunRequest) (inventory.RunRecord, error) {

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"go.yaml.in/yaml/v3"
@@ -48,6 +49,14 @@ func newWipedCluster(t *testing.T, shape local.Shape) wipedCluster {
 	return w
 }
 
+// create founds the cluster anew.
+func (w wipedCluster) create() {
+	w.t.Helper()
+	w.startAllBut()
+	w.expect(0, "cluster create "+w.ConfigPath(), "is founded")
+	must(0, w.WaitReady(w.t.Context()))
+}
+
 // takeToday takes two new runs under the old numbers, and returns the bytes of each one's first stream.
 func (w wipedCluster) takeToday() (today [2]string) {
 	for i := range today {
@@ -82,7 +91,7 @@ func TestDisksFromBeforeAWipeStayOutOfService(t *testing.T) {
 	shape := leanShape()
 	shape.Sites[1].Disks = 2
 	w := newWipedCluster(t, shape)
-	w.start(w.Config.Nodes...)
+	w.create()
 	today := w.takeToday()
 	w.atBothSites(0, "run list", "2 open 4 4 0 0 0 - prompt 4/4", "1 open 4 4 0 0 0 - prompt 4/4")
 
@@ -138,7 +147,7 @@ func (w wipedCluster) checkKeptOut(n *cluster.Node, dir string) {
 func TestFramesTakenOnADiskFromBeforeAWipeAreKept(t *testing.T) {
 	w := newWipedCluster(t, leanShape())
 	buffer, keepers := w.Config.Node("readout-buffer-0"), w.Config.Select("", cluster.Keeper)
-	w.start(w.Config.Nodes...)
+	w.create()
 	stores := w.Config.Select("", cluster.Store)
 	w.kill(slices.Concat(keepers, stores)...)
 	w.putBack(buffer, buffer.Dir)
@@ -178,7 +187,7 @@ func TestFramesThatStoresFromBeforeAWipeTookAreKept(t *testing.T) {
 		missed, emptied = append(missed, stores[0]), append(emptied, stores[1:]...)
 	}
 	buffer := w.Config.Node("readout-buffer-0")
-	w.start(w.Config.Nodes...)
+	w.create()
 	w.eventually(0, "run list --site ridgeway", "No runs yet")
 	w.kill(slices.Concat(keepers, emptied)...)
 	for _, n := range append(missed, buffer) {
@@ -207,42 +216,50 @@ func TestFramesThatStoresFromBeforeAWipeTookAreKept(t *testing.T) {
 	w.eventually(exitNotFound, "get 2 s000 4") // the old run has not come with them
 }
 
-// Bugs 215 and 704. Corbel misses the wipe. It knows run 1 as deleted, and has frames, an end and results of run 2.
-func TestASiteThatMissedTheWipeIsNotMixedIn(t *testing.T) {
-	w := newWipedCluster(t, leanShape())
-	store := w.Config.Node("corbel-store-0")
-	w.startAllBut(store)
-	w.eventually(0, "run list --site ridgeway", "No runs yet")
-	today := w.takeToday()
+// Bugs 114, 215 and 704. One machine misses a wipe that keeps the name.
+func TestNoClusterIsFoundedBesideAMachineThatMissedTheWipe(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"corbel-store-0", "readout-buffer-0"} {
+		t.Run(name, func(t *testing.T) {
+			shape := leanShape()
+			shape.Sites[1].Stores = 2
+			w := newWipedCluster(t, shape)
+			missed, create := w.Config.Node(name), "cluster create "+w.ConfigPath()+" --patience 1s"
+			w.startAllBut(missed)
+			w.eventually(exitUnreachable, create, "out of service: "+name)
+			w.atBothSites(exitUnreachable, "run list --patience 1s", "cluster create")
+			w.expect(exitUnreachable, "run start 2 --patience 1s", "cluster create")
 
-	w.putBack(store, store.Dir)
-	must(0, w.StartNode(store.Name))
-	w.atBothSites(0, "status", store.Name+" is out of service")
-	w.eventually(exitRefused, "ledger recover --accept-loss", "--join")
-	if o := w.pipe(nil, "get 2 s000 4 --patience 1s"); o.code == 0 {
-		t.Error("a frame of the old run 2 passes for today's")
+			w.putBack(missed, missed.Dir)
+			must(0, w.StartNode(name))
+			w.eventually(exitRefused, create, "founded already")
+			w.destroy(w.Config.Nodes...)
+			w.create()
+			w.checkToday(w.takeToday())
+		})
 	}
-	if o := w.pipe(nil, "results 2 --json --patience 1s"); o.out != "" {
-		t.Errorf("the run has the results %s", o)
-	}
-	w.checkKeptOut(store, store.Dir)
-	w.checkToday(today)
 }
 
-// Bug 704. The same disks are left by a disaster, after which the empty machines are started first.
-func TestADisastersSurvivorIsJoinedOnRequest(t *testing.T) {
-	w := newWipedCluster(t, leanShape())
+// Bugs 704, 1261 and 3702. A disaster leaves one store, and the empty machines take frames before it is back.
+func TestEmptyMachinesJoinADisastersSurvivorUnasked(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[0].Stores = 3
+	w := newWipedCluster(t, shape)
 	store := w.Config.Node("corbel-store-0")
 	w.startAllBut(store)
-	w.eventually(0, "run list --site ridgeway", "No runs yet")
-	underADeletedNumber := w.take(1, 2)
-	w.take(3, 2)
-	w.eventually(0, "run list --site ridgeway", "3 open 4 4")
+	underADeletedNumber, today := w.send(1, "s000", 0, 2), w.send(3, "s000", 0, 2)
+	w.send(3, "s001", 0, 2)
+	until(t, func() error {
+		return check(w.onDisksOf(local.Ridgeway, today[len(today)-32:]), "Ridgeway lacks a frame")
+	})
 
 	w.putBack(store, store.Dir)
 	must(0, w.StartNode(store.Name))
-	w.atBothSites(0, "status", store.Name+" is out of service")
-	w.eventually(0, "ledger recover --join --accept-loss", "10 results")
+	w.atBothSites(0, "run list", "3 never opened 4 4")
+	if said := w.eventually(0, "ledger recover --accept-loss", "Restored"); strings.Contains(said, "may have newer") {
+		t.Errorf("every store runs, and the restore says: %s", said)
+	}
+	w.eventually(0, "run start 3")
 	w.eventually(0, "run end 3 --frames 2")
 	w.eventually(0, "verify 2", "10 frames and 10 outputs")
 	w.eventually(0, "verify 3", "4 frames and 4 outputs")
@@ -253,46 +270,27 @@ func TestADisastersSurvivorIsJoinedOnRequest(t *testing.T) {
 	}
 }
 
-// Bugs 215 and 1386. The empty machines are given the number of a run that the survivor has finished.
-func TestAnOldRunsResultsDoNotPassForTodaysAfterAJoin(t *testing.T) {
-	t.Parallel()
-	for name, take := range map[string]func(wipedCluster){
-		"only opened":  func(w wipedCluster) { w.eventually(0, "run start 2 --site ridgeway") },
-		"never opened": func(w wipedCluster) { w.send(2, "s000", 0, 1) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWipedCluster(t, leanShape())
-			store := w.Config.Node("corbel-store-0")
-			w.startAllBut(store)
-			w.eventually(0, "run list --site ridgeway", "No runs yet")
-			take(w)
-			w.take(3, 1)
-			w.eventually(0, "run list --site ridgeway", "3 open 2 2")
+// Bugs 215, 1030 and 1386. The empty machines are sent other bytes under the name of a frame that the survivor has.
+func TestAnOldRunsResultsDoNotPassForTodaysAfterADisaster(t *testing.T) {
+	w := newWipedCluster(t, leanShape())
+	store := w.Config.Node("corbel-store-0")
+	w.startAllBut(store)
+	today := w.send(2, "s000", 0, 1)
+	until(t, func() error {
+		return check(w.onDisksOf(local.Ridgeway, today[len(today)-32:]), "Ridgeway lacks a frame")
+	})
 
-			w.putBack(store, store.Dir)
-			must(0, w.StartNode(store.Name))
-			w.atBothSites(0, "status", store.Name+" is out of service")
-			w.eventually(0, "ledger recover --join --accept-loss", "10 results")
-			// Bug 1401. The restore's answer is the last thing that its keeper does.
-			keepers := w.Config.Select("", cluster.Keeper)
-			w.kill(keepers...)
-			w.start(keepers...)
-			for _, site := range w.Config.Sites {
-				w.expect(exitUnfinished, "wait 2 --timeout 1s --site "+site)
-			}
-			w.atBothSites(exitUnfinished, "wait 2 --timeout 1s", "an older run")
-			w.eventually(0, "run end 3 --frames 1")
-			w.expect(0, "wait 3 --timeout 1m", "2 results")
-			w.eventually(0, "run list", "2 open") // bug 704: the older run's end is not today's
-			w.eventually(0, "run end 2 --frames 5")
-			w.eventually(0, "pass accept-parameters 2 prompt")
-			if name == "never opened" { // bug 1030
-				w.atBothSites(exitUnfinished, "wait 2 --timeout 1s", "different bytes")
-				w.eventually(0, "pass accept-doubt 2 prompt")
-			}
-			w.eventually(0, "wait 2 --timeout 1s", "10 results")
-		})
+	w.putBack(store, store.Dir)
+	must(0, w.StartNode(store.Name))
+	w.eventually(0, "ledger recover --accept-loss", "10 results")
+	// Bug 1401. The restore's answer is the last thing that its keeper does.
+	keepers := w.Config.Select("", cluster.Keeper)
+	w.kill(keepers...)
+	w.start(keepers...)
+	for _, site := range w.Config.Sites {
+		w.expect(exitUnfinished, "wait 2 --timeout 1s --site "+site)
 	}
+	w.atBothSites(exitUnfinished, "wait 2 --timeout 1s", "different bytes")
 }
 
 // The wipe of docs/operations.md. The site that misses it keeps its disks, and at first its cluster file and secrets too.
@@ -305,8 +303,7 @@ func TestANewNameKeepsOutASiteThatMissedTheWipe(t *testing.T) {
 	must(0, os.WriteFile(oldFile, must(yaml.Marshal(&old)), 0o600))
 
 	w.edit(func(c *cluster.Config) { c.Name += "-2" })
-	w.startAllBut(store)
-	w.eventually(0, "run list --site ridgeway", "No runs yet")
+	w.create()
 	today := w.takeToday()
 
 	w.putBack(store, store.Dir)
@@ -331,11 +328,11 @@ func (w wipedCluster) awaitLog(n *cluster.Node, text string) {
 	})
 }
 
-// startAllBut waits for no node. Keepers are never ready, since a new ledger waits for every store.
-func (w wipedCluster) startAllBut(store *cluster.Node) {
-	for _, n := range w.Config.Nodes {
-		if n != store {
-			must(0, w.StartNode(n.Name))
+// startAllBut waits for no node, since none is ready before the founding.
+func (u user) startAllBut(left ...*cluster.Node) {
+	for _, n := range u.Config.Nodes {
+		if !slices.Contains(left, n) {
+			must(0, u.StartNode(n.Name))
 		}
 	}
 }
@@ -347,16 +344,17 @@ func TestALedgerThatMissedTheWipeIsRefused(t *testing.T) {
 	for _, n := range ledger {
 		w.putBack(n, n.Dir)
 	}
-	w.startAllBut(nil)
-	w.eventually(0, "run list --site ridgeway", "No runs yet")
-	today := w.take(2, 2)
-	w.atBothSites(0, "status", "from before the cluster was wiped")
+	w.startAllBut()
+	today := w.send(2, "s000", 0, 2)
+	w.eventually(exitRefused, "cluster create "+w.ConfigPath(), "the ledger's members")
 	if o := w.pipe(nil, "results 2 --json --patience 1s"); o.out != "" {
 		t.Errorf("today's run has the results %s", o)
 	}
 
 	w.destroy(ledger...)
 	w.start(ledger...)
+	w.expect(0, "cluster create "+w.ConfigPath())
+	w.eventually(0, "run start 2")
 	if w.eventually(0, "get 2 s000 0-1 --pass prompt") != string(today) {
 		t.Error("the outputs are not today's")
 	}
@@ -373,18 +371,6 @@ func (u user) onDisksOf(site string, data []byte) (found bool) {
 		}
 	}
 	return found
-}
-
-// Bug 1261. The survivor's records must not reach the empty machines before its incarnation does.
-func TestMachinesThatHoldNothingJoinASurvivorUnasked(t *testing.T) {
-	w := newWipedCluster(t, leanShape())
-	store := w.Config.Node("corbel-store-0")
-	w.startAllBut(store)
-	w.atBothSites(0, "status", store.Name)
-	w.putBack(store, store.Dir)
-	must(0, w.StartNode(store.Name))
-	w.eventually(0, "ledger recover --accept-loss", "10 results")
-	w.eventually(0, "verify 2", "10 frames and 10 outputs")
 }
 
 // Bug 114. Corbel has missed the wipe, and comes back while it hears nobody else.

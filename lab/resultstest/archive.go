@@ -123,9 +123,6 @@ func (a *Archive) Purged(run uint64) bool { return run == a.PurgedRun.Load() }
 // Incarnation is that of a cluster that is never wiped.
 func (a *Archive) Incarnation(uint64) (uint64, error) { return 7, nil }
 
-// IsNew is false, since the cluster has its incarnation.
-func (a *Archive) IsNew() bool { return false }
-
 // Found has nothing to do.
 func (a *Archive) Found(context.Context, uint64) error { return nil }
 

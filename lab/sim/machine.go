@@ -18,6 +18,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/storage"
 	"github.com/halcyon-daq/butterfly/internal/store"
 	"github.com/halcyon-daq/butterfly/internal/worker"
 	"github.com/halcyon-daq/butterfly/lab/sim/lockstep"
@@ -147,6 +148,7 @@ func (p *process) main(ctx context.Context) error {
 	if p.world.Archives > 0 && p.location != readout {
 		ctx = bundle.WithTransport(ctx, p.world.archives[p.location])
 	}
+	p.stampFirstDisks(ctx, env)
 	switch p.Role {
 	case cluster.Buffer:
 		return buffer.Run(ctx, n)
@@ -159,6 +161,17 @@ func (p *process) main(ctx context.Context) error {
 		return p.lie(ctx, n)
 	}
 	return worker.Run(ctx, n)
+}
+
+// stampFirstDisks leaves a machine's first disks as `butterfly cluster create` does.
+func (p *process) stampFirstDisks(ctx context.Context, env node.Env) {
+	if p.world.now() > 0 || p.disks == nil || p.world.Unstamped {
+		return
+	}
+	if h, err := storage.Open(ctx, value(node.New(env, p.world.config, p.Name, slog.New(slog.DiscardHandler)))); err == nil {
+		_ = h.Found(incarnation) // a disk that has already failed is stamped by a keeper later
+		h.Disk.Close()
+	}
 }
 
 // Write traces a line of the node's log, without its time.

@@ -48,7 +48,7 @@ const (
 // DistrustWorker distrusts, in one run, the worker that made the latest result which the operator has seen of it.
 const DistrustWorker Verb = "distrust"
 
-// RecoverLedger never accepts a loss, and has --join in even seconds.
+// RecoverLedger never accepts a loss.
 // It must change nothing, unless the ledger was lost.
 const RecoverLedger Verb = "recover"
 
@@ -209,7 +209,7 @@ func (w *world) request(r *runHistory, c Command) (method, path string, body []b
 	case DistrustWorker:
 		return http.MethodPost, "distrusts", value(json.Marshal(client.Distrust{Worker: r.suspect(), Run: &c.Run}))
 	case RecoverLedger:
-		return http.MethodPost, fmt.Sprint("ledger/restore?join=", c.At/time.Second%2 == 0), nil
+		return http.MethodPost, "ledger/restore", nil
 	}
 	return http.MethodPost, passPath + "/" + string(c.Verb), body
 }

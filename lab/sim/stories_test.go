@@ -439,6 +439,7 @@ func TestAFoundingIsInterrupted(t *testing.T) {
 	t.Parallel()
 	playSeeds(t, func(seed uint64) Setup {
 		s := cutAtTheStart(seed)
+		s.Unstamped = true
 		late := time.Duration(seed%2) * 4 * time.Second // so that frames come first
 		at := late + time.Duration(seed/2%6)*100*time.Millisecond
 		s.Faults = []Fault{

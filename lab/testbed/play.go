@@ -113,6 +113,10 @@ func (p *player) play(ctx context.Context) error {
 	metering, stopMetering := context.WithCancel(ctx)
 	var meter, parts errgroup.Group
 	meter.Go(func() error { return p.recordLoad(metering) })
+	if p.Host.has(p.cluster.Config.Select("", cluster.Keeper)[0].Name) {
+		// It does not hold up the end of a play in which some host never starts.
+		meter.Go(func() error { return p.cluster.FoundIfNew(metering, nil) })
+	}
 	parts.Go(func() error { p.warnIfLate(ctx); return nil })
 	if p.Host.runs(cluster.Buffer) {
 		parts.Go(func() error { return p.Detect(ctx, new(net.Dialer).DialContext, p.plan.share(p.Host, cluster.Buffer)) })

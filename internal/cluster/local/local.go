@@ -2,6 +2,7 @@
 //
 //	cluster.yaml    the cluster file
 //	cluster.json    how to reach the cluster; there only while it is up
+//	unfounded       there from before the cluster file is written until the cluster has been founded
 //	secrets/        as `butterfly init` makes it
 //	data/NODE/      with disk-0, disk-1, ... in it if the node is a store with several disks
 //	logs/NODE.log
@@ -116,6 +117,11 @@ func (c *Cluster) writeFiles(shape Shape) error {
 	}
 	if c.Config, err = cluster.Parse(c.ConfigPath(), text); err != nil {
 		return err
+	}
+	if !Exists(c.dir) {
+		if err := renameio.WriteFile(c.unfoundedPath(), nil, 0o644, renameio.WithTempDir(c.dir)); err != nil {
+			return err
+		}
 	}
 	if err := renameio.WriteFile(c.ConfigPath(), text, 0o644, renameio.WithTempDir(c.dir)); err != nil {
 		return err

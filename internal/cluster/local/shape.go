@@ -49,7 +49,7 @@ func (s Shape) config(dir string, ports *ports) (*cluster.Config, error) {
 	// The name is unique, so that one local cluster's data is refused by another.
 	c.Name = "local-" + strings.ToLower(rand.Text()[:6])
 	c.Sites = [2]string{Ridgeway, Corbel}
-	c.Programs, c.MountCheck = s.Programs, false
+	c.Programs, c.MountCheck, c.Rehearsal = s.Programs, false, true
 	c.Nodes = s.nodes()
 	for _, n := range c.Nodes {
 		n.Dir = filepath.Join(dir, "data", n.Name)

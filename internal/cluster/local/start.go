@@ -16,6 +16,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/statefile"
 )
 
@@ -25,13 +26,16 @@ const (
 	tailLines    = 10
 )
 
-// Start starts every node, waits until all are ready, and writes cluster.json.
+// Start starts every node, founds a new cluster, waits until all are ready, and writes cluster.json.
 // Call Stop even if it fails.
 func (c *Cluster) Start(ctx context.Context) error {
 	for _, n := range c.Config.Nodes {
 		if err := c.StartNode(n.Name); err != nil {
 			return err
 		}
+	}
+	if err := c.FoundIfNew(ctx, nil, cluster.Names(c.Config.Nodes)...); err != nil {
+		return err
 	}
 	if err := c.WaitReady(ctx); err != nil {
 		return err
@@ -45,7 +49,8 @@ func (c *Cluster) WriteInfo() error {
 }
 
 // WaitReady waits until the named nodes, or else all of them, say that they are
-// ready. It fails as soon as one of them has ended.
+// ready. A buffer or a store on new disks counts as ready, since it takes frames before any keeper has stamped it.
+// It fails as soon as one of them has ended.
 func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 	roots, err := auth.LoadCA(auth.CAPath(c.Config))
 	if err != nil {
@@ -95,7 +100,8 @@ func probe(prober *http.Client, n *cluster.Node) error {
 	}
 	defer resp.Body.Close()
 	why, err := io.ReadAll(resp.Body)
-	if resp.StatusCode != http.StatusOK {
+	unstamped := n.Role != cluster.Keeper && strings.Contains(string(why), inventory.ErrUnfounded.Error())
+	if resp.StatusCode != http.StatusOK && !unstamped {
 		return errors.New(strings.TrimSpace(string(why)))
 	}
 	return err

@@ -40,3 +40,9 @@ func (rs *Restorer) takeBackedUpMap(ctx context.Context) bool {
 	}
 	return newest != held && rs.Maps.Take(newest) == nil
 }
+
+func (rs *Restorer) unheard(n *cluster.Node) bool {
+	rs.watch.Lock()
+	defer rs.watch.Unlock()
+	return !rs.watch.View.Source(n).Up
+}

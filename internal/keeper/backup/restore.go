@@ -41,14 +41,10 @@ func NewRestorer(watcher *watch.Watcher, db *resultdb.DB) *Restorer {
 
 // RestoreLedger fills an empty ledger from the newest backups.
 func (rs *Restorer) RestoreLedger(w http.ResponseWriter, r *http.Request, _ request.Target) error {
-	join := r.URL.Query().Get("join") == "true"
 	gather := func() (results.Evidence, error) {
 		e := results.Evidence{
 			Enlisted: map[string]results.Marks{}, Stored: map[string]results.Marks{},
-			AcceptLoss: r.URL.Query().Get("accept_loss") == "true", Join: join, Noted: map[string]results.Marks{},
-		}
-		if err := rs.chooseIncarnation(r.Context(), join); err != nil {
-			return e, err
+			AcceptLoss: r.URL.Query().Get("accept_loss") == "true", Noted: map[string]results.Marks{},
 		}
 		rs.followBackedUpMaps(r.Context())
 		err := rs.askKeepers(r.Context(), &e)

@@ -1,32 +1,37 @@
 package catalog
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
-// A Founding is what a keeper knows of its cluster's incarnation. The ledger draws and records that. But a catalog is
-// due with no ledger too, so until the keeper has read one it goes by the stamps on the disks, if they leave no doubt.
+// ErrFounded refuses to found a cluster where there is one already.
+var ErrFounded = errors.New("the cluster has been founded already")
+
+// A Founding is what a keeper knows of its cluster's incarnation. `butterfly cluster create` records that in the
+// ledger. But a catalog is due with no ledger too, so until the keeper has read one it goes by the stamps on the disks,
+// if they agree. A disk with no stamp is a new disk of the cluster, and never the beginning of another.
 type Founding struct {
 	sources      []*cluster.Node
 	stamps       map[*cluster.Node]stamp // of each machine that has been asked
 	foreignDisks map[*cluster.Node][]string
 
-	own      inventory.Incarnation // what the view is made of; it may be Unfounded
+	own      inventory.Incarnation // what the view is made of
 	certain  bool
 	mistaken bool
-	// spreading says that the keeper took own while two locations answered, so that their machines are being stamped.
-	spreading bool
 }
 
 // A stamp is a machine's last word on its incarnation.
 type stamp struct {
 	incarnation inventory.Incarnation
-	boot        uint64
-	silent      bool
+	// unread says that the machine is silent, or has a disk that it cannot read, which may have any stamp.
+	unread bool
 }
 
 // NewFounding makes a Founding that has heard nobody.
@@ -37,47 +42,27 @@ func NewFounding(config *cluster.Config) *Founding {
 	}
 }
 
-// Hear notes a machine's answer. One with no disk in service cannot tell whether its disks are empty.
+// Hear notes a machine's answer.
 func (f *Founding) Hear(n *cluster.Node, u inventory.Update) {
-	before := f.stamps[n]
 	f.foreignDisks[n] = u.Gauges.ForeignDisks
-	f.note(n, stamp{u.Incarnation, u.Boot, u.Incarnation == inventory.NoIncarnation && u.Gauges.Diskless()})
-	// Only a keeper that is certain can have stamped a running machine that held something.
-	stamped := before.incarnation == inventory.Unfounded && before.boot == u.Boot && u.Incarnation.Founded()
-	if stamped && !f.certain {
-		f.Confirm(u.Incarnation)
-	}
+	f.note(n, stamp{u.Incarnation, len(u.Gauges.DisksOut) > 0})
 }
 
 // Miss notes that a machine did not answer.
-func (f *Founding) Miss(n *cluster.Node) {
-	last := f.stamps[n]
-	last.silent = true
-	f.note(n, last)
-}
+func (f *Founding) Miss(n *cluster.Node) { f.note(n, stamp{f.stamps[n].incarnation, true}) }
 
 func (f *Founding) note(n *cluster.Node, s stamp) {
 	if before, asked := f.stamps[n]; asked && before == s || !slices.Contains(f.sources, n) {
 		return
 	}
 	f.stamps[n] = s
-	if s.incarnation.Founded() && len(f.mostlyAt(s.incarnation)) >= 2 {
+	if s.incarnation.Founded() && f.locationsMostlyOf(s.incarnation) >= 2 {
 		f.Confirm(s.incarnation)
 	}
-	if !f.certain && f.allAsked() {
-		f.goByDisks()
+	if f.certain || !f.allAsked() {
+		return
 	}
-}
-
-// goByDisks takes the only incarnation in sight. But unstamped machines that hold something in two locations have
-// worked as a cluster of their own. Whether that followed a wipe or a disaster, only the operator can say.
-func (f *Founding) goByDisks() {
-	unfounded := f.unfoundedAt()
 	switch found := f.OnDisks(); {
-	case len(found) == 1 && (f.spreading || len(unfounded) < 2 && f.atReadout(found[0])):
-		f.goBy(found[0])
-	case f.own == inventory.Unfounded, len(unfounded) >= 2, len(unfounded) == 1 && len(found) == 0:
-		f.goBy(inventory.Unfounded)
 	case len(found) == 1:
 		f.goBy(found[0])
 	case len(found) > 1:
@@ -85,35 +70,14 @@ func (f *Founding) goByDisks() {
 	}
 }
 
-// unfoundedAt is the locations that have an Unfounded machine.
-func (f *Founding) unfoundedAt() map[string]bool {
-	locations := map[string]bool{}
-	for n, s := range f.stamps {
-		if s.incarnation == inventory.Unfounded {
-			locations[n.Location] = true
-		}
-	}
-	return locations
-}
-
-// Unfounded lists the machines that hold something, and have no stamp.
-func (f *Founding) Unfounded() []*cluster.Node {
-	return slices.DeleteFunc(slices.Clone(f.sources), func(n *cluster.Node) bool {
-		return f.stamps[n].incarnation != inventory.Unfounded
-	})
-}
-
 func (f *Founding) goBy(i inventory.Incarnation) {
-	switch {
-	case f.own == i:
-	case f.own.Founded():
-		f.mistaken = true
-	default:
-		f.own, f.spreading = i, i.Founded() && f.twoLocationsAnswer()
+	if f.own == inventory.NoIncarnation {
+		f.own = i
 	}
+	f.mistaken = f.mistaken || f.own != i
 }
 
-// Confirm says which incarnation is the cluster's. What unstamped machines hold becomes part of it.
+// Confirm says which incarnation is the cluster's.
 func (f *Founding) Confirm(i inventory.Incarnation) {
 	f.goBy(i)
 	f.certain = !f.mistaken
@@ -145,99 +109,84 @@ func (f *Founding) OnDisks() (found []inventory.Incarnation) {
 	return found
 }
 
-// mostlyAt lists the locations in which most machines have an incarnation.
-func (f *Founding) mostlyAt(i inventory.Incarnation) []string {
-	return f.mostly(func(s stamp) bool { return s.incarnation == i })
-}
-
-// atReadout reports whether most buffers have an incarnation. Unstamped stores have then had their frames from it.
-func (f *Founding) atReadout(i inventory.Incarnation) bool {
-	return slices.Contains(f.mostlyAt(i), cluster.Readout)
-}
-
-func (f *Founding) mostly(test func(stamp) bool) (locations []string) {
+// locationsMostlyOf counts the locations in which most machines have an incarnation.
+func (f *Founding) locationsMostlyOf(i inventory.Incarnation) (count int) {
 	lead := map[string]int{}
 	for _, n := range f.sources {
-		if test(f.stamps[n]) {
+		if f.stamps[n].incarnation == i {
 			lead[n.Location]++
 		} else {
 			lead[n.Location]--
 		}
 	}
-	for location, by := range lead {
+	for _, by := range lead {
 		if by > 0 {
-			locations = append(locations, location)
+			count++
 		}
 	}
-	return locations
+	return count
 }
 
-// IsNew reports whether a cluster may be founded: no disk is stamped, most machines in two locations answer, and at
-// most one store is silent. An earlier cluster had a store at each site, so added machines cannot pass for a new one.
-// Nor may the silent store be its site's only one, since it may have all that the others have lost.
+// MayFound says why the cluster cannot be founded with an incarnation. Every buffer and store must have answered that
+// none of its disks has another, so that no machine can miss a wipe, and no disaster's survivor is left behind.
+func (f *Founding) MayFound(i inventory.Incarnation) error {
+	var unread []string
+	for _, n := range f.sources {
+		switch s, asked := f.stamps[n]; {
+		case s.incarnation != inventory.NoIncarnation && s.incarnation != i:
+			return fmt.Errorf("%w: the disks of %s belong to it", ErrFounded, n.Name)
+		case !asked || s.unread:
+			unread = append(unread, n.Name)
+		}
+	}
+	switch {
+	case f.own.Conflicts(i):
+		return fmt.Errorf("%w: this keeper has been running in it", ErrFounded)
+	case len(unread) > 0:
+		return fmt.Errorf("every buffer and store must answer that it is empty, and these are silent or have a disk "+
+			"out of service: %s", strings.Join(unread, ", "))
+	}
+	return nil
+}
+
+// IsNew reports whether every buffer and store answers, and no disk has been stamped.
 func (f *Founding) IsNew() bool {
-	var silent []*cluster.Node
-	answers := map[string]bool{} // by site: one of its stores does
-	for n, s := range f.stamps {
-		switch {
-		case s.incarnation.Conflicts(inventory.Unfounded):
-			return false
-		case n.Role != cluster.Store:
-		case s.silent:
-			silent = append(silent, n)
-		default:
-			answers[n.Location] = true
-		}
-	}
-	enough := len(silent) == 0 || len(silent) == 1 && answers[silent[0].Location]
-	return !f.own.Founded() && f.allAsked() && enough && f.twoLocationsAnswer()
-}
-
-func (f *Founding) twoLocationsAnswer() bool {
-	return len(f.mostly(func(s stamp) bool { return !s.silent })) >= 2
+	return f.own == inventory.NoIncarnation && f.MayFound(inventory.NoIncarnation) == nil
 }
 
 // Own is the incarnation that this keeper goes by, or none.
-func (f *Founding) Own() inventory.Incarnation {
-	if f.own.Founded() {
-		return f.own
+func (f *Founding) Own() inventory.Incarnation { return f.own }
+
+// Problem says why the keeper goes by no incarnation. It can then know nothing of the cluster's runs.
+func (f *Founding) Problem() error {
+	switch {
+	case f.own.Founded():
+		return nil
+	case len(f.OnDisks()) > 1:
+		return errors.New("the disks are of different incarnations of the cluster; `butterfly status` names them, " +
+			"and docs/operations.md says how to choose")
 	}
-	return inventory.NoIncarnation
+	return inventory.ErrUnfounded
 }
 
 // Offer is what to tell buffers and stores.
 func (f *Founding) Offer() inventory.Offer {
-	certain := f.certain
-	switch {
-	case f.mistaken:
+	if f.mistaken {
 		return inventory.Offer{}
-	case f.own == inventory.Unfounded:
-		certain = len(f.mostlyAt(f.own)) >= 2
-	case !certain && f.own.Founded():
-		certain = f.atReadout(f.own) && len(f.unfoundedAt()) > 0 // so that an old buffer alone is not vouched for
 	}
-	return inventory.Offer{Incarnation: f.own, Certain: certain}
+	return inventory.Offer{Incarnation: f.own, Certain: f.certain}
 }
 
 // Mistaken reports that the view is of an incarnation that may not be the cluster's. The keeper must then forget it.
 func (f *Founding) Mistaken() bool { return f.mistaken }
 
-// Undecided reports that no machine that holds something is to be believed yet. Either more must be asked, or empty
-// ones must be stamped first, since the records that the keeper would give them would make them Unfounded.
-func (f *Founding) Undecided() bool {
-	if f.own == inventory.NoIncarnation {
-		return !f.allAsked()
-	}
-	return f.own.Founded() && !f.certain && !f.mistaken && slices.ContainsFunc(f.sources, func(n *cluster.Node) bool {
-		s, asked := f.stamps[n]
-		return asked && !s.silent && s.incarnation == inventory.NoIncarnation
-	})
-}
+// Undecided reports that no stamped machine is to be believed until the others have been asked.
+func (f *Founding) Undecided() bool { return f.own == inventory.NoIncarnation && !f.allAsked() }
 
-// Foreign reports whether a machine, when last heard, held something that may be of another incarnation.
+// Foreign reports whether a machine, when last heard, had a stamp that may be of another incarnation.
 func (f *Founding) Foreign(n *cluster.Node) bool {
 	i := f.stamps[n].incarnation
-	return i != inventory.NoIncarnation && i != f.own && (f.own != inventory.NoIncarnation || f.allAsked())
+	return i != inventory.NoIncarnation && i != f.own && !f.Undecided()
 }
 
 // ForeignDisks lists the directories that make a machine Foreign, if it knows them.

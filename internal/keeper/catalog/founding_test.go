@@ -10,17 +10,18 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
-// Each story is what a keeper hears, in order. NODE=N is an answer with incarnation N, NODE=u one from unstamped disks
-// that hold something, and NODE- is no answer. The nodes are a buffer, and stores r0, r1, c0 and c1.
+// Each story is what a keeper hears, in order. NODE=N is an answer with incarnation N, NODE=x one from unstamped disks
+// of which one is out of service, and NODE- is no answer. The nodes are a buffer, and stores r0, r1, c0 and c1.
 var foundingStories = []struct{ name, hears, want string }{
-	{"empty disks are a new cluster", "buffer=0 r0=0 r1=0 c0=0 c1=0", "new"},
-	{"also with a store away", "buffer=0 r0=0 r1=0 c0=0 c1-", "new"},
-	{"also once they have frames", "buffer=u r0=u r1=u c0=u c1=u", "u, certain, new"},
-	{"but not before all have been asked", "buffer=0 r0=0 r1=0 c0=0", ""},
-	{"nor while a site is silent", "buffer=0 r0=0 r1=0 c0- c1-", ""},
-	{"nor once it has fallen silent", "buffer=0 r0=0 r1=0 c0=0 c1=0 c0- c1-", ""},
-	{"nor with two stores away", "buffer=0 r0=0 r1- c0=0 c1-", ""},
+	{"empty disks may be founded", "buffer=0 r0=0 r1=0 c0=0 c1=0", "new"},
+	{"but not with a store away", "buffer=0 r0=0 r1=0 c0=0 c1-", ""},
+	{"nor with a buffer away", "buffer- r0=0 r1=0 c0=0 c1=0", ""},
+	{"nor with a disk unread", "buffer=0 r0=0 r1=0 c0=0 c1=x", ""},
+	{"nor before all have been asked", "buffer=0 r0=0 r1=0 c0=0", ""},
+	{"nor once a site has fallen silent", "buffer=0 r0=0 r1=0 c0=0 c1=0 c0- c1-", ""},
 	{"the last disk left gives its own to empty ones", "buffer=0 r0=0 r1=0 c0=0 c1=5", "5"},
+	{"also if it comes late", "buffer=0 r0=0 r1=0 c0- c1- c1=5", "5"},
+	{"and they then make it certain", "buffer=0 r0=0 r1=0 c0- c1=5 buffer=5 r0=5 r1=5", "5, certain"},
 	{"the first to answer does not decide", "c1=5", ""},
 	{"most machines in two locations do", "c1=5 buffer=7 r0=7 r1=7", "7, certain, not c1"},
 	{"also against a whole site", "buffer=7 r0=7 r1=7 c0=5 c1=5", "7, certain, not c0, not c1"},
@@ -31,16 +32,8 @@ var foundingStories = []struct{ name, hears, want string }{
 	{"empty disks do not join an old ledger", "buffer=0 r0=0 r1=0 c0=0 c1=0 ledger=5", "new"},
 	{"an old disk that was alone gives way", "r0=5 r1- c0- c1- buffer- r1=7", "not r1, mistaken"},
 	{"a machine with two is never believed", "r0=1 r1=1 c0=7 c1- buffer-", "7, not r0, not r1"},
-	{"bug 704: an old site fills no gap", "buffer=u r0=u r1=u c0- c1- c0=5 c1=5", "u, certain, not c0, not c1"},
-	{"nor for its own keeper", "c0=5 c1=5 buffer=u r0=u r1=u", "u, certain, not c0, not c1"},
-	{"which stamps nobody when a cut ends", "c0=5 c1=5 buffer- r0- r1- r0=u r1=u", "5, not r0, not r1"},
-	{"and then forgets its site", "c0=5 c1=5 buffer- r0- r1- r0=u buffer=u", "not buffer, not r0, mistaken"},
-	{"bug 1262: late answers undo no founding", "buffer=0 r0=0 r1=0 c0=0 c1=0 r0=5 buffer=u c0=u c0=5 buffer=5",
-		"5, certain"},
+	{"bug 4126: a machine that has yet to be stamped is not foreign", "buffer=0 r0=5 r1=0 c0=0 c1=0 ledger=5", "5, certain"},
 	{"bug 1263: an old buffer does not vouch for itself", "buffer=5 r0- r1- c0- c1-", "5"},
-	{"until the operator joins them", "c0=5 c1=5 buffer=u r0=u r1=u r0=5", "5, certain, not buffer, not r1"},
-	{"an emptied site joins the readout", "r0=u r1=u c0- c1- buffer- buffer=5 r0=5 r1=5", "5, certain"},
-	{"an emptied readout joins the sites", "buffer=u r0=5 r1=5 c0=5 c1=5 buffer=5", "5, certain"},
 }
 
 func TestAKeeperNeverGuessesTheIncarnation(t *testing.T) {
@@ -53,8 +46,8 @@ func TestAKeeperNeverGuessesTheIncarnation(t *testing.T) {
 				f.Miss(config.Node(strings.TrimSuffix(name, "-")))
 			case name == "ledger":
 				f.HearLedger(inventory.Incarnation(said[0] - '0'))
-			case said == "u":
-				f.Hear(config.Node(name), inventory.Update{Incarnation: inventory.Unfounded})
+			case said == "x":
+				f.Hear(config.Node(name), inventory.Update{Gauges: inventory.Gauges{Disks: 2, DisksOut: make([]inventory.DiskProblem, 1)}})
 			default:
 				f.Hear(config.Node(name), inventory.Update{Incarnation: inventory.Incarnation(said[0] - '0')})
 			}
@@ -73,7 +66,6 @@ func describeFounding(f *Founding, config *cluster.Config) string {
 		}
 	}
 	offer := f.Offer()
-	add(offer.Incarnation == inventory.Unfounded, "u")
 	add(offer.Incarnation.Founded(), fmt.Sprint(offer.Incarnation))
 	add(offer.Certain, "certain")
 	add(f.IsNew(), "new")
@@ -143,22 +135,6 @@ func TestAddedMachinesDoNotPassForANewCluster(t *testing.T) {
 			if got := c.Offer().Incarnation; got != 5 {
 				t.Errorf("with the old machines %s, and %v added, the keeper offers %d", name, counts, got)
 			}
-		}
-	}
-}
-
-// Bug 1261. A machine that got the survivor's records before its incarnation would pass for one that began without it.
-func TestASurvivorIsBelievedOnlyOnceTheEmptyMachinesAreStamped(t *testing.T) {
-	config := newScene(t).config
-	f := NewFounding(config)
-	for _, name := range []string{"r0", "r1", "c1"} {
-		f.Miss(config.Node(name))
-	}
-	f.Hear(config.Node("c0"), inventory.Update{Incarnation: 5})
-	for _, stamp := range []inventory.Incarnation{inventory.NoIncarnation, 5} {
-		f.Hear(config.Node("buffer"), inventory.Update{Incarnation: stamp})
-		if f.Undecided() != (stamp != 5) || f.Offer().Incarnation != 5 {
-			t.Errorf("the buffer has %d, undecided is %v, and the offer %v", stamp, f.Undecided(), f.Offer())
 		}
 	}
 }

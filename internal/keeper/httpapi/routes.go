@@ -10,6 +10,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/openapi"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
@@ -100,6 +101,9 @@ func (a *API) serve(pattern string, scope auth.Scope, on watch.Basis, behind che
 		if err := a.watch.AwaitHeard(r.Context(), on); err != nil {
 			return err
 		}
+		if err := a.refuseUnfounded(r); err != nil {
+			return err
+		}
 		if err := a.markIfBehind(w, r, t, behind); err != nil {
 			return err
 		}
@@ -112,6 +116,16 @@ func (a *API) serve(pattern string, scope auth.Scope, on watch.Basis, behind che
 			return a.confirmUnheard(r.Context(), t.Run, err)
 		})
 	})
+}
+
+// refuseUnfounded lets a keeper that has found no stamped disk give only its status. After a disaster, the silent
+// machines may have any run.
+func (a *API) refuseUnfounded(r *http.Request) error {
+	err := watch.AskFounding(a.watch, (*catalog.Founding).Problem)
+	if err == nil || r.Pattern == "GET /v1/status" || r.Pattern == "GET /v1/overview" {
+		return nil
+	}
+	return wire.Errorf(http.StatusServiceUnavailable, "%w", err)
 }
 
 // refuseDeleted lets clients do nothing with a deleted run but see its record, read its late frames, and delete or
@@ -146,7 +160,7 @@ func (a *API) vouched(answer request.Handler) request.Handler {
 // for false.
 func checkFlags(query url.Values) error {
 	for _, name := range []string{
-		"accept_loss", "beyond_end", "connected", "follow", "force", "inputs", "join", "local", "now", "once", "passes",
+		"accept_loss", "beyond_end", "connected", "follow", "force", "inputs", "local", "now", "once", "passes",
 		"skip_archive_check",
 	} {
 		if values := query[name]; len(values) > 1 || len(values) == 1 && values[0] != "true" && values[0] != "false" {

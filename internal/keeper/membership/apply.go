@@ -120,6 +120,7 @@ func (m *Manager) plan(
 	for _, problem := range timing.Check(next.Deadline, next.StoreGrace) {
 		outcome.Warnings = append(outcome.Warnings, fmt.Sprint(problem))
 	}
+	outcome.Warnings = append(outcome.Warnings, next.ShapeWarnings()...)
 	if len(next.Select("", cluster.Worker)) == 0 {
 		outcome.Warnings = append(outcome.Warnings, "the file has no worker, so nothing is processed")
 	}

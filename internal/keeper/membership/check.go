@@ -67,7 +67,7 @@ func (m *Manager) checkFixed(now, next *cluster.Config) error {
 	case !slices.ContainsFunc(now.Select("", cluster.Keeper), next.Lists):
 		return errors.New("the file has none of today's keepers, so nobody could hand it out: add the new ones first")
 	}
-	return nil
+	return now.CheckShrinksTo(next)
 }
 
 // removed lists the nodes that the next file lacks, or gives another role or location.

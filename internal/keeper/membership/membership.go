@@ -1,4 +1,4 @@
-// Package membership puts the cluster's maps in order in the ledger.
+// Package membership founds the cluster (create.go), and puts its maps in order in the ledger.
 //
 // A new map comes from `butterfly cluster apply` (apply.go), or from the file with which a keeper has started
 // (ownfile.go). Either must pass the same check (check.go).
@@ -55,11 +55,15 @@ func New(watcher *watch.Watcher, db *resultdb.DB) *Manager {
 	}
 	m.Server.Public("GET /v1/cluster", auth.Admin, m.show)
 	m.Server.Public("POST /v1/cluster", auth.Admin, m.apply)
+	m.Server.Public("POST /v1/cluster/create", auth.Admin, m.create)
 	return m
 }
 
 // Run keeps the keeper's map and the ledger's the same, and offers the keeper's own file, until ctx ends.
 func (m *Manager) Run(ctx context.Context) {
+	for _, warning := range m.Config.Now().ShapeWarnings() {
+		m.Log.Warn(warning)
+	}
 	var seen sighting
 	for pause := watch.Tick; clock.Tick(ctx, pause); {
 		if !m.db.Loaded() || m.db.Problem() != nil {

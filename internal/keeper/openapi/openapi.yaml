@@ -1125,6 +1125,25 @@ paths:
         <<: *ofChange
         "200": {description: What changes, content: {application/json: {schema: {$ref: "#/components/schemas/Applied"}}}}
 
+  /v1/cluster/create:
+    post:
+      operationId: createCluster
+      summary: Found a new cluster, once every buffer and store has started on empty disks
+      security: *admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [file, incarnation]
+              properties:
+                file: {type: string, contentEncoding: base64, description: The cluster file that the nodes have started with}
+                incarnation: {type: string, description: 'A random decimal number above 1 and below 2^64. A repeat of the request has the same'}
+      responses:
+        <<: *ofChange
+        "204": {description: The cluster is founded}
+
   /v1/revocations:
     get:
       operationId: listRevocations
@@ -1171,7 +1190,6 @@ paths:
       security: *admin
       parameters:
         - {name: accept_loss, in: query, schema: {type: boolean}, description: Go on although the backups may lack a result that was shown}
-        - {name: join, in: query, schema: {type: boolean}, description: 'After a disaster, make one cluster of the machines that kept their data and those that began empty'}
       responses:
         <<: *refusals
         "200": {description: What was taken back, content: {application/json: {schema: {$ref: "#/components/schemas/Restored"}}}}

@@ -94,7 +94,7 @@ func (f follower) Load(revision int64, records []results.Record) error {
 	ofLedger, empty := results.IncarnationIn(records), results.IsEmpty(records)
 	if empty {
 		var err error
-		if ofLedger, err = f.found(f.ctx); err != nil {
+		if ofLedger, err = f.finishFounding(f.ctx); err != nil {
 			return err
 		}
 	}

@@ -14,7 +14,7 @@ const foundingKey = "founding"
 var ErrOtherIncarnation = fmt.Errorf(
 	"%w: it or the stores' disks are from before the cluster was wiped; see docs/operations.md", ErrBackwards)
 
-// Found gives a new cluster its incarnation. Any keeper may try, and the first wins.
+// Found gives a new cluster its incarnation. Of two commands, the first wins.
 func Found(incarnation uint64) Txn {
 	return Txn{
 		If:   []Condition{noIdentity(), absent(foundingKey)},

@@ -38,8 +38,6 @@ type Evidence struct {
 	Doubts []string
 	// AcceptLoss lets the restore go on despite any doubt.
 	AcceptLoss bool
-	// Join says that machines have worked on empty disks, and are being joined to the cluster.
-	Join bool
 	// Runs has the latest copy of each run's record that buffers and stores have.
 	Runs map[uint64]inventory.RunRecord
 }

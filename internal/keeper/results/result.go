@@ -156,8 +156,6 @@ type Archive interface {
 	// Incarnation is that of the cluster to which the stores belong, once the keeper knows it.
 	// It is given the ledger's, or 0.
 	Incarnation(ofLedger uint64) (uint64, error)
-	// IsNew reports whether a cluster may be founded, since no disk has an incarnation.
-	IsNew() bool
 	// Found stamps stores with a new cluster's incarnation, unless they have another.
 	Found(ctx context.Context, incarnation uint64) error
 }

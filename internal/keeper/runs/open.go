@@ -13,7 +13,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/passes"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
@@ -183,7 +182,6 @@ func (m *Manager) readOpening(w http.ResponseWriter, r *http.Request, t request.
 	if !spec.Exact {
 		o.RunRequest = m.watch.UnderMap(o.RunRequest, config, promptKeys(spec))
 	}
-	o.Unfounded = !watch.AskFounding(m.watch, (*catalog.Founding).Own).Founded()
 	return o, err
 }
 

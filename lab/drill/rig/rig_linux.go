@@ -67,6 +67,11 @@ func Start(ctx context.Context, o Options) (*Rig, error) {
 		err = unplayable(each(r.machines, (*machine).settle))
 	}
 	if err == nil {
+		founding, cancel := context.WithTimeout(ctx, readyPatience)
+		err = r.Cluster.FoundIfNew(founding, r.Dialer(cluster.Readout))
+		cancel()
+	}
+	if err == nil {
 		err = r.awaitReady(ctx)
 	}
 	if err != nil {

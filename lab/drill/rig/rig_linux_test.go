@@ -22,6 +22,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/node"
@@ -75,6 +76,7 @@ func playNode(clusterFile, name string) error {
 			leads.Set(1)
 		}
 		n.Metrics.MustRegister(leads)
+		n.Server.Public("POST /v1/cluster/create", auth.Admin, func(http.ResponseWriter, *http.Request) error { return nil })
 		return n.Serve(ctx, nil)
 	})
 }

@@ -84,6 +84,9 @@ func Start(ctx context.Context, part Part, binary, out string, run int64, w *rec
 	if err := errors.Join(each(l.nodes, onDisks(volume.create)), each(l.nodes, l.start)); err != nil {
 		return nil, err
 	}
+	if err := l.found(ctx); err != nil {
+		return nil, err
+	}
 	for start := time.Now(); l.unready(ctx) != ""; {
 		if !api.Sleep(ctx, 500*time.Millisecond) || time.Since(start) > 2*time.Minute {
 			return nil, fmt.Errorf("the cluster did not start: %s", l.unready(ctx))
@@ -132,7 +135,7 @@ func (l *Lab) writeClusterFile() error {
 		return err
 	}
 	var b strings.Builder
-	fmt.Fprintf(&b, "name: %s\nsites: [%s, %s]\nmount_check: false\n%s\n", l.name, ridgeway, corbel, l.settings)
+	fmt.Fprintf(&b, "name: %s\nsites: [%s, %s]\nmount_check: false\nrehearsal: true\n%s\n", l.name, ridgeway, corbel, l.settings)
 	fmt.Fprintf(&b, "limits: {token:physicist: {requests: %d, bytes: %dB%s}}\n",
 		physicistRequests, physicistBytes, l.physicistQuota)
 	fmt.Fprintf(&b, "programs:\n  prompt: {command: [%q, program], resident: true}\n  once: {command: [%[1]q, once]}\n", self)
@@ -173,6 +176,15 @@ func (l *Lab) writeClusterFile() error {
 func (l *Lab) etcdAddresses(member *node) (peer, client string) {
 	host, i := subnet(member.Location)+".2", member.number
 	return fmt.Sprintf("%s:%d", host, 7100+i), fmt.Sprintf("%s:%d", host, 7200+i)
+}
+
+// found founds the cluster, whose nodes have all started on empty disks.
+func (l *Lab) found(ctx context.Context) error {
+	output, err := (&stage{Lab: l, ctx: ctx}).command("cluster", "create", l.ClusterFile(), "--patience", "2m")
+	if err != nil {
+		return fmt.Errorf("butterfly cluster create: %w: %s", err, output)
+	}
+	return nil
 }
 
 // unready names a node that cannot do its job, and why.

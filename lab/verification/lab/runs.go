@@ -212,6 +212,7 @@ func returnFromBeforeTheWipe(s *stage, a, _ string) {
 	old := s.oneEach(a, "store", "buffer")
 	s.snapshot(old)
 	s.hold(0, s.wipe(s.nodes))
+	s.try(s.found(s.ctx))
 	s.awaitReady()
 
 	s.lastRun -= 2
@@ -268,13 +269,16 @@ func wipeUnderNewName(s *stage, a, _ string) {
 		}
 	})
 
-	s.awaitBuffers()
+	output, err := s.command("cluster", "create", s.ClusterFile(), "--patience", "5s")
+	s.require(check, err != nil, "no cluster is founded without %s: %s", missed.Name, output)
+	s.require(check, maps.Equal(missed.volume.dataSums(), before), "the %d data files that missed the wipe are as they were", len(before))
+	s.hold(0, s.wipe([]*node{missed}))
+	s.try(s.found(s.ctx))
+	s.awaitReady()
 	s.quiet.next = 0
 	s.expect(check, s.keeper(a), http.MethodPut, "", `{"period":"1s"}`, http.StatusCreated, http.StatusOK, http.StatusAccepted)
 	frames := s.sendRows(check, 2, 200_000)
 	s.awaitAtBothSites(check, frames)
-	s.require(check, maps.Equal(missed.volume.dataSums(), before), "the %d data files that missed the wipe are as they were", len(before))
-	s.hold(0, s.wipe([]*node{missed}))
 	s.requireOK(check, "prompt", frames)
 	s.end(check)
 	s.awaitState(check, "prompt", "complete")

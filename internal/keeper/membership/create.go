@@ -1,0 +1,78 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// create answers POST /v1/cluster/create.
+func (m *Manager) create(w http.ResponseWriter, r *http.Request) error {
+	var req client.CreateRequest
+	if err := wire.ReadJSON(r, &req); err != nil {
+		return err
+	}
+	incarnation := inventory.Incarnation(req.Incarnation)
+	file, err := cluster.Parse("the file", req.File)
+	if err == nil && !incarnation.Founded() {
+		err = errors.New("incarnation must be a random number above 1")
+	}
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "%w", err)
+	}
+	if err := errors.Join(file.CheckFitForData(), m.checkIsOwn(file)); err != nil {
+		return wire.Errorf(http.StatusConflict, "%w", err)
+	}
+	request.ShowingLife(w, func() { err = m.found(r.Context(), incarnation) })
+	switch {
+	case errors.Is(err, catalog.ErrFounded), errors.Is(err, resultdb.ErrUsed):
+		return wire.Errorf(http.StatusConflict, "%w. Nothing was changed; docs/operations.md says how to wipe it", err)
+	case err != nil:
+		return wire.Errorf(http.StatusServiceUnavailable, "%w", err)
+	}
+	m.Log.Warn("the cluster was founded", "by", wire.Bearer(r), "client", r.RemoteAddr)
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// checkIsOwn refuses a file that is not this keeper's own, since that is the one which becomes the first map.
+func (m *Manager) checkIsOwn(file *cluster.Config) error {
+	own := m.Maps.OwnSettings()
+	if file.Settings().Digest() == m.digest && own.SameMembers(file) {
+		return nil
+	}
+	return fmt.Errorf("%s has started with another cluster file, and all nodes must have this one: %s",
+		m.Self.Name, strings.Join(own.Changes(file.Settings()), "; "))
+}
+
+// found has the ledger record an incarnation, and returns once every buffer and store is stamped with it.
+// If it stops after the ledger's write, keepers finish the founding by themselves.
+func (m *Manager) found(ctx context.Context, incarnation inventory.Incarnation) error {
+	if err := watch.AskFounding(m.watch, func(f *catalog.Founding) error { return f.MayFound(incarnation) }); err != nil {
+		return err
+	}
+	if err := m.db.Found(ctx, uint64(incarnation)); errors.Is(err, resultdb.ErrUsed) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("the ledger has not started, which needs all its members but one: %w", err)
+	}
+	machines := slices.Concat(m.Config.Select("", cluster.Buffer), m.Config.Select("", cluster.Store))
+	if _, failed := watch.AskAll(ctx, m.Client, protocol.Found, machines, incarnation); len(failed) > 0 {
+		return fmt.Errorf("the cluster is founded, and these machines join it when they answer: %s",
+			strings.Join(cluster.Names(failed), ", "))
+	}
+	return nil
+}
