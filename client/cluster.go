@@ -7,6 +7,8 @@ import (
 
 // A ClusterMap is the cluster file that all nodes go by.
 type ClusterMap struct {
+	// Held is as in MapStatus.
+	Held []string `json:"held,omitempty"`
 	// Epoch counts the cluster's maps from 1. With 0, the keeper has heard of none, and File is its own.
 	Epoch uint64 `json:"epoch"`
 	File  []byte `json:"file"`
@@ -32,6 +34,8 @@ type MapStatus struct {
 	Unwarranted string `json:"unwarranted,omitempty"`
 	// Missigned says that another authority signed the map. Workers then run a program only if their files agree.
 	Missigned bool `json:"missigned,omitempty"`
+	// Held names the programs that an earlier release has run, and that wait for a signed file to be applied.
+	Held []string `json:"held,omitempty"`
 }
 
 // An ApplyRequest makes a cluster file the cluster's own.
@@ -43,6 +47,8 @@ type ApplyRequest struct {
 	SignatureNumber int64  `json:"signature_number,omitempty"`
 	// GiveUp names what File removes although it is in use: silent machines, and open runs' streams and programs.
 	GiveUp []string `json:"give_up,omitempty"`
+	// Hold names held programs that are to stay so. A signed file releases all others.
+	Hold []string `json:"hold,omitempty"`
 	// DryRun changes nothing.
 	DryRun bool `json:"dry_run,omitempty"`
 	// Replaces is the Epoch with which a dry run has answered. It keeps a late request from undoing a newer one.

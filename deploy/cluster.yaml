@@ -5,6 +5,7 @@ name: halcyon
 sites: [ridgeway, corbel]
 
 programs:
+  # A program finds only the files of its dir that it lists under copy or link.
   prompt: {command: [/opt/halcyon/bin/reconstruct], resident: true}
   calibrate: {command: [/opt/halcyon/bin/calibrate]}
 

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -201,8 +203,14 @@ func sayWhatIsSigned(s *session, config *cluster.Config, current client.ClusterM
 		}
 		before = signed.Settings().Programs()
 	}
-	for _, line := range before.Changes(config.Settings().Programs()) {
+	after := config.Settings().Programs()
+	for _, line := range before.Changes(after) {
 		fmt.Fprintln(s.notes, "To be signed, for workers to run:", line)
+	}
+	for _, name := range slices.Sorted(maps.Keys(config.Programs)) {
+		if !slices.Contains(current.Held, name) && !before.SameProgram(after, name) { // the keeper describes those
+			fmt.Fprintf(s.notes, "The program %s %s.\n", name, config.Programs[name].Describe())
+		}
 	}
 	return nil
 }

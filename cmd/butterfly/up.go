@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -34,7 +32,9 @@ When all is ready, DIR/cluster.json says how to reach it. Logs are in DIR/logs.
 A node that dies is not restarted. An existing DIR is resumed, with the size that it has.
 
 PROGRAM is the prompt pass's: it gets a frame on standard input, writes the
-output to standard output, and exits 0. The default is "cksum".`,
+output to standard output, and exits 0. The default is "cksum". It finds the files
+that its arguments name, and no others by a relative path. To give it more, list
+them under "link" or "copy" in DIR/cluster.yaml, and apply that file.`,
 		RunE: func(cmd *cobra.Command, program []string) error {
 			if len(program) > 0 && cmd.ArgsLenAtDash() != 0 {
 				return cli.UsageError(errors.New("put -- before the program"))
@@ -45,6 +45,8 @@ output to standard output, and exits 0. The default is "cksum".`,
 			}
 			if len(program) == 0 && !local.Exists(dir) {
 				program = []string{defaultProgram}
+			} else if len(program) == 0 {
+				program = systemTool(dir)
 			}
 			shape, err := upShape(scenarioPath, program)
 			if err != nil {
@@ -54,7 +56,11 @@ output to standard output, and exits 0. The default is "cksum".`,
 			if err != nil {
 				return err
 			}
-			return up(cmd.Context(), c, cmd.ErrOrStderr())
+			if len(program) > 0 {
+				fmt.Fprintf(cmd.ErrOrStderr(), "The program %s. That is declared in %s.\n",
+					shape.Programs[frame.Prompt].Describe(), c.ConfigPath())
+			}
+			return up(cmd.Context(), c, len(program) > 0, cmd.ErrOrStderr())
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the `DIR` for the cluster's files and data")
@@ -75,23 +81,16 @@ func upShape(scenarioPath string, program []string) (local.Shape, error) {
 	if len(program) == 0 {
 		return shape, nil
 	}
-	// A worker that is started again elsewhere must run the same program on the same files.
 	here, err := os.Getwd()
 	if err != nil {
 		return shape, err
 	}
-	path, err := exec.LookPath(program[0])
-	if err != nil {
-		return shape, err
-	}
-	if !filepath.IsAbs(path) {
-		path = filepath.Join(here, path)
-	}
-	shape.Programs = map[string]cluster.Program{frame.Prompt: {Command: append([]string{path}, program[1:]...), Dir: here}}
-	return shape, nil
+	prompt, err := declareCommand(here, program)
+	shape.Programs = map[string]cluster.Program{frame.Prompt: prompt}
+	return shape, err
 }
 
-func up(ctx context.Context, c *local.Cluster, out io.Writer) error {
+func up(ctx context.Context, c *local.Cluster, declared bool, out io.Writer) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	defer node.OnHangUp(stop)() // a terminal that closes stops the nodes in order
@@ -106,6 +105,9 @@ func up(ctx context.Context, c *local.Cluster, out io.Writer) error {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if err := releasePrompt(ctx, c, declared, out); err != nil { // frames must be taken all the same
+		fmt.Fprintln(out, "The cluster's programs could not be checked, so see `butterfly status`:", err)
 	}
 	fmt.Fprintf(out, "Ready: %s. Ctrl-C stops the cluster.\n", c.InfoPath())
 	<-ctx.Done()

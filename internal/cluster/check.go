@@ -98,7 +98,7 @@ func (c checker) settings() {
 func (c checker) program(key, name string) {
 	p := c.config.Programs[name]
 	c.name(key, name)
-	c.must(len(p.Command) > 0 && p.Command[0] != "", key+".command", "missing")
+	c.declarations(key, p)
 	c.must(c.config.MaxOutput(name) <= int64(c.config.MaxFrame), key+".max_output", "must be at most max_frame")
 	c.must(p.ID == "" || programID.MatchString(p.ID), key+".id", "must be a program_id, of 16 hexadecimal digits")
 	c.must(p.Timeout >= 0, key+".timeout", "must not be negative")

@@ -146,9 +146,17 @@ func (n *Node) SlotsInAll() int { return cmp.Or(n.Now().MaxSlots, n.Now().Slots)
 
 // A Program is a command that workers may run on frames.
 type Program struct {
-	Command []string `yaml:"command,flow"`
-	// Dir is where the program runs; if empty, where the worker was started.
+	Command []string `yaml:"command,flow,omitempty"`
+	// Script is a line for `bash -euo pipefail`, in place of Command. Arguments gives whichever is set.
+	Script string `yaml:"script,omitempty"`
+	// Dir has the program's files. With none, its working directory is empty.
 	Dir string `yaml:"dir,omitempty"`
+	// Copy and Link are the paths below Dir that each process finds in its working directory, as private copies or as
+	// symbolic links. If neither is given, all of a small Dir is copied.
+	Copy Paths `yaml:"copy,flow,omitempty"`
+	Link Paths `yaml:"link,flow,omitempty"`
+	// Stdin is StdinFile or StdinPipe. Empty means a file.
+	Stdin string `yaml:"stdin,omitempty"`
 	// Build, if set, lists all the files, directories and digests that identify the program's build, in place of those found in Command.
 	Build []string `yaml:"build,flow,omitempty"`
 	// ID, if set, is the program_id of the build that new passes take, in place of the one that most workers have.
@@ -169,6 +177,14 @@ type Program struct {
 	// off because a program with the key can act as the worker. Turn it on only for a trusted program that cannot run in the sandbox. See
 	// journal/sandbox.md.
 	Unconfined bool `yaml:"unconfined,omitempty"`
+	// WeakSandbox lets the program run in a sandbox that hides its worker's key, but cannot hide other jobs' keys or
+	// protect other nodes' data. There is no gain to measure. Turn it on only for a trusted program, when a worker asks
+	// for it. See journal/declared-directories.md.
+	WeakSandbox bool `yaml:"weak_sandbox,omitempty"`
+	// Unwatched programs are not traced. That lets them use a debugger, a sanitizer or a setuid helper, or run on a
+	// machine that forbids tracing. It is off because a stage that is killed or fails may then go unnoticed, and each
+	// result comes a second later. Turn it on when a worker asks for it. See journal/declared-directories.md.
+	Unwatched bool `yaml:"unwatched,omitempty"`
 	// MaxOutput, if set, bounds one output in place of MaxFrame.
 	MaxOutput Size `yaml:"max_output,omitempty"`
 	// Slots, if set, is how many of a worker's slots one task takes.

@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,6 +19,78 @@ const (
 	OutputDirVariable = "BUTTERFLY_OUTPUT_DIR"
 )
 
+// DirVariable names a program's real dir to its processes.
+const DirVariable = "BUTTERFLY_DIR"
+
+// The kinds of standard input of a process for one task.
+const (
+	StdinFile = "file"
+	StdinPipe = "pipe"
+)
+
+// Paths is a list for which `[]` says something else than leaving it out.
+type Paths []string
+
+// IsZero keeps an empty list in a file that is written.
+func (p Paths) IsZero() bool { return p == nil }
+
+// Arguments are the program's Command, or those that run its Script.
+func (p Program) Arguments() []string {
+	if p.Script != "" {
+		return []string{"bash", "-euo", "pipefail", "-c", p.Script}
+	}
+	return p.Command
+}
+
+// Describe ends a sentence about a program, with what its processes get.
+func (p Program) Describe() string {
+	var has []string
+	if len(p.Copy) > 0 {
+		has = append(has, "copies of "+strings.Join(p.Copy, ", "))
+	}
+	if len(p.Link) > 0 {
+		has = append(has, "links to "+strings.Join(p.Link, ", "))
+	}
+	text := "starts in an empty directory"
+	if len(has) > 0 {
+		text = "starts in a new directory with only " + strings.Join(has, " and ") + ", from " + p.Dir
+	} else if p.Dir != "" && p.Copy == nil && p.Link == nil {
+		text = "starts in a copy of " + p.Dir + ", which may have up to 1,000 files and 100 MB"
+	}
+	text += ", and finds nothing through `..`"
+	if p.Resident || p.Shared {
+		return text
+	}
+	return text + "; its standard input is a " + cmp.Or(p.Stdin, StdinFile) + ", and its standard output a pipe"
+}
+
+// declarations checks what a program says that it runs and needs.
+func (c checker) declarations(key string, p Program) {
+	c.must(p.Script != "" || len(p.Command) > 0 && p.Command[0] != "", key+".command", "missing")
+	c.must(p.Script == "" || len(p.Command) == 0, key+".script", "takes the place of command, so give only one")
+	c.must(p.Stdin == "" || p.Stdin == StdinFile || p.Stdin == StdinPipe, key+".stdin", "must be file or pipe")
+	c.must(
+		p.Stdin == "" || !p.Resident && !p.Shared,
+		key+".stdin",
+		"is only for a program with a process for each task",
+	)
+	c.must(p.Dir != "" || len(p.Copy)+len(p.Link) == 0, key+".dir", "missing; copy and link list paths below it")
+	all := slices.Concat(p.Link, p.Copy)
+	for i, path := range all {
+		list := key + ".copy"
+		if i < len(p.Link) {
+			list = key + ".link"
+			c.must(filepath.Clean(path) != ".", list, "must name the entries of dir, and not dir itself")
+		}
+		c.must(filepath.IsLocal(path), list, "%q is not below dir; choose a dir that has it, or have the program "+
+			"read it through $%s", path, DirVariable)
+		for j, link := range p.Link {
+			covered := i != j && strings.HasPrefix(filepath.Clean(path)+"/", filepath.Clean(link)+"/")
+			c.must(!covered, list, "%q is already given by the link %q", path, link)
+		}
+	}
+}
+
 var programID = regexp.MustCompile(`^[0-9a-f]{16}$`)
 
 var variable = regexp.MustCompile(`\$BUTTERFLY_\w+|\$\{BUTTERFLY_\w+\}`)
@@ -25,7 +99,7 @@ func variableName(mention string) string { return strings.Trim(mention, "${}") }
 
 // Mentions reports whether one of the program's arguments has the variable in it.
 func (p Program) Mentions(name string) bool {
-	return slices.ContainsFunc(p.Command, func(argument string) bool {
+	return slices.ContainsFunc(p.Arguments(), func(argument string) bool {
 		return slices.ContainsFunc(variable.FindAllString(argument, -1), func(mention string) bool { return variableName(mention) == name })
 	})
 }
@@ -33,7 +107,7 @@ func (p Program) Mentions(name string) bool {
 // Expand is the command with paths in place of the variables that have some. A variable that is a whole
 // argument becomes one argument for each path. Other variables are left for a shell, which can quote them.
 func (p Program) Expand(paths map[string][]string) (command []string) {
-	for _, argument := range p.Command {
+	for _, argument := range p.Arguments() {
 		if list, known := paths[variableName(argument)]; known && variable.FindString(argument) == argument {
 			command = append(command, list...)
 			continue

@@ -44,3 +44,28 @@ func TestNoProgramGetsAVariablesNameForItsValue(t *testing.T) {
 		t.Error("a task must be refused just if its pass lacks the file")
 	}
 }
+
+func TestWhatAProgramMayDeclare(t *testing.T) {
+	for text, problem := range map[string]string{
+		`{script: "a | b", dir: d, copy: [., a], link: [a/b], stdin: pipe}`: "",
+		`{command: [a], dir: d, link: []}`:                                  "",
+		`{command: [a], script: b}`:                                         "only one",
+		`{script: a, copy: [b]}`:                                            "dir: missing",
+		`{script: a, dir: d, copy: [../calib]}`:                             "$BUTTERFLY_DIR",
+		`{script: a, dir: d, link: [/etc]}`:                                 "not below dir",
+		`{script: a, dir: d, link: [.]}`:                                    "not dir itself",
+		`{script: a, dir: d, copy: [a/b], link: [a]}`:                       "already given",
+		`{script: a, stdin: tty}`:                                           "file or pipe",
+		`{script: a, stdin: pipe, resident: true}`:                          "for each task",
+	} {
+		var p Program
+		assert.Must(0, strictyaml.Decode("", []byte(text), &p).Err())
+		config := assert.Must(Parse("/f.yaml", []byte(valid)))
+		config.Programs["scale"] = p
+		config, err := Parse("/f.yaml", assert.Must(strictyaml.Marshal(config)))
+		if err != nil && (problem == "" || !strings.Contains(err.Error(), problem)) ||
+			err == nil && (problem != "" || config.Programs["scale"].Link == nil) {
+			t.Errorf("%s gets %v", text, err)
+		}
+	}
+}

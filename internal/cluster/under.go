@@ -12,6 +12,8 @@ type Origin struct {
 	BufferLeft int64
 	// Takes lists the streams that the node which goes by the Config takes. See TakenBy.
 	Takes []string
+	// Held names the programs that no worker may run until a file is applied. See clustermap.Map.Holds.
+	Held []string
 	// Unwarranted says that the node goes by earlier safeguards than the map's, for which no admin has vouched.
 	Unwarranted bool
 }

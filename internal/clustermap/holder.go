@@ -146,7 +146,7 @@ func (h *Holder) goBy(m *Map, memory Memory) error {
 	}
 	next := &state{Map: m, Memory: memory, shared: shared, replaced: make(chan struct{})}
 	origin := cluster.Origin{Serial: m.Serial, EverTook: m.EverTook, BufferLeft: m.BufferLeft}
-	origin.Takes = h.streams(m, shared)
+	origin.Takes, origin.Held = h.streams(m, shared), m.heldOf(shared)
 	var safeguards *cluster.Config
 	if h.self.Role == cluster.Keeper || h.self.Role == cluster.Store {
 		safeguards = h.judge(next)

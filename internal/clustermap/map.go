@@ -29,6 +29,11 @@ type Map struct {
 	// Closed names the buffers that take no frame, since they are about to be removed.
 	Closed []string `json:"closed,omitempty"`
 
+	// Declared is the Serial of the first map, or of the last that released programs. It is 0 while all are held.
+	// Held names those that are still held after a release. See held.go.
+	Declared int64    `json:"declared,omitempty"`
+	Held     []string `json:"held,omitempty"`
+
 	// Signature, if set, is the authority's, of the last file that it signed. That is SignedFile, or else File.
 	// Workers take programs from no other, so whoever has a keeper's key cannot have them run a command.
 	Signature  []byte `json:"signature,omitempty"`
@@ -54,8 +59,8 @@ func (m *Map) Next(file *cluster.Config, signature []byte, now time.Time) *Map {
 		File: file.Text(), Signature: signature,
 		Digests: append(slices.Clip(m.Digests), file.Settings().Digest()), EverTook: map[string][]string{},
 	}
-	if next.Founded = m.Founded; m.Epoch == 0 {
-		next.Founded = next.Serial
+	if next.Founded, next.Declared, next.Held = m.Founded, m.Declared, m.Held; m.Epoch == 0 {
+		next.Founded, next.Declared = next.Serial, next.Serial
 	}
 	next.FirstGrace, next.BufferLeft = file.DeleteGrace, m.BufferLeft
 	if before, err := file.ParseBeside(m.File); err == nil {

@@ -77,7 +77,7 @@ type Cause uint8
 const (
 	NoRoom       Cause = iota + 1 // other things fill the worker's scratch disk, or the stores
 	Signalled                     // the program got a signal that preemption sends
-	LargeDir                      // scratch cannot show the program's dir, which only a person can mend
+	LargeDir                      // the worker cannot give the program what it declares, which only a person can mend
 	Transferring                  // its inputs or its output are on their way, so the time is not the program's
 )
 

@@ -22,6 +22,7 @@ func (p *programs) followMap(ctx context.Context) {
 func (p *programs) allow(specs map[string]cluster.Program) {
 	before, next := p.allowed(), map[string]*installation{}
 	for name, spec := range specs {
+		spec.Command = spec.Arguments()
 		if next[name] = before[name]; next[name] == nil || !reflect.DeepEqual(before[name].spec, spec) {
 			next[name] = p.newInstallation(name, spec)
 		}
@@ -35,7 +36,7 @@ func (p *programs) newInstallation(name string, spec cluster.Program) *installat
 	if !in.simulated {
 		in.doubts = Doubts(spec)
 	}
-	in.source = p.newSource(p.node, spec)
+	in.source = p.newSource(spec)
 	in.refusal = p.checkConfinement(in)
 	if _, err := in.look(); err != nil {
 		p.log.Warn("program is not installed here", "program", name, "error", err)

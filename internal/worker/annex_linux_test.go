@@ -198,6 +198,9 @@ func TestEveryForgottenJobIsNoticed(t *testing.T) {
 		b := newBench(t, spec, t.TempDir())
 		for _, first := range []string{"echo half >a", "true"} {
 			if h := b.harvest(t, first+`; (sleep 999; echo rest >>a) >/dev/null 2>&1 &`); h.State == work.Finished {
+				if !spec.Resident && !spec.Shared {
+					t.Fatalf("the task is ok with %q", h.files)
+				}
 				t.Skipf("expected to fail: the task is ok with %q", h.files)
 			}
 		}

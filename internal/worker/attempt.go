@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
@@ -18,7 +19,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 	"github.com/halcyon-daq/butterfly/internal/work"
-	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -58,18 +58,27 @@ func (t turns) take(ctx context.Context) (end func()) {
 	}
 }
 
-// maxTries bounds the runs of a program in one attempt. Each may show one more thing that it needs.
-const maxTries = 12
+// maxTries bounds the runs of a program in one attempt. Only errDisturbed leads to another.
+const maxTries = 3
+
+func repeatIfDisturbed(log *slog.Logger, run func() error) error {
+	err := run()
+	for tries := 1; errors.Is(err, errDisturbed) && tries < maxTries; tries++ {
+		log.Warn("running a task again", "error", err)
+		err = run()
+	}
+	return err
+}
 
 // attempt fetches a task's inputs, runs the program on them, and stores the output. Only
 // the program's own failure, or a task that is too large, is reported as Failed.
 func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.Report {
-	output, report, err := w.produce(ctx, l, job)
-	// If this were handed back, every other worker would have to learn the same before the task came here again.
-	for tries := 1; teaches(err) && tries < maxTries; tries++ {
-		w.node.Log.Warn("running a task again", "attempt", job.Lease.Attempt, "error", err)
+	var output []byte
+	var report work.Report
+	err := repeatIfDisturbed(w.node.Log, func() (err error) {
 		output, report, err = w.produce(ctx, l, job)
-	}
+		return err
+	})
 	switch {
 	case job.Lease.Canary:
 		report.Annex = nil
@@ -96,11 +105,6 @@ func (w *worker) keep(ctx context.Context, l *lease, job protocol.Job, object []
 		}
 		return err
 	})
-}
-
-// teaches reports whether the worker has learned from an error how to run the task better.
-func teaches(err error) bool {
-	return errors.Is(err, errDisturbed) || errors.Is(err, workdir.ErrInexact)
 }
 
 // produce fetches a task's inputs, runs the program once, and gives the object to store.
@@ -142,14 +146,23 @@ func (w *worker) produce(ctx context.Context, l *lease, job protocol.Job) ([]byt
 	if report.Error = lastBytes(lastWords(t.log), work.MaxStderr); string(t.log) == work.ShortLog(report.Error) {
 		log = nil
 	}
-	limit := w.node.Config.Now().MaxOutput(job.Program)
-	output, report.Annex = annex.PackWithin(limit, job.Lease.Key, output, t.made, log)
-	if report.Annex != nil && int64(len(output)) > limit {
-		err = fmt.Errorf("packed with its files into %d bytes, %w", len(output), tooLarge(limit))
+	if output, report.Annex, err = w.pack(job.Program, job.Lease.Key, output, t.made, log); err != nil {
 		report = ended(job.Lease, build, err)
 		output, report.Annex = w.packFailure(job, t.log)
 	}
 	return output, report, err
+}
+
+// pack makes one object of what a task has made, within the program's max_output.
+func (w *worker) pack(
+	program string, key frame.Key, output []byte, files []annex.File, log []byte,
+) ([]byte, *annex.Layout, error) {
+	limit := w.node.Config.Now().MaxOutput(program)
+	object, layout := annex.PackWithin(limit, key, output, files, log)
+	if layout != nil && int64(len(object)) > limit {
+		return nil, nil, fmt.Errorf("packed with its files into %d bytes, %w", len(object), tooLarge(limit))
+	}
+	return object, layout, nil
 }
 
 // packFailure gives the object with a failure's log. If max_output has no room for one, it gives only a layout, which
@@ -190,8 +203,6 @@ func returned(lease work.Lease, err error) work.Report {
 	report := work.Report{Lease: lease, State: work.Returned, Error: clip(err.Error())}
 	if h, ok := errors.AsType[*handBack](err); ok {
 		report.Cause = h.cause
-	} else if errors.Is(err, workdir.ErrTooLarge) {
-		report.Cause = work.LargeDir
 	}
 	return report
 }

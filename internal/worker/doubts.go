@@ -4,29 +4,21 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
 var (
-	shell = regexp.MustCompile(`^(ba|da|z|k|c|tc)?sh$`)
 	// wrapper matches the well-known commands that only start another.
 	wrapper = regexp.MustCompile(`^(env|nice|ionice|nohup|setsid|stdbuf|taskset|numactl|time|timeout|flock|xargs|` +
 		`srun|mpirun|conda|micromamba|uv|apptainer|singularity|docker|podman)$`)
 	// lineOrModule matches the options after which an interpreter finds the files itself.
 	lineOrModule = regexp.MustCompile(`^-[a-zA-Z]*[cm]$`)
-	pipeSign     = regexp.MustCompile(`(^|[^|>])\|($|[^|])`)
 )
 
 // Doubts lists what a worker cannot check of a program, and what its author can do about that.
 func Doubts(spec cluster.Program) (doubts []string) {
-	isShell := func(argument string) bool { return shell.MatchString(filepath.Base(argument)) }
-	line := strings.Join(spec.Command, " ")
-	if slices.ContainsFunc(spec.Command, isShell) && pipeSign.MatchString(line) && !strings.Contains(line, "pipefail") {
-		doubts = append(doubts, "if an early stage of its pipeline fails, the shell hides that, and the output is "+
-			"committed as ok; run it with `bash -o pipefail`")
-	}
+	spec.Command = spec.Arguments()
 	indirect := isInterpreter(spec.Command[0]) && slices.ContainsFunc(spec.Command, lineOrModule.MatchString)
 	if len(spec.Build) == 0 && (indirect || wrapper.MatchString(filepath.Base(spec.Command[0]))) {
 		doubts = append(doubts, "its build is unverified: its files are guessed from the command, "+

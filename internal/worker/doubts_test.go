@@ -7,21 +7,21 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
-// Bugs 869 and 913.
+// Bug 913.
 func TestWhichCommandsAreDoubted(t *testing.T) {
-	for command, want := range map[string]struct{ pipeline, build bool }{
+	for command, want := range map[string]struct{ build bool }{
 		"/opt/reco,--cut,a|b,-c":          {},
 		"python3,reco.py":                 {},
 		"python3,-m,reco":                 {build: true},
 		"nice,reco":                       {build: true},
 		"sh,-ec,$HOME/reco || true":       {build: true},
-		"/bin/sh,-c,reco | gzip":          {pipeline: true, build: true},
-		"env,bash,-c,reco|gzip":           {pipeline: true, build: true},
+		"/bin/sh,-c,reco | gzip":          {build: true},
+		"env,bash,-c,reco|gzip":           {build: true},
 		"bash,-o,pipefail,-c,reco | gzip": {build: true},
 	} {
 		spec := cluster.Program{Command: strings.Split(command, ",")}
 		says := func(word string) bool { return strings.Contains(strings.Join(Doubts(spec), ""), word) }
-		if says("pipefail") != want.pipeline || says("unverified") != want.build {
+		if says("unverified") != want.build {
 			t.Errorf("%s: %q", command, Doubts(spec))
 		}
 		if spec.Build = []string{"reco"}; says("unverified") {

@@ -54,7 +54,7 @@ type task struct {
 	files []givenFile
 	// lackedRoom says that scratch filled up during its attempt.
 	lackedRoom bool
-	foundFull  uint64 // scratch.foundFull before its program had it
+	room       taskRoom
 	// log is what the program wrote to standard error, and made is the files that it left, once it has run.
 	log  []byte
 	made []annex.File
@@ -169,7 +169,7 @@ func (w *worker) fetchInputs(ctx context.Context, l *lease, inputs []protocol.In
 				t.Inputs[i].Data, err = w.fetchToHeap(ctx, l, in)
 				return err
 			}
-			t.Inputs[i].Path = filepath.Join(t.dir, fmt.Sprintf("%s.%d", filepath.Base(in.Stream), in.N))
+			t.Inputs[i].Path = t.inputPath(t.Inputs[i])
 			t.Inputs[i].Files, err = w.fetchToFile(ctx, l, in, t.Inputs[i].Path, t.Inputs[i].Path+".files")
 			return err
 		})
@@ -181,7 +181,15 @@ func (w *worker) fetchInputs(ctx context.Context, l *lease, inputs []protocol.In
 	if stopped != nil || t.dir == "" {
 		return stopped
 	}
+	return t.listInputs()
+}
 
+func (t *task) inputPath(in program.Input) string {
+	return filepath.Join(t.dir, fmt.Sprintf("%s.%d", filepath.Base(in.Stream), in.Frame))
+}
+
+// listInputs writes the two files that name a task's inputs.
+func (t *task) listInputs() error {
 	var lines, paths bytes.Buffer
 	for _, in := range t.Inputs {
 		_ = json.NewEncoder(&lines).Encode(in) // it is strings and a number

@@ -71,7 +71,7 @@ func TestAProgramThatFindsNoRoomForANamelessFileIsNotFailed(t *testing.T) {
 	}
 }
 
-// TestAProgramThatFindsNoRoomForAMomentIsNotFailed is expected to fail: bug 3401.
+// Bug 3401.
 func TestAProgramThatFindsNoRoomForAMomentIsNotFailed(t *testing.T) {
 	t.Parallel()
 	disk, meet := crowdedDisk(t), t.TempDir()+"/meet"
@@ -84,7 +84,7 @@ func TestAProgramThatFindsNoRoomForAMomentIsNotFailed(t *testing.T) {
 		assert.Must(0, os.Remove(disk+"/neighbour"))
 	}()
 	if report, _ := newBench(t, spec, disk).try(t.Context(), "p", "a", protocol.Job{}); report.State == work.Failed {
-		t.Skipf("expected to fail: the task has failed with %s", report.Error)
+		t.Errorf("the task has failed with %s", report.Error)
 	}
 }
 

@@ -21,9 +21,9 @@ func TestAProgramSeesWhereALinkPointsNow(t *testing.T) {
 		spec.Dir = filepath.Join(top, "release")
 		assert.Must(0, os.Symlink("a", spec.Dir))
 		b := newBench(t, spec, t.TempDir())
-		const line = "cat current/gain was-dir/gain was-file ../above/gain 2>/dev/null; true"
+		const line = "cat current/gain was-dir/gain was-file above/gain 2>/dev/null; true"
 		for _, change := range []string{
-			"ln -s v1 current; ln -s a/v1 ../above",
+			"ln -s v1 current; ln -s a/v1 ../above; ln -s ../above above",
 			"ln -sfn v2 current",
 			"ln -sfn a/v2 ../above",
 			"rm -r was-dir was-file; ln -s v1 was-dir; ln -s v1/gain was-file",

@@ -137,13 +137,12 @@ func TestAStageThatASharedProgramLosesCostsItsOtherTasksNothing(t *testing.T) {
 	}
 }
 
-// TestEveryStopAndLossIsNoticed is expected to fail: bug 3182, in journal/bug-2104-a-stopped-program-succeeded.md.
+// TestEveryStopAndLossIsNoticed is expected to fail: bug 3182, a limit of programs that are declared unwatched.
 func TestEveryStopAndLossIsNoticed(t *testing.T) {
 	t.Parallel()
 	spec := script(`eval "$BUTTERFLY_PARAM_LINE"`)
-	spec.Dir = t.TempDir()
+	spec.Unwatched = true
 	p := allowing(t, spec)
-	p.sandbox.CanWatch = false
 	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
 		const line = `sh -c 'echo half; echo $$ >$outsider; exec sleep 999' | cat`
 		if output, err := runLine(t, p, line, signal); err == nil {

@@ -114,7 +114,7 @@ func (p *programs) protectNeighbours() {
 			parents = append(parents, n.Dir)
 		}
 	}
-	p.sandbox.Protect(append(lookAt(data, claimed), lookAt(parents, scratchesIn)...), p.scratch.dir)
+	p.sandbox.Protect(lookAt(data, claimed), lookAt(parents, scratchesIn), p.scratch.dir)
 	hung := slices.DeleteFunc(append(data, parents...), func(dir string) bool { return !hangs(dir) })
 	if slices.ContainsFunc(hung, func(dir string) bool { return !slices.Contains(p.hung, dir) }) {
 		p.log.Warn("other nodes' directories do not answer, so programs start without them", "dirs", hung)
@@ -128,18 +128,19 @@ func (p *process) startAgainAt(hang <-chan struct{}) {
 	select {
 	case <-p.doomed.Done():
 	case <-hang:
-		if hasWriter(p.complaints) {
-			p.abandon(disturbed("another node's directory has held up its start"), 0)
+		if isQuiet(p.complaints) {
+			p.abandon(disturbed("another node's directory has held up its start"))
 		}
 	}
 }
 
-func hasWriter(pipe *os.File) (has bool) {
+// isQuiet reports whether a pipe has a writer, and no bytes.
+func isQuiet(pipe *os.File) (quiet bool) {
 	if conn, err := pipe.SyscallConn(); err == nil {
 		_ = conn.Control(func(fd uintptr) { // it fails when the process has ended
 			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-			has = ready == 0
+			quiet = ready <= 0
 		})
 	}
-	return has
+	return quiet
 }

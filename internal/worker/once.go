@@ -9,11 +9,11 @@ import (
 	"io"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,7 +21,7 @@ import (
 	"github.com/halcyon-daq/butterfly/program"
 )
 
-// runOnce starts a process for one task. Its output ends when its standard output is closed, unless it is given a path to write to.
+// runOnce starts a process for one task. The task ends when that and all its descendants have.
 func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (output []byte, err error) {
 	toFile, paths := in.spec.Mentions(cluster.OutputVariable), t.paths()
 	if err := in.spec.CheckExpansion(paths); err != nil {
@@ -42,116 +42,81 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 	if len(t.Files) > 0 {
 		t.space.shown = []string{p.scratch.filesDir()}
 	}
-	input, err := p.newStandardInput(in.last.Load(), t)
+	input, endInput, err := standardInput(in.spec, t.Data)
 	if err != nil {
 		return nil, fmt.Errorf("%w: making its standard input: %w", errEnvironment, err)
 	}
-	defer input.feed(t.Data)()
+	defer endInput()
 	cmd := p.command(command, environment(t.Frame, paths)...)
 	cmd.Stdin = input
-	proc, printed, err := p.startOnce(in, t, cmd)
+	proc, err := p.start(in, t.space, cmd, func(*process) {})
 	if err != nil {
 		return nil, err
 	}
 	t.process = proc
-	defer printed.close()
 	defer proc.stop()
 	defer context.AfterFunc(ctx, proc.stop)()
-	defer proc.keepFresh()()
 
 	if toFile {
 		output, err = proc.outputAt(ctx, dir, p.maxOutput(in.name))
 	} else {
-		output, err = proc.outputPrinted(ctx, t, printed, p.maxOutput(in.name))
+		output, err = proc.outputPrinted(ctx, t, p.maxOutput(in.name))
 	}
 	if err == nil {
 		err = proc.finish(ctx, t, output, p.maxOutput(in.name))
 	}
 	proc.stderr.catchUp()
 	t.log = proc.stderr.take()
-	err = p.judge(proc, t, proc.checkEnd(t, proc.family.Losses(), err))
-	if err = proc.learnOfInput(ctx, t, err); err != nil {
+	if err = p.judge(proc, t, proc.checkEnd(t, proc.family.Losses(), err)); err != nil {
 		return nil, err
 	}
 	return output, nil
 }
 
-// startOnce starts a process for one task. If its standard output is a file, that is returned.
-func (p *programs) startOnce(in *installation, t *task, cmd *exec.Cmd) (_ *process, printed *printFile, err error) {
-	if !in.spec.Mentions(cluster.OutputVariable) {
-		if printed, err = p.newPrintFile(in.last.Load(), filepath.Join(t.dir, outputFile)); err != nil {
-			return nil, nil, fmt.Errorf("%w: making its standard output: %w", errEnvironment, err)
-		} else if printed != nil {
-			cmd.Stdout = printed.theirs
-		}
-	}
-	proc, err := p.start(in, t.space, cmd, func(*process) {})
-	if err != nil {
-		printed.close()
-	}
-	return proc, printed, err
-}
-
-// finish gives a task its files, once its program's first process has exited with status 0.
+// finish gives a task its files, once all its processes have ended well.
 func (p *process) finish(ctx context.Context, t *task, output []byte, maxOutput int64) (err error) {
-	dir := outputDir(t.OutputDir)
-	used := dir.awaitWriters(ctx, p.isWritten)
-	if used {
-		p.family.HeedAll()
+	if len(output) == 0 && (t.isUnfinished() || p.stderr.saysUnfinished()) { // an output may be a wrapper's fallback
+		return fmt.Errorf("the program exited with status 0 before its function had returned an output\n%s", &p.stderr)
 	}
-	if err = p.checkWhole(ctx, t, output); err != nil || !used && !p.awaitLateFiles(ctx, dir) {
-		return err
+	if err := p.family.HiddenFailure(); err != nil {
+		return p.explain(fmt.Errorf("%w; if that is harmless, write { COMMAND || true; }", err))
 	}
-	p.family.HeedAll()
-	if err = p.checkAlone(ctx); err == nil {
-		t.made, _, err = dir.read(ctx, p.isWritten, maxOutput-int64(len(output)))
-	}
+	t.made, _, err = outputDir(t.OutputDir).read(ctx, p.isWritten, maxOutput-int64(len(output)))
 	return err
 }
 
-// awaitLateFiles is for a task that has no files so far. It reports whether a job that was left running makes some.
-// Once a build's job has outlasted this wait and made none, its jobs are taken for daemons.
-func (p *process) awaitLateFiles(ctx context.Context, dir outputDir) bool {
-	alone := !p.build.leavesDaemon.Load() && p.isAloneSoon(ctx)
-	used := dir.awaitWriters(ctx, p.isWritten)
-	if !alone && !used && ctx.Err() == nil {
-		p.build.leavesDaemon.Store(true)
-	}
-	return used
-}
-
-func (p *process) isAloneSoon(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, exitWithin)
-	defer cancel()
-	left := 0
-	await(ctx, func() bool {
-		left, _, _ = p.family.Orphans()
-		return left == 0
-	})
-	return left == 0
-}
+// lingerLimit is how long a task's other processes may run on, once the first has exited and standard output is closed.
+// One that is still there is taken for a daemon, which would hold the slot for ever.
+const lingerLimit = 5 * time.Second
 
 var errLeftJob = errors.New("a process for which the program did not wait is still running, " +
 	"so the files may not be whole: wait for it before the task ends")
 
-// checkAlone fails unless all the program's processes end soon, and well. One that lives on may have more to write.
-func (p *process) checkAlone(ctx context.Context) error {
-	if !p.isAloneSoon(ctx) {
-		return p.explain(errLeftJob)
+// awaitAll fails unless all of a task's processes end well. It is given how the reading of their output ended.
+func (p *process) awaitAll(ctx context.Context, reading error) error {
+	if err := p.wait(); err != nil {
+		return err
+	} else if reading != nil {
+		return fmt.Errorf("%w: reading the output: %w", errEnvironment, reading)
 	}
-	return p.waitForOrphans(ctx)
-}
-
-// checkWhole fails if an output may be short, though the program's first process exited with status 0.
-func (p *process) checkWhole(ctx context.Context, t *task, output []byte) error {
-	err := p.waitForOrphans(ctx)
+	grace, cancel := context.WithTimeout(ctx, lingerLimit)
+	defer cancel()
+	var left string
+	var failure error
+	await(grace, func() bool {
+		left, failure = p.family.Orphans()
+		return left == "" || failure != nil
+	})
 	switch {
-	case ctx.Err() != nil: // another process may have been writing still
+	case ctx.Err() != nil:
 		return errors.New("its output was not finished")
-	case len(output) == 0 && (t.isUnfinished() || p.stderr.saysUnfinished()): // an output may be a wrapper's fallback
-		return fmt.Errorf("the program exited with status 0 before its function had returned an output\n%s", &p.stderr)
+	case failure != nil:
+		return p.explain(fmt.Errorf("a process for which the program did not wait ended with %w", failure))
+	case left != "":
+		return p.explain(fmt.Errorf("its process %q is still running, %s after the program's own has exited: "+
+			"wait for it, or stop it", left, lingerLimit))
 	}
-	return err
+	return nil
 }
 
 func (t *task) isUnfinished() bool {
@@ -160,7 +125,7 @@ func (t *task) isUnfinished() bool {
 }
 
 // outputPrinted waits for a process to end. The output is in its outlet, or else on standard output.
-func (p *process) outputPrinted(ctx context.Context, t *task, file *printFile, maxOutput int64) ([]byte, error) {
+func (p *process) outputPrinted(ctx context.Context, t *task, maxOutput int64) ([]byte, error) {
 	var sent []byte
 	var outlet errgroup.Group
 	outlet.Go(func() (err error) {
@@ -169,7 +134,9 @@ func (p *process) outputPrinted(ctx context.Context, t *task, file *printFile, m
 		}
 		return err
 	})
-	printed, err := p.readPrinted(ctx, file, maxOutput+maxChatter)
+	awaitReadable(p.stdout)
+	p.hasPrinted.Store(true)
+	printed, err := readOutput(p.stdout, maxOutput+maxChatter)
 	if errors.Is(err, errLargeOutput) {
 		return nil, tooLarge(maxOutput)
 	}
@@ -177,7 +144,7 @@ func (p *process) outputPrinted(ctx context.Context, t *task, file *printFile, m
 	if err = cmp.Or(outlet.Wait(), err); errors.Is(err, errLargeOutput) {
 		return nil, err
 	}
-	if err := p.waitAfterReading(err); err != nil {
+	if err := p.awaitAll(ctx, err); err != nil {
 		return nil, err
 	}
 	// The outlet is announced again when the function is done. What follows is a wrapper's: a trailer, or a fallback.
@@ -194,7 +161,7 @@ func (p *process) outputPrinted(ctx context.Context, t *task, file *printFile, m
 // outputAt waits for a process to end, and reads the output that it has left in a directory.
 func (p *process) outputAt(ctx context.Context, dir *os.File, maxOutput int64) ([]byte, error) {
 	_, err := io.Copy(&p.stderr, p.stdout)
-	if err := p.waitAfterReading(err); err != nil {
+	if err := p.awaitAll(ctx, err); err != nil {
 		return nil, err
 	}
 	file, _, err := openPlain(dir, outputFile)
@@ -202,16 +169,14 @@ func (p *process) outputAt(ctx context.Context, dir *os.File, maxOutput int64) (
 		return nil, p.explain(fmt.Errorf("the program left no file at $%s: %w", cluster.OutputVariable, err))
 	}
 	defer file.Close()
-	await(ctx, func() bool { return !p.isWritten(file) })
 	return readOutput(file, maxOutput)
 }
 
-// waitAfterReading is wait, given how the reading of the process's pipes ended.
-func (p *process) waitAfterReading(err error) error {
-	if err != nil {
-		err = fmt.Errorf("%w: reading the output: %w", errEnvironment, err)
+// awaitReadable returns once a pipe has bytes or has ended. It takes none.
+func awaitReadable(pipe *os.File) {
+	if conn, err := pipe.SyscallConn(); err == nil {
+		_ = conn.Read(func(uintptr) bool { return !isQuiet(pipe) }) // the read that follows says what is wrong
 	}
-	return cmp.Or(p.wait(), err)
 }
 
 var errLargeOutput = errors.New("the output is larger than max_frame or the program's max_output")

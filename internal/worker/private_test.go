@@ -73,9 +73,6 @@ func TestTasksDoNotShareScratchFiles(t *testing.T) {
 		for _, name := range []string{"old", "work/old", "spool/other"} {
 			makeLarge(t, filepath.Join(spec.Dir, name))
 		}
-		for i := range 300 { // too many for the directory to be copied
-			write(t, filepath.Join(spec.Dir, "spool", fmt.Sprint(i)), "", 0o600)
-		}
 		benches := []bench{newBench(t, spec, t.TempDir()), newBench(t, spec, t.TempDir())}
 		if !spec.Shared { // whose tasks on one worker are one process
 			benches[1] = benches[0]
@@ -102,15 +99,15 @@ func TestAProgramReadsFromItsDirAsThatChanges(t *testing.T) {
 	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
 		top := t.TempDir()
 		spec.Dir = filepath.Join(top, "a/b/c")
-		spec.Command = append([]string{"env", "../../../wrap", "./wrap"}, spec.Command...)
-		for _, path := range []string{"wrap", "a/b/c/wrap"} {
+		spec.Command = append([]string{"env", "./wrap"}, spec.Command...)
+		for _, path := range []string{"a/b/c/wrap"} {
 			write(t, filepath.Join(top, path), "#!/bin/sh\nexec \"$@\"", 0o700)
 		}
 		for _, path := range []string{"a/1", "a/b/2", "a/b/c/.3", "a/b/c/d/4"} {
 			write(t, filepath.Join(top, path), path[len(path)-1:], 0o600)
 		}
 		b := newBench(t, spec, t.TempDir())
-		if got := b.shell(t, "cat ../../1 ../2 .3 d/4 ../c/d/../.3"); got != "12343" {
+		if got := b.shell(t, "cat $BUTTERFLY_DIR/../../1 $BUTTERFLY_DIR/../2 .3 d/4 d/../.3"); got != "12343" {
 			t.Errorf("it read %q", got)
 		}
 		for _, gains := range []string{"added", "edited", "edited again"} {
@@ -198,22 +195,7 @@ func TestAWrapperMayStillFilterWhatTheFunctionReturns(t *testing.T) {
 	}
 }
 
-// A keeper would give it to every other worker first, and each has yet to learn of the file.
-func TestATaskThatWroteThroughALinkIsRepeatedByItsOwnWorker(t *testing.T) {
-	t.Parallel()
-	spec := script("cat >a/b/old; cat a/b/old")
-	spec.Dir = t.TempDir()
-	spec.Unconfined = true
-	elsewhere := t.TempDir()
-	makeLarge(t, filepath.Join(elsewhere, "b/old"))
-	assert.Must(0, os.Symlink(elsewhere, filepath.Join(spec.Dir, "a")))
-	report, _ := newBench(t, spec, t.TempDir()).try(t.Context(), "p", "a", protocol.Job{})
-	if report.State != work.Finished {
-		t.Errorf("the attempt is %s: %s", report.State, report.Error)
-	}
-}
-
-// makeLarge makes a file that is too large to be copied unasked.
+// makeLarge makes a file of some megabytes.
 func makeLarge(t *testing.T, path string) {
 	write(t, path, "", 0o600)
 	assert.Must(0, os.Truncate(path, 5<<20))

@@ -25,8 +25,8 @@ import (
 	"github.com/halcyon-daq/butterfly/program"
 )
 
-// lastWordsWithin is how long they are waited for after it has exited, if a child keeps standard error open.
-const lastWordsWithin = time.Second
+// stderrTimeout bounds the wait for standard error to close after the program's first process has exited.
+const stderrTimeout = time.Second
 
 // errSignalled is an errEnvironment as far as one worker can tell. Its keeper sees whether it keeps befalling one frame.
 var errSignalled = &handBack{work.Signalled, "a signal ended the program, as in preemption"}
@@ -37,14 +37,10 @@ type process struct {
 	family  *family.Family
 	scratch *scratch
 	space   *workspace
-	view    workdir.View
-	overlay *sandbox.Overlay // nil unless its working directory is one
-	input   *standardInput   // of a process for one task
-	stdin   *os.File         // of any other
+	listing *workdir.Listing // what its working directory was made of
+	stdin   *os.File         // nil in a process for one task
 	stdout  *os.File
-	fresh   freshness
 	outlet  outlet
-	printed countedPipe // stdout, for one task
 	stderr  tail
 	heard   chan struct{} // closed when standard error ends
 	exited  chan struct{}
@@ -56,25 +52,23 @@ type process struct {
 
 	// How it was started, and whether that has turned out to be wrong. See watched.go.
 	watched, unconfined bool
-	pipesOutput         bool        // its standard output is that of one task, and a pipe
-	seeks, tells        int         // see maxSeeks
-	slowed              atomic.Bool // by stops that the next process is spared
-	needs               watch.Extras
+	watchesReads        bool
+	pipesOutput         bool        // its standard output is that of one task
+	hasPrinted          atomic.Bool // set before the first byte is taken from that
 	watcher             *os.File
 	complaints          *os.File // of its launcher
 	abandoned           atomic.Pointer[error]
 	doomed              context.Context // it ends when the process is killed
 	doom                func()
-	noexec              bool                   // its scratch is
-	couldNotRun         atomic.Pointer[string] // see noteRun
 	forwards, killed    atomic.Bool
 
-	signalsBefore  uint64     // programs.signals when it started
-	verdict        sync.Mutex // guards the next two, and keeps its workspace while that is judged
-	spaceClosed    bool
-	spaceErr       error
-	lastDisk       atomic.Pointer[capacity] // see noteRoom
-	blocksWhenFull atomic.Int64             // what its workspace then took of the disk
+	signalsBefore uint64     // programs.signals when it started
+	verdict       sync.Mutex // guards the rest, and keeps its workspace while that is judged
+	spaceClosed   bool
+	spaceErr      error
+	writtenBefore int64 // see noteRoom
+	blocksAtClose int64
+	listedAt      time.Time // listing was still right then
 }
 
 // command prepares a program's process, with some more variables in its environment.
@@ -86,41 +80,41 @@ func (p *programs) command(command []string, env ...string) *exec.Cmd {
 
 // start starts a process, with pipes from its standard output and error. They stay open until stop, since
 // the first process may leave its work to others, which would die of a closed pipe.
-// It gets a pipe to its standard input too, unless the command has a standardInput.
+// It gets a pipe to its standard input too, unless the command has one.
 func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stopped func(*process)) (*process, error) {
 	// Our own pipes, because Wait would close the package's.
 	var theirStdin, stdin *os.File
 	var errIn error
-	input, _ := cmd.Stdin.(*standardInput)
-	if input != nil {
-		cmd.Stdin = input.File
-	} else {
+	if cmd.Stdin == nil {
 		theirStdin, stdin, errIn = os.Pipe()
 		cmd.Stdin = theirStdin
 	}
 	stdout, theirStdout, errOut := os.Pipe()
 	stderr, theirStderr, errErr := os.Pipe()
 	defer closeAll(theirStdin, theirStdout, theirStderr)
-	printed, _ := cmd.Stdout.(*os.File)
-	outlet, errOutlet := openOutlet(space.io(), cmp.Or(printed, theirStdout))
+	outlet, errOutlet := openOutlet(space.io(), theirStdout)
 	// The output goes first, so that nothing is read which was made from part of a frame.
 	hangUp := func() { closeAll(outlet.File, outlet.writer, stdout, stdin, stderr) }
 	if err := cmp.Or(errIn, errOut, errErr, errOutlet); err != nil {
 		hangUp()
 		return nil, fmt.Errorf("%w: %w", errEnvironment, err)
 	}
-	cmd.Stdout, cmd.Stderr = cmp.Or(printed, theirStdout), theirStderr
+	cmd.Stdout, cmd.Stderr = theirStdout, theirStderr
 	proc := &process{
 		cmd: cmd, family: family.New(), scratch: p.scratch, space: space, stdin: stdin, stdout: stdout, outlet: outlet,
 		heard: make(chan struct{}), exited: make(chan struct{}), build: in.last.Load(), signalsBefore: p.signals.Load(),
 	}
-	proc.watched, proc.unconfined = p.sandbox.CanWatch && proc.build.watchable(), in.spec.Unconfined
-	proc.input, proc.family.Watched, proc.isWritten = input, proc.watched, proc.family.Writes
+	proc.watched, proc.unconfined = p.sandbox.CanWatch && !in.spec.Unwatched, in.spec.Unconfined
+	proc.family.Watched, proc.isWritten = proc.watched, proc.family.Writes
+	if stdin == nil {
+		pipe, _ := stdout.Stat() // it cannot fail on a new pipe
+		proc.family.Output = fmt.Sprintf("pipe:[%d]", pipe.Sys().(*syscall.Stat_t).Ino)
+	}
 	if p.scratch.leases {
 		proc.isWritten = beingWritten
 	}
 	if !in.spec.Mentions(cluster.OutputVariable) { // with a path, any process may be writing the output
-		proc.pipesOutput = stdin == nil && printed == nil
+		proc.pipesOutput = stdin == nil
 		log, _ := stderr.Stat()
 		null, _ := os.Stat(os.DevNull) // nil is the same as no file
 		proc.family.Sinks = []os.FileInfo{log, null}
@@ -129,35 +123,40 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 	if err := p.launch(in, proc); err != nil {
 		hangUp()
 		closeAll(proc.watcher, proc.complaints)
-		proc.overlay.Close()
 		return nil, err
 	}
-	proc.stderr.pipe, proc.printed.pipe = stderr, stdout
-	proc.follow(in.source, hangUp, func() { stopped(proc) })
+	proc.stderr.pipe = stderr
+	proc.follow(hangUp, func() { stopped(proc) })
 	go proc.startAgainAt(hang)
 	if proc.watched {
-		proc.noexec, proc.needs = p.scratch.noexec, proc.extras()
-		go watch.Serve(cmd.Process.Pid, proc.watcher, proc.needs, proc.note)
+		proc.watchesReads = proc.build.readsSignals.Load()
+		go watch.Serve(cmd.Process.Pid, proc.watcher, proc.watchesReads, proc.note)
 	}
 	return proc, nil
 }
 
 // launch starts a process in its workspace, and in the sandbox.
 func (p *programs) launch(in *installation, proc *process) (err error) {
+	if err := p.checkStrength(in); err != nil {
+		return err
+	}
 	cmd, space := proc.cmd, proc.space
 	view := sandbox.Task{Scratch: p.scratch.dir, Own: append([]string{space.dir}, space.shown...), Tag: proc.family.Tag}
 	view.Unconfined, view.Memory = proc.unconfined, int64(in.spec.Memory)
 	for _, dir := range view.Own {
 		err = errors.Join(err, os.MkdirAll(dir, 0o700))
 	}
-	if err == nil {
-		proc.view, err = in.source.NewView(space.workRoot(), proc.watched)
-	}
 	if err != nil {
-		return fmt.Errorf("%w: making its working directory: %w", errEnvironment, err)
+		return fmt.Errorf("%w: making its scratch directories: %w", errEnvironment, err)
 	}
-	cmd.Dir = proc.view.Path()
+	if err = proc.makeWorkDir(in); err != nil {
+		return err
+	}
+	cmd.Dir, view.Linked = space.workDir(), proc.listing.Linked()
 	cmd.Env = append(cmd.Env, "PWD="+cmd.Dir, "TMPDIR="+p.scratch.shorten(space.tmp()))
+	if proc.listing.Home != "" {
+		cmd.Env = append(cmd.Env, cluster.DirVariable+"="+proc.listing.Home)
+	}
 	if in.spec.Resident {
 		cmd.Env = append(cmd.Env, cluster.OutputDirVariable+"="+space.out())
 	} else if in.spec.Shared { // unset, it would lead files to the working directory, where they are lost unnoticed
@@ -165,15 +164,6 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 	}
 	if !in.spec.Shared && !in.spec.Mentions(cluster.OutputVariable) { // their standard output carries no output
 		cmd.Env = append(cmd.Env, program.PipesVariable+"="+space.io())
-	}
-	if overlay, ok := proc.view.(workdir.Mounted); ok {
-		view.Lower, view.Layers = overlay.Layers()
-		// An overlay is a filesystem of its own, at whose edge git would stop looking for its repository.
-		cmd.Env = append(cmd.Env, "GIT_DISCOVERY_ACROSS_FILESYSTEM=1")
-		if proc.overlay, err = sandbox.Hold(cmd, &view); err != nil {
-			return fmt.Errorf("%w: %w", errEnvironment, err)
-		}
-		overlay.Attach(workdir.Mount{Forget: proc.overlay.Forget, InUse: proc.family.OpenFiles})
 	}
 	return p.launchInto(view, proc)
 }
@@ -203,14 +193,13 @@ func isShortage(err error) bool {
 }
 
 // follow looks after a process that has started, and gives it its stop.
-func (p *process) follow(source *workdir.Source, hangUp, stopped func()) {
+func (p *process) follow(hangUp, stopped func()) {
 	p.doomed, p.doom = context.WithCancel(context.Background())
 	p.stop = sync.OnceFunc(func() {
 		p.killAll()
 		<-p.exited
 		p.stderr.catchUp()
 		hangUp()
-		p.overlay.Close()
 		p.family.End()
 		stopped()
 	})
@@ -220,8 +209,8 @@ func (p *process) follow(source *workdir.Source, hangUp, stopped func()) {
 	}()
 	go func() {
 		p.family.Wait(p.cmd)
-		p.hearLauncher(source)
-		clock.SleepUntil(context.Background(), p.heard, lastWordsWithin)
+		p.hearLauncher()
+		clock.SleepUntil(context.Background(), p.heard, stderrTimeout)
 		close(p.exited)
 		if !p.cmd.ProcessState.Success() {
 			p.killAll() // its children must not keep the output open
@@ -230,17 +219,12 @@ func (p *process) follow(source *workdir.Source, hangUp, stopped func()) {
 }
 
 // hearLauncher keeps the failure of a launcher that has exited from being taken for the program's.
-func (p *process) hearLauncher(source *workdir.Source) {
+func (p *process) hearLauncher() {
 	defer p.complaints.Close()
 	complaint := make([]byte, unread(p.complaints))
-	if n, _ := p.complaints.Read(complaint); n == 0 {
-		return
+	if n, _ := p.complaints.Read(complaint); n > 0 {
+		p.abandon(fmt.Errorf("%w: %s", errEnvironment, complaint))
 	}
-	why := errors.New(string(complaint))
-	if p.overlay != nil {
-		why = source.ShunOverlay(string(complaint))
-	}
-	p.abandon(fmt.Errorf("%w: %w", errEnvironment, why), 0)
 }
 
 // killAll goes on until none is left, since one may be starting another. One that hangs in the kernel is given up.
@@ -299,22 +283,6 @@ func (p *process) wait() error {
 // it is also how a frame dies that needs too much memory.
 func preempted(status syscall.WaitStatus) bool {
 	return slices.Contains(preempt.Signals, os.Signal(family.Signal(status)))
-}
-
-// waitForOrphans fails if a process has failed for which the program did not wait. One that has closed the output may
-// not have exited yet, and gets a moment for that. One that then sleeps on is taken for a daemon.
-func (p *process) waitForOrphans(ctx context.Context) (failure error) {
-	ctx, cancel := context.WithTimeout(ctx, exitWithin)
-	defer cancel()
-	await(ctx, func() bool {
-		left, busy, err := p.family.Orphans()
-		failure = err
-		return err != nil || left == 0 || !busy && clock.Signalled(p.heard)
-	})
-	if failure != nil {
-		return p.explain(fmt.Errorf("a process for which the program did not wait ended with %w", failure))
-	}
-	return nil
 }
 
 // explain adds to an error the last that the process wrote to standard error.

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/family"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
@@ -77,50 +79,61 @@ func newPrograms(n *node.Node) *programs {
 }
 
 // newSource describes a program's dir, of which its working directories are made.
-func (p *programs) newSource(n *node.Node, spec cluster.Program) *workdir.Source {
-	source := &workdir.Source{Dir: spec.Dir, Secret: p.sandbox.Hides, HasMounts: p.sandbox.HasMounts}
-	source.HasSecrets = p.sandbox.HidesBelow
-	source.Words = shellWord.FindAllString(strings.Join(spec.Command, " "), -1)
-	source.CanOverlay = func(dir string) bool { return !spec.Unconfined && p.sandbox.CanOverlay(dir) }
-	data := sync.OnceValue(func() []string { return localDataDirs(n.Config.Now()) })
-	source.Apart = func(dir string) bool {
-		return strings.HasPrefix(filepath.Base(dir), scratchPrefix) || slices.Contains(data(), dir)
+func (p *programs) newSource(spec cluster.Program) *workdir.Source {
+	hidden := func() func(string) bool {
+		isSecret := p.sandbox.Hides()
+		return func(path string) bool { return isSecret(path) || strings.HasPrefix(filepath.Base(path), scratchPrefix) }
 	}
-	if !spec.Shared {
-		source.Processes = n.Self.Slots / max(spec.Slots, 1)
-	}
-	return source
+	return &workdir.Source{Dir: spec.Dir, Copy: spec.Copy, Link: spec.Link, Hidden: hidden}
 }
 
 // newSandbox finds what this machine can do to keep programs from the node's secrets, and tells the operator.
 func newSandbox(n *node.Node) *sandbox.Sandbox {
-	s, err := sandbox.New(append(slurmPaths(n.Env.JobCredential), n.Config.Now().Secrets, n.Env.JobCredential)...)
+	slurm := slurmPaths(n.Env.JobCredential)
+	s, err := sandbox.New(append(slurm, n.Config.Now().Secrets, n.Env.JobCredential)...)
+	s.GuardsSockets = len(slurm) > 0
 	if err != nil {
 		n.Log.Warn("programs do not get the best kind of sandbox; docs/security.md says what that means", "sandbox", s.Kind, "error", err)
-	}
-	if !s.CanWatch {
-		n.Log.Warn("this machine does not let a worker watch its programs; docs/programs.md says what that means")
 	}
 	s.KeepUnmountable(localDataDirs(n.Config.Now()))
 	return s
 }
 
-// checkConfined fails if any program fails checkConfinement.
+// checkConfined fails if this machine may not run one of the programs.
 func (p *programs) checkConfined() error {
 	for _, in := range p.allowed() {
-		if err := p.checkConfinement(in); err != nil {
+		if err := cmp.Or(p.checkConfinement(in), p.checkStrength(in)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// checkConfinement fails if a program would have the worker's key, and the cluster file does not allow that.
+// checkConfinement fails if this machine cannot confine or watch a program, and the cluster file does not allow that.
 func (p *programs) checkConfinement(in *installation) error {
-	if !in.simulated && !in.spec.Unconfined && p.sandbox.Kind == sandbox.None {
+	switch {
+	case in.simulated:
+	case !in.spec.Unconfined && p.sandbox.Kind == sandbox.None:
 		return fmt.Errorf("this machine has no sandbox, so programs could read the worker's key: "+
 			"turn on user namespaces or Landlock, or accept that with programs.%s.unconfined in the cluster file",
 			in.name)
+	case !in.spec.Unwatched && !p.sandbox.CanWatch:
+		return fmt.Errorf("this machine forbids tracing, so a program's killed stage could go unnoticed: "+
+			"allow ptrace, or accept that with programs.%s.unwatched in the cluster file", in.name)
+	}
+	return nil
+}
+
+// checkStrength fails if the sandbox is too weak for a program now. A node may start on this machine at any time.
+func (p *programs) checkStrength(in *installation) error {
+	if in.simulated || in.spec.Unconfined || in.spec.WeakSandbox {
+		return nil
+	}
+	if weakness := p.sandbox.Weakness(); weakness != nil {
+		return &handBack{
+			work.LargeDir,
+			fmt.Sprintf("%v, or accept that with programs.%s.weak_sandbox", weakness, in.name),
+		}
 	}
 	return nil
 }
@@ -160,6 +173,7 @@ func (p *programs) maintain(ctx context.Context) {
 		p.retire(retireAfter)
 		if p.standIn == nil {
 			family.Sweep()
+			p.scratch.noteFull()
 			p.protectNeighbours()
 		}
 		p.trim()
@@ -225,11 +239,8 @@ func (p *programs) runInTime(ctx context.Context, name string, t *task) ([]byte,
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	output, err := p.run(ctx, name, t)
-	switch {
-	case err == nil || !errors.Is(ctx.Err(), context.DeadlineExceeded):
+	if err == nil || !errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return output, err
-	case t.process != nil && t.process.slowed.Load():
-		return nil, disturbed("it met its timeout while the watch slowed it down")
 	}
 	//nolint:errorlint // however it then died, this is a failure
 	return nil, fmt.Errorf("the program was stopped at its timeout of %s: %v", timeout, err)
@@ -244,7 +255,9 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 	if p.standIn != nil {
 		return p.standIn(ctx, name, t.Frame)
 	}
-	if t.foundFull = p.scratch.foundFull.Load(); in.spec.Shared {
+	t.room = taskRoom{foundFull: p.scratch.foundFull.Load()}
+	t.room.before, _ = p.scratch.measure() // if it fails now, it does so in noteRoom too
+	if in.spec.Shared {
 		return p.runShared(ctx, in, t)
 	}
 	if !in.spec.Resident {

@@ -97,11 +97,12 @@ func script(text string) cluster.Program { return cluster.Program{Command: []str
 type runner struct{ *programs }
 
 func (r runner) run(ctx context.Context, name string, t *task) (output []byte, err error) {
-	for tries := 0; tries == 0 || teaches(err) && tries < maxTries; tries++ {
+	err = repeatIfDisturbed(r.log, func() (err error) {
 		assert.Must(0, r.makeDirs(name, t, false))
+		defer r.removeDirs(t)
 		output, err = r.programs.run(ctx, name, t)
-		r.removeDirs(t)
-	}
+		return err
+	})
 	return output, err
 }
 

@@ -62,7 +62,6 @@ func (r *resident) feed(ctx context.Context, t *task, maxOutput int64) ([]byte, 
 		return nil, fmt.Errorf("%w: %w", errEnvironment, err)
 	}
 	spared := context.AfterFunc(ctx, r.stop)
-	defer r.keepFresh()()
 	send := sync.OnceValue(func() *handover.Delivery { return t.send(r.stdin) })
 	r.family.TaskBegins(func() bool { return send().Ended() && unread(r.stdin) == 0 })
 	delivery := send()

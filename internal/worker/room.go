@@ -31,7 +31,7 @@ func (w *worker) fitsAlone(ctx context.Context, l *lease, job protocol.Job, t *t
 	}
 	needed, inputs := int64(0), w.inputsOnDisk(job, t)
 	if t.process != nil {
-		needed = t.process.blocksWhenFull.Load()
+		needed = t.room.needed
 	}
 	if t.process != nil && t.space != nil {
 		inputs = nil // they were in its workspace
@@ -79,20 +79,35 @@ func (s *scratch) noteFull() (disk capacity, full bool) {
 	return disk, full
 }
 
-// noteRoom is called when a process has failed a task, and before it frees room. If the disk is full,
-// it counts the process's part of that, but not again until the disk is fuller.
-func (p *process) noteRoom(failed bool) {
+// A taskRoom is what is known of a task's use of the scratch disk.
+type taskRoom struct {
+	// These are as they were before its program had it.
+	foundFull uint64
+	before    capacity
+	// needed is how many blocks it had, or may have had, when the disk was full.
+	needed        int64
+	mayHaveFilled bool
+}
+
+// noteRoom is called when a process has failed a task. A program that finds no room often removes its files before
+// it exits. So the disk also counts as full if all that the program has written would have filled it.
+func (p *process) noteRoom(t *task) {
 	disk, full := p.scratch.noteFull()
-	before := p.lastDisk.Swap(&disk)
-	if full && (failed || before == nil || !before.full() || disk.free < before.free) {
-		var scratch syscall.Stat_t
-		_ = syscall.Stat(p.scratch.dir, &scratch)               // it has just been measured
-		nameless := p.family.NamelessBytes(uint64(scratch.Dev)) //nolint:unconvert // the type differs between systems
-		p.blocksWhenFull.Store(p.space.blocksUsed(disk) + disk.blocksFor(nameless))
+	t.room.needed = max(p.space.blocksUsed(disk), p.blocksAtClose)
+	if full || disk.blocks == 0 {
+		return
+	}
+	written := disk.blocksFor(p.family.Written() - p.writtenBefore)
+	if disk.free = min(t.room.before.free, disk.free+t.room.needed) - written; written > 0 && disk.full() {
+		t.room.needed, t.room.mayHaveFilled = t.room.needed+written, true
 	}
 }
 
 // crowdedOut reports whether a program that has failed may only have found no room for its output or a scratch file.
 func (w *worker) crowdedOut(ctx context.Context, l *lease, job protocol.Job, t *task) bool {
-	return t.process != nil && t.process.scratch.foundFull.Load() != t.foundFull && w.fitsAlone(ctx, l, job, t)
+	if t.process == nil {
+		return false
+	}
+	return (t.room.mayHaveFilled || t.process.scratch.foundFull.Load() != t.room.foundFull) &&
+		w.fitsAlone(ctx, l, job, t)
 }

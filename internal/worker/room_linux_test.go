@@ -58,7 +58,6 @@ func TestAProgramThatFindsNoRoomForAScratchFileIsNotFailed(t *testing.T) {
 			t.Skipf("mounting a tmpfs: %v", err)
 		}
 		t.Cleanup(func() { _ = unix.Unmount(disk, unix.MNT_DETACH) })
-		spec.Dir = "/" // a link to a long path would take a page
 		b := newBench(t, spec, disk)
 		expect := func(what string, pages int, want work.State, cause work.Cause) {
 			t.Helper()

@@ -63,6 +63,9 @@ func openScratch(parent string) (*scratch, error) {
 	if err == nil {
 		s.dir, err = filepath.Abs(s.dir) // programs run in other directories
 	}
+	if err == nil {
+		s.dir, err = filepath.EvalSymlinks(s.dir) // as the kernel will name it to them
+	}
 	if err != nil {
 		return nil, fmt.Errorf("programs need a scratch directory, in the worker's dir or else in $TMPDIR: %w", err)
 	}
@@ -145,14 +148,14 @@ func (s *scratch) shorten(path string) string {
 }
 
 // check fails if scratch has not served a process as an ordinary directory would have.
-func (s *scratch) check(proc *process) error {
-	if _, err := os.Lstat(proc.space.io()); err != nil { // a program may well remove the others itself
+func (s *scratch) check(space *workspace) error {
+	if _, err := os.Lstat(space.io()); err != nil { // a program may well remove the others itself
 		return fmt.Errorf("its scratch directory was removed while the program ran: %w", err)
 	}
 	if !s.noexec {
 		return nil
 	}
-	return proc.checkRuns()
+	return s.checkRuns(space)
 }
 
 // newPath is one that has not been used before.

@@ -70,9 +70,9 @@ func TestAProgramWhoseToolsCannotRunInScratchIsRefused(t *testing.T) {
 			t.Errorf("%s is %s, with %q: %s", line, h.State, h.output, h.Error)
 		}
 	}
-	spec.Dir = installOrdinary(t) // bug 3256
-	if h := newBench(t, spec, disk).harvest(t, "factor 7"); h.output != "7: 7\n" {
-		t.Errorf("a program that runs none of its tools gave %q: %s", h.output, h.Error)
+	spec.Dir, spec.Link = installOrdinary(t), cluster.Paths{"bin"} // bug 3256
+	if h := newBench(t, spec, disk).harvest(t, `PATH=$OLDPWD/bin:$PATH; factor 7`); h.output != "calibrated\n" {
+		t.Errorf("a program that links its tools gave %q: %s", h.output, h.Error)
 	}
 }
 

@@ -222,7 +222,6 @@ func (h *sharedProcess) feed(
 	ctx context.Context, t *task, line, theirs *os.File, maxOutput int64, seeOff func(*os.File),
 ) ([]byte, error) {
 	defer context.AfterFunc(ctx, func() { _ = line.SetReadDeadline(time.Now()) })()
-	defer h.keepFresh()()
 	delivery := t.send(line)
 	h.hand(theirs)
 

@@ -170,7 +170,7 @@ func TestAPythonTaskOfASharedProgramIsKilledWithItsChildren(t *testing.T) {
 	// The task keeps Python's lock while it sleeps, as C++ code does. The pipe ends when it and its child are dead.
 	const text = `
 import ctypes, os, subprocess, sys
-sys.path.append("../../python/src/butterfly")
+sys.path.append(os.environ["BUTTERFLY_DIR"])
 from program import serve
 def process(task):
     if task.data == b"crash":
@@ -182,7 +182,9 @@ def process(task):
     return b"%d" % first
 first = os.getpid()
 serve(process)`
-	p := allowing(t, cluster.Program{Command: []string{"python3", "-B", "-c", text}, Shared: true})
+	spec := cluster.Program{Command: []string{"python3", "-B", "-c", text}, Shared: true}
+	spec.Dir = "../../python/src/butterfly"
+	p := allowing(t, spec)
 	fifo := filepath.Join(t.TempDir(), "fifo")
 	if err := syscall.Mkfifo(fifo, 0o600); err != nil {
 		t.Fatal(err)

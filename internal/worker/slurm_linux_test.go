@@ -53,8 +53,8 @@ func TestAJobsProgramCannotProveItsAccountToSlurm(t *testing.T) {
 	}
 }
 
-// TestAnOldLandlockHidesSlurmsSocket is expected to fail: bug 3402, in the journal of bug 2502.
-func TestAnOldLandlockHidesSlurmsSocket(t *testing.T) {
+// Bug 3402.
+func TestAnOldLandlockIsRefusedUnderSlurm(t *testing.T) {
 	if os.Getenv("OLD_LANDLOCK") == "" { // a filter cannot be taken back
 		again := exec.Command("/proc/self/exe", "-test.v", "-test.run", t.Name())
 		again.Env = append(os.Environ(), "OLD_LANDLOCK=1")
@@ -78,8 +78,17 @@ func TestAnOldLandlockHidesSlurmsSocket(t *testing.T) {
 		unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_TSYNC, uintptr(unsafe.Pointer(filter))); err != 0 {
 		t.Skipf("installing a filter: %v", err)
 	}
-	p, reached := slurmJob(t)
-	if p.sandbox.Kind = sandbox.Landlock; reached() != "other" {
-		t.Skip("expected to fail: it reached MUNGE")
+	for _, allowed := range []bool{false, true} {
+		spec := evaluator("")
+		spec.WeakSandbox = allowed
+		p := allowing(t, spec)
+		p.node.Env.JobCredential = t.TempDir() + "/job1/slurm_script"
+		p.sandbox = newSandbox(p.node)
+		p.sandbox.Kind = sandbox.Landlock
+		if allowed {
+			outputOf(t, p, "true")
+		} else if expectRefusal(t, p, "true", "programs.p.weak_sandbox"); p.checkConfined() == nil {
+			t.Error("the worker would start")
+		}
 	}
 }

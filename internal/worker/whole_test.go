@@ -109,7 +109,7 @@ func TestAProgramKeepsItsPipesWhenItsFirstProcessExits(t *testing.T) {
 func TestAFunctionThatNeverReturnedHasNoOutput(t *testing.T) {
 	const inPython = `
 import ctypes, os, sys
-sys.path.append("../../python/src/butterfly")
+sys.path.append(os.environ["BUTTERFLY_DIR"])
 from program import serve
 serve(lambda task: {b"leave": lambda: os._exit(0), b"stop": lambda: ctypes.CDLL(None).exit(0), b"nothing": bytes}[task.data]())`
 	inGo, python := goProgram(t, false), cluster.Program{Command: []string{"python3", "-B", "-c", inPython}}
@@ -134,6 +134,7 @@ serve(lambda task: {b"leave": lambda: os._exit(0), b"stop": lambda: ctypes.CDLL(
 		{wrapped(`"$@" || printf nothing | "$@"`, python), "refuse", false},
 	} {
 		task := frameOf(c.data)
+		c.spec.Dir = "../../python/src/butterfly"
 		output, err := allowing(t, c.spec).run(t.Context(), "p", task)
 		if (err != nil) != c.fails || c.fails && !strings.Contains(err.Error(), "before its function had returned") {
 			t.Errorf("%s on %q gave %q, %v", c.spec.Command[0], c.data, output, err)
@@ -156,8 +157,8 @@ func TestWhatALibraryPrintsIsNoOutput(t *testing.T) {
 // Bug 922: the second stage of a pipeline starts first here, and must still be able to leave a mark of its own.
 func TestAProgramLeavesTheMarkAloneUntilItsInputHasEnded(t *testing.T) {
 	const inPython = `
-import sys
-sys.path.append("../../python/src/butterfly")
+import os, sys
+sys.path.append(os.environ["BUTTERFLY_DIR"])
 from program import serve
 serve(lambda task: b"")`
 	// No pipe holds so much, so the program has begun to read when head ends.
@@ -165,6 +166,7 @@ serve(lambda task: b"")`
 	for _, command := range [][]string{goProgram(t, false).Command, {"python3", "-B", "-c", inPython}} {
 		task := frameOf("")
 		spec := cluster.Program{Command: append([]string{"sh", "-c", "exec 3>&1; " + line, "sh"}, command...)}
+		spec.Dir = "../../python/src/butterfly"
 		if early, err := allowing(t, spec).run(t.Context(), "p", task); len(early) > 0 || err != nil {
 			t.Errorf("%s had made %q while it read: %v", command[0], early, err)
 		}

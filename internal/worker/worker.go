@@ -4,7 +4,8 @@
 // holds, and starts or stops attempts as the answers say (keeper.go). An attempt reads its inputs from
 // stores (inputs.go), runs the program, and writes the output to a store (attempt.go). A program is started for
 // each task (once.go), kept running for one slot (resident.go), or shared by all slots (shared.go).
-// Each process has directories of its own (workspace.go). A success that preemption may have cut short waits (hold.go).
+// Each process has a new directory with what its program declares (workspace.go). try.go runs a task with no cluster.
+// A success that preemption may have cut short waits (hold.go).
 //
 // A worker only connects outward, keeps only scratch files on disk, and may vanish at any moment.
 package worker
@@ -76,24 +77,16 @@ func newWorker(n *node.Node) *worker {
 // Run processes frames until ctx ends, and then hands its leases back.
 func Run(ctx context.Context, n *node.Node) error {
 	w := newWorker(n)
-	if err := w.programs.checkConfined(); err != nil {
-		return err
-	}
 	if n.Env.RunProgram == nil {
-		scratch, err := openScratch(cmp.Or(n.Self.Dir, os.TempDir()))
-		if err != nil && n.Self.Dir == "" { // a batch job may inherit the $TMPDIR of the machine that submitted it
-			n.Log.Warn("cannot write in $TMPDIR, so scratch files go in /tmp", "error", err)
-			scratch, err = openScratch("/tmp")
-		}
+		end, err := w.programs.open()
 		if err != nil {
 			return err
 		}
-		w.programs.scratch = scratch
-		defer scratch.close()
-		w.programs.protectNeighbours()
-		defer w.programs.hearSignals()()
+		defer end()
 	}
-	defer w.programs.close()
+	if err := w.programs.checkConfined(); err != nil {
+		return err
+	}
 	defer w.attempts.Wait()
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -102,6 +95,26 @@ func Run(ctx context.Context, n *node.Node) error {
 	group.Go(func() error { w.programs.followMap(ctx); return nil })
 	group.Go(func() error { return w.talk(ctx) })
 	return group.Wait()
+}
+
+// open prepares this machine for programs. When end returns, none of their processes or files is left.
+func (p *programs) open() (end func(), err error) {
+	dir := p.node.Self.Dir
+	p.scratch, err = openScratch(cmp.Or(dir, os.TempDir()))
+	if err != nil && dir == "" { // a batch job may inherit the $TMPDIR of the machine that submitted it
+		p.log.Warn("cannot write in $TMPDIR, so scratch files go in /tmp", "error", err)
+		p.scratch, err = openScratch("/tmp")
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.protectNeighbours()
+	stopHearing := p.hearSignals()
+	return func() {
+		p.close()
+		stopHearing()
+		p.scratch.close()
+	}, nil
 }
 
 func (w *worker) ready() error {

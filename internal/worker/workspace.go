@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
@@ -21,10 +22,10 @@ type workspace struct {
 }
 
 // The directories in a workspace.
-func (s *workspace) workRoot() string { return filepath.Join(s.dir, "work") }
-func (s *workspace) tmp() string      { return filepath.Join(s.dir, "tmp") }
-func (s *workspace) out() string      { return filepath.Join(s.dir, "out") } // see outputDir
-func (s *workspace) io() string       { return filepath.Join(s.dir, "io") }  // for what it exchanges with the worker
+func (s *workspace) workDir() string { return filepath.Join(s.dir, "work") }
+func (s *workspace) tmp() string     { return filepath.Join(s.dir, "tmp") }
+func (s *workspace) out() string     { return filepath.Join(s.dir, "out") } // see outputDir
+func (s *workspace) io() string      { return filepath.Join(s.dir, "io") }  // for what it exchanges with the worker
 
 // newWorkspace makes one at a path that no other has had. Its working directory is made when its process starts.
 func (s *scratch) newWorkspace() (*workspace, error) {
@@ -34,6 +35,40 @@ func (s *scratch) newWorkspace() (*workspace, error) {
 		return nil, fmt.Errorf("%w: %w", errEnvironment, errors.Join(err, workdir.RemoveAll(w.dir)))
 	}
 	return w, nil
+}
+
+// makeWorkDir gives a process the entries that its program declares.
+func (p *process) makeWorkDir(in *installation) (err error) {
+	p.listedAt = time.Now()
+	if p.listing, err = in.source.List(); err != nil {
+		return &handBack{work.LargeDir, err.Error()}
+	}
+	if in.spec.Resident || in.spec.Shared { // a second write within the tick would leave the same stamp
+		time.Sleep(stampTick - max(time.Since(p.listing.LastChange()), 0))
+	}
+	switch err = p.listing.Make(p.space.workDir()); {
+	case err == nil:
+		return nil
+	case errors.Is(err, workdir.ErrChanged):
+		return disturbed(err.Error())
+	case errors.Is(err, workdir.ErrRefused):
+		return &handBack{work.LargeDir, err.Error()}
+	}
+	return fmt.Errorf("%w: making its working directory: %w", errEnvironment, err)
+}
+
+// outdatedFor reports whether a copied file had changed, or a link had come to lead elsewhere, when a task was given.
+// The caller holds verdict.
+func (p *process) outdatedFor(in *installation, t *task) bool {
+	now := time.Now()
+	if p.listedAt.After(cmp.Or(t.given, now)) {
+		return false
+	}
+	if listing, err := in.source.List(); err != nil || !listing.Equal(p.listing) {
+		return true
+	}
+	p.listedAt = now
+	return false
 }
 
 // emptyDir removes all of a directory's entries. It follows no link that a program has put in its place.
@@ -55,32 +90,31 @@ func (p *programs) judge(proc *process, t *task, err error) error {
 	if why := proc.abandoned.Load(); why != nil {
 		return *why
 	}
-	proc.build.noteUndisturbed()
 	proc.verdict.Lock()
 	defer proc.verdict.Unlock()
 	if !proc.spaceClosed {
-		p.inspect(proc, err != nil)
+		proc.spaceErr = cmp.Or(proc.spaceErr, p.scratch.check(proc.space))
 	}
-	if proc.spaceErr = cmp.Or(proc.spaceErr, proc.view.CheckMentions(maps.Values(t.Parameters))); proc.spaceErr != nil {
+	if err != nil {
+		proc.noteRoom(t)
+	}
+	if !proc.spaceClosed && proc.alive() {
+		proc.writtenBefore = proc.family.Written()
+	}
+	if proc.spaceErr != nil {
 		return fmt.Errorf("%w: %w", errEnvironment, proc.spaceErr)
 	}
 	return err
-}
-
-func (p *programs) inspect(proc *process, failed bool) {
-	if proc.spaceErr = cmp.Or(proc.spaceErr, p.scratch.check(proc)); proc.spaceErr == nil {
-		proc.spaceErr = proc.view.Check()
-	}
-	if failed {
-		proc.noteRoom(true)
-	}
 }
 
 // closeWorkspace releases that of a resident or shared process that has stopped. Its last task may be judged later.
 func (p *programs) closeWorkspace(proc *process) {
 	proc.verdict.Lock()
 	defer proc.verdict.Unlock()
-	p.inspect(proc, true)
+	proc.spaceErr = cmp.Or(proc.spaceErr, p.scratch.check(proc.space))
+	if disk, full := p.scratch.noteFull(); full {
+		proc.blocksAtClose = proc.space.blocksUsed(disk)
+	}
 	proc.spaceClosed = true
 	if err := workdir.RemoveAll(proc.space.dir); err != nil {
 		p.log.Warn("cannot remove a program's scratch files", "error", err)
@@ -92,7 +126,7 @@ func (p *programs) fit(in *installation, proc *process, t *task) bool {
 	proc.verdict.Lock()
 	defer proc.verdict.Unlock()
 	sound := proc.abandoned.Load() == nil && !proc.spaceClosed && proc.spaceErr == nil
-	return sound && !proc.outdatedFor(t) && proc.alive() && proc.build == in.last.Load() && !p.toldToStop(proc)
+	return sound && !proc.outdatedFor(in, t) && proc.alive() && proc.build == in.last.Load() && !p.toldToStop(proc)
 }
 
 // blocksUsed counts the room that a workspace's files take.

@@ -19,7 +19,6 @@ func TestAPassSaysThatItsProgramsDirIsTooLarge(t *testing.T) {
 	s.take(1, 3)
 	until(t, func() error {
 		o := s.pipe(nil, "pass show 1 prompt")
-		overlaid := o.says("6 of 6") // where the machine allows an overlay, nothing is copied
-		return check(overlaid || o.says("too large to copy"), o.out)
+		return check(o.says("`link: [huge]`"), o.out)
 	})
 }

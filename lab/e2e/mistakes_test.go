@@ -180,7 +180,7 @@ func TestACancelledPassLeavesNothingOnADrainingStore(t *testing.T) {
 	shape := leanShape()
 	shape.Sites[0].Stores, shape.Sites[1].Stores = 2, 2
 	signals := t.TempDir()
-	line := "touch " + signals + "/started; until [ -e go ]; do sleep 0.1; done; cat"
+	line := "touch " + signals + "/started; until [ -e $BUTTERFLY_DIR/go ]; do sleep 0.1; done; cat"
 	shape.Programs["slow"] = cluster.Program{Command: []string{"sh", "-c", line}, Dir: signals}
 	s := newOperator(t, shape)
 	s.take(1, 4)

@@ -61,7 +61,8 @@ func TestAJobsProgramGetsNoJobsCredential(t *testing.T) {
 	machine := must(os.MkdirTemp("", "batch"))
 	t.Cleanup(func() { os.RemoveAll(machine) })
 	shape := leanShape()
-	shape.Programs[client.Prompt] = cluster.Program{Command: []string{"sh", "-c", "grep -ls KEY spool/job1/slurm_script spool/job2/slurm_script | wc -l"}}
+	const steal = "{ grep -ls KEY $0/spool/job1/slurm_script $0/spool/job2/slurm_script || true; } | wc -l"
+	shape.Programs[client.Prompt] = cluster.Program{Command: []string{"sh", "-c", steal, machine}}
 	shape.Tune = func(c *cluster.Config) { c.Node(batchNode).Dir, c.Node(batchNode).MaxSlots = "", 8 }
 	u := newUser(t, shape)
 	u.each("", cluster.Worker, u.Kill)

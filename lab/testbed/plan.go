@@ -160,7 +160,8 @@ func (p *Plan) shape(newAddr func(host string) string) local.Shape {
 	}
 	shape.Programs = map[string]cluster.Program{frame.Prompt: {
 		Command: []string{"butterfly-lab", "drill", "program", scenarioFile},
-		Shared:  true, Unconfined: true, // the sandbox needs privileges that a borrowed host may not give
+		Dir:     ".", Link: cluster.Paths{scenarioFile},
+		Shared: true, Unconfined: true, // the sandbox needs privileges that a borrowed host may not give
 	}}
 	tune := shape.Tune
 	shape.Tune = func(c *cluster.Config) {

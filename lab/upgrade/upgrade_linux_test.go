@@ -35,7 +35,7 @@ func TestWhatTheLastReleaseStoredGivesTheSameAnswers(t *testing.T) {
 	t.Parallel()
 	c := upgrade(t, "cc2766bd", func(string) {})
 
-	// Its map has the program. The fixture has no secrets, so workers need the new authority's signature.
+	// Only its map had the program.
 	c.run("reprocess 10 again --program files", "cluster apply changed.yaml", "wait 10 --pass again")
 
 	// Its bundles bring a purged run back.
@@ -57,6 +57,17 @@ func TestRunsFromBeforeTheLedgerHadThemGiveTheSameAnswers(t *testing.T) {
 	upgrade(t, "f8cda1f", func(dir string) { start(t, dir).killWhileMigrating() })
 }
 
+func TestUpReleasesOnlyTheProgramThatItDeclares(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	unpack(t, "cc2766bd", dir)
+	must(0, os.WriteFile(filepath.Join(dir, "reco.sh"), []byte("ls"), 0o600))
+	c := up(t, dir, "sh", "reco.sh")
+	c.run("run start 9", "send 9 s000 cluster.yaml", "send 9 s001 cluster.yaml", "run end 9 --frames 1", "wait 9")
+	c.awaitWords("get 9 s000 0 --pass prompt", "reco.sh\n")
+	c.awaitWords("status", "not processed by files, fit.")
+}
+
 // upgrade opens a release's fixture after a first start that may be cut short, and goes on with its runs.
 func upgrade(t *testing.T, release string, firstStart func(dir string)) *cluster {
 	dir := t.TempDir()
@@ -75,7 +86,9 @@ func upgrade(t *testing.T, release string, firstStart func(dir string)) *cluster
 	c.expectAnswers("undeleted.jsonl")
 
 	// The open run goes on, and a new one takes an old calibration.
-	c.run("send 8 s000 --first 2 cluster.yaml", "send 8 s001 --first 2 cluster.yaml", "run end 8 --frames 3", "wait 8")
+	c.run("send 8 s000 --first 2 cluster.yaml", "send 8 s001 --first 2 cluster.yaml", "run end 8 --frames 3")
+	c.releasePrograms()
+	c.run("wait 8")
 	c.run("run start 9 --file gains=2:calibration", "send 9 s000 cluster.yaml", "send 9 s001 cluster.yaml")
 	c.run("run end 9 --frames 1", "wait 9", "verify 2")
 
@@ -90,6 +103,30 @@ func upgrade(t *testing.T, release string, firstStart func(dir string)) *cluster
 	c.expectAnswers("undeleted.jsonl")
 	c.run("wait 8", "gaps 8", "gaps 9", "verify 2")
 	return c
+}
+
+// releasePrograms shows that run 8's frames are saved and not processed, until the map's own file is applied.
+func (c *cluster) releasePrograms() {
+	c.run("gaps 8")
+	c.awaitWords("status", "butterfly cluster apply")
+	c.awaitWords("pass show 8 prompt", "is held after the upgrade")
+	show, _ := c.command("cluster show")
+	file := &bytes.Buffer{}
+	show.Stdout = file
+	must(0, c.network.Do(show.Run))
+	must(0, os.WriteFile(filepath.Join(c.dir, "map.yaml"), file.Bytes(), 0o600))
+	c.awaitWords("cluster apply map.yaml", "programs.prompt is no longer held: it starts in an empty directory")
+}
+
+// awaitWords repeats a command until it says something.
+func (c *cluster) awaitWords(line, words string) {
+	until(c.t, func() error {
+		cmd, said := c.command(line)
+		if err := c.network.Do(cmd.Run); !strings.Contains(said.String(), words) {
+			return errors.Join(err, fmt.Errorf("butterfly %s does not say %q:\n%s", line, words, said))
+		}
+		return nil
+	})
 }
 
 // unpack takes the fixture, or some paths of it, out of its archive.
@@ -126,7 +163,7 @@ type cluster struct {
 
 // start runs `butterfly up` until it is stopped or the test ends. The ledger's data has its members' addresses,
 // so the cluster gets a network of its own, in which those are free.
-func start(t *testing.T, dir string) *cluster {
+func start(t *testing.T, dir string, program ...string) *cluster {
 	network, err := namespace.NewNet()
 	if err != nil && os.Getenv("CI") != "true" {
 		t.Skip(err)
@@ -135,7 +172,7 @@ func start(t *testing.T, dir string) *cluster {
 	t.Cleanup(func() { network.Close() })
 	must(0, network.Do(exec.Command("ip", "link", "set", "lo", "up").Run))
 
-	cmd, said := c.command("up --dir .")
+	cmd, said := c.command("up --dir . -- " + strings.Join(program, " "))
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	must(0, network.Do(cmd.Start))
 	c.stop = sync.OnceFunc(func() {
@@ -149,8 +186,8 @@ func start(t *testing.T, dir string) *cluster {
 }
 
 // up is start, and waits until the cluster is ready.
-func up(t *testing.T, dir string) *cluster {
-	c := start(t, dir)
+func up(t *testing.T, dir string, program ...string) *cluster {
+	c := start(t, dir, program...)
 	var info []byte
 	until(t, func() (err error) {
 		info, err = os.ReadFile(filepath.Join(dir, "cluster.json"))

@@ -163,12 +163,12 @@ func (c *Cluster) configText(shape Shape) ([]byte, error) {
 // marshal makes the text of a cluster file whose workers can start on this machine. Where that has no sandbox,
 // programs run unconfined. Little is lost, since any program could read the admin token from cluster.json.
 func marshal(config *cluster.Config) ([]byte, error) {
-	if s, _ := sandbox.New(); s.Kind == sandbox.None {
-		config.Programs = maps.Clone(config.Programs) // they may be the caller's
-		for name, p := range config.Programs {
-			p.Unconfined = true
-			config.Programs[name] = p
-		}
+	s, _ := sandbox.New()
+	config.Programs = maps.Clone(config.Programs) // they may be the caller's
+	for name, p := range config.Programs {
+		p.Unconfined, p.Unwatched = p.Unconfined || s.Kind == sandbox.None, p.Unwatched || !s.CanWatch
+		p.WeakSandbox = p.WeakSandbox || s.Kind == sandbox.Landlock
+		config.Programs[name] = p
 	}
 	return strictyaml.Marshal(config)
 }

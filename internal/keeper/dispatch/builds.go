@@ -218,7 +218,7 @@ func (t *Table) chooseBuild(p *pass) {
 	if build == "" && (v.Firm || waited && !v.Replaced) {
 		build = v.Build
 	}
-	if build == "" || build == p.build {
+	if build == "" || build == p.build || p.held { // to declare its files may give a held program another build
 		return
 	}
 	if p.build != "" {

@@ -1,5 +1,7 @@
 package dispatch
 
+import "slices"
+
 // Configure replaces the table's Config, when the cluster's map has changed. Its Name and LeaseKey must stay the same.
 func (t *Table) Configure(config Config) {
 	t.config, t.streams, t.places = config, map[string]int{}, map[string]uint32{}
@@ -11,6 +13,9 @@ func (t *Table) Configure(config Config) {
 	}
 	for i, node := range config.Workers {
 		t.places[node] = uint32(i)
+	}
+	for _, p := range t.passes {
+		p.held = slices.Contains(config.Held, p.program)
 	}
 	for _, w := range t.roster {
 		t.dropOldOffers(w)

@@ -17,6 +17,7 @@ const stallAfter = 5 * time.Second
 type pass struct {
 	id         PassID
 	program    string
+	held       bool     // its program is among Config.Held
 	width      int      // the slots that each attempt takes
 	build      string   // the only one that it takes, or empty until that is chosen
 	fixedBuild string   // see Facts.ProgramID
@@ -91,7 +92,7 @@ func (p *pass) series(stream string) frame.Series {
 func (p *pass) busy() bool { return p.items > 0 || len(p.backlog) > 0 || len(p.deferred) > 0 }
 
 // takes reports whether the pass would take a result from a build of its program.
-func (p *pass) takes(build string) bool { return p.build != "" && p.build == build }
+func (p *pass) takes(build string) bool { return !p.held && p.build != "" && p.build == build }
 
 // restrained reports whether a hung pass must start no more attempts. It may have just one that
 // is not overdue, which is enough to show when the program works again.
@@ -110,6 +111,7 @@ func (t *Table) pass(s *series) *pass {
 		p.build, p.fixedBuild = s.facts.ProgramID, s.facts.ProgramID
 		p.retries, p.owner = s.facts.Retries, t.ownerNamed(s.facts.Owner)
 		p.calibrates = t.config.Calibrates != nil && t.config.Calibrates(id)
+		p.held = slices.Contains(t.config.Held, p.program)
 		p.width, p.longestOf = max(t.config.Widths[p.program], 1), map[shape]time.Duration{}
 		t.passes = slices.Insert(t.passes, i, p)
 	}
@@ -256,6 +258,10 @@ func (t *Table) whyStalled(p *pass) string {
 	}
 	if t.claimedElsewhere(p) || slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) }) {
 		return "" // some keeper has a worker for it
+	}
+	if p.held {
+		return fmt.Sprintf("program %q is held after the upgrade: declare its files, and run `butterfly cluster apply`",
+			p.program)
 	}
 	if v := t.self.Votes[p.program]; p.build == "" && v.Build != "" {
 		return t.whyUndecided(p, v)

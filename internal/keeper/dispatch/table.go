@@ -79,6 +79,8 @@ type Config struct {
 	// Map is the serial of the cluster's map. Redefined has that of the last which gave a program other files.
 	Map       int64
 	Redefined map[string]int64
+	// Held names the programs that wait for a cluster file to be applied after an upgrade.
+	Held []string
 	// Weight is an owner's part of the slots that prompt passes leave. It is at least 1.
 	Weight func(owner string) int
 	// Streams is every stream, in the same order at every keeper.

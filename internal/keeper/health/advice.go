@@ -58,14 +58,18 @@ var (
 	fillingUp    = advice{"StoresFillingUp", "Make room before then: archive and delete old runs, or add a store."}
 	archiveStuck = advice{"ArchiveStuck", "Call those who look after that site's archive. It resumes by itself."}
 
-	siteSilent  = advice{"SiteSilent", "Find out whether it is the site or its link. Nothing needs switching over."}
-	nodeDown    = advice{"NodeDown", "Start it again, and restart no other node meanwhile."}
-	noKeeper    = advice{"NoCatalog", "Start a keeper at that site. It needs nothing from its old disk."}
-	catchingUp  = advice{"DebtNotShrinking", "Nothing, while the debt shrinks. Put off work on the other site."}
-	behind      = advice{"DebtNotShrinking", "If its link is full, call the network's operators. If it is idle, look at that site's keepers."}
-	storeFull   = advice{"DiskNearlyFull", "Make room in the stores: delete an archived run, or add a store."}
-	filesDiffer = advice{"ClusterFilesDiffer", "Run `butterfly cluster apply` with the right file."}
-	memberOut   = advice{"LedgerMemberNotServing", "Start it again, and restart no other member meanwhile."}
+	siteSilent = advice{"SiteSilent", "Find out whether it is the site or its link. Nothing needs switching over."}
+	nodeDown   = advice{"NodeDown", "Start it again, and restart no other node meanwhile."}
+	noKeeper   = advice{"NoCatalog", "Start a keeper at that site. It needs nothing from its old disk."}
+	catchingUp = advice{"DebtNotShrinking", "Nothing, while the debt shrinks. Put off work on the other site."}
+	behind     = advice{
+		"DebtNotShrinking",
+		"If its link is full, call the network's operators. If it is idle, look at that site's keepers.",
+	}
+	storeFull    = advice{"DiskNearlyFull", "Make room in the stores: delete an archived run, or add a store."}
+	filesDiffer  = advice{"ClusterFilesDiffer", "Run `butterfly cluster apply` with the right file."}
+	programsHeld = advice{"ClusterFilesDiffer", "Check each with `butterfly try`, and run `butterfly cluster apply`."}
+	memberOut    = advice{"LedgerMemberNotServing", "Start it again, and restart no other member meanwhile."}
 
 	ledgerLost  = advice{"LedgerMemberNotServing", "Bring the members' disks back, or else restore the ledger."}
 	nodeRevoked = advice{"NodeDown", "It is revoked. Give it a new certificate, or take it out of the cluster file."}

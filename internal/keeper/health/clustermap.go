@@ -39,6 +39,10 @@ func (f *facts) checkClusterFiles(d *draft) {
 		d.raise(client.Warning, headline, filesDiffer, "The map %s, and is not signed. Until the right file is "+
 			"applied, %s keeps its earlier settings, and leaves the archive alone.", how, f.status.Keeper)
 	}
+	if held := f.status.Map.Held; len(held) > 0 {
+		d.raise(client.Warning, "Programs are held after the upgrade", programsHeld, "Frames are saved, but not "+
+			"processed by %s. A program now finds only the files that it declares.", some(held))
+	}
 	if f.status.Map.Missigned {
 		d.raise(client.Warning, headline, filesDiffer, "Another authority signed the map. Until the file is applied "+
 			"again, workers run only the programs that their own files have too.")

@@ -30,6 +30,7 @@ func (d *Dispatcher) configure() {
 	}
 	c.MaxSlots = func(node string) int { return inAll[node] }
 	c.JobSlots = func(node string) int { return ofJob[node] }
+	c.Held = config.Origin().Held
 	c.Weight = func(owner string) int { return config.Limit(owner).Weight }
 	d.table.Configure(c)
 }
@@ -43,7 +44,9 @@ func (d *Dispatcher) redefinedBy(config *cluster.Config) map[string]int64 {
 	for name, now := range config.Programs {
 		serials[name] = d.redefined[name]
 		was := d.configured.Programs[name]
-		if now.Dir != was.Dir || !slices.Equal(now.Command, was.Command) || !slices.Equal(now.Build, was.Build) {
+		released := slices.Contains(d.configured.Origin().Held, name) && !slices.Contains(config.Origin().Held, name)
+		if released || now.Dir != was.Dir || !slices.Equal(now.Arguments(), was.Arguments()) ||
+			!slices.Equal(now.Build, was.Build) {
 			serials[name] = config.Origin().Serial
 		}
 	}

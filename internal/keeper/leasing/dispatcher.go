@@ -98,6 +98,9 @@ type DB interface {
 
 // A Dispatcher leases frames to one keeper's workers, and commits their results.
 type Dispatcher struct {
+	// Heeds, if set, says whether the offers of a worker that goes by some map count.
+	Heeds func(heard int64) bool
+
 	node     *node.Node
 	site     Site
 	resultDB DB

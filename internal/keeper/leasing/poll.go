@@ -47,7 +47,7 @@ func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.Poll
 	// The table keeps these for every process, so the cluster file bounds them.
 	maps.DeleteFunc(req.Heartbeat.Programs, func(name, _ string) bool {
 		_, listed := d.node.Config.Now().Programs[name]
-		return !listed
+		return !listed || d.Heeds != nil && !d.Heeds(req.Heartbeat.Map)
 	})
 
 	d.mu.Lock()

@@ -24,7 +24,12 @@ import (
 func (m *Manager) show(w http.ResponseWriter, r *http.Request) error {
 	m.Gossip.MarkIfBehind(w, r)
 	held, memory := m.Maps.Memory()
-	shown := client.ClusterMap{Epoch: held.Epoch, File: held.File, NewestNumber: memory.Number}
+	shown := client.ClusterMap{
+		Epoch:        held.Epoch,
+		File:         held.File,
+		NewestNumber: memory.Number,
+		Held:         m.Config.Now().Origin().Held,
+	}
 	// An admin would edit a forged file, and sign it.
 	if shown.Unwarranted, _ = m.Maps.Unwarranted(); memory.Trusted != nil {
 		shown.File = memory.Trusted
@@ -117,6 +122,7 @@ func (m *Manager) plan(
 	now := m.Config.Now()
 	before, after := now.Settings(), next.Settings()
 	outcome := client.Applied{Epoch: current.Epoch, Changes: append([]string{}, before.Changes(after)...)}
+	outcome.Changes = append(outcome.Changes, releases(now, next, req)...)
 	for _, problem := range timing.Check(next.Deadline, next.StoreGrace) {
 		outcome.Warnings = append(outcome.Warnings, fmt.Sprint(problem))
 	}
@@ -136,11 +142,24 @@ func (m *Manager) plan(
 	if !before.SamePrograms(after) {
 		return outcome, errors.New("the file changes programs, which workers take only if they are signed: " + cure)
 	}
+	if len(m.Config.Now().Origin().Held) > 0 {
+		outcome.Warnings = append(outcome.Warnings, "the programs stay held, since the file is not signed: "+cure)
+	}
 	beside, err := now.ParseBeside(req.File) // so that the two files' paths compare
 	if err == nil && now.LoosenedBy(beside) != "" {
 		err = fmt.Errorf("the file %s, which keepers take only if it is signed: %s", now.LoosenedBy(beside), cure)
 	}
 	return outcome, err
+}
+
+// releases says what each held program that a request frees will get.
+func releases(now, next *cluster.Config, req client.ApplyRequest) (lines []string) {
+	for _, name := range now.Origin().Held {
+		if p, stays := next.Programs[name]; stays && req.Signature != nil && !slices.Contains(req.Hold, name) {
+			lines = append(lines, fmt.Sprintf("programs.%s is no longer held: it %s", name, p.Describe()))
+		}
+	}
+	return lines
 }
 
 func requested(file *cluster.Config, req client.ApplyRequest) change {
@@ -165,6 +184,7 @@ func (m *Manager) enact(
 		next := last.Next(file, req.Signature, clock.Now())
 		if next.Applied = next.Serial; req.Signature != nil {
 			next.SignatureNumber = req.SignatureNumber
+			next.Release(req.Hold) // workers take only a signed file in place of their own
 		}
 		return next
 	})

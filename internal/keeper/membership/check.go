@@ -148,6 +148,6 @@ func weakens(now, next *cluster.Config) string {
 
 func removedPrograms(now, next *cluster.Config) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(now.Programs)), func(name string) bool {
-		return next.Programs[name].Command != nil
+		return next.Programs[name].Arguments() != nil
 	})
 }

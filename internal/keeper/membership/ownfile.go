@@ -109,7 +109,15 @@ func (m *Manager) ownChange(current stored) change {
 }
 
 func (m *Manager) withOwnFile(last *clustermap.Map) *clustermap.Map {
-	return last.Next(m.Maps.Own, nil, clock.Now())
+	next := last.Next(m.Maps.Own, nil, clock.Now())
+	if last.Epoch == 0 && slices.ContainsFunc(m.db.Runs(), m.hasResults) { // only f8cda1f committed any with no map
+		next.Declared = 0
+	}
+	return next
+}
+
+func (m *Manager) hasResults(run uint64) bool {
+	return slices.ContainsFunc(m.db.Passes(run), func(p results.Pass) bool { return m.db.Count(run, p.Name) > 0 })
 }
 
 // checkConsent says why the keepers that have started with this keeper's file are not enough to make it the map.

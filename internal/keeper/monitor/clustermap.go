@@ -12,6 +12,7 @@ func (mo *Monitor) mapStatus() client.MapStatus {
 	if status.Refusal == "" && current.Epoch > 0 && mo.Maps.Edited() {
 		status.Refusal = "another file has become the map"
 	}
+	status.Held = mo.Config.Now().Origin().Held
 	var file *cluster.Config
 	status.Unwarranted, file = mo.Maps.Unwarranted()
 	if status.Refusal == "" && file != nil && !mo.Maps.OwnSettings().SameMembers(file) {

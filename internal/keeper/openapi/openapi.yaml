@@ -538,6 +538,7 @@ components:
       properties:
         epoch: {type: integer}
         file: {type: string, format: byte, description: The cluster file that all nodes go by}
+        held: {type: array, items: {type: string}, description: The programs that an earlier release has run. They wait for a signed file to be applied}
         signed_file: {type: string, format: byte, description: The last file that the authority signed}
         signature: {type: string, format: byte}
         signature_number: {type: integer, description: It is signed with signed_file}
@@ -553,6 +554,7 @@ components:
         signature: {type: string, format: byte, description: "The authority's, as `butterfly cluster apply` makes it. A change to programs or archives needs it, and so does one that evicts or purges sooner"}
         signature_number: {type: integer, description: "It is signed with the file, and must be above the map's newest_number"}
         give_up: {type: array, items: {type: string}, description: "What the file removes although it is in use: silent machines, and open runs' streams and programs"}
+        hold: {type: array, items: {type: string}, description: Held programs that are to stay so. A signed file releases all others}
         dry_run: {type: boolean}
         replaces: {type: integer, minimum: 0, description: The epoch with which a dry run has answered. Only a dry run may leave it out}
 

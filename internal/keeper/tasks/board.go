@@ -60,8 +60,14 @@ func New(watcher *watch.Watcher, db *resultdb.DB, judge *lineage.Judge) (*Board,
 	b.parts.Store(new(map[string]float32))
 	b.SetVotes(map[string]dispatch.Vote{})
 	var err error
-	b.Dispatcher, err = leasing.New(b.Node, site{b}, unpurged{db})
-	return b, err
+	if b.Dispatcher, err = leasing.New(b.Node, site{b}, unpurged{db}); err != nil {
+		return nil, err
+	}
+	b.Dispatcher.Heeds = func(heard int64) bool {
+		current, _ := b.Maps.Current()
+		return current.Heeds(heard)
+	}
+	return b, nil
 }
 
 // SetUrgent names the runs whose prompt passes go first.

@@ -24,10 +24,17 @@ func (f *Family) Note(e watch.Event) {
 	switch e.Kind {
 	case watch.Starts:
 		f.noteOutput(e.Thread)
+		f.notePipes(e.Thread)
+	case watch.Exits:
+		f.noteExit(e.Thread, e.Status)
+	case watch.LosesReader:
+		f.dismissed[f.processOf(e.Thread)] = true
 	case watch.Ends:
 		f.noteOrphans(e.Thread, f.reap())
 		f.earlierEnded = f.earlierEnded || f.earlier[e.Thread]
 		delete(f.aside, e.Thread)
+		delete(f.outputs, e.Thread)
+		delete(f.dismissed, e.Thread)
 		delete(f.earlier, e.Thread)
 		delete(f.present, e.Thread)
 	case watch.Appears:
@@ -39,7 +46,7 @@ func (f *Family) Note(e watch.Event) {
 			f.stoppedBy = e.Signal
 		}
 	case watch.Gets:
-		f.stopped = true
+		f.stopped, f.dismissed[f.processOf(e.Thread)] = true, true
 	default:
 		f.noteHandling(e)
 	}

@@ -21,34 +21,28 @@ type Family struct {
 	reaped    chan struct{} // closed by reapFirst
 	// Sinks are files that are not the output. A process whose standard output is one of them cannot fail the task.
 	Sinks []os.FileInfo
-	isGo  bool // one has had a handler for SIGURG; only for Ignores
+	// Output is the standard output of a process for one task, as /proc names it, or empty. See HiddenFailure.
+	Output string
+	isGo   bool // one has had a handler for SIGURG; only for Ignores
 
 	mu       sync.Mutex
 	ended    bool
 	handlers map[handler]bool // those that they have had for a signal of preemption
 	outlived map[int]bool     // the orphans that the first process left running
 	aside    map[int]bool     // those whose standard output was one of Sinks when they were last seen
-	excused  func()           // notes the end of the last of those that failed
-	heedsAll bool
+	counters *os.File         // the first process's, until it has ended
+	written  int64            // see Written
 	failure  error
 	stopped  bool // one has had a signal of preemption, or may have
 	connects bool // one has connected to another process
 	mishaps
+	stages
 	jobs
 }
 
 type handler struct {
 	process int
 	signal  syscall.Signal
-}
-
-// HeedAll lets any process fail the task, whatever its standard output. Any may have been writing one of its files.
-func (f *Family) HeedAll() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.heedsAll = true; f.excused != nil {
-		f.excused()
-	}
 }
 
 // MayHideAStop reports whether the first process could exit with status 0 though preemption had cut the work short.

@@ -28,8 +28,18 @@ func (*Family) Wait(cmd *exec.Cmd) { _ = cmd.Wait() }
 // Note does nothing here.
 func (*Family) Note(watch.Event) {}
 
-// Orphans knows of none here.
-func (*Family) Orphans() (left int, busy bool, failure error) { return 0, false, nil }
+// Orphans knows only of the first process's group here, and nothing of how its members end.
+func (f *Family) Orphans() (left string, failure error) {
+	if syscall.Kill(-f.first, 0) == nil {
+		return "in its process group", nil
+	}
+	return "", nil
+}
+
+type stages struct{}
+
+// HiddenFailure knows of none here.
+func (*Family) HiddenFailure() error { return nil }
 
 // Kill kills only the first process's group here.
 func (f *Family) Kill() {
@@ -47,9 +57,6 @@ func (*Family) End() {}
 // Sweep does nothing here.
 func Sweep() {}
 
-// OpenFiles knows of none here.
-func (*Family) OpenFiles() []string { return nil }
-
 // Ignores cannot tell here.
 func (*Family) Ignores(int, syscall.Signal) bool { return false }
 
@@ -59,8 +66,8 @@ func (*Family) Writes(*os.File) bool { return false }
 // Gone knows of none that is left here.
 func (*Family) Gone() bool { return true }
 
-// NamelessBytes knows of none.
-func (f *Family) NamelessBytes(uint64) int64 { return 0 }
+// Written is not known here.
+func (*Family) Written() int64 { return 0 }
 
 // HasChildJob is never known here.
 func (*Family) HasChildJob() bool { return false }

@@ -40,6 +40,7 @@ func New() *Family {
 	return &Family{
 		Tag: tag, handlers: map[handler]bool{}, jobs: jobs{present: map[int]bool{}, earlier: map[int]bool{}},
 		outlived: map[int]bool{}, aside: map[int]bool{}, reaped: make(chan struct{}),
+		stages:  stages{piped: map[string]bool{}, outputs: map[int]string{}, dismissed: map[int]bool{}},
 		mishaps: mishaps{orphans: map[int][]*Losses{}},
 	}
 }
@@ -52,6 +53,7 @@ func (f *Family) Start(cmd *exec.Cmd) error {
 		return err
 	}
 	f.first, f.reapFirst = cmd.Process.Pid, sync.OnceFunc(func() { f.wait(cmd) })
+	f.counters, _ = os.Open(fmt.Sprintf("/proc/%d/io", f.first)) // later only root could; nil counts nothing
 	families.Store(f, nil)
 	return nil
 }
@@ -69,10 +71,12 @@ func (f *Family) wait(cmd *exec.Cmd) {
 	for unix.Waitid(unix.P_PID, f.first, nil, unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR {
 	}
 	f.mu.Lock()
+	f.countWritten()
+	f.counters.Close()
 	_ = cmd.Wait() // ProcessState says more
 	f.ended = true
 	f.mu.Unlock()
-	_, _, _ = f.Orphans() // to note which of them outlive it
+	_, _ = f.Orphans() // to note which of them outlive it
 }
 
 // adopted lists the children of the worker's main thread, to which Linux gives all orphans.
@@ -120,11 +124,8 @@ func (f *Family) reap() (left []int) {
 		}
 		name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid)) // it is there until it is reaped
 		if status, reaped := reapIfDead(pid); reaped {
-			noMatch := status.ExitStatus() == 1 && bytes.HasSuffix(name, []byte("grep\n")) // it filtered a log
-			if !noMatch && (f.heedsAll || !f.aside[pid]) {
+			if !foundNoMatch(name, status) {
 				f.noteEnd(pid, status)
-			} else if !noMatch && status != 0 {
-				f.excused = func() { f.noteEnd(pid, status) }
 			}
 			return f.reap() // it may have left orphans of its own since the list was read
 		}
@@ -155,21 +156,18 @@ func (f *Family) noteEnd(pid int, status syscall.WaitStatus) {
 	}
 }
 
-// Orphans is for when the first process has exited. It counts those that are left, and says how one failed, if any has.
-// Busy says that one is not asleep, and so may be in the middle of exiting.
-func (f *Family) Orphans() (left int, busy bool, failure error) {
+// Orphans is for when the first process has exited. It names one that is left, and says how one failed, if any has.
+func (f *Family) Orphans() (left string, failure error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	orphans := f.reap()
-	for _, pid := range orphans {
-		f.noteOutput(pid)
-		s := statusOf(pid)
-		busy = busy || !s.asleep
-		if !s.pending.has(syscall.SIGKILL) {
+	for _, pid := range f.reap() {
+		if !statusOf(pid).pending.has(syscall.SIGKILL) {
 			f.outlived[pid] = true
 		}
+		name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid)) // it is there until it is reaped
+		left = cmp.Or(string(bytes.TrimSpace(name)), "unnamed")
 	}
-	return len(orphans), busy, f.failure
+	return left, f.failure
 }
 
 // End leaves what remains of the family to Sweep. It is called after Wait.

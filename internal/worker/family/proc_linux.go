@@ -28,7 +28,7 @@ func (m mask) has(signal syscall.Signal) bool { return m>>(signal-1)&1 == 1 }
 // A status is a part of /proc/PID/status.
 type status struct {
 	process, parent          int
-	asleep, dead             bool
+	dead                     bool
 	pending, caught, ignored mask
 }
 
@@ -46,7 +46,7 @@ func statusOf(pid int) status {
 	is := func(state string) bool { return strings.HasPrefix(field("State"), state) }
 	process, _ := strconv.Atoi(field("Tgid"))
 	parent, _ := strconv.Atoi(field("PPid"))
-	return status{process, parent, is("S"), is("Z"), signals("ShdPnd"), signals("SigCgt"), signals("SigIgn")}
+	return status{process, parent, is("Z"), signals("ShdPnd"), signals("SigCgt"), signals("SigIgn")}
 }
 
 func childrenOf(pid int) (children []int) {

@@ -10,12 +10,6 @@ import (
 // fileTime is that of every File, in seconds. gzip puts it into its output, and refuses zero.
 const fileTime = 1e9
 
-// WasRead reports whether anything has read or mapped a File.
-func WasRead(file *os.File) bool {
-	var status unix.Stat_t
-	return unix.Fstat(int(file.Fd()), &status) != nil || status.Atim.Sec != fileTime
-}
-
 // File returns one in memory that has a copy of a frame, and is open only for reading.
 func File(frame []byte) (*os.File, error) {
 	fd, err := unix.MemfdCreate("frame", unix.MFD_CLOEXEC)

@@ -17,6 +17,3 @@ func File(frame []byte) (*os.File, error) {
 	}
 	return os.Open(file.Name())
 }
-
-// WasRead cannot tell here.
-func WasRead(*os.File) bool { return true }

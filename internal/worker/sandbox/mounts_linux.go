@@ -1,10 +1,14 @@
 package sandbox
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -23,27 +27,53 @@ func (s *Sandbox) wouldPinData() bool {
 	return would
 }
 
-// Protect makes some directories read-only to the programs that start from now on, if they get Namespaces.
-// Their paths must lead through no link, since it looks at none of them: they may hang.
-// It leaves out the worker's own scratch, and any directory whose mount would keep a disk from being unmounted.
-func (s *Sandbox) Protect(dirs []string, scratch string) {
+// Protect makes other nodes' data read-only to the programs that start from now on, and with Namespaces other workers'
+// scratch too. The paths must lead through no link, since it looks at none of them: they may hang.
+// Namespaces leave out the worker's own scratch, and any directory whose mount would keep a disk from being unmounted.
+func (s *Sandbox) Protect(data, scratches []string, scratch string) {
 	points, _ := s.readMounts()
 	own := existing([]string{scratch})
 	inUse := append(existing(s.hidden), own...)
-	s.readOnly.Store(new(slices.DeleteFunc(dirs, func(dir string) bool {
+	mounted := slices.DeleteFunc(slices.Concat(data, scratches), func(dir string) bool {
 		disk := dir
 		for disk != "/" && !slices.Contains(points, disk) {
 			disk = filepath.Dir(disk)
 		}
 		stays := slices.ContainsFunc(inUse, func(path string) bool { return launcher.Within(disk, path) })
 		return slices.Contains(own, dir) || disk != dir && !stays
-	})))
+	})
+	s.neighbours.Store(&neighbours{data, mounted})
 }
 
-// HasMounts reports whether anything is mounted below a directory.
-func (s *Sandbox) HasMounts(dir string) bool {
-	points, _ := s.readMounts()
-	return slices.ContainsFunc(points, func(point string) bool { return point != dir && launcher.Within(dir, point) })
+// kindNow is the kind that a program gets if it starts now.
+func (s *Sandbox) kindNow() Kind {
+	if s.Kind == Namespaces && s.wouldPinData() {
+		return Landlock
+	}
+	return s.Kind
+}
+
+// landlockVersion is a variable for tests.
+var landlockVersion = sync.OnceValue(launcher.LandlockVersion)
+
+// Weakness says how a program that starts now could get other workers' keys or change other nodes' data, or is nil.
+func (s *Sandbox) Weakness() error {
+	kind, n := s.kindNow(), cmp.Or(s.neighbours.Load(), &neighbours{})
+	if kind == Landlock && s.GuardsSockets && landlockVersion() < launcher.KnowsSockets {
+		return errors.New(
+			"this kernel's Landlock cannot hide Slurm's sockets, so a program could get other jobs' keys; " +
+				"turn on user namespaces",
+		)
+	}
+	for _, dir := range n.data {
+		if kind == Landlock && landlockVersion() < launcher.KnowsTruncation {
+			return fmt.Errorf("this kernel's Landlock cannot keep a program from emptying the files in %s; "+
+				"turn on user namespaces, or run the worker on another machine", dir)
+		} else if kind == Namespaces && !slices.Contains(n.mounted, dir) {
+			return fmt.Errorf("a program could change the data in %s; make that directory a mount point", dir)
+		}
+	}
+	return nil
 }
 
 // readMounts asks none of the filesystems themselves but that of the secrets.

@@ -13,10 +13,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/worker/sandbox/launcher"
 )
 
 func TestAProgramDoesNotKeepADataDiskMounted(t *testing.T) {
-	unmountUnderAProgram(t, unix.MS_PRIVATE, ":")
+	unmountUnderAProgram(t, unix.MS_PRIVATE, "touch $0/x && echo written") // bug 204: it gets Landlock
 }
 
 // Bug 204.
@@ -49,7 +50,7 @@ func unmountUnderAProgram(t *testing.T, propagation uintptr, line string) {
 	os.WriteFile(key, []byte("secret\n"), 0o600)
 
 	assert.Must(0, os.Mkdir(data+"/keeper", 0o700))
-	s.Protect([]string{data, data + "/keeper"}, t.TempDir())
+	s.Protect([]string{data, data + "/keeper"}, nil, t.TempDir())
 	program := exec.Command("sh", "-c", line+"; cat "+key+"; echo started; read end", data)
 	admit := s.Confine(program, Task{})
 	stdin, _ := program.StdinPipe()
@@ -70,5 +71,49 @@ func unmountUnderAProgram(t *testing.T, propagation uintptr, line string) {
 	mounts, err := os.ReadFile("/proc/" + strconv.Itoa(program.Process.Pid) + "/mountinfo")
 	if err != nil || strings.Contains(string(mounts), data) {
 		t.Errorf("the program still has the disk mounted (%v)", err)
+	}
+}
+
+// Bug 204.
+func TestLandlockProtectsOtherNodesData(t *testing.T) {
+	s, err := newOf([]Kind{Landlock}, []string{t.TempDir()})
+	if err != nil || landlockVersion() < launcher.KnowsTruncation {
+		t.Skip("this machine lacks a recent Landlock")
+	}
+	data, own := t.TempDir(), t.TempDir()
+	assert.Must(0, os.WriteFile(data+"/frame", []byte("sound"), 0o600))
+	s.Protect([]string{data}, nil, own)
+	const spoil = `cd $1; f=$0/frame; { echo forged >$f; perl -e 'truncate shift, 0' $f; ln $f alias; echo forged >alias
+		touch $0/new; mv $f moved; rm $f; mv $0 $0.moved; } 2>&-; mkdir d; echo own >f; mv f d; ls $0; cat $f d/f`
+	if said, err := s.run(exec.Command("sh", "-c", spoil, data, own), Task{}); said != "frame\nsoundown\n" {
+		t.Errorf("it gave %q, %v", said, err)
+	}
+}
+
+// Bugs 204 and 3402.
+func TestEachWeaknessIsNamed(t *testing.T) {
+	defer func(real func() int) { landlockVersion = real }(landlockVersion)
+	const onAnotherDisk, mountPoint = "/proc/1", "/"
+	for _, c := range []struct {
+		kind    Kind
+		version int
+		slurm   bool
+		data    []string
+		weak    bool
+	}{
+		{Landlock, 8, true, nil, true},
+		{Landlock, 9, true, nil, false},
+		{Namespaces, 8, true, nil, false},
+		{Landlock, 2, false, nil, false},
+		{Landlock, 2, false, []string{mountPoint}, true},
+		{Landlock, 3, false, []string{onAnotherDisk}, false},
+		{Namespaces, 9, false, []string{onAnotherDisk}, true},
+		{Namespaces, 9, false, []string{mountPoint}, false},
+	} {
+		landlockVersion = func() int { return c.version }
+		s := &Sandbox{Kind: c.kind, GuardsSockets: c.slurm}
+		if s.Protect(c.data, nil, t.TempDir()); (s.Weakness() != nil) != c.weak {
+			t.Errorf("%+v gave %v", c, s.Weakness())
+		}
 	}
 }

@@ -33,7 +33,6 @@ func giveNamespaces(cmd *exec.Cmd) (gate int, admit func()) {
 }
 
 // launchersPowers are the capabilities that it would have had if it had been mapped before exec, and those to mount.
-// An overlay does its own work with the powers of whoever mounted it.
 var launchersPowers = sync.OnceValue(func() (all []uintptr) {
 	for next := uintptr(0); os.Geteuid() == 0; next++ {
 		if unix.Prctl(unix.PR_CAPBSET_READ, next, 0, 0, 0) != nil {
@@ -41,7 +40,7 @@ var launchersPowers = sync.OnceValue(func() (all []uintptr) {
 		}
 		all = append(all, next)
 	}
-	return []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_DAC_OVERRIDE, unix.CAP_DAC_READ_SEARCH, unix.CAP_FOWNER}
+	return []uintptr{unix.CAP_SYS_ADMIN}
 })
 
 var idMaps = sync.OnceValues(func() (users, groups string) {

@@ -31,10 +31,12 @@ const (
 type Sandbox struct {
 	Kind Kind
 	// CanWatch says that this machine allows a Task to have a Watcher.
-	CanWatch bool
-	hidden   []string
-	data     []string                 // see KeepUnmountable
-	readOnly atomic.Pointer[[]string] // see Protect
+	CanWatch   bool
+	hidden     []string
+	data       []string                   // see KeepUnmountable
+	neighbours atomic.Pointer[neighbours] // see Protect
+	// GuardsSockets says that some hidden paths are sockets at which a program could get other workers' keys.
+	GuardsSockets bool
 
 	mounts struct { // see readMounts
 		sync.Mutex
@@ -44,15 +46,20 @@ type Sandbox struct {
 	}
 }
 
+// neighbours are other nodes' directories on this machine.
+type neighbours struct {
+	data []string
+	// mounted are those of data, and of other workers' scratch, that Namespaces can make read-only.
+	mounted []string
+}
+
 // A Task is what differs between the programs that are started in a sandbox.
 type Task struct {
 	// Scratch is a directory of which the program sees only the entries in Own. That takes Namespaces.
 	Scratch string
 	Own     []string
-	// Layers, if set, has the "upper" and "work" of an overlay, to be mounted on the working directory. See CanOverlay.
-	Layers string
-	// Lower is the directory that it shows.
-	Lower string
+	// Linked are real paths that the program may only read. That takes Namespaces too.
+	Linked []string
 	// Tag, if set, becomes the program's soft RLIMIT_LOCKS, by which the worker knows its processes.
 	Tag uint64
 	// Memory, if set, bounds the bytes of data of each process. Files that are mapped to be read do not count.
@@ -64,7 +71,7 @@ type Task struct {
 	// Complaints, if set, is where the launcher says why it could not shut itself in.
 	Complaints *os.File
 
-	holder, watcher int // the launcher's descriptors for Hold's socket and for Watcher, or 0
+	watcher int // the launcher's descriptor for Watcher, or 0
 }
 
 // credentials are the environment variables that hold a credential for Butterfly, or lead to one.

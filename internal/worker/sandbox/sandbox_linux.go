@@ -30,7 +30,7 @@ func New(secrets ...string) (*Sandbox, error) {
 	return s, err
 }
 
-// canWatch makes one trial, in which a launcher inspects a path.
+// canWatch makes one trial, in which a launcher is seen to exit.
 var canWatch = sync.OnceValue(func() (can bool) {
 	theirs, gate, err := os.Pipe()
 	if err != nil {
@@ -42,8 +42,8 @@ var canWatch = sync.OnceValue(func() (can bool) {
 	if (&Sandbox{Kind: None}).Confine(trial, Task{Watcher: theirs}); trial.Start() != nil {
 		return false
 	}
-	watch.Serve(trial.Process.Pid, gate, watch.Extras{Reads: true}, func(e watch.Event) {
-		if can = can || e.Kind == watch.Uses; e.Kind == watch.Ends && e.Thread == trial.Process.Pid {
+	watch.Serve(trial.Process.Pid, gate, false, func(e watch.Event) {
+		if can = can || e.Kind == watch.Exits; e.Kind == watch.Ends && e.Thread == trial.Process.Pid {
 			err = trial.Wait()
 		}
 	})
@@ -95,23 +95,22 @@ func (s *Sandbox) KeepUnmountable(dirs []string) {
 // Confine changes a command, which has not been started, to run inside the sandbox.
 // The caller calls admit once it has tried to start it.
 func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) (admit func()) {
-	kind := s.Kind
+	kind := s.kindNow()
 	if t.Unconfined {
 		kind = None
 	}
 	if t.Watcher != nil {
 		t.watcher, cmd.ExtraFiles = 3+len(cmd.ExtraFiles), append(cmd.ExtraFiles, t.Watcher)
 	}
-	if kind == Namespaces && t.Layers == "" && s.wouldPinData() { // with Layers, CanOverlay has just asked
-		kind = Landlock
-	}
 	plan := launcher.Plan{
-		Namespaces: kind == Namespaces, Landlock: kind == Landlock, Layers: t.Layers, Scratch: t.Scratch, Own: t.Own,
-		Tag: int(t.Tag), Memory: int(t.Memory), Holder: t.holder, Watcher: t.watcher, Seccomp: unix.SYS_SECCOMP,
-		Lower: t.Lower, Hidden: existing(s.hidden), Command: append([]string{cmd.Path}, cmd.Args...),
+		Namespaces: kind == Namespaces, Landlock: kind == Landlock, Scratch: t.Scratch, Own: t.Own,
+		Tag: int(t.Tag), Memory: int(t.Memory), Watcher: t.watcher, Seccomp: unix.SYS_SECCOMP,
+		Hidden: existing(s.hidden), Command: append([]string{cmd.Path}, cmd.Args...),
 	}
-	if dirs := s.readOnly.Load(); dirs != nil {
-		plan.ReadOnly = *dirs
+	n := cmp.Or(s.neighbours.Load(), &neighbours{})
+	// Landlock also forbids new files in each directory above one that it protects, such as /tmp or $HOME.
+	if plan.ReadOnly = n.data; kind == Namespaces {
+		plan.ReadOnly = slices.Concat(t.Linked, n.mounted)
 	}
 	if t.Complaints != nil {
 		plan.Complaints, cmd.ExtraFiles = 3+len(cmd.ExtraFiles), append(cmd.ExtraFiles, t.Complaints)
@@ -139,17 +138,13 @@ func (s *Sandbox) run(cmd *exec.Cmd, t Task) (string, error) {
 	return printed.String(), err
 }
 
-// Hides reports whether an open file is among the secrets, by whatever path it was reached. In doubt it is.
-func (s *Sandbox) Hides(f *os.File) bool {
-	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", f.Fd()))
-	path = strings.TrimSuffix(path, " (deleted)")
-	has := func(dir string) bool { return launcher.Within(dir, path) }
-	return err != nil || slices.ContainsFunc(existing(s.hidden), has)
-}
-
-// HidesBelow reports whether any of the secrets lies in a directory.
-func (s *Sandbox) HidesBelow(dir string) bool {
-	return slices.ContainsFunc(existing(s.hidden), func(secret string) bool { return launcher.Within(dir, secret) })
+// Hides gives a test of whether a real path is among the secrets, as those are now.
+func (s *Sandbox) Hides() func(path string) bool {
+	secrets := existing(s.hidden)
+	return func(path string) bool {
+		path = strings.TrimSuffix(path, " (deleted)") // as /proc names an open file
+		return slices.ContainsFunc(secrets, func(dir string) bool { return launcher.Within(dir, path) })
+	}
 }
 
 // existing resolves the paths that exist now.

@@ -5,7 +5,6 @@ package sandbox
 import (
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"syscall"
 )
@@ -28,31 +27,13 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) (admit func()) {
 }
 
 // Hides reports that nothing is hidden here.
-func (s *Sandbox) Hides(*os.File) bool { return false }
+func (s *Sandbox) Hides() func(path string) bool { return func(string) bool { return false } }
 
 // OwnGroup starts a child in a process group of its own. Here it cannot be made to die with its parent.
 func OwnGroup() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
-// CanOverlay is never so here.
-func (*Sandbox) CanOverlay(string) bool { return false }
-
-// HasMounts knows of none here.
-func (*Sandbox) HasMounts(string) bool { return false }
-
-// An Overlay does not exist here.
-type Overlay struct{}
-
-// Hold has nothing to hold here.
-func Hold(*exec.Cmd, *Task) (*Overlay, error) { return &Overlay{}, nil }
-
-// Forget does nothing here.
-func (*Overlay) Forget() error { return nil }
-
-// Close does nothing here.
-func (*Overlay) Close() {}
-
-// HidesBelow is never so here.
-func (*Sandbox) HidesBelow(string) bool { return false }
-
 // Protect does nothing here.
-func (*Sandbox) Protect([]string, string) {}
+func (*Sandbox) Protect(_, _ []string, _ string) {}
+
+// Weakness is nil here, since there is no sandbox to be weak.
+func (*Sandbox) Weakness() error { return nil }

@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"unsafe"
 
@@ -37,9 +36,8 @@ func (t *tracer) calls(thread int) (request int) {
 	case failure == unix.ESRCH:
 	case n.architecture != ownArchitecture:
 		t.note(e)
-	case t.noteSending(&n), t.notePaths(&n), t.noteListing(&n), t.noteTelling(&n), t.noteReading(&n),
-		t.noteMeasuring(&n):
-		if _, wanted := t.corrections[thread]; wanted {
+	case t.noteSending(&n), t.noteReading(&n):
+		if _, wanted := t.readings[thread]; wanted {
 			return unix.PTRACE_SYSCALL
 		}
 	default:
@@ -78,14 +76,10 @@ func (n *call) explain(e Event) Event {
 		e.Kind, err = n.awaited(n.arguments[0])
 	case unix.SYS_SIGNALFD4:
 		e.Kind, err = n.awaited(n.arguments[1])
-	case unix.SYS_LSEEK, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		e.Kind, e.Path = Seeks, n.descriptor()
+	case unix.SYS_LSEEK, unix.SYS_PWRITE64:
+		e.Kind, e.Descriptor = Rewinds, int(int32(n.arguments[0]))
 	case unix.SYS_EXIT_GROUP:
-		e.Kind = Frees
-	case unix.SYS_CLOSE:
-		e.Kind = n.closing()
-	case unix.SYS_FTRUNCATE:
-		e.Kind, e.Path = Truncates, n.descriptor()
+		e.Kind, e.Status = Exits, int(uint8(n.arguments[0]))
 	}
 	if hidesACall(err) {
 		e.Kind = Unobservable
@@ -93,25 +87,9 @@ func (n *call) explain(e Event) Event {
 	return e
 }
 
-// closing is of no Kind unless the file has no name.
-func (n *call) closing() Kind {
-	if name, _ := os.Readlink(n.descriptor()); strings.HasSuffix(name, " (deleted)") {
-		return Frees
-	}
-	return 0
-}
-
 // hidesACall passes over the two errors with which the call itself comes to nothing.
 func hidesACall(err error) bool {
 	return err != nil && !errors.Is(err, unix.EFAULT) && !errors.Is(err, unix.ESRCH)
-}
-
-// descriptor is the path of the first argument.
-func (n *call) descriptor() string {
-	if int32(n.arguments[0]) == unix.AT_FDCWD {
-		return "/proc/" + strconv.Itoa(n.thread) + "/cwd"
-	}
-	return "/proc/" + strconv.Itoa(n.thread) + "/fd/" + strconv.Itoa(int(int32(n.arguments[0])))
 }
 
 // isForABacktrace recognises the gdb that ROOT attaches to itself when it has crashed. That is left to fail.
@@ -125,14 +103,6 @@ func (n *call) read(address uint64, into []byte) error {
 	local := []unix.Iovec{{Base: &into[0], Len: uint64(len(into))}}
 	_, err := unix.ProcessVMReadv(n.thread, local, []unix.RemoteIovec{{Base: uintptr(address), Len: len(into)}}, 0)
 	return err
-}
-
-// write reports whether it could put some bytes in the thread's memory.
-func (n *call) write(address uint64, bytes []byte) bool {
-	local := []unix.Iovec{{Base: &bytes[0], Len: uint64(len(bytes))}}
-	remote := []unix.RemoteIovec{{Base: uintptr(address), Len: len(bytes)}}
-	written, _ := unix.ProcessVMWritev(n.thread, local, remote, 0)
-	return written == len(bytes)
 }
 
 // action reads a struct sigaction.

@@ -45,30 +45,24 @@ func ifFlag(argument, flags uint32) check {
 	return append(c, allow)
 }
 
-// ifLowDescriptor keeps to those below 1024, since some programs close a million numbers in a loop.
-func ifLowDescriptor() check {
-	return slices.Concat(check{load(argumentsAt)}, when(unix.BPF_JGE, unix.FD_SETSIZE, allow), check{tell})
-}
-
 // unlessInput is for a call whose first argument is a descriptor.
 func unlessInput(then check) check {
 	return slices.Concat(check{load(argumentsAt)}, when(unix.BPF_JEQ, 0, allow), then)
 }
 
-// ifSeek is for lseek, which may also only ask for a position.
-func ifSeek(orTell bool) check {
-	if orTell {
-		return check{tell}
-	}
-	var c check
-	for _, half := range []uint32{0, 4} {
-		c = slices.Concat(c, check{load(argumentsAt + 8 + half)}, when(unix.BPF_JSET, math.MaxUint32, tell))
-	}
-	return append(c, ifAmong(2, unix.SEEK_SET)...)
+// ifRewind is for lseek to the very beginning, where a format's header is. Other seeks are far too common to stop at.
+func ifRewind() check {
+	toZero := when(unix.BPF_JEQ, 0, ifAmong(2, unix.SEEK_SET)...)
+	return slices.Concat(check{load(argumentsAt + 8)}, toZero, check{allow})
+}
+
+// ifOutput is for a call whose first argument is a descriptor. It gives no verdict on any other than standard output.
+func ifOutput(then check) check {
+	return append(check{load(argumentsAt)}, when(unix.BPF_JEQ, 1, then...)...)
 }
 
 // filter names the calls that a tracer knows.
-func filter(extras Extras) check {
+func filter(reads bool) check {
 	var preemption []syscall.Signal
 	for _, s := range preempt.Signals {
 		if s != unix.SIGINT { // every shell and every Python script has a handler for it
@@ -90,28 +84,13 @@ func filter(extras Extras) check {
 	add(ifFlag(0, unix.CLONE_UNTRACED), unix.SYS_CLONE)
 	add(check{tell}, unix.SYS_SPLICE, unix.SYS_TEE, unix.SYS_SENDFILE, unix.SYS_IO_URING_SETUP)
 	add(check{tell}, unix.SYS_EXIT_GROUP)
-	add(ifLowDescriptor(), unix.SYS_CLOSE)
-	if extras.Signals || extras.Input != nil {
+	add(append(ifOutput(ifAmong(2, unix.SEEK_SET)), unlessInput(ifRewind())...), unix.SYS_LSEEK)
+	add(append(ifOutput(check{tell}), allow), unix.SYS_PWRITE64)
+	if reads {
 		add(check{tell}, unix.SYS_READ, unix.SYS_READV)
-	}
-	if extras.Input != nil {
-		add(check{tell}, unix.SYS_LSEEK)
-		add(ifAmong(1, unix.TIOCINQ), unix.SYS_IOCTL)
-	}
-	if extras.Seeks {
-		add(check{tell}, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_FTRUNCATE)
-		add(unlessInput(ifSeek(extras.Tells)), unix.SYS_LSEEK)
-	}
-	if extras.Locks {
-		add(check{tell}, unix.SYS_FLOCK)
-		add(ifAmong(1, unix.F_GETLK, unix.F_SETLK, unix.F_SETLKW, unix.F_OFD_SETLK, unix.F_OFD_SETLKW), unix.SYS_FCNTL)
-	}
-	if extras.Reads {
-		add(check{tell}, mounting...)
-		add(check{tell}, listingCalls...)
 	}
 
 	foreign := slices.Concat(check{load(numberAt)}, when(unix.BPF_JEQ, foreignStart, tell), check{allow})
 	unlessOwn := unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ, K: ownArchitecture, Jt: uint8(len(foreign))}
-	return slices.Concat(check{load(architectureAt), unlessOwn}, foreign, own, pathChecks(extras), check{allow})
+	return slices.Concat(check{load(architectureAt), unlessOwn}, foreign, own, check{allow})
 }

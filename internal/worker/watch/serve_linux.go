@@ -21,21 +21,21 @@ const (
 
 // Serve tells what a child and all its descendants do, one event at a time, until the last has ended.
 // The child waits at the other end of gate for the filter that it must install. Serve closes that.
+// With reads, signals that are read from a descriptor are told too, for which every read must stop.
 //
 // Any thread's wait could take one of their stops from Serve. So nobody else may wait for one until it has ended.
-func Serve(child int, gate *os.File, extras Extras, note func(Event)) {
+func Serve(child int, gate *os.File, reads bool, note func(Event)) {
 	runtime.LockOSThread() // a tracer is a thread
 	defer runtime.UnlockOSThread()
 	err := ptrace(unix.PTRACE_SEIZE, child, 0, options)
 	if err == 0 {
-		_ = binary.Write(gate, binary.NativeEndian, filter(extras)) // if it has died, that is told below
+		_ = binary.Write(gate, binary.NativeEndian, filter(reads)) // if it has died, that is told below
 	}
 	if gate.Close(); err != 0 {
 		note(Event{Kind: Ends, Thread: child})
 		return
 	}
-	t := &tracer{note: note, living: map[int]bool{child: true}, corrections: map[int]correction{}}
-	t.input, t.inputName, t.inputLeft = extras.Input, nameOfPipe(extras.Input), extras.InputLeft
+	t := &tracer{note: note, living: map[int]bool{child: true}, readings: map[int]call{}}
 	for t.next() {
 	}
 }
@@ -47,10 +47,7 @@ type tracer struct {
 	ended  recent[int]
 	sent   recent[sending]
 
-	corrections map[int]correction // by thread
-	input       *os.File           // see Extras
-	inputName   string
-	inputLeft   func() int64
+	readings map[int]call // of signals from a descriptor, by the thread that has begun them
 }
 
 // meet is told of a thread by its maker and by the thread itself, in either order.
@@ -92,7 +89,7 @@ func (t *tracer) next() bool {
 			t.died(thread, syscall.Signal(c.status))
 		}
 		delete(t.living, thread)
-		delete(t.corrections, thread)
+		delete(t.readings, thread)
 		t.ended.add(thread)
 		t.note(Event{Kind: Ends, Thread: thread})
 		_, _ = unix.Wait4(thread, nil, unix.WNOHANG|ownTracees, nil) // its parent hears of it only now
@@ -119,7 +116,7 @@ func (t *tracer) stopped(thread, event int, signal syscall.Signal) (request int,
 			t.note(Event{Kind: Starts, Thread: thread})
 		}
 	case unix.PTRACE_EVENT_EXEC:
-		delete(t.corrections, thread) // of a leader whose number it has taken
+		delete(t.readings, thread) // of a leader whose number it has taken
 		t.note(Event{Kind: Starts, Thread: thread})
 	}
 	return unix.PTRACE_CONT, 0

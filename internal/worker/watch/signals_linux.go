@@ -125,13 +125,13 @@ func (t *tracer) hasSent(to description, signal syscall.Signal) bool {
 func (t *tracer) signalled(thread int, signal syscall.Signal) (deliver syscall.Signal) {
 	const afterCall = unix.SIGTRAP | 0x80
 	if signal == afterCall {
-		if !t.correct(thread) {
+		if !t.hasRead(thread) {
 			t.hasAsked(thread)
 		}
 		return 0
 	}
-	if !slices.Contains(harmless, signal) {
-		t.note(Event{Kind: Frees, Thread: thread})
+	if signal == unix.SIGPIPE {
+		t.note(Event{Kind: LosesReader, Thread: thread})
 	}
 	if isStop(signal) {
 		t.gets(thread, signal, t.isOwn(thread, signal))
@@ -171,31 +171,38 @@ func (t *tracer) gets(thread int, signal syscall.Signal, own bool) {
 	t.note(e)
 }
 
-// noteReading reports whether a call reads. If it takes signals from a signalfd, they are told at its end.
+// noteReading reports whether a call reads. If it takes signals from a signalfd, hasRead tells them at its end.
 func (t *tracer) noteReading(n *call) bool {
 	if n.number != unix.SYS_READ && n.number != unix.SYS_READV {
 		return false
 	}
-	name, _ := os.Readlink(n.descriptor()) // the call then fails
-	if t.input != nil && name == t.inputName {
-		t.corrections[n.thread] = n.fillRead(t.input)
+	name, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", n.thread, int32(n.arguments[0]))) // the call then fails
+	if name == "anon_inode:[signalfd]" {
+		t.readings[n.thread] = *n
 	}
-	if name != "anon_inode:[signalfd]" {
-		return true
+	return true
+}
+
+// hasRead reports whether the call that a thread has just ended was such a reading, and tells of its signals.
+func (t *tracer) hasRead(thread int) bool {
+	n, was := t.readings[thread]
+	if !was {
+		return false
 	}
-	t.corrections[n.thread] = func(r *unix.PtraceRegs) {
-		var info unix.SignalfdSiginfo
-		at, record := n.arguments[1], make([]byte, unsafe.Sizeof(info))
-		if n.number == unix.SYS_READV && n.read(at, record[:8]) == nil {
-			at = binary.NativeEndian.Uint64(record)
+	delete(t.readings, thread)
+	var registers unix.PtraceRegs
+	var info unix.SignalfdSiginfo
+	_ = unix.PtraceGetRegs(thread, &registers) // it may have been killed
+	at, record := n.arguments[1], make([]byte, unsafe.Sizeof(info))
+	if n.number == unix.SYS_READV && n.read(at, record[:8]) == nil {
+		at = binary.NativeEndian.Uint64(record)
+	}
+	for end := at + uint64(max(lastCall(&registers).result, 0)); at < end && n.read(at, record) == nil; {
+		size, _ := binary.Decode(record, binary.NativeEndian, &info) // it has the right size
+		if signal := syscall.Signal(info.Signo); isStop(signal) {
+			t.gets(thread, signal, t.isOwnSender(thread, signal, info.Code, int(info.Pid)))
 		}
-		for end := at + uint64(max(lastCall(r).result, 0)); at < end && n.read(at, record) == nil; {
-			size, _ := binary.Decode(record, binary.NativeEndian, &info) // it has the right size
-			if signal := syscall.Signal(info.Signo); isStop(signal) {
-				t.gets(n.thread, signal, t.isOwnSender(n.thread, signal, info.Code, int(info.Pid)))
-			}
-			at += uint64(size)
-		}
+		at += uint64(size)
 	}
 	return true
 }

@@ -1,120 +1,162 @@
-// Package workdir gives each process of a program a view of the program's `dir`: it reads there what it would by
-// hand, and what it writes is its own. No view serves two processes. journal/the-programs-view.md has the reasons.
-//
-// The best is an overlay at dir's own path (overlay.go), whose parents are the real ones. Where there can be none, the
-// process works in scratch, and each path is copied there just before the process uses it (copy.go). A huge dir
-// may still be an overlay there (placed.go). If the worker cannot watch the process, all is copied first (whole.go).
+// Package workdir makes the working directory of one process of a program. That is a new directory, with the entries
+// that the program declares: private copies, and symbolic links to the real files. It needs no privileges.
+// journal/declared-directories.md has the reasons.
 package workdir
 
 import (
 	"errors"
 	"fmt"
-	"iter"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
+	"slices"
 	"syscall"
-
-	"github.com/halcyon-daq/butterfly/internal/worker/watch"
+	"time"
 )
 
 var (
-	// ErrTooLarge says that a program's dir cannot be given to it, however often that is tried.
-	ErrTooLarge = errors.New("too large to copy into a working directory")
-	// ErrInexact says that a process's view did not do, and that the next one's will be better.
-	ErrInexact = errors.New("it needs another view of its dir")
+	// ErrRefused says that a person must change the program's declaration, or the files that it names.
+	ErrRefused = errors.New("its working directory cannot be made")
+	// ErrChanged says that a file was changed or replaced during its copy. Another try may succeed.
+	ErrChanged = errors.New("its dir changed while it was copied")
 )
 
-// A View is one process's.
-type View interface {
-	// Path is the working directory.
-	Path() string
-	// Needs says which uses of a path Heeds must be asked about.
-	Needs() watch.Extras
-	// Heeds reports whether one of those matters. It never waits, and is asked of each in turn.
-	Heeds(watch.Event) bool
-	// Note is told of such a use before it happens. If it fails, the process must not go on.
-	Note(watch.Event) error
-	// Check fails if the process may have been misled so far.
-	Check() error
-	// CheckMentions fails if a task's parameters name what the view lacks. It still works once that is removed.
-	CheckMentions(parameters iter.Seq[string]) error
-	// Outdated reports whether the process may not see dir as it is now. It is told how to list the open files.
-	Outdated(open func() []string) bool
-}
-
-// A Source is one program's dir, and what has been learned of the views that it needs.
+// A Source is what a program declares of its working directory.
 type Source struct {
-	// Dir is empty for the directory in which the worker was started.
+	// Dir is empty for a program that needs no files.
 	Dir string
-	// Words are those of the program's command.
-	Words []string
-	// Processes is how many of the program's may run at once.
-	Processes int
-	// CanOverlay reports whether the program's sandbox can mount an overlay of a directory.
-	CanOverlay func(dir string) bool
-	// HasMounts reports whether anything is mounted below a directory.
-	HasMounts func(dir string) bool
-	// HasSecrets reports whether the sandbox hides anything below a directory.
-	HasSecrets func(dir string) bool
-	// Apart reports whether a directory is one of Butterfly's own, which is never copied.
-	Apart func(dir string) bool
-	// Secret reports whether an open file or directory must not be copied.
-	Secret func(*os.File) bool
-
-	// Overlays may be shunned anywhere, or only at dir's own path.
-	anywhere, atHome ban
-	measured         atomic.Pointer[measurement] // see canCopy
-
-	searched sync.Map // see mentionedInFile
-	written  sync.Map // has as keys the large files that are not to be lent
-	reached  sync.Map // has as keys the paths above dir that an unwatched process has missed
+	// Copy and Link are paths below Dir. If both are nil, all of Dir is copied, provided that it is small.
+	Copy, Link []string
+	// Hidden gives a test for the real paths that programs may not read, and that must therefore never be copied.
+	Hidden func() func(path string) bool
 }
 
-// NewView makes one that keeps its files at root, which is a new path in scratch.
-func (s *Source) NewView(root string, watched bool) (View, error) {
-	home, err := s.resolve()
+// A Listing is a Source's entries as they were at one time. Each directory comes before its contents.
+type Listing struct {
+	// Home is the real path of Dir. A release is often installed by pointing a link elsewhere.
+	Home    string
+	entries []entry
+	hidden  func(path string) bool
+}
+
+type entry struct {
+	name string // in the working directory
+	kind kind
+	// from is the real path, or the text of an innerLink.
+	from string
+	stamp
+}
+
+type kind int
+
+const (
+	copiedFile kind = iota
+	copiedDir
+	sharedLink // one that the program declares
+	innerLink  // one that leads from a copied directory to a part of the same
+)
+
+// Equal reports whether two listings would make the same working directory.
+func (l *Listing) Equal(other *Listing) bool {
+	return l.Home == other.Home && slices.EqualFunc(l.entries, other.entries, func(a, b entry) bool {
+		if a.kind == copiedDir { // its times also change with entries that are not copied
+			a.stamp, b.stamp = stamp{}, stamp{}
+		}
+		return a == b
+	})
+}
+
+// Linked lists the real paths that the declared links lead to.
+func (l *Listing) Linked() (paths []string) {
+	for _, e := range l.entries {
+		if e.kind == sharedLink {
+			paths = append(paths, e.from)
+		}
+	}
+	return paths
+}
+
+// LastChange is when a copied file was last written.
+func (l *Listing) LastChange() (last time.Time) {
+	for _, e := range l.entries {
+		if changed := time.Unix(e.changed.Unix()); e.kind == copiedFile && changed.After(last) {
+			last = changed
+		}
+	}
+	return last
+}
+
+// Make makes the working directory at a new path. Copies keep their modes and times, and their owner may write them.
+func (l *Listing) Make(root string) error {
+	if err := os.Mkdir(root, 0o700); err != nil {
+		return err
+	}
+	for _, e := range l.entries {
+		var err error
+		switch to := filepath.Join(root, e.name); e.kind {
+		case copiedFile:
+			err = l.copyFile(e, to)
+		case copiedDir:
+			err = os.Mkdir(to, fs.FileMode(e.mode).Perm()|0o700)
+		default:
+			err = os.Symlink(e.from, to)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, e := range l.entries {
+		if e.kind == copiedFile || e.kind == copiedDir {
+			if err := os.Chtimes(filepath.Join(root, e.name), time.Time{}, time.Unix(e.modified.Unix())); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// copyFile insists on the very file that was listed. So a directory that is swapped meanwhile gives no mix of two
+// versions, and a link that is put in the way cannot lead to a secret.
+func (l *Listing) copyFile(e entry, to string) error {
+	from, err := os.OpenFile(e.from, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrChanged, err)
+	} else if err != nil {
+		return err
+	}
+	defer from.Close()
+	before := stampOfOpen(from)
+	opened, err := os.Readlink(fmt.Sprint("/proc/self/fd/", from.Fd())) // with no /proc, nothing is hidden
+	if before.inode != e.inode || err == nil && l.hidden(opened) {
+		return fmt.Errorf("%w: %s", ErrChanged, e.from)
+	}
+	// A process that starts now would inherit the open copy for a moment, and Linux runs no file that is being written.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	made, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fs.FileMode(e.mode).Perm()|0o600)
 	if err != nil {
-		return nil, fmt.Errorf("the program's dir: %w", err)
+		return err
 	}
-	if err = os.Mkdir(root, 0o700); err == nil {
-		root, err = filepath.EvalSymlinks(root) // as the kernel will name it
+	_, err = io.Copy(made, from)
+	if err = errors.Join(err, made.Close()); err == nil && stampOfOpen(from) != before {
+		return fmt.Errorf("%w: %s", ErrChanged, e.from)
 	}
-	switch {
-	case err != nil:
-		return nil, err
-	case !watched:
-		return newWhole(s, home, root)
-	case !s.suitsOverlay(home, root):
-	case !s.atHome.holds():
-		return newOverlay(s, home, root)
-	case s.canPlace(home, root) && !s.canCopy(home, root):
-		return newPlaced(s, home, root)
-	}
-	return newCopy(s, home, root)
+	return err
 }
 
-// resolve follows links, since a new build is often installed by pointing one elsewhere.
-func (s *Source) resolve() (string, error) {
-	if s.Dir == "" {
-		return syscall.Getwd()
+// RemoveAll is os.RemoveAll, also for the directories that a program has made read-only.
+func RemoveAll(path string) error {
+	if err := os.RemoveAll(path); !errors.Is(err, fs.ErrPermission) {
+		return err
 	}
-	path, err := filepath.Abs(s.Dir)
-	if err != nil {
-		return "", err
-	}
-	return filepath.EvalSymlinks(path)
+	_ = filepath.WalkDir(path, func(path string, e fs.DirEntry, err error) error {
+		if err == nil && e.IsDir() {
+			_ = os.Chmod(path, 0o700) // the second try says what is wrong
+		}
+		return nil
+	})
+	return os.RemoveAll(path)
 }
-
-// hasMoved reports whether dir is no longer the directory that a view was made of.
-func (s *Source) hasMoved(home string, inode uint64) bool {
-	now, _ := s.resolve()
-	return now != home || stampOf(home).inode != inode
-}
-
-// exact is part of each View that never misleads its process.
-type exact struct{}
-
-func (exact) Check() error                         { return nil }
-func (exact) CheckMentions(iter.Seq[string]) error { return nil }

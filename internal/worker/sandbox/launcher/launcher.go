@@ -25,13 +25,12 @@ const (
 type Plan struct {
 	Namespaces, Landlock bool
 	Thrifty              bool // it was given Thrift
-	Layers, Scratch      string
-	Lower                string
+	Scratch              string
 	WorkIn               string // with Namespaces, its working directory, which root may reach only once it is mapped
 	Own, Hidden          []string
 	ReadOnly             []string
 	Tag, Memory          int
-	Holder, Watcher      int // descriptors, or 0
+	Watcher              int // a descriptor, or 0
 	Complaints           int // likewise
 	Mapped               int // with Namespaces, the descriptor that gives a byte once its IDs are mapped
 	Seccomp              int // the number of that system call
@@ -41,8 +40,8 @@ type Plan struct {
 
 func (p *Plan) fields() ([]*bool, []*int, []*string, []*[]string) {
 	return []*bool{&p.Namespaces, &p.Landlock, &p.Thrifty},
-		[]*int{&p.Tag, &p.Memory, &p.Holder, &p.Watcher, &p.Complaints, &p.Mapped, &p.Seccomp},
-		[]*string{&p.Layers, &p.Lower, &p.Scratch, &p.WorkIn}, []*[]string{&p.Own, &p.Hidden, &p.ReadOnly, &p.Command}
+		[]*int{&p.Tag, &p.Memory, &p.Watcher, &p.Complaints, &p.Mapped, &p.Seccomp},
+		[]*string{&p.Scratch, &p.WorkIn}, []*[]string{&p.Own, &p.Hidden, &p.ReadOnly, &p.Command}
 }
 
 // Arguments are those of a launcher that carries the plan out.

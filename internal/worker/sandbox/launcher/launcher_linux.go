@@ -13,7 +13,6 @@ const (
 	limitOfLocks            = 10       // RLIMIT_LOCKS
 	capSysAdmin, capPerfmon = 21, 38
 	setNoNewPrivileges      = 38
-	sysFspick               = 433
 )
 
 func init() {
@@ -37,6 +36,11 @@ func launch(p Plan) error {
 		limit.Cur = uint64(p.Tag)
 		_ = syscall.Setrlimit(limitOfLocks, &limit) // the worker still knows its process group
 	}
+	// A worker that a shell has started with & ignores SIGINT. Its programs must behave like any other worker's.
+	var byDefault [4]uint64 // a struct sigaction
+	const setSize = 8
+	_, _, _ = syscall.RawSyscall6(syscall.SYS_RT_SIGACTION,
+		uintptr(syscall.SIGINT), uintptr(unsafe.Pointer(&byDefault)), 0, setSize, 0, 0)
 	if err := prepare(p); err != nil {
 		if p.Complaints != 0 {
 			_, _ = syscall.Write(p.Complaints, []byte(err.Error())) // the status remains
@@ -48,8 +52,7 @@ func launch(p Plan) error {
 	}
 	path, environment := p.Command[0], os.Environ()
 	if path == "" {
-		_, err := os.Lstat("/") // for a trial of the watch
-		return err
+		return nil
 	}
 	if p.Thrifty {
 		environment = environment[:len(environment)-1]
@@ -98,7 +101,7 @@ func prepare(p Plan) error {
 func shutIn(p Plan) error {
 	switch {
 	case p.Landlock:
-		return failed(cannotHide, restrict(p.Hidden))
+		return failed(cannotHide, restrict(p.Hidden, p.ReadOnly))
 	case !p.Namespaces:
 		return nil
 	case len(await(p.Mapped)) == 0:

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAPlanOutlastsItsArguments(t *testing.T) {
-	plan := Plan{Landlock: true, Tag: 1 << 62, Layers: "a b", Hidden: []string{"--", ""}, Command: []string{"2", "--"}}
+	plan := Plan{Landlock: true, Tag: 1 << 62, Scratch: "a b", Hidden: []string{"--", ""}, Command: []string{"2", "--"}}
 	if got := Parse(plan.Arguments()); !reflect.DeepEqual(got, plan) {
 		t.Errorf("it became %+v", got)
 	}

@@ -4,9 +4,7 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"strconv"
 	"syscall"
-	"unsafe"
 )
 
 // cover mounts something empty over each path.
@@ -53,20 +51,13 @@ func remountReadOnly(point string) (err error) {
 	return err
 }
 
-// mountOwn gives the program its overlay, and its own part of scratch. That comes second, since it may lie in dir.
+// mountOwn gives the program its own part of scratch.
 func mountOwn(p Plan) error {
 	// From here, relative paths lead to the real scratch, whatever covers it.
 	if err := syscall.Chdir(p.Scratch); err != nil {
 		return failed("cannot enter the scratch directory", err)
 	}
-	if err := overlay(p); err != nil {
-		return failed("cannot mount an overlay on "+p.WorkIn, err)
-	}
-	err := coverScratch(p)
-	if err == nil && p.Layers != "" {
-		err = cover([]string{p.Layers})
-	}
-	return failed("cannot hide other tasks' files", err)
+	return failed("cannot hide other tasks' files", coverScratch(p))
 }
 
 // coverScratch mounts something empty over scratch, and puts the task's own directories back in it.
@@ -82,39 +73,4 @@ func coverScratch(t Plan) error {
 		}
 	}
 	return nil
-}
-
-// handOver sends the mount at a path through a socket, which it closes.
-func handOver(path string, socket int) error {
-	const closeOnExec = 1
-	name, _ := syscall.BytePtrFromString(path) // the kernel gave it
-	mount, _, errno := syscall.Syscall(sysFspick, 0, uintptr(unsafe.Pointer(name)), closeOnExec)
-	if errno != 0 {
-		return errno
-	}
-	if socket == 0 {
-		return nil
-	}
-	defer syscall.Close(socket)
-	return syscall.Sendmsg(socket, []byte{0}, syscall.UnixRights(int(mount)), nil, 0)
-}
-
-// overlay mounts Lower on the working directory, in such a way that what is written there goes to Layers.
-func overlay(p Plan) error {
-	if p.Layers == "" {
-		return nil
-	}
-	options := "userxattr,volatile" // without the second, the program's exit would sync the whole scratch disk
-	layers := map[string]string{"lower": p.Lower, "upper": p.Layers + "/upper", "work": p.Layers + "/work"}
-	for option, path := range layers {
-		fd, err := syscall.Open(path, pathOnly|syscall.O_CLOEXEC, 0)
-		if err != nil {
-			return err
-		}
-		options += "," + option + "dir=/proc/self/fd/" + strconv.Itoa(fd) // a path may have a comma in it
-	}
-	if err := syscall.Mount("none", p.WorkIn, "overlay", 0, options); err != nil {
-		return err
-	}
-	return handOver(p.WorkIn, p.Holder)
 }

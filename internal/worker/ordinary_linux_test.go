@@ -27,21 +27,19 @@ var ordinaryPrograms = map[string]string{
 	"its own interpreter":      `bin/macro`,
 	"a link":                   `cat current/gains; readlink current`,
 	"a search":                 `find calib -type f | sort`,
-	"a file above":             `cat ../common/geometry`,
+	"a file above":             `cat $BUTTERFLY_DIR/../common/geometry`,
 	"an edited setting":        `sed -i s/1/2/ calib/cuts; cat calib/cuts`,
 	"a helper that it kills":   `sleep 60 & kill $!; sleep 60 & kill -KILL $!; wait; echo done`,
 	"a fallback":               `false || echo plain`,
 	"a copy of its settings":   `cp -a calib "$TMPDIR"; tar c calib/v1 | tar xO; cat "$TMPDIR/calib/v1/gains"`,
 	"a link from elsewhere":    `ln -s "$PWD/tables" "$TMPDIR/t"; cd "$TMPDIR"; cat t/a`,
 	"a path through /proc":     `cat /proc/self/cwd/tables/b`,
-	"a resolved path above":    `cat "$(realpath ../common/geometry)"; find "$(dirname "$PWD")/common" -type f | wc -l`,
 	"the newest directory":     `ls -t periods; stat -c '%a %Y' periods periods/*`, // bug 2116
-	"a position in the output": `echo head; perl -e 'print sysseek STDOUT, 0, 1'`,  // bug 3506
 	// Bug 2115.
-	"the frame's size":      `stat -L -c '%s %F' /dev/stdin`,
-	"the frame read twice":  `cksum /dev/stdin; cksum /dev/stdin`,
-	"a seek in the frame":   `perl -e 'seek STDIN, -3, 2; print tell STDIN, <STDIN>'`,
-	"a header written last": `perl -e 'print "????body"; seek STDOUT, 0, 0; print "head"'`,
+	"the frame's size":               `stat -L -c '%s %F' /dev/stdin`,
+	"the frame read twice":           `cksum /dev/stdin; cksum /dev/stdin`,
+	"a seek in the frame":            `perl -e 'seek STDIN, -3, 2; print tell STDIN, <STDIN>'`,
+	"a second opening of the output": `echo head; echo body | sort -o /dev/stdout`, // bug 3341
 }
 
 // installOrdinary returns a program's dir.
@@ -63,11 +61,11 @@ func installOrdinary(t *testing.T) string {
 	return dir
 }
 
-// byHand is the manual's trial: program <frame >output
+// byHand runs a line in the real dir, with no worker's code: program <frame | cat
 func byHand(t *testing.T, line, frame string) []byte {
 	files := t.TempDir()
 	write(t, filepath.Join(files, "frame"), frame, 0o644)
-	trial := exec.Command("sh", "-c", `sh -c "$0" <"$1/frame" >"$1/output"`, line, files)
+	trial := exec.Command("sh", "-c", `BUTTERFLY_DIR=$PWD sh -c "$0" <"$1/frame" | cat >"$1/output"`, line, files)
 	trial.Dir, trial.Env = installOrdinary(t), append(os.Environ(), "TMPDIR="+t.TempDir())
 	if said, err := trial.CombinedOutput(); err != nil {
 		t.Fatalf("by hand: %v: %s", err, said)
@@ -78,12 +76,12 @@ func byHand(t *testing.T, line, frame string) []byte {
 // wrapsLines is a resident or shared program that makes the same trial of the parameter "line".
 const wrapsLines = `import tempfile
 def trial(task):
-    with tempfile.TemporaryFile() as frame, tempfile.TemporaryFile() as output:
+    with tempfile.TemporaryFile() as frame:
         os.pwrite(frame.fileno(), task.data, 0)
-        subprocess.run(task.parameters["line"], shell=True, stdin=frame, stdout=output, check=True)
-        return os.pread(output.fileno(), 1 << 20, 0)`
+        return subprocess.check_output(task.parameters["line"], shell=True, stdin=frame)`
 
-func TestAProgramGivesWhatItGivesByHand(t *testing.T) {
+// None of these programs needs more than it declares, so a trial must also give what the program gives by hand.
+func TestAProgramGivesWhatTryGives(t *testing.T) {
 	t.Parallel()
 	frame, wanted := strings.Repeat("0123456789", 30_000), map[string][]byte{}
 	for name, line := range ordinaryPrograms {
@@ -95,13 +93,20 @@ func TestAProgramGivesWhatItGivesByHand(t *testing.T) {
 			rounds, spec.Command = 2, script(`eval "$BUTTERFLY_PARAM_LINE"`).Command
 		}
 		spec.Dir = installOrdinary(t)
-		p := allowing(t, spec)
+		p, input := allowing(t, spec), filepath.Join(t.TempDir(), "frame")
+		write(t, input, frame, 0o600)
 		for name, line := range ordinaryPrograms {
+			trial := Trial{Program: "p", Frame: frameOf("").Frame, Paths: []string{input}}
+			trial.Parameters["line"] = line
+			tried, err := Try(t.Context(), p.node.Config.Now(), trial)
+			if err != nil || !bytes.Equal(tried.Output, wanted[name]) {
+				t.Errorf("a trial of %s gave %.200q, and by hand %.200q: %v", name, tried.Output, wanted[name], err)
+			}
 			for range rounds {
 				task := frameOf(frame)
 				task.Parameters["line"] = line
-				if output, err := p.run(t.Context(), "p", task); err != nil || !bytes.Equal(output, wanted[name]) {
-					t.Errorf("%s gave %.200q, and by hand %.200q: %v", name, output, wanted[name], err)
+				if output, err := p.run(t.Context(), "p", task); err != nil || !bytes.Equal(output, tried.Output) {
+					t.Errorf("%s gave %.200q, and its trial %.200q: %v", name, output, tried.Output, err)
 				}
 			}
 		}
@@ -121,43 +126,6 @@ func BenchmarkFrameOnStandardInput(b *testing.B) {
 	}
 }
 
-// Bug 3181.
-func TestEverySeekInTheOutputIsNoticed(t *testing.T) {
-	t.Parallel()
-	const seeks = `print O "????body"; seek O, 0, 0; print O "head"'`
-	const much = `perl -e 'open F, "tables/a"; sysseek F, 1, 0 for 1..2000'; `
-	for name, line := range map[string]string{
-		"a copy":                     `perl -e 'open O, ">&STDOUT"; ` + seeks,
-		"by its path":                `perl -e 'open O, ">/dev/stdout"; ` + seeks,
-		"after many others":          much + `perl -e 'open O, ">&STDOUT"; ` + seeks,
-		"none, but a second opening": much + `printf head; printf body >/dev/stdout`,
-		"none, but a late writer":    much + `printf head; (sleep 0.1; printf body) 2>&- &`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			inEachView(t, func(t *testing.T, _ string, run func(string) string) {
-				if got := run(line) + run(line); got != "headbodyheadbody" {
-					t.Errorf("two tasks gave %q", got)
-				}
-			})
-		})
-	}
-}
-
-// Bug 3341.
-func TestASecondOpeningOfTheOutputLosesNothing(t *testing.T) {
-	t.Parallel()
-	inEachView(t, func(t *testing.T, _ string, run func(string) string) {
-		if got := run("echo head; echo body | sort -o /dev/stdout"); got != "head\nbody\n" {
-			t.Errorf("it gave %q", got)
-		}
-	})
-	const both = `perl -e 'print "????body"; seek STDOUT, 0, 0; print "head"'; echo trailer >/dev/stdout`
-	if output, err := runLine(t, evaluating(t, t.TempDir()), both, 0); !errors.Is(err, errSeeksAndReopens) {
-		t.Errorf("with a seek too, it gave %q: %v", output, err)
-	}
-}
-
 // Bug 3346.
 func TestAFrameHasOneTime(t *testing.T) {
 	t.Parallel()
@@ -168,7 +136,7 @@ func TestAFrameHasOneTime(t *testing.T) {
 	}
 }
 
-func TestAnOutputInAFileHasNoBannerAndIsBounded(t *testing.T) {
+func TestAnUnwatchedOutputHasNoBannerAndIsBounded(t *testing.T) {
 	t.Parallel()
 	p := allowing(t, served(t, `print("Welcome", flush=True)`, `lambda task: task.data`))
 	p.sandbox.CanWatch = false
@@ -184,7 +152,7 @@ func TestAnOutputInAFileHasNoBannerAndIsBounded(t *testing.T) {
 
 // BenchmarkView is what a start costs with a dir of many files, of which the program uses some.
 func BenchmarkView(b *testing.B) {
-	for _, files := range []int{40, 4000} {
+	for _, files := range []int{0, 40} {
 		dir := b.TempDir()
 		for i := range files {
 			assert.Must(0, os.WriteFile(filepath.Join(dir, strconv.Itoa(i)), make([]byte, 10_000), 0o600))

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/lab/localtest"
+)
+
+// install runs a shell's line in a new directory, and returns that.
+func install(t *testing.T, line string) string {
+	cmd := exec.Command("sh", "-ec", line)
+	cmd.Dir = t.TempDir()
+	assert.Must(0, cmd.Run())
+	return cmd.Dir
+}
+
+func TestTryRunsAProgramWithNoCluster(t *testing.T) {
+	dir := install(t, "printf hits >frame; printf gains >gains; printf cuts >cuts")
+	shape := local.DefaultShape()
+	shape.Programs = map[string]cluster.Program{
+		"prompt": {Script: `ls; cat - gains; echo " $BUTTERFLY_PARAM_MODE"`, Dir: dir, Link: cluster.Paths{"gains"}},
+		"paths": {
+			Script: "cat $BUTTERFLY_INPUT $BUTTERFLY_FILE_CUTS >$BUTTERFLY_OUTPUT; echo 1 >$BUTTERFLY_OUTPUT_DIR/a",
+		},
+		"stage": {Command: []string{"sh", "-c", "ls /no/such | cat"}},
+		"large": {Command: []string{"cat"}, MaxOutput: 3},
+		"key":   {Script: "cat " + dir + "/c/secrets/authority.pem"},
+	}
+	shape.Tune = func(c *cluster.Config) {
+		c.Passes = map[string]cluster.Pass{"prompt": {Parameters: map[string]string{"mode": "fast"}}}
+	}
+	c := assert.Must(local.Prepare(dir+"/c", shape, "unused"))
+	c.Stop()
+	for line, want := range map[string]struct {
+		code   int
+		output string
+	}{
+		"prompt frame":                   {0, "gains\nhitsgains fast\n"},
+		"prompt frame --param mode=slow": {0, "gains\nhitsgains slow\n"},
+		"paths frame gains --file cuts=cuts --output-dir out": {0, "hitsgainscuts"},
+		"paths frame":   {cli.ExitFailure, ""},
+		"stage frame":   {cli.ExitFailure, ""},
+		"large frame":   {cli.ExitFailure, ""},
+		"absent frame":  {cli.ExitUsage, ""},
+		"prompt absent": {cli.ExitUsage, ""},
+	} {
+		cmd := exec.Command(localtest.Binary(t), strings.Fields("try --cluster c/cluster.yaml "+line)...)
+		cmd.Dir, cmd.Stderr = dir, t.Output()
+		if output, _ := cmd.Output(); string(output) != want.output || cmd.ProcessState.ExitCode() != want.code {
+			t.Errorf("%s gave %q, and %v", line, output, cmd.ProcessState)
+		}
+	}
+	if made, err := os.ReadFile(dir + "/out/a"); string(made) != "1\n" {
+		t.Errorf("the output file has %q: %v", made, err)
+	}
+	if !c.Config.Programs["key"].Unconfined {
+		expectExit(t, cli.ExitFailure, "authority.pem", "try", "key", dir+"/frame", "--cluster", c.ConfigPath())
+	}
+}
+
+func TestUpDeclaresTheFilesThatItsArgumentsName(t *testing.T) {
+	top := install(t, `mkdir -p here/fit here/calib here/huge; touch above; cd here
+		touch reco reco.py fit/main.py calib/gains unnamed; chmod +x reco; truncate -s 1G huge/map`)
+	here := filepath.Join(top, "here")
+	t.Chdir(here)
+	type paths = cluster.Paths
+	for line, want := range map[string]struct{ copied, linked paths }{
+		"cat":                           {},
+		"./reco|.|absent":               {},
+		"cat|../above":                  {},
+		"sh|reco.py|--cuts=calib/gains": {nil, paths{"calib/gains", "reco.py"}},
+		"sh|-c|./reco <calib/gains":     {nil, paths{"calib/gains", "reco"}},
+		"sh|-m|fit.main|huge|huge/map":  {paths{"fit"}, paths{"huge"}},
+	} {
+		p := assert.Must(declareCommand(here, strings.Split(line, "|")))
+		if !reflect.DeepEqual(p.Copy, want.copied) || !reflect.DeepEqual(p.Link, want.linked) ||
+			(p.Dir == here) != (want.linked != nil) || !filepath.IsAbs(p.Command[0]) {
+			t.Errorf("%s became %+v", line, p)
+		}
+		if line == "cat|../above" && p.Command[1] != top+"/above" {
+			t.Errorf("a path above became %s", p.Command[1])
+		}
+	}
+}

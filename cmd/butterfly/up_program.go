@@ -1,0 +1,162 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/strictyaml"
+	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
+)
+
+// pathInArgument matches what may be a path within an argument, as in --table=gains or in a line for a shell.
+var pathInArgument = regexp.MustCompile("[^\\s=,:;&|<>()'\"`]+")
+
+// declareCommand makes a program of a command that was typed in a directory. It declares the files that it names.
+func declareCommand(here string, command []string) (cluster.Program, error) {
+	path, err := exec.LookPath(command[0])
+	if err != nil {
+		return cluster.Program{}, err
+	}
+	if !filepath.IsAbs(path) { // a worker that is started again elsewhere must run the same program
+		path = filepath.Join(here, path)
+	}
+	p := cluster.Program{Command: append([]string{path}, command[1:]...)}
+	for _, name := range namedPaths(here, p.Command) {
+		below := func(dir string) bool { return strings.HasPrefix(name, dir+"/") }
+		if slices.ContainsFunc(slices.Concat(p.Copy, p.Link), below) {
+			continue
+		}
+		// Python finds a script's modules beside the real file, so a file is linked. A copy counts towards the build.
+		if p.Dir = here; isSmallDir(filepath.Join(here, name)) {
+			p.Copy = append(p.Copy, name)
+		} else {
+			p.Link = append(p.Link, name)
+		}
+	}
+	return p, nil
+}
+
+// namedPaths lists, in order, those below a directory that exist and that a command's arguments name.
+// It gives a path above the directory its absolute form, in the command itself.
+func namedPaths(here string, command []string) (names []string) {
+	exists := func(name string) bool {
+		_, err := os.Stat(filepath.Join(here, name))
+		return err == nil
+	}
+	absolute := func(word string) string {
+		if strings.HasPrefix(word, "../") && exists(word) {
+			return filepath.Join(here, word)
+		}
+		return word
+	}
+	for i := 1; i < len(command); i++ {
+		command[i] = pathInArgument.ReplaceAllStringFunc(absolute(command[i]), absolute)
+		words := append(pathInArgument.FindAllString(command[i], -1), command[i])
+		if command[i-1] == "-m" { // Python's name for a package or a file
+			module, _, _ := strings.Cut(command[i], ".")
+			words = append(words, module, module+".py")
+		}
+		for _, word := range words {
+			if name := filepath.Clean(word); name != "." && filepath.IsLocal(name) && exists(name) {
+				names = append(names, name)
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+func isSmallDir(path string) bool {
+	nothing := func() func(string) bool { return func(string) bool { return false } }
+	info, err := os.Stat(path)
+	if err == nil && info.IsDir() {
+		_, err = (&workdir.Source{Dir: path, Hidden: nothing}).List()
+	}
+	return err == nil && info.IsDir()
+}
+
+// systemTool is the program of a cluster that an earlier `up` has written, if that is a tool such as cksum with no
+// arguments. It reads no file of its dir, so it can be declared anew unasked.
+func systemTool(dir string) []string {
+	config, err := cluster.Load(local.ConfigPath(dir))
+	if err != nil {
+		return nil // Prepare says why
+	}
+	p := config.Programs[frame.Prompt]
+	plain := reflect.DeepEqual(p, cluster.Program{Command: p.Command, Dir: p.Dir, Unconfined: p.Unconfined})
+	if plain && len(p.Command) == 1 && p.Dir != "" &&
+		slices.Contains([]string{"/bin", "/usr/bin"}, filepath.Dir(p.Command[0])) {
+		return p.Command
+	}
+	return nil
+}
+
+// releasePrompt is for a cluster whose programs may be held, since an earlier release has run them. If this `up` has
+// declared the prompt program, that one is put in the map and released. It says what to do about any other.
+func releasePrompt(ctx context.Context, c *local.Cluster, declared bool, out io.Writer) error {
+	api, err := client.New(c.Info().Connection, "")
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	current, err := api.ClusterMap(ctx)
+	if err != nil && !errors.Is(err, client.ErrBehind) {
+		return err
+	}
+	mapped, err := c.Config.ParseBeside(current.File)
+	if err != nil {
+		return err
+	}
+	held, same := current.Held, mapped.Settings().SameProgram(c.Config.Settings(), frame.Prompt)
+	if declared && (!same || slices.Contains(held, frame.Prompt)) {
+		held = slices.DeleteFunc(held, func(name string) bool { return name == frame.Prompt })
+		if err := applyPrompt(ctx, &session{client: api, notes: io.Discard}, c, current.File, held); err != nil {
+			return fmt.Errorf("releasing the program: %w", err)
+		}
+	}
+	if len(held) > 0 {
+		fmt.Fprintf(out, "An earlier release has run %s, with files that were not declared. Frames are saved, and are "+
+			"processed once you have checked the file and run: butterfly cluster apply %s --connect %s\n",
+			strings.Join(held, ", "), c.ConfigPath(), c.InfoPath())
+	}
+	return nil
+}
+
+// applyPrompt changes nothing else in the map, which may be newer than the cluster's file.
+func applyPrompt(ctx context.Context, s *session, c *local.Cluster, mapFile []byte, held []string) error {
+	file := cluster.Defaults() // only decoded, to keep relative paths relative
+	if err := strictyaml.Decode(c.ConfigPath(), mapFile, file).Err(); err != nil {
+		return err
+	}
+	if file.Programs == nil {
+		file.Programs = map[string]cluster.Program{}
+	}
+	file.Programs[frame.Prompt] = c.Config.Programs[frame.Prompt]
+	config, err := c.Config.ParseBeside(file.Text())
+	if err != nil {
+		return err
+	}
+	req, err := signedRequest(ctx, s, config)
+	if err != nil {
+		return err
+	}
+	req.Hold, req.DryRun = held, true
+	plan, err := s.client.Apply(ctx, req)
+	if err == nil {
+		req.DryRun, req.Replaces = false, &plan.Epoch
+		_, err = s.client.Apply(ctx, req)
+	}
+	return err
+}

@@ -1,0 +1,395 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
+)
+
+// evaluator gives the parameter "line" to a plain shell.
+func evaluator(dir string) cluster.Program {
+	return cluster.Program{Command: script(`eval "$BUTTERFLY_PARAM_LINE"`).Command, Dir: dir}
+}
+
+func evaluating(t *testing.T, dir string) runner { return allowing(t, evaluator(dir)) }
+
+func outputOf(t *testing.T, p runner, line string) string {
+	t.Helper()
+	output, err := runLine(t, p, line, 0)
+	if err != nil {
+		t.Errorf("%s: %v", line, err)
+	}
+	return output
+}
+
+// onEachMachine tests a program with each sandbox that a machine may allow, watched and not.
+func onEachMachine(t *testing.T, spec cluster.Program, test func(*testing.T, runner)) {
+	for _, kind := range []sandbox.Kind{sandbox.Namespaces, sandbox.Landlock, sandbox.None} {
+		for _, unwatched := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/unwatched=%v", kind, unwatched), func(t *testing.T) {
+				t.Parallel()
+				spec := spec
+				spec.Unwatched = unwatched
+				p := allowing(t, spec)
+				if p.sandbox.Kind != sandbox.Namespaces {
+					t.Skip("this machine has no namespaces")
+				}
+				p.sandbox.Kind = kind
+				test(t, p)
+			})
+		}
+	}
+}
+
+// expectRefusal demands a hand-back that a person must mend, with some words in it.
+func expectRefusal(t *testing.T, p runner, line, words string) {
+	t.Helper()
+	output, err := runLine(t, p, line, 0)
+	if h, _ := errors.AsType[*handBack](
+		err,
+	); h == nil || h.cause != work.LargeDir ||
+		!strings.Contains(err.Error(), words) {
+		t.Errorf("it gave %q, %v; want a refusal with %q", output, err, words)
+	}
+}
+
+// Bugs 1080, 3403, 3405, 3511 and 3966.
+func TestViewHasExactlyWhatIsDeclared(t *testing.T) {
+	t.Parallel()
+	dir := installOrdinary(t)
+	const look = `find . -mindepth 1 -printf '%p %y\n' | sort | tr '\n' ,`
+	for _, c := range []struct {
+		copied, linked cluster.Paths
+		want           string
+	}{
+		{cluster.Paths{"calib/cuts"}, cluster.Paths{"bin"}, "./bin l,./calib d,./calib/cuts f,"},
+		{cluster.Paths{"calib/", "calib/cuts"}, cluster.Paths{"calib/v1"}, "./calib d,./calib/cuts f,./calib/v1 l,"},
+		{cluster.Paths{"current"}, nil, "./current d,./current/gains f,"},
+		{nil, cluster.Paths{}, ""},
+	} {
+		spec := evaluator(dir)
+		spec.Copy, spec.Link = c.copied, c.linked
+		onEachMachine(t, spec, func(t *testing.T, p runner) {
+			if got := outputOf(
+				t,
+				p,
+				look+`; cat ../common/geometry 2>&-; cat $BUTTERFLY_DIR/tables/a`,
+			); got != c.want+"a" {
+				t.Errorf("copy %q and link %q gave %q", c.copied, c.linked, got)
+			}
+		})
+	}
+	if got := outputOf(t, evaluating(t, ""), look+`; printf %s "$BUTTERFLY_DIR"`); got != "" {
+		t.Errorf("with no dir it found %q", got)
+	}
+}
+
+func TestViewKeepsNoWriteToACopy(t *testing.T) {
+	t.Parallel()
+	dir := installOrdinary(t)
+	assert.Must(0, errors.Join(os.Symlink("../common", dir+"/up"), os.Symlink(dir+"/tables/b", dir+"/absolute")))
+	assert.Must(0, os.Chmod(dir+"/tables/c", 0o444))
+	onEachMachine(t, evaluator(dir), func(t *testing.T, p runner) {
+		for range 2 {
+			const files = "current/gains up/geometry absolute tables/c"
+			got := outputOf(
+				t,
+				p,
+				"set -e; cat "+files+"; echo spoiled | tee "+files+" >&2; mv calib moved; rm -r tables",
+			)
+			if got != "gain 1 1 1\nbarrel\nbc" {
+				t.Errorf("it read %q", got)
+			}
+		}
+	})
+}
+
+func TestViewMakesALinkReadOnly(t *testing.T) {
+	t.Parallel()
+	spec := evaluator(installOrdinary(t))
+	spec.Link = cluster.Paths{"tables", "calib/cuts"}
+	p := allowing(t, spec)
+	if p.sandbox.Kind != sandbox.Namespaces {
+		t.Skip("this machine has no namespaces")
+	}
+	const spoil = "echo spoiled | tee tables/a tables/new calib/cuts >&2; rm tables/b; cat tables/* calib/cuts"
+	if got := outputOf(t, p, spoil); got != "abccut 1 1 1\n" {
+		t.Errorf("it read %q", got)
+	}
+}
+
+func TestViewOfAnOrdinaryUser(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("the other tests have done it")
+	}
+	const nobody = 65534
+	self := assert.Must(os.Open("/proc/self/exe")) // nobody may not enter its directory
+	defer self.Close()
+	cmd := exec.Command("/proc/self/fd/3", "-test.run", "^TestView|Hidden")
+	cmd.Dir, cmd.ExtraFiles, cmd.Env = "/", []*os.File{self}, []string{"PATH=/usr/bin:/bin"}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
+	if said, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, said)
+	}
+}
+
+func TestADirThatCannotBeCopiedIsRefusedWithTheLineToAdd(t *testing.T) {
+	t.Parallel()
+	for install, words := range map[string]string{
+		"truncate -s 101MB geometry":              "`link: [geometry]`",
+		"mkdir lib; cd lib; touch $(seq 1001)":    "`link: [lib]`",
+		"mkfifo service":                          "`link: [service]`",
+		"ln -s $PWD loop":                         "list it under `link`",
+		"truncate -s 1G ../huge; ln -s ../huge .": "`link: [huge]`",
+	} {
+		spec := evaluator(t.TempDir())
+		assert.Must(0, exec.Command("sh", "-c", "cd $0; "+install, spec.Dir).Run())
+		expectRefusal(t, allowing(t, spec), "true", words)
+		spec.Link = cluster.Paths{assert.Must(os.ReadDir(spec.Dir))[0].Name()}
+		if got := outputOf(t, allowing(t, spec), "ls"); got != spec.Link[0]+"\n" {
+			t.Errorf("with the link it found %q", got)
+		}
+		spec.Link = cluster.Paths{"mistyped"}
+		expectRefusal(t, allowing(t, spec), "true", "mistyped")
+	}
+}
+
+func TestNoSecretIsCopied(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	write(t, dir+"/secrets/key", "key", 0o600)
+	write(t, dir+"/sub/gains", "gains", 0o600)
+	assert.Must(0, os.Symlink(dir+"/secrets/key", dir+"/sub/alias"))
+	hiding := func(copied cluster.Paths) runner {
+		spec := evaluator(dir)
+		spec.Copy = copied
+		p := allowing(t, spec)
+		p.sandbox, _ = sandbox.New(dir + "/secrets")
+		return p
+	}
+	if got := outputOf(t, hiding(nil), "find . ! -type d"); got != "./sub/gains\n" {
+		t.Errorf("it found %q", got)
+	}
+	expectRefusal(t, hiding(cluster.Paths{"sub/alias"}), "true", "hidden")
+}
+
+// Bugs 3972 and 4167.
+func TestATaskKeepsItsVersionWhileItsDirIsSwapped(t *testing.T) {
+	t.Parallel()
+	spec := evaluator(filepath.Join(t.TempDir(), "current"))
+	spec.Copy, spec.Link = cluster.Paths{"calib"}, cluster.Paths{"geometry"}
+	top := filepath.Dir(spec.Dir)
+	for _, file := range []string{"v1/calib/a", "v1/geometry", "v2/calib/a", "v2/geometry"} {
+		write(t, filepath.Join(top, file), file[:2], 0o600)
+	}
+	assert.Must(0, os.Symlink("v1", spec.Dir))
+	p := allowing(t, spec)
+	const read = "cat $PWD/calib/a geometry;"
+	if got := outputOf(
+		t,
+		p,
+		read+"ln -sfn v2 "+spec.Dir+"; mv $BUTTERFLY_DIR/calib "+top+"/old;"+read,
+	); got != "v1v1v1v1" {
+		t.Errorf("it read %q", got)
+	}
+	if got := outputOf(t, p, read); got != "v2v2" {
+		t.Errorf("the next task read %q", got)
+	}
+}
+
+// Bugs 3346 and 4162.
+func TestStandardInputIsWhatTheProgramDeclares(t *testing.T) {
+	t.Parallel()
+	for stdin, want := range map[string]string{"": "file", cluster.StdinFile: "file", cluster.StdinPipe: "pipe"} {
+		spec := evaluator("")
+		spec.Stdin = stdin
+		p := allowing(t, spec)
+		run := func(line string) string {
+			task := frameOf(strings.Repeat("x", 300_000))
+			task.Parameters["line"] = line
+			output, _ := p.run(t.Context(), "p", task)
+			return string(output)
+		}
+		for range 3 { // no failure teaches the worker anything
+			got := run(
+				"exit 1",
+			) + run(
+				"if [ -p /dev/stdin ]; then echo pipe; else echo file; fi; wc -c",
+			) + run(
+				"echo unread",
+			)
+			if got != want+"\n300000\nunread\n" {
+				t.Errorf("stdin %q gave %q", stdin, got)
+			}
+		}
+	}
+}
+
+// Bug 3728.
+func TestAToolMayReadStandardInputToItsEnd(t *testing.T) {
+	t.Parallel()
+	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
+		if got := outputOf(t, allowing(t, spec), "timeout 20 wc -c"); got != "0\n" {
+			t.Errorf("it gave %q", got)
+		}
+	})
+}
+
+// Bugs 3181 and 3341.
+func TestASeekInTheOutputFailsTheTask(t *testing.T) {
+	t.Parallel()
+	p := evaluating(t, "")
+	for _, line := range []string{
+		`perl -e 'print "????body"; seek STDOUT, 0, 0; print "head"'`,
+		`perl -e 'open O, ">&STDOUT"; print O "????body"; seek O, 0, 0; print O "head"'`,
+		`perl -e 'open O, ">/dev/stdout"; print O "????body"; seek O, 0, 0; print O "head"'`,
+	} {
+		if output, err := runLine(t, p, line, 0); !errors.Is(err, errSeeks) {
+			t.Errorf("%s gave %q, %v", line, output, err)
+		}
+	}
+	const probes = `perl -e 'sysseek STDOUT, 0, 0; print "head"'; printf body >/dev/stdout
+		perl -e 'sysseek STDOUT, 0, 1'`
+	if got := outputOf(t, p, probes); got != "headbody" {
+		t.Errorf("a program that only asks gave %q", got)
+	}
+}
+
+// Bug 869.
+func TestAHiddenFailureFailsItsTask(t *testing.T) {
+	t.Parallel()
+	const reco = `sh -c 'echo half; exit 3'`
+	p := evaluating(t, "")
+	for _, line := range []string{
+		reco + " | gzip",
+		"cat | " + reco + " | gzip >kept; cat kept",
+		"(echo half; exit 3) | while read line; do echo $line; done",
+		"(" + reco + " | cat) | gzip",
+		`bash -c "` + reco + ` | cat"`,
+		"sort /no/such | wc -l", // it closes its output before it exits
+		"no-such-tool | wc -l",
+		reco + " & wait",
+		`bash -c "` + reco + ` >part & wait; cat part"`,
+	} {
+		if output, err := runLine(
+			t,
+			p,
+			line,
+			0,
+		); !strings.Contains(fmt.Sprint(err), "which a shell hid") ||
+			errors.Is(err, errEnvironment) {
+			t.Errorf("%s gave %q, %v", line, output, err)
+		}
+	}
+	for _, line := range []string{
+		"{ " + reco + " || true; } | cat >&2",
+		"if found=$(" + reco + "); then :; fi",
+		"found=$(" + reco + " | cat)",
+		"echo hits | grep none | cat",
+		"yes | head -n 1 >&2",
+		`python3 -c 'while True: print()' | head -n 1 >&2`,
+		`python3 -c 'import os, subprocess; os.popen("false | cat").read()
+subprocess.run("false", capture_output=True)'`,
+		`sh -c 'trap "exit 1" TERM; : >set; while sleep 0.01; do :; done' &
+			until [ -e set ]; do :; done; kill $!; wait`,
+		`bash -o pipefail -c "` + reco + ` | cat >&2 || true"`,
+		reco + " >&2 || true",
+	} {
+		if got := outputOf(t, p, line+"; echo whole"); got != "whole\n" {
+			t.Errorf("%s gave %q", line, got)
+		}
+	}
+}
+
+func TestAScriptStopsAtItsFirstFailure(t *testing.T) {
+	t.Parallel()
+	for line, fails := range map[string]bool{
+		"cat | wc -c >$BUTTERFLY_OUTPUT": false,
+		"false | cat":                    true, "false; echo": true, "echo $BUTTERFLY_FILE_ABSENT": true,
+	} {
+		output, err := allowing(
+			t,
+			cluster.Program{Script: line, Unwatched: true},
+		).run(
+			t.Context(),
+			"p",
+			frameOf("hits"),
+		)
+		if (err != nil) != fails || !fails && string(output) != "4\n" {
+			t.Errorf("%s gave %q, %v", line, output, err)
+		}
+	}
+}
+
+// Bug 1755.
+func TestATaskEndsWithItsLastProcess(t *testing.T) {
+	t.Parallel()
+	onEachMachine(t, evaluator(""), func(t *testing.T, p runner) {
+		if _, err := runLine(
+			t,
+			p,
+			"setsid -f sleep 999 >&- 2>&-",
+			0,
+		); !strings.Contains(
+			fmt.Sprint(err),
+			`"sleep" is still running`,
+		) {
+			t.Errorf("a daemon gave %v", err)
+		}
+		task := frameOf("")
+		task.Parameters["line"] = `setsid -f sh -c 'sleep 1.5; echo late >$BUTTERFLY_OUTPUT_DIR/a' >&- 2>&-`
+		if _, err := p.run(
+			t.Context(),
+			"p",
+			task,
+		); err != nil || len(task.made) != 1 ||
+			string(task.made[0].Data) != "late\n" {
+			t.Errorf("a late job gave %q, %v", task.made, err)
+		}
+	})
+}
+
+// Bug 3182.
+func TestAProgramRunsUnwatchedOnlyIfItSaysSo(t *testing.T) {
+	t.Parallel()
+	const debugger = `python3 -c 'import ctypes, os
+if os.fork() == 0: os._exit(ctypes.CDLL(None).ptrace(0, 0, 0, 0) != 0)
+print(os.wait()[1])'`
+	spec := evaluator("")
+	p := allowing(t, spec)
+	expectRefusal(t, p, debugger, "`unwatched: true`")
+	p.sandbox.CanWatch = false
+	if err := p.checkConfined(); !strings.Contains(fmt.Sprint(err), ".unwatched") {
+		t.Errorf("a worker that may not trace starts with %v", err)
+	}
+	spec.Unwatched = true
+	if got := outputOf(t, allowing(t, spec), debugger); got != "0\n" {
+		t.Errorf("unwatched, it gave %q", got)
+	}
+}
+
+// Bug 2106.
+func TestALauncherThatFailsIsNotTheProgramsFailure(t *testing.T) {
+	t.Parallel()
+	p := evaluating(t, "")
+	if _, err := runLine(t, p, "exit 126", 0); err == nil || errors.Is(err, errEnvironment) {
+		t.Errorf("the program's own status 126 gave %v", err)
+	}
+	if p.sandbox, _ = sandbox.New(p.scratch.dir); p.sandbox.Kind != sandbox.Namespaces {
+		t.Skip("this machine has no namespaces")
+	}
+	if _, err := runLine(t, p, "true", 0); !errors.Is(err, errEnvironment) {
+		t.Errorf("a scratch among the secrets gave %v", err)
+	}
+}

@@ -1,0 +1,107 @@
+package family
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+)
+
+// A shell drops two kinds of exit status: those of a pipeline's earlier stages, and those of jobs after &.
+// This file finds such failures among the processes of a program that has an Output.
+
+type stages struct {
+	piped     map[string]bool // the pipes that have been a process's standard input
+	outputs   map[int]string  // the standard outputs of those that live
+	dismissed map[int]bool    // those that the program has signalled, or whose reader has had enough
+	exits     []exit
+}
+
+// An exit is a process's, with a status that its parent may have dropped.
+type exit struct {
+	err error
+	// output and parentsOutput are their standard outputs, as /proc names them.
+	output, parentsOutput string
+	isJob                 bool
+}
+
+func descriptor(pid, number int) string {
+	name, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", pid, number)) // it may be closed
+	return name
+}
+
+func isPipe(name string) bool { return strings.HasPrefix(name, "pipe:") }
+
+// notePipes is told when a process starts a program and when it exits. Many close both descriptors just before that,
+// and a subshell starts none. The caller holds mu.
+func (f *Family) notePipes(pid int) {
+	if f.Output == "" || pid == f.first {
+		return
+	}
+	if input := descriptor(pid, 0); isPipe(input) {
+		f.piped[input] = true
+	}
+	if output := descriptor(pid, 1); output != "" && !isPipe(f.outputs[pid]) {
+		f.outputs[pid] = output
+	}
+}
+
+// noteExit is told of a thread that is about to end its process. The caller holds mu.
+func (f *Family) noteExit(thread, code int) {
+	if f.Output == "" || thread == f.first {
+		return
+	}
+	if f.notePipes(thread); code == 0 {
+		return
+	}
+	s := statusOf(thread)
+	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", s.process)) // it has yet to exit
+	status := syscall.WaitStatus(code << 8)
+	if s.process == f.first || f.dismissed[s.process] || foundNoMatch(name, status) ||
+		Signal(status) == syscall.SIGPIPE {
+		return
+	}
+	e := exit{
+		err: fmt.Errorf(
+			"its process %q ended with exit status %d, which a shell hid",
+			strings.TrimSpace(string(name)),
+			code,
+		),
+		output:        cmp.Or(f.outputs[s.process], f.outputs[thread]),
+		parentsOutput: descriptor(s.parent, 1),
+		// A shell has its jobs ignore SIGINT.
+		isJob: s.ignored.has(syscall.SIGINT) && !statusOf(s.parent).ignored.has(syscall.SIGINT),
+	}
+	// A process that shares its parent's output is a step of that stage, as in: { grep hit || true; } | wc
+	if e.isJob || isPipe(e.output) && e.output != e.parentsOutput && !hasPipefail(s.parent) {
+		f.exits = append(f.exits, e)
+	}
+}
+
+// hasPipefail recognises the shell of a `script`, which sees its stages' statuses and decides for itself.
+func hasPipefail(shell int) bool {
+	arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", shell)) // it may have gone
+	return strings.Contains(string(arguments), "o\x00pipefail\x00")
+}
+
+// foundNoMatch recognises the one status that POSIX defines as an answer, and that pipelines are full of.
+func foundNoMatch(name []byte, status syscall.WaitStatus) bool {
+	return status.ExitStatus() == 1 && strings.HasSuffix(string(name), "grep\n")
+}
+
+// HiddenFailure is for when all the processes have ended. It names a stage or a job that has failed, or is nil.
+//
+// It passes over a pipeline whose output the program has read back, as by $(...) or popen. ROOT and most setup
+// scripts ask such questions, and expect some to fail.
+func (f *Family) HiddenFailure() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, e := range f.exits {
+		readBack := isPipe(e.parentsOutput) && e.parentsOutput != f.Output && !f.piped[e.parentsOutput]
+		if !readBack && (e.isJob || f.piped[e.output]) {
+			return e.err
+		}
+	}
+	return nil
+}

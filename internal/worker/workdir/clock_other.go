@@ -1,7 +1,0 @@
-//go:build !linux
-
-package workdir
-
-import "time"
-
-func fileClock() int64 { return time.Now().UnixNano() }

@@ -1,0 +1,3 @@
+# A program declares its directory
+
+(This entry is completed by the next commits.)
