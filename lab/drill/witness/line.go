@@ -78,7 +78,9 @@ func (c *connection) RoundTrip(r *http.Request) (_ *http.Response, err error) {
 	if r.Context().Err() != nil {
 		return nil, r.Context().Err()
 	}
-	if c.open == nil || c.open.Err() != nil {
+	// net/http drops a connection, just after its answer, if the goroutine that wrote the request is 50 ms late to
+	// report. Err may not show that yet, but the connection is never made available.
+	if c.open == nil || c.open.Err() != nil || c.open.Available() == 0 {
 		c.close()
 		if c.open, err = c.transport.NewClientConn(r.Context(), r.URL.Scheme, r.URL.Host); err != nil {
 			return nil, err

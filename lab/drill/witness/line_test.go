@@ -1,9 +1,12 @@
 package witness
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 )
 
 func TestALineHoldsNoFrameBehindAnotherAndRepeatsNone(t *testing.T) {
@@ -34,6 +37,46 @@ func TestALineHoldsNoFrameBehindAnotherAndRepeatsNone(t *testing.T) {
 			if got := <-put(path); got != want {
 				t.Fatalf("%s got %d", path, got)
 			}
+		}
+	}
+}
+
+// A lateConn returns from each write late, as on busy cores, where the answer can come first.
+type lateConn struct{ net.Conn }
+
+func (c lateConn) Write(p []byte) (int, error) {
+	defer time.Sleep(200 * time.Millisecond)
+	return c.Conn.Write(p)
+}
+
+// A lateContext holds net/http up between handing over an answer and closing its connection.
+type lateContext struct{ context.Context }
+
+func (lateContext) Value(any) any { return nil } // or its children would not use AfterFunc
+
+func (c lateContext) AfterFunc(f func()) (stop func() bool) {
+	stopNow := context.AfterFunc(c.Context, f)
+	return func() bool {
+		time.Sleep(100 * time.Millisecond)
+		return stopNow()
+	}
+}
+
+// Bug 5006.
+func TestNoFrameIsSentOnAConnectionThatIsBeingClosed(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer server.Close()
+	conn := &connection{transport: &http.Transport{
+		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			c, err := new(net.Dialer).DialContext(ctx, network, addr)
+			return lateConn{c}, err
+		},
+	}}
+	defer conn.close()
+	c := &caller{http: &http.Client{Transport: conn}}
+	for n := range 3 {
+		if e := c.do(lateContext{t.Context()}, http.MethodPut, server.URL, []byte("frame"), nil); !e.OK() {
+			t.Errorf("frame %d: %s", n, e.Error)
 		}
 	}
 }
