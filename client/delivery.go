@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/pacing"
 )
 
 // turnAfter is how long a buffer may show no progress before its frame is offered to the next.
@@ -27,6 +28,7 @@ type delivery struct {
 	sum    string
 	wait   time.Duration
 	query  url.Values
+	queued time.Duration // how long it waited for its turn
 
 	declining []string // the buffers that have declined it in this round
 	// revoked are the buffers that have acknowledged the frame with a revoked key.
@@ -37,6 +39,7 @@ type delivery struct {
 type receipt struct {
 	buffer string
 	copied bool
+	trip   *pacing.Trip // has ended if the frame is copied
 }
 
 func (c *Client) newDelivery(name Name, data []byte, wait time.Duration, query url.Values) *delivery {
@@ -44,7 +47,7 @@ func (c *Client) newDelivery(name Name, data []byte, wait time.Duration, query u
 		query.Set("wait", wait.String())
 	}
 	query.Set("progress", "true")
-	return &delivery{c, c.route(name.Stream), name, data, frame.SumOf(data).String(), wait, query, nil, nil}
+	return &delivery{c, c.route(name.Stream), name, data, frame.SumOf(data).String(), wait, query, 0, nil, nil}
 }
 
 // run goes round the buffers until the frame has a final answer.
@@ -131,7 +134,7 @@ func (d *delivery) insist(ctx context.Context, silence time.Duration, err error)
 // lookBeyond is for a frame that only revoked keys have acknowledged. Their buffers hear of no new map.
 func (d *delivery) lookBeyond(ctx context.Context, silence time.Duration) (receipt, error) {
 	d.askTheWay(ctx)
-	for _, buffer := range without(d.route.plan().order, d.revoked...) {
+	for _, buffer := range without(d.route.plan(len(d.data), d.queued).order, d.revoked...) {
 		if taken, err := d.offer(ctx, buffer, silence); err == nil || isFinal(err) {
 			return taken, err
 		}
@@ -140,10 +143,10 @@ func (d *delivery) lookBeyond(ctx context.Context, silence time.Duration) (recei
 }
 
 func (d *delivery) plan(ctx context.Context, ownIsFull bool) plan {
-	p := d.route.plan()
+	p := d.route.plan(len(d.data), d.queued)
 	if p.own == "" { // the stream may be newer than the connection file
 		d.askTheWay(ctx)
-		p = d.route.plan()
+		p = d.route.plan(len(d.data), d.queued)
 	}
 	switch {
 	case p.own != "" && d.query.Has("spare"): // it is in no hurry, and leaves the standbys' room alone
@@ -163,6 +166,10 @@ func (d *delivery) askTheWay(ctx context.Context) {
 
 // offer gives one buffer its chance. With a limit on silence, a full buffer neither waits nor records a loss.
 func (d *delivery) offer(ctx context.Context, buffer string, silence time.Duration) (receipt, error) {
+	timed := d.route.paces.Begin(buffer, len(d.data), time.Now())
+	if silence == 0 { // a wait for room says nothing of the buffer's speed
+		timed.End()
+	}
 	taken, err := d.put(ctx, d.client, buffer, silence)
 	if errors.Is(err, ErrRevoked) { // the connection may be older than the buffer's new certificate
 		d.client.http.CloseIdleConnections()
@@ -171,6 +178,12 @@ func (d *delivery) offer(ctx context.Context, buffer string, silence time.Durati
 		if taken, err = d.put(ctx, &anew, buffer, silence); errors.Is(err, ErrRevoked) {
 			d.revoked = append(d.revoked, buffer)
 		}
+	}
+	if taken.trip = timed; err == nil {
+		timed.See(time.Now())
+	}
+	if err != nil || taken.copied {
+		timed.End()
 	}
 	if err == nil || isFinal(err) {
 		d.route.trust(buffer)
@@ -206,7 +219,7 @@ func (d *delivery) put(ctx context.Context, c *Client, buffer string, silence ti
 	}
 	_, _ = io.Copy(io.Discard, resp.Body) // only so that the connection is used again
 	resp.Body.Close()
-	return receipt{buffer, resp.StatusCode != http.StatusAccepted}, c.checkSource(resp)
+	return receipt{buffer: buffer, copied: resp.StatusCode != http.StatusAccepted}, c.checkSource(resp)
 }
 
 // checkSource fails unless an answer is a buffer's own, and its key is not revoked.

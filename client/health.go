@@ -33,7 +33,8 @@ type Health struct {
 	Silence    Silence        `json:"silence,omitzero"`
 	// Refusing says that a buffer has refused a frame, or turned one away, in the last 10 s.
 	Refusing bool `json:"refusing,omitempty"`
-	// OnStandby names the standby of each stream that has sent frames to one in the last 10 s.
+	// OnStandby names the standby of each stream that has sent frames to one in the last 10 s,
+	// unless its own buffer answers and has taken some too.
 	OnStandby map[string]string `json:"on_standby,omitempty"`
 	// NoBuffer is the streams of which neither the buffer nor a standby answers.
 	NoBuffer []string `json:"no_buffer,omitempty"`

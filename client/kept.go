@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/pacing"
 )
 
 const (
 	// copiedSoon is how long the sites may take nothing before that is an outage.
 	// A buffer has at least as long to say what it has.
-	copiedSoon = 2 * time.Second
+	copiedSoon = pacing.Late
 	// A Sender asks its buffers after each pause: the long one in an outage, or while a frame is stranded.
 	shortPause, longPause = 25 * time.Millisecond, 500 * time.Millisecond
 	// framesPerPause is how many kept frames add a short pause, since a long question is costly.
@@ -27,10 +28,12 @@ type keptFrame struct {
 	delivery *delivery // has the bytes, and is nil once they are let go
 
 	holder     *holder
+	trip       *pacing.Trip
 	taken      time.Time
 	vouched    time.Time // when its buffer last said that it has it, and no site is taking it
 	stranded   time.Time // since when its buffer has been silent or without it
 	expendable bool      // its bytes may be forgotten
+	hastened   bool      // it has been offered to a quicker buffer
 	done       bool
 }
 
@@ -52,12 +55,18 @@ func (h *holder) behind() bool {
 }
 
 // entrust notes that a buffer has acknowledged a frame.
-func (s *Sender) entrust(k *keptFrame, buffer string) {
-	if s.holders[buffer] == nil {
-		s.holders[buffer] = &holder{url: buffer}
+func (s *Sender) entrust(k *keptFrame, taken receipt) {
+	if s.holders[taken.buffer] == nil {
+		s.holders[taken.buffer] = &holder{url: taken.buffer}
 	}
-	h := s.holders[buffer]
-	k.holder, k.taken, k.stranded, k.expendable = h, time.Now(), time.Time{}, h.behind()
+	if k.trip != nil {
+		k.trip.End()
+	}
+	h := s.holders[taken.buffer]
+	k.holder, k.trip, k.taken, k.stranded, k.expendable = h, taken.trip, time.Now(), time.Time{}, h.behind()
+	if taken.copied || k.done {
+		s.release(k)
+	}
 }
 
 func (s *Sender) dropBytes(k *keptFrame) {
@@ -68,6 +77,7 @@ func (s *Sender) dropBytes(k *keptFrame) {
 
 func (s *Sender) release(k *keptFrame) {
 	s.dropBytes(k)
+	k.trip.End()
 	k.done = true
 }
 
@@ -95,7 +105,7 @@ func (s *Sender) watch(ctx context.Context) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, k := range s.kept {
-		if !k.stranded.IsZero() {
+		if k.trip.End(); !k.stranded.IsZero() {
 			s.handBack(k, errSenderClosed)
 		}
 	}
@@ -153,17 +163,17 @@ func (c *Client) silenceAfter(failing time.Time, least time.Duration) time.Durat
 	return max(min(time.Since(failing), c.stall), least)
 }
 
-// check asks one buffer about its frames, and sends those again for which it does not vouch.
+// check asks one buffer about its frames, and sends those again that are late or for which it does not vouch.
 func (s *Sender) check(ctx context.Context, h *holder, frames []*keptFrame) {
 	asked := time.Now()
-	states, taking, owed := s.ask(ctx, h.url, frames, s.client.silenceAfter(h.silent, copiedSoon))
+	states, sites, owed := s.ask(ctx, h.url, frames, s.client.silenceAfter(h.silent, copiedSoon))
 	if ctx.Err() != nil {
 		return
 	}
 	s.mu.Lock()
 	h.owed = owed && len(states) == len(frames)
-	h.hear(asked, frames, states, taking)
-	var stranded []*keptFrame
+	h.hear(asked, frames, states, sites == SitesTaking)
+	var stranded, late []*keptFrame
 	for i, k := range frames {
 		k.vouched = time.Time{}
 		switch {
@@ -174,19 +184,52 @@ func (s *Sender) check(ctx context.Context, h *holder, frames []*keptFrame) {
 			if h.cutOff && asked.Sub(k.taken) >= copiedSoon {
 				k.vouched = asked
 			}
+			if sites == "" || h.owed { // an outage is no fault of the buffer's
+				k.trip.End()
+			} else if k.trip.See(asked) && !k.hastened {
+				late = append(late, k)
+			}
 		default:
+			k.trip.End()
 			k.stranded, k.expendable = cmp.Or(k.stranded, time.Now()), false
 			stranded = append(stranded, k)
 		}
 	}
 	s.mu.Unlock()
 	s.rescue(ctx, h, stranded)
+	s.hasten(ctx, h, late)
 }
 
-// ask gives the states of the frames, or of as many as the buffer has answered for, and whether sites are taking any.
+// hasten offers frames that are late at one buffer to a quicker one too, each once. If that fails, they stay as they
+// are.
+func (s *Sender) hasten(ctx context.Context, h *holder, frames []*keptFrame) {
+	for _, k := range frames {
+		s.mu.Lock()
+		d := k.delivery
+		s.mu.Unlock()
+		if d == nil {
+			continue
+		}
+		buffer := s.route.quicker(h.url)
+		if buffer == "" {
+			return
+		}
+		taken, err := d.offer(ctx, buffer, connectTimeout)
+		s.mu.Lock()
+		if k.hastened = true; err == nil && k.delivery != nil {
+			k.vouched = time.Time{}
+			s.entrust(k, taken)
+		} else if err == nil { // it was forgotten meanwhile, and is listed under its first buffer
+			taken.trip.End()
+		}
+		s.mu.Unlock()
+	}
+}
+
+// ask gives the states of the frames, or of as many as the buffer has answered for, and its SitesHeader.
 func (s *Sender) ask(
 	ctx context.Context, buffer string, frames []*keptFrame, silence time.Duration,
-) (states []CopyState, taking, owed bool) {
+) (states []CopyState, sites string, owed bool) {
 	for len(states) < len(frames) {
 		first := frames[len(states)].name
 		var questions []CopyQuestion
@@ -201,9 +244,13 @@ func (s *Sender) ask(
 			break
 		}
 		states, owed = append(states, more...), said.Get(BacklogHeader) == BacklogOfOutage
-		taking = taking || said.Get(SitesHeader) == SitesTaking || slices.Contains(more, Copied)
+		if slices.Contains(more, Copied) {
+			sites = SitesTaking
+		} else if sites != SitesTaking {
+			sites = said.Get(SitesHeader)
+		}
 	}
-	return states, taking, owed
+	return states, sites, owed
 }
 
 // hear judges by a buffer's answer whether the sites are out.
@@ -256,9 +303,7 @@ func (s *Sender) rescue(ctx context.Context, h *holder, frames []*keptFrame) {
 			}
 		case err == nil:
 			s.rescued = time.Now()
-			if s.entrust(k, taken.buffer); taken.copied {
-				s.release(k)
-			}
+			s.entrust(k, taken)
 		case hopeless || isFinal(err):
 			s.handBack(k, givenUp(err))
 		}
@@ -283,7 +328,7 @@ func (d *delivery) sendAgain(ctx context.Context, silent string, silence time.Du
 		d.route.shun(silent)
 	}
 	d.declining = nil
-	for _, buffer := range without(d.route.plan().order, silent) {
+	for _, buffer := range without(d.route.plan(len(d.data), 0).order, silent) {
 		if taken, err = d.offer(ctx, buffer, silence); err == nil || isFinal(err) {
 			return taken, err
 		}

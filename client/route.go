@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/pacing"
 )
 
 const (
@@ -17,7 +19,8 @@ const (
 	// BufferHeader goes with it, and has the address of the buffer that answers.
 	BufferHeader = "Butterfly-Buffer"
 	// SitesHeader is SitesTaking in the answer to a CopyQuestion while any site is taking frames from that buffer.
-	SitesHeader, SitesTaking = "Butterfly-Sites", "taking"
+	// It is SitesHeard while a store answers, but has finished no frame lately.
+	SitesHeader, SitesTaking, SitesHeard = "Butterfly-Sites", "taking", "heard"
 	// BacklogHeader is BacklogOfOutage in that answer while the sites have yet to take frames of an outage.
 	BacklogHeader, BacklogOfOutage = "Butterfly-Backlog", "outage"
 
@@ -29,6 +32,7 @@ const (
 type route struct {
 	given  []string // by the connection file
 	others []string // that file's other buffers, which can say where the stream has gone
+	paces  pacing.Table
 
 	mu      sync.Mutex
 	buffers []string // the stream's own first
@@ -58,12 +62,12 @@ func without(buffers []string, unwanted ...string) []string {
 // A plan is where one frame is to be offered.
 type plan struct {
 	own   string
-	order []string // those that have failed lately come last
+	order []string // see ranked
 	// hasChoice says that the stream has a standby, or may have one of which no buffer has told yet.
 	hasChoice bool
 }
 
-func (r *route) plan() plan {
+func (r *route) plan(size int, queued time.Duration) plan {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.buffers) == 0 {
@@ -76,9 +80,39 @@ func (r *route) plan() plan {
 			r.failed[buffer] = time.Now() // for other frames, until this one has got through
 		}
 	}
-	order := slices.Clone(r.buffers)
-	slices.SortStableFunc(order, func(a, b string) int { return shunned[a].Compare(shunned[b]) })
+	order := r.ranked(shunned, size, queued)
 	return plan{r.buffers[0], order, len(order) > 1 || r.heard == "" && len(r.others) > 0}
+}
+
+// ranked orders the buffers for a frame by their speed, with those that have failed lately last. The caller holds mu.
+func (r *route) ranked(shunned map[string]time.Time, size int, queued time.Duration) []string {
+	order := r.paces.Rank(r.buffers, size, queued, time.Now())
+	slices.SortStableFunc(order, func(a, b string) int { return shunned[a].Compare(shunned[b]) })
+	return order
+}
+
+// quicker names a buffer to which a frame that is late at another should be offered too, or gives "".
+func (r *route) quicker(than string) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, buffer := range r.buffers {
+		if _, failed := r.failed[buffer]; buffer != than && !failed && r.paces.IsQuick(buffer, time.Now()) {
+			return buffer
+		}
+	}
+	return ""
+}
+
+// slowUploads counts the uploads at late buffers to which new frames no longer go.
+func (r *route) slowUploads() (count int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, buffer := range r.ranked(r.failed, 0, 0) {
+		if i > 0 {
+			count += r.paces.SlowUploads(buffer, time.Now())
+		}
+	}
+	return count
 }
 
 func (r *route) shun(buffer string) {

@@ -20,16 +20,18 @@ const (
 )
 
 // A Sender sends one stream's frames as Client.Send does, and keeps each until two machines have it. If a buffer
-// dies or is wiped before that, the Sender sends the frame again. It is safe for concurrent use.
+// dies, is wiped or is slow to pass it on, the Sender sends the frame again. It is safe for concurrent use.
 //
 // A frame leaves a Sender on a buffer's word that a second machine has it, or else in an UnsentError.
 // The Python and C++ senders have the same rules.
 type Sender struct {
 	client *Client
 	stream string
+	route  *route
 	memory int64
 	stop   context.CancelFunc
 	wake   chan struct{}
+	caller caller
 
 	mu       sync.Mutex
 	kept     []*keptFrame // oldest first
@@ -40,6 +42,35 @@ type Sender struct {
 	swept    chan struct{}      // closed after the next sweep
 	lost     UnsentError        // for the next flush
 	isClosed bool
+}
+
+// A caller measures for how long a readout that sends one frame at a time has done nothing but wait for uploads.
+// Its frames are then piling up where the Sender cannot see them.
+type caller struct {
+	mu       sync.Mutex
+	calls    int
+	heldBack time.Duration
+	// resumed is the latest that the next call may begin, if the readout already has its frame.
+	resumed time.Time
+}
+
+func (c *caller) begin(now time.Time) (heldBack time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.calls++; c.calls > 1 || now.After(c.resumed) {
+		c.heldBack = 0
+	}
+	return c.heldBack
+}
+
+func (c *caller) end(began time.Time) {
+	const fetchShare = 8 // to fetch a frame that is ready takes far less time than a slow upload
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.calls--; c.calls == 0 {
+		took := time.Since(began)
+		c.heldBack, c.resumed = c.heldBack+took, time.Now().Add(took/fetchShare)
+	}
 }
 
 // An Unsent is a frame that a Sender hands back. This may be its only copy.
@@ -80,7 +111,7 @@ var errSenderClosed = errors.New("the sender is closed")
 func (c *Client) NewSender(stream string, memory int64) *Sender {
 	alive, stop := context.WithCancel(context.Background())
 	s := &Sender{
-		client: c, stream: stream, memory: memory, stop: stop,
+		client: c, stream: stream, route: c.route(stream), memory: memory, stop: stop,
 		wake: make(chan struct{}, 1), swept: make(chan struct{}), holders: map[string]*holder{},
 	}
 	go s.watch(alive)
@@ -90,17 +121,35 @@ func (c *Client) NewSender(stream string, memory int64) *Sender {
 // Send returns once the frame is durable in a buffer and fits the Sender's memory, with the errors of Client.Send.
 // The Sender keeps data, so do not change it afterwards.
 func (s *Sender) Send(ctx context.Context, run uint64, frame uint32, data []byte, wait time.Duration) error {
+	return s.SendQueued(ctx, run, frame, data, wait, 0)
+}
+
+// SendQueued is Send for a caller that makes a limited number of calls at once, and says how long this frame has
+// waited for its turn. Frames that have waited long are shared among the stream's buffers.
+func (s *Sender) SendQueued(
+	ctx context.Context,
+	run uint64,
+	frame uint32,
+	data []byte,
+	wait, queued time.Duration,
+) error {
 	name := Name{Run: run, Stream: s.stream, Frame: frame}
 	d := s.client.newDelivery(name, data, wait, url.Values{"until": {"copied"}, "async": {"true"}})
+	began := time.Now()
+	d.queued = max(queued, s.caller.begin(began))
 	taken, err := d.run(ctx)
+	s.caller.end(began)
 	if err != nil || taken.copied {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	k := &keptFrame{name: name, sum: d.sum, delivery: d}
-	s.entrust(k, taken.buffer)
+	s.entrust(k, taken)
 	s.kept, s.bytes = append(s.kept, k), s.bytes+int64(len(data))
+	if s.isClosed { // nobody will ask about it
+		k.trip.End()
+	}
 	clock.Wake(s.wake)
 	fits := func() bool { return k.done || s.makeRoom() }
 	if err = s.await(ctx, func() bool { return fits() || s.outOfPatience(k) }); err == nil && !fits() {
@@ -112,6 +161,10 @@ func (s *Sender) Send(ctx context.Context, run uint64, frame uint32, data []byte
 	}
 	return err
 }
+
+// SlowUploads counts the calls of Send that are uploading to a slow buffer, while new frames go to another.
+// A caller that limits its calls should leave these out of the count, or that buffer would hold up the whole stream.
+func (s *Sender) SlowUploads() int { return s.route.slowUploads() }
 
 // outOfPatience reports whether a frame has been stranded for too long, with no other sent again meanwhile.
 func (s *Sender) outOfPatience(k *keptFrame) bool {
@@ -127,6 +180,7 @@ func (s *Sender) makeRoom() bool {
 		}
 		k := s.kept[i]
 		s.dropBytes(k)
+		k.trip.End()
 		s.kept, k.holder.forgotten = slices.Delete(s.kept, i, i+1), append(k.holder.forgotten, k)
 	}
 	return true

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,9 +21,10 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/pacing"
 )
 
-// sendWindow is how many frames are on their way at once.
+// sendWindow is how many frames are on their way at once, beside those that are uploading to a slow buffer.
 const sendWindow = 3
 
 // sendMemory bounds the frames that send keeps until a second machine has them. It is 3 s at 150 MB/s.
@@ -116,8 +118,11 @@ func (s *session) send(ctx context.Context, to client.Name, total int64, wait ti
 	var bytes int64
 	sender := s.client.NewSender(to.Stream, sendMemory)
 	defer sender.Close()
-	sendOne := func(ctx context.Context, name client.Name, data []byte) error {
-		err := sender.Send(ctx, name.Run, name.Frame, data, wait)
+	sendOne := func(ctx context.Context, name client.Name, data []byte, queued time.Duration) error {
+		if total > 0 { // files can wait
+			queued = 0
+		}
+		err := sender.SendQueued(ctx, name.Run, name.Frame, data, wait, queued)
 		progress.IncrBy(len(data))
 		mu.Lock()
 		defer mu.Unlock()
@@ -143,7 +148,7 @@ func (s *session) send(ctx context.Context, to client.Name, total int64, wait ti
 	if total > 0 { // files can be read again
 		grace = 0
 	}
-	err := sendEach(ctx, to, grace, frames, sendOne)
+	err := sendEach(ctx, to, grace, frames, sendOne, sender.SlowUploads)
 	if unsent.Len() > 1 { // the error names one
 		err = errors.Join(err, fmt.Errorf("frames %s were read, but no buffer has acknowledged them", unsent))
 	}
@@ -177,10 +182,10 @@ func (s *session) send(ctx context.Context, to client.Name, total int64, wait ti
 // unless no buffer answers or they would take wrong names.
 func sendEach(
 	ctx context.Context, to client.Name, grace time.Duration, frames func(context.Context) iter.Seq2[numbered, error],
-	sendOne func(context.Context, client.Name, []byte) error,
+	sendOne func(context.Context, client.Name, []byte, time.Duration) error, slowUploads func() int,
 ) error {
 	group, reading := errgroup.WithContext(ctx)
-	group.SetLimit(sendWindow)
+	room := window{ended: make(chan struct{}, 1), slowUploads: slowUploads}
 	sending, giveUp := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer giveUp(nil)
 	misnamed := func() bool { return client.StatusOf(context.Cause(reading)) == http.StatusConflict }
@@ -199,15 +204,51 @@ func sendEach(
 		case first:
 			// It goes alone. If its name has other bytes, the run, stream or frame size is
 			// wrong, and the frames after it must not take names, which they would keep for good.
-			first, stopped = false, sendOne(sending, name, data)
+			first, stopped = false, sendOne(sending, name, data, 0)
 		default:
-			group.Go(func() error { return sendOne(sending, name, data) })
+			queued := room.enter()
+			group.Go(func() error {
+				defer room.leave()
+				return sendOne(sending, name, data, queued)
+			})
 		}
 		if stopped = cmp.Or(stopped, reading.Err()); stopped != nil {
 			break
 		}
 	}
 	return cmp.Or(group.Wait(), stopped)
+}
+
+// A window keeps the frames on their way to sendWindow. One goroutine enters it.
+type window struct {
+	underWay    atomic.Int64
+	ended       chan struct{}
+	slowUploads func() int
+	entered     time.Time
+	heldBack    time.Duration
+}
+
+func (w *window) isFull() bool { return w.underWay.Load() >= int64(sendWindow+w.slowUploads()) }
+
+// enter gives the time that the reading has waited for the window, less the time that it has since waited for input.
+// That is about how long the frame has been queued in the pipe or the directory.
+func (w *window) enter() (queued time.Duration) {
+	const lookEvery = 25 * time.Millisecond // an upload turns slow with no event
+	came := time.Now()
+	w.heldBack = max(0, w.heldBack-came.Sub(w.entered))
+	for w.isFull() {
+		clock.SleepUntil(context.Background(), w.ended, lookEvery)
+	}
+	w.underWay.Add(1)
+	w.entered = time.Now()
+	// Or one long wait would spread the stream for as long.
+	w.heldBack = min(w.heldBack+w.entered.Sub(came), 2*pacing.Late)
+	return w.heldBack
+}
+
+func (w *window) leave() {
+	w.underWay.Add(-1)
+	clock.Wake(w.ended)
 }
 
 // unvouchedIn gives the frames that a flush has reported.

@@ -43,6 +43,7 @@ struct Verdict {
   long status = 0;
   std::optional<Outcome> outcome;  // nothing if the frame must be sent again
   std::string detail;
+  std::uint64_t trip = 0;  // has ended, unless this is the only copy
 
   // Whether it ends the frame's delivery, whichever buffer gave it.
   bool is_final() const { return outcome && outcome != Outcome::revoked && status != 401 && status != 404 && status != 410; }
@@ -69,8 +70,8 @@ class Courier {
 
   // Offers a frame to each buffer once. A standby can only help: if none takes it, the verdict of the stream's own buffer counts,
   // as if that were the only one. The frame waits for room only there, and only once all have been found full or away.
-  Verdict round(const Frame& frame, Clock::duration tried_for, bool own_is_full) {
-    Plan plan = cluster_.route.plan();
+  Verdict round(const Frame& frame, Clock::duration queued, Clock::duration tried_for, bool own_is_full) {
+    Plan plan = cluster_.route.plan(frame.data.size(), queued);
     if (own_is_full) std::stable_partition(plan.order.begin(), plan.order.end(), [&](const auto& buffer) { return buffer == plan.own; });
     const Clock::duration longest = stall_timeout + cluster_.options.wait_for_room;
     // The limit grows, so that buffers which are all slow still get the frame.
@@ -97,7 +98,7 @@ class Courier {
   Verdict send_again(const Frame& frame, const std::string& except, Clock::duration silence) {
     Verdict verdict{"", 0, std::nullopt, "no other buffer takes the stream"};
     std::vector<std::string> declining;
-    for (const std::string& buffer : cluster_.route.plan().order) {
+    for (const std::string& buffer : cluster_.route.plan(frame.data.size()).order) {
       if (buffer == except || verdict.is_final()) continue;
       verdict = offer(buffer, frame, "&elsewhere=true", silence);
       if (verdict.status == 507) declining.push_back(buffer);
@@ -106,6 +107,9 @@ class Courier {
     if (!verdict.is_final()) ask_the_way(frame.run);
     return verdict;
   }
+
+  // Offers a frame to one more buffer, which neither waits for room nor records a loss.
+  Verdict hasten(const std::string& buffer, const Frame& frame) { return offer(buffer, frame, "&elsewhere=true", connect_timeout); }
 
   // Asks a buffer what has become of frames that it has acknowledged. A revoked key's answer has no body.
   Answer ask_copies(const std::string& buffer, std::uint64_t run, const std::string& frames, Clock::duration silence) {
@@ -130,7 +134,7 @@ class Courier {
   // Is for a frame that only revoked keys have acknowledged. Their buffers hear of no new map.
   Verdict look_beyond(const Frame& frame, Clock::duration silence) {
     ask_the_way(frame.run);
-    for (const std::string& buffer : cluster_.route.plan().order) {
+    for (const std::string& buffer : cluster_.route.plan(frame.data.size()).order) {
       if (revoked_.count(buffer) > 0) continue;
       if (Verdict verdict = offer(buffer, frame, "&elsewhere=true", silence); verdict.is_final()) return verdict;
     }
@@ -147,6 +151,8 @@ class Courier {
     const std::string address = url(buffer, frame.run) + "/frames/" + std::to_string(frame.number) +
                                 "?wait=" + std::to_string(cluster_.options.wait_for_room.count()) +
                                 "s&progress=true&until=copied&async=true" + terms;
+    const std::uint64_t trip = cluster_.route.begin(buffer, frame.data.size());
+    if (*terms == '\0') cluster_.route.end(buffer, trip);  // a wait for room says nothing of the buffer's speed
     Verdict verdict;
     for (const bool on_new_socket : {false, true}) {  // the first may be older than the buffer's new certificate
       const Answer answer = to(buffer).put(address, frame, silence, on_new_socket);
@@ -156,6 +162,9 @@ class Courier {
       if (verdict.outcome != Outcome::durable || !cluster_.lookout.is_revoked(to(buffer).certificate())) break;
       verdict = {buffer, answer.status, Outcome::revoked, "it was acknowledged with a revoked key, perhaps by a thief"};
     }
+    verdict.trip = trip;
+    if (verdict.outcome == Outcome::durable) cluster_.route.see(buffer, trip, Clock::now());
+    if (!verdict.is_only_copy()) cluster_.route.end(buffer, trip);
     if (verdict.outcome == Outcome::revoked) revoked_[buffer] = verdict;
     verdict.is_final() ? cluster_.route.trust(buffer) : cluster_.route.shun(buffer);
     return verdict;

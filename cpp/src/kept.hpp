@@ -15,8 +15,6 @@ namespace butterfly::detail {
 
 // How many frames a buffer is asked about at once, and how many are kept while no site takes any.
 constexpr std::size_t max_kept = 4096;
-// How long the sites may take nothing before that is an outage. A buffer has at least as long to say what it has.
-constexpr std::chrono::seconds copied_soon = 2s;
 // How long a stranded frame is offered in vain.
 constexpr std::chrono::seconds rescue_patience = 30s;
 // The buffers are asked after each pause: the long one in an outage, or while a frame is stranded.
@@ -33,10 +31,12 @@ struct KeptFrame {
 
   Frame frame;
   Holder* holder = nullptr;
+  std::uint64_t trip = 0;  // in that buffer's Pace
   Clock::time_point added = Clock::now(), taken;
   Moment vouched;           // when its buffer last said that it has it, and no site is taking it
   Moment stranded;          // since when its buffer has been silent or without it
   bool expendable = false;  // its bytes may be forgotten
+  bool hastened = false;    // it has been offered to a quicker buffer
   bool forgotten = false, done = false;
 };
 
@@ -47,6 +47,7 @@ struct Word {
   Clock::time_point asked = Clock::now();
   std::vector<nlohmann::json> states;
   bool taking = false;  // the sites are taking frames from it
+  bool heard = false;   // they are, or a store answers it
   bool owed = false;    // as in Holder
 };
 
@@ -105,10 +106,10 @@ class Kept {
     return memory;
   }
 
-  void add(Frame frame, const std::string& buffer) {
+  void add(Frame frame, const Verdict& verdict) {
     bytes_ += frame.data.capacity();
     const auto kept = frames_.emplace_back(std::make_shared<KeptFrame>(std::move(frame)));
-    entrust(*kept, buffer);
+    entrust(*kept, verdict);
     while (frames_.size() > max_kept && kept->expendable && forget_one()) continue;
   }
 
@@ -147,13 +148,19 @@ class Kept {
  private:
   using Batches = std::map<Holder*, Batch>;
 
-  void entrust(KeptFrame& kept, const std::string& buffer) {
-    const auto [place, is_new] = holders_.try_emplace(buffer);
-    if (is_new) place->second.url = buffer;
+  void stop_timing(const KeptFrame& kept) { cluster_.route.end(kept.holder->url, kept.trip); }
+
+  void entrust(KeptFrame& kept, const Verdict& verdict) {
+    const auto [place, is_new] = holders_.try_emplace(verdict.buffer);
+    if (is_new) place->second.url = verdict.buffer;
+    if (kept.holder) stop_timing(kept);
     kept.holder = &place->second;
+    kept.trip = verdict.trip;
+    kept.vouched.reset();
     kept.taken = Clock::now();
     kept.stranded.reset();
     kept.expendable = kept.holder->is_behind();
+    if (!verdict.is_only_copy()) release(kept);
   }
 
   bool forget_one() {
@@ -167,6 +174,7 @@ class Kept {
 
   void drop_bytes(KeptFrame& kept) {
     if (std::exchange(kept.forgotten, true)) return;
+    stop_timing(kept);
     bytes_ -= kept.frame.data.capacity();
     std::vector<std::uint8_t> memory = std::move(kept.frame.data);
     if (spares_.size() < cluster_.options.connections) spares_.push_back(std::move(memory));
@@ -223,15 +231,16 @@ class Kept {
       word.states.insert(word.states.end(), states.begin(), states.end());
       word.owed = answer.header("Butterfly-Backlog") == "outage";
       word.taking |= answer.header("Butterfly-Sites") == "taking" || std::count(states.begin(), states.end(), "copied") > 0;
+      word.heard |= word.taking || !answer.header("Butterfly-Sites").empty();
     }
     return word;
   }
 
-  // Asks one buffer about its frames, and sends those again for which it does not vouch.
+  // Asks one buffer about its frames, and sends those again that are late or for which it does not vouch.
   void check(Courier& courier, Holder& holder, const Batch& batch) {
     const Word word = ask(courier, holder, batch);
     if (cluster_.stopping) return;
-    Batch stranded;
+    Batch stranded, late;
     std::unique_lock lock(mutex_);
     holder.hear(batch, word);
     for (std::size_t i = 0; i < batch.size(); ++i) {
@@ -243,7 +252,13 @@ class Kept {
         kept.stranded.reset();
         kept.expendable |= holder.is_behind();
         if (holder.cut_off && word.asked - kept.taken >= copied_soon) kept.vouched = word.asked;
+        if (!word.heard || holder.owed) {  // an outage is no fault of the buffer's
+          stop_timing(kept);
+        } else if (cluster_.route.see(holder.url, kept.trip, word.asked) && !kept.hastened) {
+          late.push_back(batch[i]);
+        }
       } else {
+        stop_timing(kept);
         kept.stranded = kept.stranded.value_or(Clock::now());
         kept.expendable = false;
         stranded.push_back(batch[i]);
@@ -252,6 +267,23 @@ class Kept {
     lock.unlock();
     if (holder.silent) cluster_.route.shun(holder.url);
     rescue(courier, stranded, holder.silent ? holder.url : "");
+    hasten(courier, late, holder.url);
+  }
+
+  // Offers frames that are late at one buffer to a quicker one too, each once. If that fails, they stay as they are.
+  void hasten(Courier& courier, const Batch& late, const std::string& slow) {
+    for (const auto& kept : late) {
+      std::unique_lock lock(mutex_);
+      if (kept->forgotten) continue;
+      const auto buffer = cluster_.route.quicker(slow, kept->frame.data.size());
+      if (!buffer) return;
+      kept->hastened = true;
+      kept->expendable = false;  // the upload reads its bytes
+      lock.unlock();
+      const Verdict verdict = courier.hasten(*buffer, kept->frame);
+      lock.lock();
+      if (verdict.outcome == Outcome::durable) entrust(*kept, verdict);
+    }
   }
 
   // Sends frames again, until one finds no taker. The rest then wait for the next sweep.
@@ -267,8 +299,7 @@ class Kept {
       if (verdict->outcome == Outcome::durable) {
         const std::lock_guard lock(mutex_);
         rescued_ = Clock::now();
-        entrust(*kept, verdict->buffer);
-        if (!verdict->is_only_copy()) release(*kept);
+        entrust(*kept, *verdict);
       } else if (verdict->is_final() || is_hopeless(*kept)) {
         hand_back(*kept, verdict->detail);
       }

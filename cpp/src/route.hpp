@@ -7,9 +7,10 @@
 #include <mutex>
 #include <optional>
 #include <set>
+#include <tuple>
 #include <vector>
 
-#include "connection.hpp"
+#include "pace.hpp"
 
 namespace butterfly::detail {
 
@@ -19,7 +20,7 @@ constexpr std::chrono::seconds come_back_after = 5s;
 // Where one frame is to be offered.
 struct Plan {
   std::string own;
-  std::vector<std::string> order;  // those that have failed lately come last
+  std::vector<std::string> order;  // see Route::ranked
   bool has_choice;                 // the stream has a standby, or may have one of which no buffer has told yet
 };
 
@@ -42,7 +43,7 @@ class Route {
     buffers_ = given_;
   }
 
-  Plan plan() {
+  Plan plan(std::size_t size, Clock::duration queued = 0s) {
     const std::lock_guard lock(mutex_);
     std::map<std::string, Clock::time_point> shunned = failed_;
     for (auto& [buffer, at] : failed_) {
@@ -50,9 +51,44 @@ class Route {
       shunned.erase(buffer);
       at = Clock::now();  // for other frames, until this one has got through
     }
-    Plan plan{buffers_.front(), buffers_, buffers_.size() > 1 || (heard_.empty() && !others_.empty())};
-    std::stable_sort(plan.order.begin(), plan.order.end(), [&](const auto& a, const auto& b) { return shunned[a] < shunned[b]; });
-    return plan;
+    return {buffers_.front(), ranked(shunned, size, queued), buffers_.size() > 1 || (heard_.empty() && !others_.empty())};
+  }
+
+  // These three are those of the buffer's Pace.
+  std::uint64_t begin(const std::string& buffer, std::size_t size) {
+    const std::lock_guard lock(mutex_);
+    return paces_[buffer].begin(size);
+  }
+
+  bool see(const std::string& buffer, std::uint64_t trip, Clock::time_point at) {
+    const std::lock_guard lock(mutex_);
+    return paces_[buffer].see(trip, at);
+  }
+
+  void end(const std::string& buffer, std::uint64_t trip) {
+    const std::lock_guard lock(mutex_);
+    paces_[buffer].end(trip);
+  }
+
+  // Names a buffer to which a frame that is late at another should be offered too. An untried one gets one frame at a time.
+  std::optional<std::string> quicker(const std::string& than, std::size_t size) {
+    const std::lock_guard lock(mutex_);
+    for (const std::string& buffer : buffers_) {
+      const Pace& pace = paces_[buffer];
+      if (buffer != than && failed_.count(buffer) == 0 && pace.expect(size, Clock::now()) == 0 && !pace.is_on_trial()) return buffer;
+    }
+    return std::nullopt;
+  }
+
+  // Counts the uploads at late buffers to which new frames no longer go.
+  std::size_t slow_uploads() {
+    const std::lock_guard lock(mutex_);
+    const std::vector<std::string> order = ranked(failed_, 0, 0s);
+    std::size_t count = 0;
+    for (std::size_t i = 1; i < order.size(); ++i) {
+      if (const Pace& pace = paces_[order[i]]; pace.expect(0, Clock::now()) > 0) count += pace.uploads();
+    }
+    return count;
   }
 
   void shun(const std::string& buffer) {
@@ -89,6 +125,21 @@ class Route {
   }
 
  private:
+  // Orders the buffers for a frame: those that keep up in the map's order, then the late ones by how soon they
+  // would finish it, and last those that have failed lately. For a frame that is already late from its wait in
+  // the sender's queue, those with the fewest uploads come first. The caller holds the lock.
+  std::vector<std::string> ranked(std::map<std::string, Clock::time_point> shunned, std::size_t size, Clock::duration queued) {
+    const auto rank = [&, now = Clock::now()](const std::string& buffer) {
+      const Pace& pace = paces_[buffer];
+      const int handicap = buffer == buffers_.front() ? 1 : standby_handicap;
+      const auto intake = queued >= copied_soon ? std::pair(pace.uploads(), handicap * pace.per_byte()) : std::pair<std::size_t, double>();
+      return std::tuple(shunned[buffer], handicap * pace.expect(size, now), intake);
+    };
+    std::vector<std::string> order = buffers_;
+    std::stable_sort(order.begin(), order.end(), [&](const auto& a, const auto& b) { return rank(a) < rank(b); });
+    return order;
+  }
+
   static std::string text_of(const std::string& file) {
     std::ostringstream text;
     if (std::error_code error; std::filesystem::is_regular_file(file, error)) text << std::ifstream(file).rdbuf();
@@ -102,6 +153,7 @@ class Route {
   std::vector<std::string> buffers_;  // the stream's own first
   std::string heard_;
   std::map<std::string, Clock::time_point> failed_;
+  std::map<std::string, Pace> paces_;
   std::size_t asked_ = 0;
 };
 

@@ -80,12 +80,13 @@ class Sender::State {
     }
     if (!std::ifstream(options_.ca_file)) throw std::invalid_argument("cannot read the cluster's CA, " + options_.ca_file);
     [[maybe_unused]] static const CURLcode once = curl_global_init(CURL_GLOBAL_DEFAULT);
-    for (unsigned i = 0; i <= options_.connections; ++i) couriers_.emplace_back(cluster_);  // one more, for the kept frames
+    // As many again stand in for those that are uploading to a slow buffer, and one more is for the kept frames.
+    for (unsigned i = 0; i <= 2 * options_.connections; ++i) couriers_.emplace_back(cluster_);
   }
 
   void start() {
     threads_.emplace_back([this] { kept_.watch(couriers_.back()); });
-    for (unsigned i = 0; i < options_.connections; ++i) threads_.emplace_back([this, i] { work(couriers_[i]); });
+    for (unsigned i = 0; i < 2 * options_.connections; ++i) threads_.emplace_back([this, i] { work(couriers_[i]); });
   }
 
   ~State() {
@@ -103,8 +104,8 @@ class Sender::State {
     ++held_back_;
     changed_.wait(lock, [&] { return make_room(frame.data.size()); });
     --held_back_;
-    queue_.push_back(std::move(frame));
-    owed_bytes_ += queue_.back().data.size();
+    queue_.emplace_back(std::move(frame), Clock::now());
+    owed_bytes_ += queue_.back().first.data.size();
     ++owed_frames_;
     queued_.notify_one();
   }
@@ -128,12 +129,20 @@ class Sender::State {
     return (needed <= options_.memory || owed_frames_ == 0) && kept_.shrink_to(options_.memory - std::min(needed, options_.memory));
   }
 
-  // Gives the oldest frame that waits, and its turn, or nothing once the Sender is stopping and none is left.
-  std::optional<Frame> next(std::uint64_t& turn) {
+  // Uploads to a slow buffer do not count, or it would hold up the whole stream.
+  bool has_free_connection() {
+    return under_way_.size() < options_.connections || under_way_.size() < options_.connections + cluster_.route.slow_uploads();
+  }
+
+  // Gives the oldest frame that waits, its turn and how long it has waited, or nothing once the Sender is stopping and none is left.
+  std::optional<Frame> next(std::uint64_t& turn, Clock::duration& queued) {
+    const std::lock_guard taking(taking_);
     std::unique_lock lock(mutex_);
     queued_.wait(lock, [&] { return cluster_.stopping || !queue_.empty(); });
     if (queue_.empty()) return std::nullopt;
-    std::optional<Frame> frame = std::move(queue_.front());
+    while (!has_free_connection()) queued_.wait_for(lock, short_pause);
+    std::optional<Frame> frame = std::move(queue_.front().first);
+    queued = Clock::now() - queue_.front().second;
     queue_.pop_front();
     under_way_.insert(turn = next_turn_++);
     return frame;
@@ -141,9 +150,10 @@ class Sender::State {
 
   void work(Courier& courier) {
     std::uint64_t turn = 0;
-    while (std::optional<Frame> frame = next(turn)) {
+    Clock::duration queued{};
+    while (std::optional<Frame> frame = next(turn, queued)) {
       const std::size_t size = frame->data.size();
-      const Verdict verdict = deliver(courier, *frame);
+      const Verdict verdict = deliver(courier, *frame, queued);
       // The readout gets its memory back at once, since it may have no other.
       std::optional<Frame> copy = verdict.is_only_copy() ? std::optional(copy_of(*frame, spare())) : std::nullopt;
       {
@@ -151,10 +161,11 @@ class Sender::State {
         options_.on_outcome(std::move(*frame), *verdict.outcome, verdict.detail);
       }
       const std::lock_guard lock(mutex_);
-      if (copy) kept_.add(std::move(*copy), verdict.buffer);
+      if (copy) kept_.add(std::move(*copy), verdict);
       owed_bytes_ -= size;
       --owed_frames_;
       under_way_.erase(turn);
+      if (!queue_.empty()) queued_.notify_one();
       if (held_back_ > 0 || kept_.size() == 1) changed_.notify_all();  // flush, send, or the watcher
     }
   }
@@ -165,12 +176,12 @@ class Sender::State {
   }
 
   // Goes round the buffers until the frame has an outcome.
-  Verdict deliver(Courier& courier, const Frame& frame) {
+  Verdict deliver(Courier& courier, const Frame& frame, Clock::duration queued) {
     if (frame.run > max_run || frame.number > max_frame) return {"", 0, Outcome::rejected, "its run or its number is too high"};
     const Clock::time_point began = Clock::now();
     bool own_is_full = false;
     for (auto pause = first_pause; !cluster_.stopping; pause = std::min(2 * pause, longest_pause)) {
-      const Verdict verdict = courier.round(frame, Clock::now() - began, own_is_full);
+      const Verdict verdict = courier.round(frame, queued, Clock::now() - began, own_is_full);
       if (verdict.outcome) return verdict;
       if (!std::exchange(own_is_full, verdict.is_busy()) && own_is_full) continue;  // to wait for room there
       if (options_.on_retry && !cluster_.stopping) {
@@ -202,10 +213,11 @@ class Sender::State {
   std::deque<Courier> couriers_;
   std::vector<std::thread> threads_;
   std::mutex calling_;  // held during a callback
+  std::mutex taking_;   // held by the thread whose turn it is to take a frame from the queue
 
   std::mutex mutex_;  // guards the rest
   std::condition_variable queued_, changed_;
-  std::deque<Frame> queue_;
+  std::deque<std::pair<Frame, Clock::time_point>> queue_;  // with the time at which each came
   std::size_t owed_frames_ = 0, owed_bytes_ = 0;  // in the queue or on their way
   unsigned held_back_ = 0;                        // calls of send or flush that wait for frames
   std::uint64_t next_turn_ = 0;                   // that of the first frame in the queue

@@ -78,10 +78,12 @@ func (b *buffer) tellCopies(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set(client.BacklogHeader, client.BacklogOfOutage)
 	}
 	b.mu.Lock()
-	taking := b.sitesAreTaking()
+	taking, heard := b.sitesAreTaking(), b.custody.HearsAStore()
 	b.mu.Unlock()
 	if taking {
 		w.Header().Set(client.SitesHeader, client.SitesTaking)
+	} else if heard {
+		w.Header().Set(client.SitesHeader, client.SitesHeard)
 	}
 	return wire.WriteJSON(w, http.StatusOK, states)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/pacing"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -38,6 +39,7 @@ type stream struct {
 	meanSize float64
 	buffer   *machine
 	takers   []*machine // that buffer, and then its standbys
+	paces    pacing.Table
 	history
 }
 

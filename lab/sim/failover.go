@@ -1,12 +1,17 @@
 package sim
 
 import (
+	"bytes"
+	"encoding/json"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/pacing"
 )
 
 // Failover is BadDisks or Random with a detector that turns to standbys, and with more faults at its buffers.
@@ -36,47 +41,130 @@ func (w *world) assignTakers() {
 	}
 }
 
-// deliver keeps a frame until two machines have it, and goes round the stream's buffers. Some frames are first sent
-// as by a sender that does not say that it has another buffer, and so may be refused on record.
+// A delivery is a frame that the detector keeps until two machines have it, as a client.Sender does.
+type delivery struct {
+	*world
+	stream    *stream
+	key       frame.Key
+	data      []byte
+	refusedAt time.Duration
+
+	holder   *machine // the buffer that has acknowledged it, or nil
+	trip     *pacing.Trip
+	copied   bool
+	hastened bool // it has been offered to a quicker buffer
+}
+
+// deliver goes round the stream's buffers, the quickest first. Some frames are first sent as by a sender that
+// does not say that it has another buffer, and waits for the copy. Those may be refused on record.
 func (w *world) deliver(s *stream, key frame.Key, data []byte) {
-	var refusedAt time.Duration
-	for i, elsewhere := 0, !chance(0.3); ; elsewhere = true {
-		buffer := s.takers[i%len(s.takers)]
-		status := w.putUntilCopied(buffer, key, data, elsewhere)
-		if status/100 == 2 && w.now() < refusedAt+lossPatience && s.lost.Has(key.N) {
-			w.broken(3, "%s was called lost on its way from the buffer that refused it to %s", key, buffer.Name)
+	d := &delivery{world: w, stream: s, key: key, data: data}
+	for plain := chance(0.3); !d.copied; {
+		var addresses []string
+		for _, m := range s.takers {
+			addresses = append(addresses, m.Addr)
 		}
-		switch status {
-		case http.StatusOK, http.StatusCreated:
-			w.checkCopied(s, buffer, key)
-			return
-		case http.StatusAccepted:
-			w.checkAcknowledged(s, key)
-			time.Sleep(about(3 * time.Second))
-			continue
-		case http.StatusServiceUnavailable:
-			refusedAt = w.now()
+		taken := false
+		for _, address := range s.paces.Rank(addresses, int(w.size(key)), 0, time.Now()) {
+			if taken, plain = d.offerTo(w.byAddr[address], plain), false; taken {
+				break
+			}
 		}
-		if i++; i%len(s.takers) == 0 {
+		if !taken {
 			time.Sleep(about(2 * time.Second))
+		}
+		for d.holder != nil && !d.copied {
+			time.Sleep(about(250 * time.Millisecond))
+			d.check()
 		}
 	}
 }
 
-// putUntilCopied returns the buffer's answer, or 0 once the buffer has stopped for a second, or taken many.
+// offerTo reports whether a buffer has acknowledged the frame.
+func (d *delivery) offerTo(buffer *machine, plain bool) (taken bool) {
+	w, s, path := d.world, d.stream, d.key.String()+"?until=copied"
+	trip := s.paces.Begin(buffer.Addr, int(w.size(d.key)), time.Now())
+	if plain {
+		trip.End()
+	} else {
+		path += "&async=true&elsewhere=true"
+	}
+	status := buffer.whileItRuns(func(p *process) int {
+		status, _ := p.ask(http.MethodPut, path, d.data, nil) // the status says it all
+		return status
+	})
+	if status == http.StatusServiceUnavailable {
+		d.refusedAt = w.now()
+	}
+	if status/100 != 2 {
+		trip.End()
+		return false
+	}
+	if w.now() < d.refusedAt+lossPatience && s.lost.Has(d.key.N) {
+		w.broken(3, "%s was called lost on its way from the buffer that refused it to %s", d.key, buffer.Name)
+	}
+	if d.trip != nil {
+		d.trip.End()
+	}
+	d.holder, d.trip = buffer, trip
+	if trip.See(time.Now()); status == http.StatusAccepted {
+		w.checkAcknowledged(s, d.key)
+	} else {
+		d.release()
+	}
+	return true
+}
+
+func (d *delivery) release() {
+	d.trip.End()
+	d.copied = true
+	d.checkCopied(d.stream, d.holder, d.key)
+}
+
+// check asks the frame's buffer about it. A late frame is offered to a quicker buffer too.
+func (d *delivery) check() {
+	asked, states, said := time.Now(), []client.CopyState{}, http.Header{}
+	question := value(json.Marshal([]client.CopyQuestion{{Frame: d.key.N, Checksum: frame.SumOf(d.data).String()}}))
+	status := d.holder.whileItRuns(func(p *process) int {
+		url := "https://" + p.Addr + "/v1/" + d.key.Series().String() + "/copies"
+		request := value(http.NewRequestWithContext(p.alive, http.MethodPost, url, bytes.NewReader(question)))
+		request.Header.Set("Authorization", "Bearer "+d.token)
+		response, err := p.client.Do(request)
+		if err != nil {
+			return 0
+		}
+		defer response.Body.Close()
+		if said = response.Header; json.NewDecoder(response.Body).Decode(&states) != nil {
+			return 0
+		}
+		return response.StatusCode
+	})
+	switch {
+	case status != http.StatusOK || states[0] == client.Absent:
+		d.trip.End()
+		d.holder = nil
+	case states[0] == client.Copied:
+		d.release()
+	case said.Get(client.SitesHeader) == "" || said.Get(client.BacklogHeader) != "":
+		d.trip.End()
+		time.Sleep(about(2 * time.Second))
+	case d.trip.See(asked) && !d.hastened:
+		isQuicker := func(m *machine) bool { return m != d.holder && d.stream.paces.IsQuick(m.Addr, time.Now()) }
+		if i := slices.IndexFunc(d.stream.takers, isQuicker); i >= 0 {
+			d.hastened = true
+			d.offerTo(d.stream.takers[i], false)
+		}
+	}
+}
+
+// whileItRuns returns a buffer's answer, or 0 once the buffer has stopped for a second, or taken many.
 // The request is then left open, so that a buffer which wakes takes the frame as well.
-func (w *world) putUntilCopied(buffer *machine, key frame.Key, data []byte, elsewhere bool) (status int) {
-	p, path, answer := buffer.life, key.String()+"?until=copied", make(chan int, 1)
+func (m *machine) whileItRuns(request func(*process) int) (status int) {
+	p, answer := m.life, make(chan int, 1)
 	if p == nil {
 		return 0
 	}
-	if elsewhere {
-		path += "&elsewhere=true"
-	}
-	go func() {
-		status, _ := p.ask(http.MethodPut, path, data, nil) // the status says it all
-		answer <- status
-	}()
+	go func() { answer <- request(p) }()
 	for range 8 {
 		select {
 		case status = <-answer:

@@ -12,6 +12,19 @@ from urllib.parse import parse_qsl, urlsplit
 import xxhash
 
 
+class Link:
+    """Moves `rate` bytes a second, in the order in which they come."""
+
+    def __init__(self) -> None:
+        self.rate, self._free_at, self._lock = float("inf"), 0.0, threading.Lock()
+
+    def cross(self, size: int) -> float:
+        """Gives the time at which the bytes will have crossed."""
+        with self._lock:
+            self._free_at = max(self._free_at, time.monotonic()) + size / self.rate
+            return self._free_at
+
+
 class Buffer(ThreadingTCPServer):
     """Its `mood` is one of:
 
@@ -31,6 +44,9 @@ class Buffer(ThreadingTCPServer):
     moved     it does not take the stream
     draining  it asks for a retry
     a number  it answers with that status
+
+    Its `intake` and `uplink` are the bytes a second that it reads and that the sites copy, over all its connections.
+    The sites copy no frame sooner than its `delay`.
     """
 
     daemon_threads = True
@@ -42,6 +58,8 @@ class Buffer(ThreadingTCPServer):
         self.tls, self.url = tls, f"https://127.0.0.1:{self.server_address[1]}"
         self.mood, self.map, self.question_status = "well", [], 200
         self.revoked = ""  # a certificate
+        self.intake, self.uplink, self.delay = Link(), Link(), 0.0
+        self.copied_at = {}  # by frame
         self.frames, self.refused, self.copied = {}, set(), set()
         self.offers, self.questions = [], []  # each PUT's frame and query; each question's frames
         threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
@@ -78,6 +96,9 @@ class _Handler(BaseHTTPRequestHandler):
             if not (piece := self.rfile.read(min(length - len(body), 200_000))):
                 raise ConnectionAbortedError
             body += piece
+            crossed = self.server.intake.cross(len(piece)) if self.command == "PUT" else 0
+            while (left := crossed - time.monotonic()) > 0 and self.server.mood != "dead":
+                self.show_progress(min(left, 0.2))
             if self.server.mood == "slow":
                 self.show_progress(0.05)
             for _ in range(5 * (self.server.mood == "trickling" and len(body) <= 1_200_000)):
@@ -122,6 +143,7 @@ class _Handler(BaseHTTPRequestHandler):
         for _ in range(20 * (mood == "slow")):
             self.show_progress(0.1)
         time.sleep(1.5 * (mood == "sluggish"))
+        buffer.copied_at[frame] = buffer.uplink.cross(len(data)) + buffer.delay
         buffer.frames[frame] = data
         self.answer(202 if query.get("until") == "copied" else 201, Butterfly_Checksum=xxhash.xxh3_128_hexdigest(data))
 
@@ -139,8 +161,12 @@ class _Handler(BaseHTTPRequestHandler):
         def state(frame: int, checksum: str) -> str:
             if (frame, checksum) not in has:
                 return "absent"
+            if buffer.copied_at.get(frame, 0) > time.monotonic():
+                return "here"
             return "here" if mood in ("alone", "busy", "owed") and frame not in buffer.copied else "copied"
 
         said = {"busy": {"Butterfly_Sites": "taking"}, "owed": {"Butterfly_Sites": "taking", "Butterfly_Backlog": "outage"}}
+        if buffer.delay or buffer.uplink.rate < float("inf"):
+            said["well"] = {"Butterfly_Sites": "heard"}
         self.answer(200, [state(**each) for each in asked], **said.get(mood, {}))
         buffer.questions.append({each["frame"] for each in asked})

@@ -44,12 +44,17 @@ func (v *View) StreamsOf(buffer string) (streams []string) {
 	return slices.Compact(streams)
 }
 
-// OnStandby names the standby of each stream that has lately sent frames to one.
+// OnStandby names the standby of each stream that has left its own buffer.
+// A stream that its own buffer shares with standbys is working as it should, and is left out.
 func (v *View) OnStandby() map[string]string {
+	isAtHome := func(stream string) bool {
+		takers := v.Takers(stream)
+		return len(takers) > 0 && takers[0].Up && slices.Contains(takers[0].Gauges.StandingIn, stream)
+	}
 	standbys := map[string]string{}
 	for _, s := range v.sources {
 		for _, stream := range s.Gauges.StandingIn {
-			if s.Up {
+			if s.Up && !isAtHome(stream) {
 				standbys[stream] = s.Name
 			}
 		}

@@ -8,8 +8,9 @@ from typing import NamedTuple
 
 import xxhash
 
-from .connection import STALL_TIMEOUT, Backoff, Connection, Denied, Stalled, Transient, chunks
+from .connection import CONNECT_TIMEOUT, STALL_TIMEOUT, Backoff, Connection, Denied, Stalled, Transient, chunks
 from .errors import Error, NotFoundError, RefusedError, RevokedError, StatusError, UnreachableError
+from .pace import Trip
 from .route import BUFFERS_HEADER
 from .sockets import certificate_of
 
@@ -21,6 +22,7 @@ TURN_AFTER = 1
 class Receipt(NamedTuple):
     buffer: str
     copied: bool  # a second machine has the frame too
+    trip: Trip  # has ended if the frame is copied
 
 
 def _answer_in(error: Error) -> StatusError:
@@ -49,8 +51,8 @@ class Delivery:
         self._declining: set[str] = set()  # the buffers that have answered 507
         self._revoked: set[str] = set()  # those that have acknowledged the frame with a revoked key
 
-    def deliver(self, backoff: Backoff) -> Receipt:
-        """Goes round the buffers until the frame has a final answer."""
+    def deliver(self, backoff: Backoff, queued: float = 0) -> Receipt:
+        """Goes round the buffers until the frame has a final answer. It has waited `queued` seconds for its turn."""
         if not self._route.buffers:  # the stream may be newer than the connection file
             self._ask_the_way()
         if not self._route.buffers:
@@ -60,7 +62,7 @@ class Delivery:
         while True:
             # The limit grows, so that buffers which are all slow still get the frame.
             silence = min(max(time.monotonic() - began, TURN_AFTER), longest)
-            own, order, has_choice = self._route.plan()
+            own, order, has_choice = self._route.plan(len(self.data), queued)
             hasty = has_choice and not own_is_full
             try:
                 return self._round(own, order, silence, hasty, may_wait=hasty)
@@ -125,7 +127,7 @@ class Delivery:
     def _look_beyond(self, silence: float) -> Receipt:
         """Is for a frame that only revoked keys have acknowledged. Their buffers hear of no new map."""
         self._ask_the_way()
-        own, order, _ = self._route.plan()
+        own, order, _ = self._route.plan(len(self.data))
         try:
             return self._offer_to_each(own, [buffer for buffer in order if buffer not in self._revoked], silence, hasty=True)
         except Error as error:
@@ -138,15 +140,34 @@ class Delivery:
         """Offers the frame to each buffer but a silent one. It never waits for room, and so never causes a loss record."""
         if silent:
             self._route.shun(silent)
-        own, order, _ = self._route.plan()
+        own, order, _ = self._route.plan(len(self.data))
         try:
             return self._round(own, [buffer for buffer in order if buffer != silent], silence, hasty=True, may_wait=False)
         except Transient:
             self._ask_the_way()
             raise
 
+    def hasten(self, buffer: str) -> Receipt | None:
+        """Offers the frame to one more buffer, which neither waits for room nor records a loss."""
+        with suppress(Error):
+            return self._offer_to_each(buffer, [buffer], CONNECT_TIMEOUT, hasty=True)
+        return None
+
     def _offer(self, buffer: str, silence: float | None, terms: str) -> Receipt:
         """Gives one buffer its chance. With a limit on silence, a full buffer neither waits nor records a loss."""
+        trip, copied = Trip(self._route.pace(buffer), len(self.data)), True
+        try:
+            if silence is None:  # a wait for room says nothing of the buffer's speed
+                trip.end()
+            copied = self._put_unless_revoked(buffer, silence, terms) != 202
+            trip.see(time.monotonic())
+        finally:
+            if copied:
+                trip.end()
+        self._route.trust(buffer)
+        return Receipt(buffer, copied, trip)
+
+    def _put_unless_revoked(self, buffer: str, silence: float | None, terms: str) -> int:
         status, certificate = self._put(buffer, silence, terms)
         if self._connection.is_revoked(certificate):
             self._connection.close()  # the socket may be older than the buffer's new certificate
@@ -154,8 +175,7 @@ class Delivery:
             if self._connection.is_revoked(certificate):
                 self._revoked.add(buffer)
                 raise RevokedError(f"the key of {buffer} is revoked")
-        self._route.trust(buffer)
-        return Receipt(buffer, status != 202)
+        return status
 
     def _put(self, buffer: str, silence: float | None, terms: str) -> tuple[int, str | None]:
         url = f"{buffer}/{self._series}/frames/{self.frame:d}?{self._query}{'&elsewhere=true' if silence else ''}{terms}"

@@ -12,12 +12,11 @@ from dataclasses import dataclass, field
 from .connection import CONNECT_TIMEOUT, STALL_TIMEOUT, Connection
 from .delivery import Delivery, Receipt, ask_copies, is_final, is_refusal
 from .errors import Error, Unsent
+from .pace import COPIED_SOON, Trip
 
 # How many frames a buffer is asked about at once, and how many are kept while no site takes any.
 MAX_KEPT = 4096
-# In seconds: how long the sites may take nothing before that is an outage. A buffer has at least as long to say what it has.
-COPIED_SOON = 2
-# The buffers are asked after each pause: the long one in an outage, or while a frame is stranded.
+# In seconds. The buffers are asked after each pause: the long one in an outage, or while a frame is stranded.
 SHORT_PAUSE, LONG_PAUSE = 0.025, 0.5
 # So many kept frames add a short pause, since a long question is costly.
 FRAMES_PER_PAUSE = 16
@@ -29,12 +28,14 @@ class _Frame:
     number: int
     checksum: str
     delivery: Delivery | None  # has the bytes, until they are let go
+    trip: Trip
     holder: "_Holder" = field(init=False)
     added: float = field(default_factory=time.monotonic)
     taken: float = 0
     vouched: float = -math.inf  # when its buffer last said that it has it, and no site is taking it
     stranded: float | None = None  # since when its buffer has been silent or without it
     expendable: bool = False  # its bytes may be forgotten
+    hastened: bool = False  # it has been offered to a quicker buffer
     done: bool = False
 
 
@@ -94,9 +95,9 @@ class Kept:
         self.reporting = 0  # calls of on_loss that have not returned
         self.lost_forgotten: list[tuple[int, int]] = []  # for the next flush
 
-    def add(self, delivery: Delivery, buffer: str) -> None:
-        frame = _Frame(delivery.run, delivery.frame, delivery.checksum, delivery)
-        self._entrust(frame, buffer)
+    def add(self, delivery: Delivery, receipt: Receipt) -> None:
+        frame = _Frame(delivery.run, delivery.frame, delivery.checksum, delivery, receipt.trip)
+        self._entrust(frame, receipt.buffer)
         self._frames.append(frame)
         self.bytes += len(delivery.data)
         while len(self._frames) > MAX_KEPT and frame.expendable and self._forget_one():
@@ -123,6 +124,7 @@ class Kept:
             oldest.holder.forgotten.append(oldest)
             self._frames.remove(oldest)
             self._drop_bytes(oldest)
+            oldest.trip.end()
         return oldest is not None
 
     def _entrust(self, frame: _Frame, buffer: str) -> None:
@@ -135,6 +137,7 @@ class Kept:
 
     def _release(self, frame: _Frame) -> None:
         self._drop_bytes(frame)
+        frame.trip.end()
         frame.done = True
 
     def is_settled(self, since: float) -> bool:
@@ -175,27 +178,33 @@ class Kept:
         for frame in stranded:
             self._hand_back(frame, why)
 
-    def _ask(self, holder: _Holder, frames: list[_Frame]) -> tuple[list[str], bool, bool]:
-        """The states of the frames, or of as many as the buffer has answered for, whether sites are taking any, and `owed`."""
+    def stop_timing(self) -> None:
+        """Is for when nobody will ask about the frames any more."""
+        for frame in self._frames:
+            frame.trip.end()
+
+    def _ask(self, holder: _Holder, frames: list[_Frame]) -> tuple[list[str], str, bool]:
+        """The states of the frames, or of as many as the buffer has answered for, its word on the sites, and `owed`."""
         states: list[str] = []
-        taking, owed, silence = False, False, _silence_after(holder.silent, COPIED_SOON)
+        sites, owed, silence = "", False, _silence_after(holder.silent, COPIED_SOON)
         with suppress(Error):
             for run, of_run in itertools.groupby(frames, lambda frame: frame.run):
                 asked = [(frame.number, frame.checksum) for frame in of_run]
                 for i in range(0, len(asked), MAX_KEPT):
                     more, said = ask_copies(self._connection, holder.url, run, self._stream, asked[i : i + MAX_KEPT], silence)
                     states += more
-                    taking = taking or said.get("Butterfly-Sites") == "taking" or "copied" in more
+                    sites = "taking" if sites == "taking" or "copied" in more else said.get("Butterfly-Sites", "")
                     owed = said.get("Butterfly-Backlog") == "outage"
-        return states, taking, owed
+        return states, sites, owed
 
     def _check(self, holder: _Holder, frames: list[_Frame]) -> None:
-        """Asks one buffer about its frames, and sends those again for which it does not vouch."""
+        """Asks one buffer about its frames, and sends those again that are late or for which it does not vouch."""
         asked = time.monotonic()
-        states, taking, owed = self._ask(holder, frames)
+        states, sites, owed = self._ask(holder, frames)
+        late = []
         with self._changed:
             holder.owed = owed and len(states) == len(frames)
-            holder.hear(asked, frames, states, taking)
+            holder.hear(asked, frames, states, sites == "taking")
             for frame, state in itertools.zip_longest(frames, states):
                 frame.vouched = -math.inf
                 if state == "copied":
@@ -204,9 +213,30 @@ class Kept:
                     frame.stranded, frame.expendable = None, frame.expendable or holder.is_behind
                     if holder.cut_off and asked - frame.taken >= COPIED_SOON:
                         frame.vouched = asked
+                    if not sites or holder.owed:  # an outage is no fault of the buffer's
+                        frame.trip.end()
+                    elif frame.trip.see(asked) and not frame.hastened:
+                        late.append(frame)
                 else:
+                    frame.trip.end()
                     frame.stranded, frame.expendable = frame.stranded or time.monotonic(), False
         self._rescue([frame for frame in frames if frame.stranded and not frame.done], holder.url if holder.silent else None)
+        self._hasten(late, holder.url)
+
+    def _hasten(self, late: list[_Frame], slow: str) -> None:
+        """Offers frames that are late at one buffer to a quicker one too, each once. If that fails, they stay as they are."""
+        for frame in late:
+            if (delivery := frame.delivery) is None:
+                continue
+            if not (buffer := self._connection.route(self._stream).quicker(slow, len(delivery.data))):
+                return
+            frame.hastened = True
+            if receipt := delivery.hasten(buffer):
+                with self._changed:
+                    if frame.delivery:
+                        self._move(frame, receipt)
+                    else:  # it was forgotten meanwhile, and is listed under its first buffer
+                        receipt.trip.end()
 
     def _rescue(self, stranded: list[_Frame], silent: str | None) -> None:
         """Sends frames again, until one finds no taker. The rest then wait for the next sweep."""
@@ -228,9 +258,14 @@ class Kept:
     def _note_rescue(self, frame: _Frame, receipt: Receipt) -> None:
         with self._changed:
             self._rescued = time.monotonic()
-            self._entrust(frame, receipt.buffer)
-            if receipt.copied:
-                self._release(frame)
+            self._move(frame, receipt)
+
+    def _move(self, frame: _Frame, receipt: Receipt) -> None:
+        frame.trip.end()
+        frame.trip, frame.vouched = receipt.trip, -math.inf
+        self._entrust(frame, receipt.buffer)
+        if receipt.copied or frame.done:
+            self._release(frame)
 
     def _is_hopeless(self, frame: _Frame) -> bool:
         is_awaited = self.flushes > 0 or (self._is_heard and not frame.holder.silent)

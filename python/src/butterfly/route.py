@@ -1,9 +1,12 @@
 """Knows which buffers take a stream, and in what order to try them. The rules are those of client/route.go."""
 
 import itertools
+import os
 import time
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
+
+from .pace import COPIED_SOON, STANDBY_HANDICAP, Pace
 
 BUFFERS_HEADER = "Butterfly-Buffers"
 BUFFER_HEADER = "Butterfly-Buffer"
@@ -15,7 +18,7 @@ class Plan(NamedTuple):
     """Where one frame is to be offered."""
 
     own: str
-    order: list[str]  # those that have failed lately come last
+    order: list[str]  # see Route._ranked
     has_choice: bool  # the stream has a standby, or may have one of which no buffer has told yet
 
 
@@ -28,16 +31,47 @@ class Route:
         self._next_other = itertools.cycle(self._others)
         self._heard = ""
         self._failed: dict[str, float] = {}
+        self._paces: dict[tuple[int, str], Pace] = {}
 
-    def plan(self) -> Plan:
+    def pace(self, buffer: str) -> Pace:
+        key = os.getpid(), buffer  # a forked child would never see its parent's frames end
+        return self._paces.get(key) or self._paces.setdefault(key, Pace())
+
+    def plan(self, size: int, queued: float = 0) -> Plan:
         buffers, shunned, now = self.buffers, {}, time.monotonic()
         for buffer, at in self._failed.copy().items():
             if now - at < COME_BACK_AFTER:
                 shunned[buffer] = at
             else:
                 self._failed[buffer] = now  # for other frames, until this one has got through
-        order = sorted(buffers, key=lambda buffer: shunned.get(buffer, 0))
+        order = self._ranked(buffers, shunned, size, queued)
         return Plan(buffers[0], order, len(buffers) > 1 or (not self._heard and bool(self._others)))
+
+    def _ranked(self, buffers: list[str], shunned: Mapping[str, float], size: int, queued: float) -> list[str]:
+        """Those that keep up in the map's order, then the late ones by how soon they would finish a frame, and last those that failed.
+
+        For a frame that is already late from its wait in the sender's queue, those with the fewest uploads come first.
+        """
+
+        def rank(buffer: str) -> tuple[float, ...]:
+            pace, handicap = self.pace(buffer), 1 if buffer == buffers[0] else STANDBY_HANDICAP
+            intake = (len(pace.uploads), handicap * pace.per_byte) if queued >= COPIED_SOON else ()
+            return shunned.get(buffer, 0), handicap * pace.expect(size), *intake
+
+        return sorted(buffers, key=rank)
+
+    def quicker(self, than: str, size: int) -> str | None:
+        """Names a buffer to which a frame that is late at another should be offered too. An untried one gets one frame at a time."""
+        for buffer in self.buffers:
+            pace = self.pace(buffer)
+            if buffer != than and buffer not in self._failed and not pace.expect(size) and (pace.last or not pace.open):
+                return buffer
+        return None
+
+    def slow_uploads(self) -> int:
+        """Counts the uploads at late buffers to which new frames no longer go."""
+        passed_over = map(self.pace, self._ranked(self.buffers, self._failed, 0, 0)[1:])
+        return sum(len(pace.uploads) for pace in passed_over if pace.expect(0))
 
     def shun(self, buffer: str) -> None:
         self._failed[buffer] = time.monotonic()

@@ -10,7 +10,7 @@ from collections import OrderedDict
 from collections.abc import Callable
 
 from .connection import Backoff, Connection
-from .delivery import Delivery
+from .delivery import Delivery, Receipt
 from .ending import Ending, reprieve
 from .errors import Error, QueueFullError, UnreachableError, Unsent, UnsentError
 from .kept import SHORT_PAUSE, Kept
@@ -45,7 +45,7 @@ class Sender:
         if memory <= 0 or connections <= 0 or wait < 0:
             raise ValueError("a sender needs some memory, at least one connection, and a wait that is not negative")
         self._connection, self._stream, self._memory, self._wait, self._on_unsent = connection, stream, memory, wait, on_unsent
-        self._queue: queue.SimpleQueue[tuple[int, tuple[int, int, bytes]] | None] = queue.SimpleQueue()  # None ends a worker
+        self._queue: queue.SimpleQueue[tuple[int, float, tuple[int, int, bytes]] | None] = queue.SimpleQueue()  # None ends a worker
         self._closed = threading.Event()
         self._calling = threading.Lock()  # held during on_unsent
         self._changed = threading.Condition()  # guards the rest
@@ -55,7 +55,10 @@ class Sender:
         self._unsent_bytes = 0
         self._patience = float("inf")  # until it is closed, or its process is terminated
         self._kept = Kept(self._changed, connection, stream, self._hand_back, is_heard=on_unsent is not None)
-        self._workers = [threading.Thread(target=self._work, daemon=True) for _ in range(connections)]
+        self._connections, self._under_way = connections, 0
+        self._taking = threading.Lock()  # held by the worker whose turn it is to take a frame from the queue
+        # Half of them stand in for those that are uploading to a slow buffer.
+        self._workers = [threading.Thread(target=self._work, daemon=True) for _ in range(2 * connections)]
         for thread in (*self._workers, threading.Thread(target=self._watch, daemon=True)):
             thread.start()
         self._process = os.getpid()
@@ -100,7 +103,7 @@ class Sender:
             self._turns += 1
             self._owed[self._turns] = None
             self._owed_bytes += size
-            self._queue.put((self._turns, (run, frame, data)))
+            self._queue.put((self._turns, time.monotonic(), (run, frame, data)))
 
     def _make_room(self, size: int, block: bool) -> bool:
         """A frame that is larger than all the memory fits once it is alone."""
@@ -149,11 +152,22 @@ class Sender:
             self._changed.notify_all()
         self._kept.abandon(Error(_CLOSED))
 
+    def _next(self) -> tuple[int, float, tuple[int, int, bytes]] | None:
+        """Gives the oldest frame once a connection is free. Uploads to a slow buffer do not count, or it would hold up the stream."""
+        route = self._connection.route(self._stream)
+        with self._taking:
+            if (item := self._queue.get()) is not None:
+                with self._changed:
+                    while self._under_way >= self._connections and self._under_way - route.slow_uploads() >= self._connections:
+                        self._changed.wait(SHORT_PAUSE)
+                    self._under_way += 1
+            return item
+
     def _work(self) -> None:
-        for turn, queued in iter(self._queue.get, None):
+        for turn, since, queued in iter(self._next, None):
             only_copy = None
             try:
-                only_copy = self._deliver(*queued)
+                only_copy = self._deliver(*queued, since)
             except Exception as error:
                 self._hand_back(Unsent(*queued, error))
                 if isinstance(error, UnreachableError):  # the patience is over, and so it is for the rest of the queue
@@ -161,17 +175,20 @@ class Sender:
             with self._changed:
                 if only_copy:
                     self._kept.add(*only_copy)
+                if self._closed.is_set():
+                    self._kept.stop_timing()
                 del self._owed[turn]
+                self._under_way -= 1
                 self._owed_bytes -= len(queued[2])
                 self._changed.notify_all()
 
-    def _deliver(self, run: int, frame: int, data: bytes) -> tuple[Delivery, str] | None:
+    def _deliver(self, run: int, frame: int, data: bytes, since: float) -> tuple[Delivery, Receipt] | None:
         """Gives the frame and its buffer, unless a second machine has it already."""
         if self._closed.is_set():
             raise Error(_CLOSED)
         delivery = Delivery(self._connection, run, self._stream, frame, data, self._wait, "&until=copied&async=true")
-        receipt = delivery.deliver(_Persistence(lambda: self._patience, frame))
-        return None if receipt.copied else (delivery, receipt.buffer)
+        receipt = delivery.deliver(_Persistence(lambda: self._patience, frame), time.monotonic() - since)
+        return None if receipt.copied else (delivery, receipt)
 
     def _hand_back(self, unsent: Unsent) -> None:
         _log.error("run %d, frame %d of %s was not sent: %s", unsent.run, unsent.frame, self._stream, unsent.error)
@@ -191,5 +208,6 @@ class Sender:
             with self._changed:
                 self._changed.wait_for(lambda: self._closed.is_set() or self._kept.has_questions())
             if self._closed.wait(pause):
-                return
+                with self._changed:
+                    return self._kept.stop_timing()
             pause = self._kept.sweep()
