@@ -20,7 +20,7 @@ func init() {
 	put := &cobra.Command{Use: "put FILE", Short: "Upload a file to both sites, and print the path to give to --file", Args: cobra.ExactArgs(1)}
 	get := &cobra.Command{Use: "get PATH", Short: "Write the file, output or frame at a path to standard output", Args: cobra.ExactArgs(1)}
 	cmd.AddCommand(connected(put, func(ctx context.Context, s *session, args []string) error {
-		data, err := readWhole(ctx, args[0], false)
+		data, err := readWhole(args[0])
 		if err != nil {
 			return cli.UsageError(err)
 		}

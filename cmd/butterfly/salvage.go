@@ -28,7 +28,7 @@ It needs no cluster, checks every frame, and writes nothing to DISK. It lists th
 OUT/RUN/STREAM/FRAME. Other bytes under the same name go to OUT/RUN/STREAM.CHECKSUM/FRAME.
 It exits 1 if a frame on DISK may be left out, or the disk's log names one that is gone, and says which.
 
-"butterfly send RUN STREAM --follow OUT/RUN/STREAM" sends them to a cluster.`,
+"butterfly send RUN STREAM --follow OUT/RUN/STREAM --pattern '{frame}'" sends them to a cluster.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !disk.Exists(args[0]) {

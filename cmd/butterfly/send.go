@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,19 +39,19 @@ func init() {
 		Use:   "send RUN STREAM [FILE...]",
 		Short: "Send files, records from a pipe, or a growing directory as frames",
 		Long: `Send each file as a frame, or with no file cut standard input into frames. A pipe
-that ends in the middle of a frame may have lost its writer, so those bytes are sent
-only with --short-last. The same goes for a FILE that is a pipe, and for a file that
-a process has open for writing.
+that ends in the middle of a frame may have lost its writer, so those bytes are not
+sent. Nor is a FILE that is a pipe, or a file that a process has open for writing.
 
 With --records, standard input is records, each a length in 4 big-endian bytes and
 then that many bytes. Each is sent as one frame as soon as it is whole.
 
-With --follow DIR, each file in DIR whose name has a number is sent as the frame of
-that number, such as tpc-000012.raw as frame 12, until the command is interrupted. Write
-a file under a name that begins with a dot or ends in .tmp or .part, and then rename it.
-One that is written under its own name is not sent.
+With --follow DIR --pattern 'run7-{frame}.raw', each file in DIR whose whole name matches
+is sent, until the command is interrupted. {frame} stands for the frame's number, and *
+matches as in a shell. With no {frame}, files are numbered as they come, and the numbers
+are recorded in a file, so that a restart gives each the same. Write a file under a name
+that does not match, and then rename it. One that is written under its own name is not sent.
 
-If the stream's buffer is away, hung or full, frames go to a standby. The command ends
+If the stream's buffer is away, slow or full, frames go to a standby. The command ends
 once two machines have every frame, or one buffer alone if no site takes any for two
 seconds; "butterfly gaps" says when they are saved. It fails, and names the frames, if
 their buffer has lost them or is silent, and none takes them again within 30 seconds.
@@ -59,9 +60,6 @@ Sending the same bytes again is harmless, so after an interruption run the same 
 	}
 	first := cmd.Flags().Uint32("first", 0, "the first frame's number")
 	frameSize := cmd.Flags().String("frame-size", "50MB", "the `size` to cut standard input into")
-	// This lets the last bytes of a pipe or of an open file be a frame; there is no gain to measure. It is off because a writer that dies looks like one that has
-	// finished, and a part would be saved for good. Turn it on if you know that the input is whole. See journal/bug-110-part-of-a-frame.md.
-	vouched := cmd.Flags().Bool("short-last", false, "send the end of a pipe, or of a file that is open for writing, as a frame")
 	wait := cmd.Flags().Duration("wait", 30*time.Second, "how long a frame may wait for room before it is recorded as lost")
 	// This sends frames of any size through a pipe, and never a part of one; there is no gain to measure. It is off because the writer must put a
 	// length before each. Turn it on whenever the writer can.
@@ -69,8 +67,9 @@ Sending the same bytes again is harmless, so after an interruption run the same 
 	records := cmd.Flags().Bool("records", false, "read length-prefixed records from standard input")
 	follow := cmd.Flags().String("follow", "", "send the files in this `directory`, and each new one")
 	cmd.MarkFlagsMutuallyExclusive("records", "follow", "frame-size")
-	cmd.MarkFlagsMutuallyExclusive("records", "follow", "short-last")
-	cmd.MarkFlagsMutuallyExclusive("follow", "first")
+	names := cmd.Flags().String("pattern", "", "with --follow, the `names` that are frames, such as 'run7-{frame}.raw'")
+	numbers := cmd.Flags().String("numbers", "",
+		"the `file` that records the numbers, if the pattern has no {frame} (default DIR/.butterfly-RUN-STREAM)")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
 		cutAt, err := bytesize.Parse(*frameSize)
 		if err != nil || cutAt <= 0 {
@@ -78,7 +77,7 @@ Sending the same bytes again is harmless, so after an interruption run the same 
 		}
 		// A mistyped name is found now, before the frames ahead of it have taken their numbers.
 		files := args[1:]
-		total, err := totalSize(files, *vouched)
+		total, err := totalSize(files)
 		if err != nil {
 			return cli.UsageError(err)
 		}
@@ -88,16 +87,51 @@ Sending the same bytes again is harmless, so after an interruption run the same 
 		if len(files) > 0 && cmd.Flags().Changed("frame-size") {
 			return cli.UsageError(errors.New("each FILE is one frame; to cut one by --frame-size, give it as standard input"))
 		}
-		return s.send(ctx, client.Name{Run: run, Stream: args[0]}, total, *wait, func(ctx context.Context) iter.Seq2[numbered, error] {
-			switch {
-			case *follow != "":
-				return followDirectory(ctx, *follow, s.notes)
-			case *records || len(files) == 0:
-				return number(*first, readStandardInput(ctx, s.in, *records, int64(cutAt), *vouched))
+		to := client.Name{Run: run, Stream: args[0]}
+		var following *follower
+		if *follow != "" {
+			if following, err = s.follow(cmd, to, *follow, *names, *numbers, *first); err != nil {
+				return err
 			}
-			return number(*first, readFiles(ctx, files, *vouched))
+			defer following.close()
+		} else if *names != "" || *numbers != "" {
+			return cli.UsageError(errors.New("--pattern and --numbers go with --follow"))
+		}
+		return s.send(ctx, to, total, *wait, func(ctx context.Context) iter.Seq2[numbered, error] {
+			switch {
+			case following != nil:
+				return following.frames(ctx)
+			case *records || len(files) == 0:
+				return number(*first, readStandardInput(ctx, s.in, *records, int64(cutAt)))
+			}
+			return number(*first, readFiles(files))
 		})
 	}))
+}
+
+// follow checks the flags of --follow, and begins to watch the directory.
+func (s *session) follow(
+	cmd *cobra.Command,
+	to client.Name,
+	dir, names, numbers string,
+	first uint32,
+) (*follower, error) {
+	p, err := parsePattern(names)
+	if err == nil && p.hasNumber && (numbers != "" || cmd.Flags().Changed("first")) {
+		err = errors.New("--first and --numbers are for a pattern without {frame}")
+	}
+	if err = cmp.Or(err, frame.Series{Run: to.Run, Stream: to.Stream}.Check()); err != nil {
+		return nil, cli.UsageError(err)
+	}
+	f, err := newFollower(dir, p, s.notes)
+	if err != nil || p.hasNumber {
+		return f, err
+	}
+	numbers = cmp.Or(numbers, filepath.Join(dir, fmt.Sprintf(".butterfly-%d-%s", to.Run, to.Stream)))
+	if f.numbers, err = openNumbering(numbers, first); err != nil {
+		f.close()
+	}
+	return f, err
 }
 
 // A sendReport is what send prints. Its sets are written as "0-4,7".

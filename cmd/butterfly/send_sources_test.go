@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"iter"
@@ -11,7 +10,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
@@ -34,57 +32,30 @@ func TestRecordsThatAreCutShortAreNotSent(t *testing.T) {
 	}
 }
 
-func TestTheEndOfAPipeIsAFrameOnlyOnTheUsersWord(t *testing.T) {
-	for _, c := range []struct {
-		input string
-		end   ending
-		ctrlC bool
-		want  string
-	}{
-		{input: "aabb", end: neverShort, want: "aa bb "},
-		{input: "aab", end: neverShort, want: "aa error"},
-		{input: "a", end: neverShort, want: "error"},
-		{input: "a", end: shortLast, want: "a "},
-		{input: "a", end: shortLast, ctrlC: true, want: "error"},
-		{input: "aab", end: shortLast, want: "aa b "},
-		{input: "aab", end: shortLast, ctrlC: true, want: "aa error"},
-		{input: "aab", end: endOfFile, want: "aa b "},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			if c.ctrlC { // the writer has heard of it first
-				time.AfterFunc(10*time.Millisecond, cancel)
+// Bug 110.
+func TestTheEndOfAPipeIsNeverAFrame(t *testing.T) {
+	for input, want := range map[string]string{"aabb": "aa bb ", "aab": "aa error", "a": "error"} {
+		got := ""
+		for data, err := range readStandardInput(t.Context(), strings.NewReader(input), false, 2) {
+			if err != nil {
+				got += "error"
+				break
 			}
-			got := ""
-			for data, err := range cut(ctx, strings.NewReader(c.input), 2, c.end) {
-				if err != nil {
-					got += "error"
-					break
-				}
-				got += string(data) + " "
-			}
-			if got != c.want {
-				t.Errorf("%+v gives %q", c, got)
-			}
-		})
-	}
-}
-
-func TestAPipeIsNoFrameUnasked(t *testing.T) {
-	for data, err := range cut(t.Context(), strings.NewReader("half"), 50e6, endingOf(new(io.PipeReader), false)) {
-		if err == nil {
-			t.Errorf("%q is taken for a frame", data)
+			got += string(data) + " "
+		}
+		if got != want {
+			t.Errorf("%s gives %q", input, got)
 		}
 	}
 	fifo := filepath.Join(t.TempDir(), "fifo")
 	if err := syscall.Mkfifo(fifo, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	for _, vouched := range []bool{false, true} {
-		if _, err := totalSize([]string{fifo}, vouched); (err == nil) != vouched {
-			t.Errorf("a FIFO, with --short-last=%t: %v", vouched, err)
-		}
+	if _, err := totalSize([]string{fifo}); err == nil {
+		t.Error("a FIFO is taken for a file")
+	}
+	if send, _, _ := root.Find([]string{"send"}); send.Flag("short-last") != nil {
+		t.Error("a flag lets a dead writer's bytes be a frame")
 	}
 }
 
@@ -97,13 +68,16 @@ func TestAPipeIsNoWholeFile(t *testing.T) {
 	defer r.Close()
 	w.WriteString("half")
 	w.Close()
-	if data, err := readWhole(t.Context(), fmt.Sprint("/dev/fd/", r.Fd()), false); err == nil || !strings.Contains(err.Error(), "has no length") {
+	if data, err := readWhole(
+		fmt.Sprint("/dev/fd/", r.Fd()),
+	); err == nil ||
+		!strings.Contains(err.Error(), "has no length") {
 		t.Errorf("a pipe gives %q and %v", data, err)
 	}
 }
 
 func following(t *testing.T, dir string) *follower {
-	f, err := newFollower(dir, io.Discard)
+	f, err := newFollower(dir, assert.Must(parsePattern("{frame}.raw")), io.Discard)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -129,7 +103,7 @@ func TestAWritersPauseIsNotTheEndOfItsFile(t *testing.T) {
 	f := following(t, dir)
 	expect := func(want string) {
 		t.Helper()
-		var all []uint32
+		var all []string
 		for range 3 {
 			due, err := f.look()
 			if all = append(all, due...); err != nil {
@@ -152,30 +126,7 @@ func TestAWritersPauseIsNotTheEndOfItsFile(t *testing.T) {
 	renameInto(dir, "1.raw", "whole")
 	os.WriteFile(filepath.Join(dir, ".3"), []byte("whole"), 0o600)
 	os.Link(filepath.Join(dir, ".3"), filepath.Join(dir, "3.raw"))
-	expect("[0 1 3]")
-}
-
-func TestOnlyWholeFilesAreFollowed(t *testing.T) {
-	f := following(t, t.TempDir())
-	write := func(name, data string) { renameInto(f.dir, name, data) }
-	expect := func(want string) {
-		t.Helper()
-		if due, err := f.look(); !strings.Contains(fmt.Sprint(due, err), want) {
-			t.Fatalf("a look gives %v and %v, not %s", due, err, want)
-		}
-	}
-	for _, name := range []string{"run7-010.raw", "9.h5", "7.s000.000002", "run7_4_raw.hdf5.bz2", ".5", "6.tmp", "README", "notes.h5", "3.raw"} {
-		write(name, "a")
-	}
-	expect("[] <nil>")
-	write("3.raw", "ab")
-	expect("[2 4 9 10] <nil>")
-	expect("[3] <nil>")
-	expect("[] <nil>")
-	write("3.raw", "abc")
-	expect("3.raw has changed since it was sent")
-	write("09.log", "a")
-	expect("would both be frame 9")
+	expect("[0.raw 1.raw 3.raw]")
 }
 
 func TestAFollowerStopsWhenItsDirectoryIsReplaced(t *testing.T) {
@@ -200,24 +151,6 @@ func TestAFollowerStopsWhenItsDirectoryIsReplaced(t *testing.T) {
 	}
 }
 
-func TestAFileIsNotSentUnderAGuessedNumber(t *testing.T) {
-	for name, want := range map[string]string{
-		"run7.f0012.raw": "cannot tell", "12.f32": "cannot tell", "tpc.f12.raw": "cannot tell", "run7.frame0012.raw": "[12]",
-		"run7-000012.raw.sha256": "cannot tell", "12.uint16": "cannot tell", "12.float32": "cannot tell", "12.7z": "cannot tell", "12.raw.1": "cannot tell",
-		"12.raw.sha3-256": "cannot tell", "run7.12.raw": "[12]", "run7.tpc.000012.raw": "[12]", "run7.tpc.0012": "[12]", "v1.2-tpc-12.raw": "[12]",
-		"12.uint16_le": "cannot tell", "12.f32-be.raw": "cannot tell", "12.x86_64": "cannot tell", "12.utf-8": "cannot tell", "12.raw_v2.gz": "cannot tell",
-		"12.16bit_le": "cannot tell", "12.raw_le": "[12]", "run7.s000-12.raw": "[12]", "run7.tpc_000012": "[12]",
-		"12.1024x1024.raw": "cannot tell", "tpc-12_512X512.raw": "cannot tell", "12-64x64x8_le.h5": "cannot tell", "1024x1024-12.raw": "[12]", "box12.raw": "[12]",
-	} {
-		f := following(t, t.TempDir())
-		renameInto(f.dir, name, "a")
-		f.look()
-		if due, err := f.look(); !strings.Contains(fmt.Sprint(due, err), want) {
-			t.Errorf("%s gives %v and %v, not %s", name, due, err, want)
-		}
-	}
-}
-
 // Nobody looks while frames wait for a buffer that is down, and the kernel queues only 16,384 events.
 func TestAFollowerOutlastsBusyWriters(t *testing.T) {
 	f := following(t, t.TempDir())
@@ -238,7 +171,7 @@ func TestAFollowerOutlastsBusyWriters(t *testing.T) {
 	if _, err := f.look(); err != nil {
 		t.Fatal(err)
 	}
-	if due, err := f.look(); fmt.Sprint(due, err) != "[0 1] <nil>" {
+	if due, err := f.look(); fmt.Sprint(due, err) != "[0.raw 1.raw] <nil>" {
 		t.Fatalf("a look gives %v and %v", due, err)
 	}
 }
@@ -260,21 +193,20 @@ func TestAFileThatIsOpenForWritingIsNoFrame(t *testing.T) {
 		}
 		return got
 	}
-	expect := func(vouched bool, named, redirected string) {
+	expect := func(named, redirected string) {
 		t.Helper()
-		if got := list(readFiles(t.Context(), []string{path}, vouched)); got != named {
+		if got := list(readFiles([]string{path})); got != named {
 			t.Errorf("as a FILE it gives %q, not %q", got, named)
 		}
 		in := assert.Must(os.Open(path))
 		defer in.Close()
-		if got := list(cut(t.Context(), untilFinished(in, vouched), 2, endOfFile)); got != redirected {
+		if got := list(readStandardInput(t.Context(), in, false, 2)); got != redirected {
 			t.Errorf("as standard input it gives %q, not %q", got, redirected)
 		}
 	}
-	expect(false, "error", "error")
-	expect(true, "aab ", "aa b ")
+	expect("error", "error")
 	writer.Close()
-	expect(false, "aab ", "aa b ")
+	expect("aab ", "aa b ")
 }
 
 func TestTheZerosOfASizedFileAreNotSent(t *testing.T) {
@@ -291,7 +223,7 @@ func TestTheZerosOfASizedFileAreNotSent(t *testing.T) {
 		first := func() ([]byte, error) {
 			in := assert.Must(os.Open(path))
 			defer in.Close()
-			for data, err := range readStandardInput(t.Context(), in, records, 8, false) {
+			for data, err := range readStandardInput(t.Context(), in, records, 8) {
 				return data, err
 			}
 			return nil, nil

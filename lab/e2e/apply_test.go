@@ -216,7 +216,7 @@ func TestANewBufferTakesNoRevokedToken(t *testing.T) {
 	today := must(auth.ReadToken(s.Config, auth.DetectorToken))
 	answers(today, http.StatusServiceUnavailable)
 	must(0, s.WriteInfo())
-	o := s.pipe(noise(frameSize), "send 1 "+added.Streams[0]+" --short-last --patience 0s")
+	o := s.redirect(noise(frameSize), "send 1 "+added.Streams[0]+" --patience 0s")
 	if !o.says("was applied") || o.code != exitUnreachable {
 		t.Errorf("the sender must keep the frame, and be told why: %s", o) // bug 1560
 	}

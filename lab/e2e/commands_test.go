@@ -33,7 +33,7 @@ func TestARunFromStartToDeletion(t *testing.T) {
 	u.expect(0, "run start 7 --period 2s", "Run 7 is open")
 
 	piped := noise(3*frameSize + 1)
-	if o := u.pipe(piped, "send 7 s000 --frame-size 100KB --short-last"); o.code != 0 || !o.says("Frames 0-3 of s000") {
+	if o := u.redirect(piped, "send 7 s000 --frame-size 100KB"); o.code != 0 || !o.says("Frames 0-3 of s000") {
 		t.Fatal(o)
 	}
 	files := [][]byte{noise(1), noise(3_000_001), noise(4096)}
@@ -134,7 +134,7 @@ func TestExitCodesSayWhatIsWrong(t *testing.T) {
 	reader := must(auth.ReadToken(u.Config, auth.ReaderToken))
 	u.expect(exitDenied, "status --token forged")
 	u.expect(exitDenied, "run start 2 --token "+reader)
-	if o := u.pipe(noise(frameSize), "send 1 s001 --short-last --token "+reader); o.code != exitDenied {
+	if o := u.redirect(noise(frameSize), "send 1 s001 --token "+reader); o.code != exitDenied {
 		t.Errorf("a reader sent a frame: %s", o)
 	}
 	// The file that `init` writes has no token, so this one is found by discovery.

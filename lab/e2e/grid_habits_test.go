@@ -123,7 +123,7 @@ func (g gridUser) checkProxy() {
 // checkArchiveCopy plays the command of docs/archive.md, on a first bundle that is more than its reader's burst.
 func (g gridUser) checkArchiveCopy() {
 	g.expect(0, "run start 8")
-	if o := g.pipe(noise(13*frameSize), "send 8 s000 --short-last"); o.code != 0 {
+	if o := g.redirect(noise(13*frameSize), "send 8 s000"); o.code != 0 {
 		g.t.Fatal(o)
 	}
 	g.send(8, "s001", 0, 1)

@@ -42,7 +42,7 @@ func TestGridTools(t *testing.T) {
 	// The first frame is several of the disk's blocks. The second's adler32 begins with zeros.
 	large, small := noise(9_000_001), []byte{0, 1, 0}
 	for n, data := range [][]byte{large, small} {
-		if o := u.pipe(data, fmt.Sprint("send 7 s000 --short-last --first ", n)); o.code != 0 {
+		if o := u.redirect(data, fmt.Sprint("send 7 s000 --first ", n)); o.code != 0 {
 			t.Fatal(o)
 		}
 	}

@@ -124,7 +124,7 @@ func (w wipedCluster) checkKeptOut(n *cluster.Node, dir string) {
 	w.t.Helper()
 	w.atBothSites(0, "status", n.Name+" is out of service", dir)
 	if n.Role == cluster.Buffer {
-		if o := w.pipe(noise(frameSize), "send 9 s000 --short-last --patience 1s"); o.code == 0 {
+		if o := w.redirect(noise(frameSize), "send 9 s000 --patience 1s"); o.code == 0 {
 			w.t.Errorf("a buffer that knows its disk to be old took a frame: %s", o)
 		}
 	}

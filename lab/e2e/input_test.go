@@ -114,10 +114,10 @@ func TestBadInputIsRefusedAndLosesNothing(t *testing.T) {
 			t.Errorf("%s got %d, not %d", step.what, got, step.want)
 		}
 	}
-	if o := u.pipe(noise(20*maxFrame), "send 1 s000 --short-last --first 2"); o.code != exitRefused {
+	if o := u.redirect(noise(20*maxFrame), "send 1 s000 --first 2"); o.code != exitRefused {
 		t.Errorf("send of an oversized frame: %s", o)
 	}
-	if o := u.pipe(second, "send 1 s999 --short-last"); o.code != exitNotFound {
+	if o := u.redirect(second, "send 1 s999"); o.code != exitNotFound {
 		t.Errorf("send to an unknown stream: %s", o)
 	}
 
@@ -153,7 +153,11 @@ func TestThrottlingIsRecordedAndWaitingAvoidsIt(t *testing.T) {
 	if got := put(6, "?wait=1s"); got != 503 || time.Since(start) < time.Second {
 		t.Errorf("a frame that could wait 1s got %d after %s", got, time.Since(start))
 	}
-	if o := u.pipe(noise(frameSize), "send 1 s000 --short-last --first 7 --wait 0s"); o.code != exitRefused || !o.says("frames 7", "recorded as lost") {
+	if o := u.redirect(
+		noise(frameSize),
+		"send 1 s000 --first 7 --wait 0s",
+	); o.code != exitRefused ||
+		!o.says("frames 7", "recorded as lost") {
 		t.Error(o)
 	}
 

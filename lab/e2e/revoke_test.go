@@ -320,7 +320,7 @@ func TestATokenIsReplacedWithNoRestart(t *testing.T) {
 		u.expect(0, "run start 2"+old)
 		u.expect(0, "revoke token:"+name+" --keep "+file(name))
 		u.expect(exitDenied, "run start 2"+old, "revoked")
-		if o := u.pipe(noise(10), "send 2 s000 --short-last"+old); o.code != exitDenied {
+		if o := u.redirect(noise(10), "send 2 s000"+old); o.code != exitDenied {
 			t.Errorf("the buffer takes the old token: %s", o)
 		}
 		u.expect(0, "run start 2"+as(name))

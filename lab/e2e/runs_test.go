@@ -85,7 +85,7 @@ func TestFramesSentToAnEndedRunAreKeptApart(t *testing.T) {
 	s.atBothSites(exitRefused, "run start 1", "has ended", "409")
 
 	// The detector goes on regardless.
-	if o := s.pipe(noise(frameSize), "send 1 s000 --short-last"); o.code != exitRefused || !o.says("run 1 has ended") {
+	if o := s.redirect(noise(frameSize), "send 1 s000"); o.code != exitRefused || !o.says("run 1 has ended") {
 		t.Error(o)
 	}
 	late := s.send(1, "s000", 3, 2)
@@ -171,7 +171,7 @@ func TestADeletionCanBeUndoneWithinItsGrace(t *testing.T) {
 		s.expect(0, "run undelete 1 --site corbel")
 	}
 	s.start(buffer)
-	if o := s.pipe(data[:frameSize], "send 1 s000 --short-last"); o.code != 0 {
+	if o := s.redirect(data[:frameSize], "send 1 s000"); o.code != 0 {
 		t.Errorf("a buffer that missed the undoing: %s", o)
 	}
 	s.eventually(0, "verify 1", "40 frames and 40 outputs")
@@ -294,11 +294,15 @@ func TestSendStopsAtASlipAndSaysWhatLooksLikeOne(t *testing.T) {
 		t.Error(o)
 	}
 
-	if o := s.pipe(noise(1), "send 11 s000 --short-last"); o.code != 0 || !o.says("Note: nobody has opened run 11") {
+	if o := s.redirect(noise(1), "send 11 s000"); o.code != 0 || !o.says("Note: nobody has opened run 11") {
 		t.Error(o)
 	}
 	s.expect(0, "run end 1 --frames 4")
-	if o := s.pipe(noise(1), "send 1 s001 --short-last --first 4"); o.code != 0 || !o.says("Note: run 1 has ended with 4 frames", "not processed") {
+	if o := s.redirect(
+		noise(1),
+		"send 1 s001 --first 4",
+	); o.code != 0 ||
+		!o.says("Note: run 1 has ended with 4 frames", "not processed") {
 		t.Error(o)
 	}
 	s.expect(0, "run start 3")

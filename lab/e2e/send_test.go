@@ -12,10 +12,31 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
+// inputOf is an open file with the data. Unlike a pipe, it may end with a short frame.
+func inputOf(t testing.TB, data []byte) *os.File {
+	path := filepath.Join(t.TempDir(), "input")
+	must(0, os.WriteFile(path, data, 0o600))
+	file := must(os.Open(path))
+	t.Cleanup(func() { file.Close() })
+	return file
+}
+
+// redirect runs a command with a file as its standard input.
+func (u user) redirect(in []byte, line string) outcome {
+	u.t.Helper()
+	cmd := u.command(line)
+	cmd.Stdin = inputOf(u.t, in)
+	return finish(u.t, cmd)
+}
+
 func TestARunIsSentAsItComesAndFetchedWhole(t *testing.T) {
 	u := newUser(t, leanShape())
 	u.expect(0, "run start 1")
-	piped, following := u.command("send 1 s000 --records"), u.command("send 1 s001 --follow .")
+	piped, following := u.command(
+		"send 1 s000 --records",
+	), u.command(
+		"send 1 s001 --follow . --pattern run1-{frame}.raw",
+	)
 	following.Dir = t.TempDir()
 	pipe := must(piped.StdinPipe())
 	must(0, piped.Start())
@@ -44,6 +65,7 @@ func TestARunIsSentAsItComesAndFetchedWhole(t *testing.T) {
 	must(0, following.Process.Signal(os.Interrupt))
 	_ = following.Wait()
 
+	u.expect(exitUsage, "send 1 s001 --follow .", "--pattern")
 	u.expect(exitUsage, "get 1", "needs --dir")
 	u.expect(exitUnfinished, "get 1 --dir early", "it is open")
 	u.expect(0, "run end 1 --frames 3")

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -65,7 +64,7 @@ func TestTokensOfAnIssuer(t *testing.T) {
 		t.Helper()
 		cmd := u.command(line + " --connect " + filepath.Join(u.Config.Secrets, "connect.json"))
 		cmd.Env = append(append(cmd.Env, "BEARER_TOKEN=", "BEARER_TOKEN_FILE=", "XDG_RUNTIME_DIR="), discovery...)
-		cmd.Stdin = bytes.NewReader(data)
+		cmd.Stdin = inputOf(t, data)
 		o := finish(t, cmd)
 		if o.code != code {
 			t.Fatalf("butterfly %s should exit %d, but: %s", line, code, o)
@@ -83,14 +82,14 @@ func TestTokensOfAnIssuer(t *testing.T) {
 	controller := []string{"BEARER_TOKEN=" + iam.token("butterfly.control:/runs/1", time.Hour)}
 	as(writer, exitDenied, "run start 1")
 	as(controller, 0, "run start 1")
-	as(writer, 0, "send 1 s000 --short-last")
-	as(writer, 0, "send 1 s001 --short-last")
+	as(writer, 0, "send 1 s000")
+	as(writer, 0, "send 1 s001")
 	as(writer, exitDenied, "run end 1 --frames 1")
 	as(writer, exitDenied, "reprocess 1 again")
 	analyst := []string{"BEARER_TOKEN=" + iam.token("compute.create", time.Hour)}
 	as(analyst, exitDenied, "run end 1 --frames 1")
 	as(controller, 0, "run end 1 --frames 1")
-	as(writer, exitDenied, "send 12 s000 --short-last")
+	as(writer, exitDenied, "send 12 s000")
 	as(writer, exitDenied, "get 1 s000 0")
 	u.eventually(0, "verify 1", "2 frames and 2 outputs")
 	as(analyst, exitDenied, "reprocess 1 analysis")
@@ -105,7 +104,7 @@ func TestTokensOfAnIssuer(t *testing.T) {
 			t.Errorf("%s gave other bytes than were sent", line)
 		}
 	}
-	for _, line := range []string{"send 1 s000 --short-last --first 1", "reprocess 1 again", "get 12 s000 0", "status"} {
+	for _, line := range []string{"send 1 s000 --first 1", "reprocess 1 again", "get 12 s000 0", "status"} {
 		as(reader, exitDenied, line)
 	}
 
@@ -120,7 +119,7 @@ func TestTokensOfAnIssuer(t *testing.T) {
 		"signature": forger.token(everything, time.Hour),
 		"audience":  elsewhere.token(everything, time.Hour),
 	} {
-		for _, line := range []string{"get 1 s000 0", "send 1 s000 --short-last --first 1"} {
+		for _, line := range []string{"get 1 s000 0", "send 1 s000 --first 1"} {
 			if o := as(holding(token), exitDenied, line); !o.says("401", why) {
 				t.Errorf("%s does not say %q: %s", line, why, o)
 			}
@@ -140,7 +139,7 @@ func TestAPhysicistMayReprocessButNotStopARun(t *testing.T) {
 		t.Error("the outputs are not the frames'")
 	}
 	u.expect(0, "pass cancel 1 mine"+physicist, "is cancelled")
-	for _, line := range []string{"run start 2", "run end 1 --frames 2", "run delete 1", "send 1 s000 --short-last --first 2", "reprocess 1 prompt", "pass pause 1 prompt", "pass cancel 1 prompt"} {
+	for _, line := range []string{"run start 2", "run end 1 --frames 2", "run delete 1", "send 1 s000 --first 2", "reprocess 1 prompt", "pass pause 1 prompt", "pass cancel 1 prompt"} {
 		if o := u.pipe(noise(10), line+physicist); o.code != exitDenied || !o.says("403") {
 			t.Errorf("butterfly %s should be forbidden, but: %s", line, o)
 		}

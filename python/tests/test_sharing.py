@@ -40,9 +40,7 @@ def test_a_slow_buffer_holds_up_no_stream(buffers: Buffers, readout: Readout, pa
     assert buffers.own.frames | buffers.standby.frames == readout.sent
 
 
-@keeping_senders
-@pytest.mark.parametrize("part", ["intake", "uplink"])
-def test_a_stream_that_no_one_buffer_can_carry_uses_them_all(buffers: Buffers, readout: Readout, part: str) -> None:
+def uses_them_all(buffers: Buffers, readout: Readout, part: str) -> None:
     buffers.connection["standbys"]["s000"].append(buffers.other.url)
     readout.send_to(buffers.own)
     for buffer in buffers.all:
@@ -50,6 +48,16 @@ def test_a_stream_that_no_one_buffer_can_carry_uses_them_all(buffers: Buffers, r
     assert waits(buffers, stream(readout, 20))[-1] < 12  # one buffer alone would take 24 s
     readout.ends()
     assert all(len(buffer.frames) > len(readout.sent) / 6 for buffer in buffers.all)
+
+
+@keeping_senders
+def test_a_stream_that_no_one_buffer_can_pass_on_uses_them_all(buffers: Buffers, readout: Readout) -> None:
+    uses_them_all(buffers, readout, "uplink")
+
+
+@test_senders.played_by(["c++", "python", "command"])  # the Go program uploads one frame at a time, and the command is its Sender
+def test_a_stream_that_no_one_buffer_can_read_uses_them_all(buffers: Buffers, readout: Readout) -> None:
+    uses_them_all(buffers, readout, "intake")
 
 
 @keeping_senders
