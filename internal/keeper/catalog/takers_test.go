@@ -10,8 +10,8 @@ func TestAStreamIsOnAStandbyOnlyOnceItHasLeftItsOwnBuffer(t *testing.T) {
 	s, taking := withStandby(t), inventory.Gauges{StandingIn: []string{"s"}}
 	expect := func(situation, want string) {
 		t.Helper()
-		if s.after(30, "known 0"); s.view.OnStandby()["s"] != want {
-			t.Errorf("when %s, the streams on a standby are %v", situation, s.view.OnStandby())
+		if s.after(30, "known 0"); s.View.OnStandby()["s"] != want {
+			t.Errorf("when %s, the streams on a standby are %v", situation, s.View.OnStandby())
 		}
 	}
 	s.gauges["buffer"] = taking
