@@ -1,4 +1,6 @@
-# Bug 110: part of a frame was saved as the frame (open in part)
+# Bug 110: part of a frame was saved as the frame
+
+**Ended** by [a pattern, and the removal of `--short-last`](send-takes-a-pattern.md).
 
 **How it showed.** An independent review pressed Ctrl-C on a pipe into `send`, had a writer pause under `--follow`, and sent a PUT with `Content-Range`. Each time a part was saved, and the whole frame then got 409.
 

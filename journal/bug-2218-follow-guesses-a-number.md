@@ -1,5 +1,7 @@
 # Bug 2218: `send --follow` took a bit depth for the frame
 
+**The guess is gone:** [`--follow` takes a pattern](send-takes-a-pattern.md).
+
 **How it showed.** An independent test of what the journal had admitted found it. `0_16bit.raw` was sent as frame 16, and the true frame 16 then got 409.
 
 **Cause.** The guard was a list of bad forms, and looked only behind a dot.

@@ -35,7 +35,8 @@ func TestOnlyNamesThatMatchThePatternAreFrames(t *testing.T) {
 			}
 		}
 	}
-	for _, text := range []string{"", "{frame}-{frame}", "{Frame}.raw", "*.{raw,dat}", "dir/{frame}", "[a{frame}", "*.["} {
+	malformed := []string{"", "{frame}-{frame}", "{Frame}.raw", "*.{raw,dat}", "dir/{frame}", "[a{frame}", "*.["}
+	for _, text := range malformed {
 		if _, err := parsePattern(text); err == nil {
 			t.Errorf("%q is taken for a pattern", text)
 		}

@@ -139,8 +139,11 @@ func TestAPhysicistMayReprocessButNotStopARun(t *testing.T) {
 		t.Error("the outputs are not the frames'")
 	}
 	u.expect(0, "pass cancel 1 mine"+physicist, "is cancelled")
-	for _, line := range []string{"run start 2", "run end 1 --frames 2", "run delete 1", "send 1 s000 --first 2", "reprocess 1 prompt", "pass pause 1 prompt", "pass cancel 1 prompt"} {
-		if o := u.pipe(noise(10), line+physicist); o.code != exitDenied || !o.says("403") {
+	for _, line := range []string{
+		"run start 2", "run end 1 --frames 2", "run delete 1", "send 1 s000 --first 2", "reprocess 1 prompt",
+		"pass pause 1 prompt", "pass cancel 1 prompt",
+	} {
+		if o := u.redirect(noise(10), line+physicist); o.code != exitDenied || !o.says("403") {
 			t.Errorf("butterfly %s should be forbidden, but: %s", line, o)
 		}
 	}

@@ -26,14 +26,15 @@ def await_questions(buffer: Buffer, count: int) -> None:
 
 @small_senders
 def test_it_forgets_nothing_while_the_sites_are_taking_frames(buffers: Buffers, readout: Readout) -> None:
-    """Bug 2001."""
+    """Bug 2001. A quick standby would relieve the sender, so there is none."""
+    del buffers.connection["standbys"]
     buffers.own.mood, readout.memory = "busy", 4000
     readout.send(12)
     await_questions(buffers.own, 100)  # which take more than two seconds
     assert len(buffers.own.frames) <= 5
     vars(buffers.own).update(frames={}, mood="well")
     readout.ends()
-    assert buffers.own.frames | buffers.standby.frames == readout.sent
+    assert buffers.own.frames == readout.sent
 
 
 @small_senders

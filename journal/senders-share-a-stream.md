@@ -1,0 +1,49 @@
+# Senders share a stream among its buffers by measured speed (bug 5001)
+
+## The problem
+
+A sender left a buffer only on silence or an error. A buffer whose card ran at 0.3 to 0.8 of its stream's rate gave neither, so the sender's memory filled, and a tester lost 4 to 55 frames of 300 beside an idle standby. A dead card lost none.
+Nor could a stream be larger than one buffer.
+
+## The rule
+
+[internal/pacing](../internal/pacing/pacing.go) has it, and the simulation's detector calls the same code. Python and C++ have copies, and [one suite](../python/tests/test_sharing.py) plays them all.
+[The readout's page](../docs/readout.md#slow-buffers-and-large-streams) states it for users.
+
+A sender times each frame from its offer until a second machine has it. That one figure covers the card in both directions, the disk and the processors. A late frame's time, divided by the bytes that the buffer had to move for it, is the buffer's speed.
+A new frame goes where it should be safe first. Three constants remain:
+
+| | Why |
+|---|---|
+| A frame is late after 2 s, and a buffer with no late frame counts as instant | A healthy buffer always has frames in flight and an idle standby has none, so a bare comparison would scatter every stream. The 2 s are those after which a sender already spoke of an outage |
+| A standby must be twice as quick | When the sites are slow, every buffer is late by the same time. Without this, such a stream would be spread for no gain |
+| A late buffer is tried again after five times its last frame's time | That bounds the share of time that trials take, whether frames have 1 kB or 2 GB |
+
+A frame's time grows only while its buffer says that it still has it alone. So a sender that is itself held up, for instance by a silent buffer, blames no other.
+
+An outage is no buffer's fault, so frames are not timed while no store answers, or while the sites take an outage's backlog. `Butterfly-Sites: taking` could not show that: a very slow uplink finishes no frame for seconds, and looked like an outage. The header now also says `heard`.
+
+## What failed
+
+**The first rule saw nothing when the card was slow inwards.** With four connections and small frames, each upload at 0.3 of the rate took 1.3 s, and so was never late. The frames waited in the sender's queue instead.
+Three buffers at 0.45 each gave a worst wait of 24.6 s, the same as one alone. Two of the eight first cases failed.
+
+Adding the queue's time to the frame's was rejected on paper: the standby that clears the queue would look late too, and only one buffer at a time would be used.
+So a frame that has waited 2 s in the queue goes to the buffer with the fewest uploads. That needs no estimate, since each buffer frees connections as fast as it reads. Both cases then passed, but for the Go program that uploads one frame at a time, which cannot use three buffers at once.
+Go's `Sender` has no queue. It measures how long a caller that sends one frame at a time has been held back, and a caller with a pool of goroutines says so in `SendQueued`.
+
+## Options that were not built
+
+| | Why not |
+|---|---|
+| Turn away when a share of the memory is used | It ends the loss, but a stream of small frames would wait minutes first |
+| Break off a slow upload | The senders promise not to, and with no history a slow card looks like a large frame. Slow uploads stop counting against the connections instead |
+| Have each buffer report its delay | It would spare the trial frames. But it cannot see the sender's path to it, so both measures would be needed |
+| Python and C++ start `butterfly send` as a child | The rule would be written once. It was not measured |
+
+## The status
+
+A stream that its own buffer shares with standbys gives no warning. The warning comes when that buffer is down, or has taken none of the stream's frames for 10 s.
+
+## Figures
+
