@@ -184,7 +184,7 @@ func (s *Sender) check(ctx context.Context, h *holder, frames []*keptFrame) {
 			if h.cutOff && asked.Sub(k.taken) >= copiedSoon {
 				k.vouched = asked
 			}
-			if sites == "" || h.owed { // an outage is no fault of the buffer's
+			if sites == "" { // an outage is no fault of the buffer's
 				k.trip.End()
 			} else if k.trip.See(asked) && !k.hastened {
 				late = append(late, k)
@@ -226,7 +226,8 @@ func (s *Sender) hasten(ctx context.Context, h *holder, frames []*keptFrame) {
 	}
 }
 
-// ask gives the states of the frames, or of as many as the buffer has answered for, and its SitesHeader.
+// ask gives the states of the frames, or of as many as the buffer has answered for, and SitesTaking, StoresHeard or
+// nothing.
 func (s *Sender) ask(
 	ctx context.Context, buffer string, frames []*keptFrame, silence time.Duration,
 ) (states []CopyState, sites string, owed bool) {
@@ -247,7 +248,7 @@ func (s *Sender) ask(
 		if slices.Contains(more, Copied) {
 			sites = SitesTaking
 		} else if sites != SitesTaking {
-			sites = said.Get(SitesHeader)
+			sites = cmp.Or(said.Get(SitesHeader), said.Get(StoresHeader))
 		}
 	}
 	return states, sites, owed

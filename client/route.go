@@ -19,8 +19,9 @@ const (
 	// BufferHeader goes with it, and has the address of the buffer that answers.
 	BufferHeader = "Butterfly-Buffer"
 	// SitesHeader is SitesTaking in the answer to a CopyQuestion while any site is taking frames from that buffer.
-	// It is SitesHeard while a store answers, but has finished no frame lately.
-	SitesHeader, SitesTaking, SitesHeard = "Butterfly-Sites", "taking", "heard"
+	SitesHeader, SitesTaking = "Butterfly-Sites", "taking"
+	// StoresHeader is StoresHeard in that answer while a store answers the buffer, even if it finishes no frame.
+	StoresHeader, StoresHeard = "Butterfly-Stores", "heard"
 	// BacklogHeader is BacklogOfOutage in that answer while the sites have yet to take frames of an outage.
 	BacklogHeader, BacklogOfOutage = "Butterfly-Backlog", "outage"
 

@@ -29,6 +29,7 @@ type Sender struct {
 	stream string
 	route  *route
 	memory int64
+	alive  context.Context
 	stop   context.CancelFunc
 	wake   chan struct{}
 	caller caller
@@ -42,6 +43,8 @@ type Sender struct {
 	swept    chan struct{}      // closed after the next sweep
 	lost     UnsentError        // for the next flush
 	isClosed bool
+
+	statements []*statement // that no flush has waited for
 }
 
 // A caller measures for how long a readout that sends one frame at a time has done nothing but wait for uploads.
@@ -111,7 +114,7 @@ var errSenderClosed = errors.New("the sender is closed")
 func (c *Client) NewSender(stream string, memory int64) *Sender {
 	alive, stop := context.WithCancel(context.Background())
 	s := &Sender{
-		client: c, stream: stream, route: c.route(stream), memory: memory, stop: stop,
+		client: c, stream: stream, route: c.route(stream), memory: memory, alive: alive, stop: stop,
 		wake: make(chan struct{}, 1), swept: make(chan struct{}), holders: map[string]*holder{},
 	}
 	go s.watch(alive)
@@ -189,7 +192,13 @@ func (s *Sender) makeRoom() bool {
 // Flush returns once every frame that has been sent is on two machines, or its buffer says that it still has it
 // after two seconds in which no site has taken any. If a buffer has lost a frame or is silent, and none takes the
 // frame again within the client's Patience, the error is an *UnsentError. Each such frame is reported once.
+// It waits as long for a keeper to accept what StateExtent was told, and fails if none has.
 func (s *Sender) Flush(ctx context.Context) error {
+	deadline := time.Now().Add(max(s.client.Patience, connectTimeout))
+	return errors.Join(s.flushFrames(ctx), s.awaitStatements(ctx, deadline))
+}
+
+func (s *Sender) flushFrames(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	began, waiting := time.Now(), slices.Clone(s.kept)

@@ -1,4 +1,6 @@
-# Bug 4127: the C++ sender's destructor waits for a silent name server (open)
+# Bug 4127: the C++ sender's destructor waits for a silent name server
+
+**Mended** with `CURLOPT_QUICK_EXIT` where libcurl is 7.87 or later, which `test_cpp_ends_while_a_keepers_name_is_being_looked_up` shows. The rest is the entry from while it was open.
 
 **Who found it.** [Bug 883](bug-883-a-silent-name-server-stopped-the-sender.md) admitted it, before senders failed over. It still repeats.
 

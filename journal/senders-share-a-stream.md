@@ -21,7 +21,7 @@ A new frame goes where it should be safe first. Three constants remain:
 
 A frame's time grows only while its buffer says that it still has it alone. So a sender that is itself held up, for instance by a silent buffer, blames no other.
 
-An outage is no buffer's fault, so frames are not timed while no store answers, or while the sites take an outage's backlog. `Butterfly-Sites: taking` could not show that: a very slow uplink finishes no frame for seconds, and looked like an outage. The header now also says `heard`.
+An outage is no buffer's fault, so frames are not timed while no store answers. `Butterfly-Sites: taking` could not show that: a very slow uplink finishes no frame for seconds, and looked like an outage. So a buffer now also says `Butterfly-Stores: heard`.
 
 ## What failed
 
@@ -31,6 +31,9 @@ Three buffers at 0.45 each gave a worst wait of 24.6 s, the same as one alone. T
 Adding the queue's time to the frame's was rejected on paper: the standby that clears the queue would look late too, and only one buffer at a time would be used.
 So a frame that has waited 2 s in the queue goes to the buffer with the fewest uploads. That needs no estimate, since each buffer frees connections as fast as it reads. Both cases then passed, but for the Go program that uploads one frame at a time, which cannot use three buffers at once.
 Go's `Sender` has no queue. It measures how long a caller that sends one frame at a time has been held back, and a caller with a pool of goroutines says so in `SendQueued`.
+
+**The catch-up after an outage was excused too, at first.** But a very slow uplink reports a backlog just as an outage does, so its frames were no longer timed, and it kept its stream.
+In the simulation, with one uplink at 0.3, the worst transit was 101 s. The excuse was deleted.
 
 ## Options that were not built
 

@@ -51,6 +51,9 @@ matches as in a shell. With no {frame}, files are numbered as they come, and the
 are recorded in a file, so that a restart gives each the same. Write a file under a name
 that does not match, and then rename it. One that is written under its own name is not sent.
 
+--extent-from and --extent-to say where the stream begins and ends in the run, if that is not
+where the run does. No frame waits for that. The end of the input says nothing of the stream's.
+
 If the stream's buffer is away, slow or full, frames go to a standby. The command ends
 once two machines have every frame, or one buffer alone if no site takes any for two
 seconds; "butterfly gaps" says when they are saved. It fails, and names the frames, if
@@ -67,6 +70,8 @@ Sending the same bytes again is harmless, so after an interruption run the same 
 	records := cmd.Flags().Bool("records", false, "read length-prefixed records from standard input")
 	follow := cmd.Flags().String("follow", "", "send the files in this `directory`, and each new one")
 	cmd.MarkFlagsMutuallyExclusive("records", "follow", "frame-size")
+	cmd.Flags().Uint32("extent-from", 0, "state the `number` of the stream's first frame in this run")
+	cmd.Flags().Uint32("extent-to", 0, "state the `number` after that of the stream's last frame in this run")
 	names := cmd.Flags().String("pattern", "", "with --follow, the `names` that are frames, such as 'run7-{frame}.raw'")
 	numbers := cmd.Flags().String("numbers", "",
 		"the `file` that records the numbers, if the pattern has no {frame} (default DIR/.butterfly-RUN-STREAM)")
@@ -88,6 +93,10 @@ Sending the same bytes again is harmless, so after an interruption run the same 
 			return cli.UsageError(errors.New("each FILE is one frame; to cut one by --frame-size, give it as standard input"))
 		}
 		to := client.Name{Run: run, Stream: args[0]}
+		extent, err := extentIn(cmd)
+		if err != nil {
+			return err
+		}
 		var following *follower
 		if *follow != "" {
 			if following, err = s.follow(cmd, to, *follow, *names, *numbers, *first); err != nil {
@@ -97,7 +106,7 @@ Sending the same bytes again is harmless, so after an interruption run the same 
 		} else if *names != "" || *numbers != "" {
 			return cli.UsageError(errors.New("--pattern and --numbers go with --follow"))
 		}
-		return s.send(ctx, to, total, *wait, func(ctx context.Context) iter.Seq2[numbered, error] {
+		return s.send(ctx, to, extent, total, *wait, func(ctx context.Context) iter.Seq2[numbered, error] {
 			switch {
 			case following != nil:
 				return following.frames(ctx)
@@ -107,6 +116,19 @@ Sending the same bytes again is harmless, so after an interruption run the same 
 			return number(*first, readFiles(files))
 		})
 	}))
+}
+
+// extentIn gives the ends of the stream that the user has stated.
+func extentIn(cmd *cobra.Command) (extent client.Extent, _ error) {
+	for flag, end := range map[string]**uint32{"extent-from": &extent.From, "extent-to": &extent.To} {
+		if n, err := cmd.Flags().GetUint32(flag); err == nil && cmd.Flags().Changed(flag) {
+			*end = &n
+		}
+	}
+	if extent.From != nil && extent.To != nil && *extent.From > *extent.To {
+		return extent, cli.UsageError(errors.New("--extent-from is beyond --extent-to"))
+	}
+	return extent, nil
 }
 
 // follow checks the flags of --follow, and begins to watch the directory.
@@ -145,13 +167,19 @@ type sendReport struct {
 }
 
 // send goes on after a refusal or a revoked key, as a detector would, and stops at any other failure.
-func (s *session) send(ctx context.Context, to client.Name, total int64, wait time.Duration, frames func(context.Context) iter.Seq2[numbered, error]) error {
+func (s *session) send(
+	ctx context.Context, to client.Name, extent client.Extent, total int64, wait time.Duration,
+	frames func(context.Context) iter.Seq2[numbered, error],
+) error {
 	progress := cli.NewBar(s.notes, "sending", total, decor.Current(decor.SizeB1000(0), "% .1f"))
 	var mu sync.Mutex
 	var sent, refused, revoked, unsent frame.Set
 	var bytes int64
 	sender := s.client.NewSender(to.Stream, sendMemory)
 	defer sender.Close()
+	if extent != (client.Extent{}) {
+		sender.StateExtent(to.Run, extent)
+	}
 	sendOne := func(ctx context.Context, name client.Name, data []byte, queued time.Duration) error {
 		if total > 0 { // files can wait
 			queued = 0
@@ -198,17 +226,23 @@ func (s *session) send(ctx context.Context, to client.Name, total int64, wait ti
 	} else if err == nil && refused.Empty() && revoked.Empty() {
 		fmt.Fprintln(s.notes, "Nothing was sent: standard input was empty.")
 	}
+	err = errors.Join(err, undelivered(to, refused, revoked))
+	return errors.Join(err, s.print(sendReport{to.Run, to.Stream, sent.String(), refused.String(), revoked.String(), bytes}, func(w io.Writer) {
+		if !sent.Empty() {
+			fmt.Fprintf(w, "Frames %s of %s (%s) are durable in its buffer.\n", sent, to.Stream, cli.Size(bytes))
+		}
+	}))
+}
+
+// undelivered words the failures after which send has gone on.
+func undelivered(to client.Name, refused, revoked frame.Set) (err error) {
 	if !refused.Empty() {
 		err = errors.Join(err, fmt.Errorf("%w: the buffer had no room for frames %s, and they are recorded as lost", client.ErrRefused, refused))
 	}
 	if !revoked.Empty() {
 		err = errors.Join(err, fmt.Errorf("frames %s were %w, perhaps by a thief: keep them until `butterfly gaps %d` shows them saved", revoked, client.ErrRevoked, to.Run))
 	}
-	return errors.Join(err, s.print(sendReport{to.Run, to.Stream, sent.String(), refused.String(), revoked.String(), bytes}, func(w io.Writer) {
-		if !sent.Empty() {
-			fmt.Fprintf(w, "Frames %s of %s (%s) are durable in its buffer.\n", sent, to.Stream, cli.Size(bytes))
-		}
-	}))
+	return err
 }
 
 // sendEach sends frames as they are read. An interruption or a failure stops the reading. A pipe cannot be read again,

@@ -111,7 +111,7 @@ func (f *follower) list() (map[string]listed, error) {
 	for _, entry := range entries {
 		name := entry.Name()
 		n, matches, err := f.pattern.match(name)
-		if entry.IsDir() || !matches && err == nil || f.numbers != nil && name == filepath.Base(f.numbers.file.Name()) {
+		if entry.IsDir() || !matches && err == nil || f.isOwn(entry) {
 			continue
 		}
 		if rival := cmp.Or(f.owners[n], claims[n], name); matches && rival != name {
@@ -128,13 +128,26 @@ func (f *follower) list() (map[string]listed, error) {
 		if err == nil {
 			now[name] = listed{info, n}
 		} else if !errors.Is(err, fs.ErrNotExist) { // old files may be removed
-			if odd[name] = err; f.odd[name] == nil {
-				fmt.Fprintf(f.notes, "Warning: a file is not sent for now: %v.\n", err)
-			}
+			odd[name] = err
+		}
+	}
+	f.warn(odd)
+	return now, nil
+}
+
+// warn tells of each odd file once.
+func (f *follower) warn(odd map[string]error) {
+	for name, why := range odd {
+		if f.odd[name] == nil {
+			fmt.Fprintf(f.notes, "Warning: a file is not sent for now: %v.\n", why)
 		}
 	}
 	f.odd = odd
-	return now, nil
+}
+
+// isOwn reports whether an entry is the record of the numbers, which is no frame whatever the pattern says.
+func (f *follower) isOwn(entry fs.DirEntry) bool {
+	return f.numbers != nil && entry.Name() == filepath.Base(f.numbers.file.Name())
 }
 
 // look names the files that are due, by their numbers or else oldest first. They were renamed into place,

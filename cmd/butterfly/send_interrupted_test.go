@@ -18,13 +18,20 @@ import (
 func sendThenInterrupt(t *testing.T, s *session) error {
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
-	return s.send(ctx, client.Name{Run: 1, Stream: "s000"}, 0, 0, func(context.Context) iter.Seq2[numbered, error] {
-		return func(yield func(numbered, error) bool) {
-			_ = yield(numbered{0, nil}, nil) && yield(numbered{1, nil}, nil)
-			interrupt()
-			yield(numbered{2, nil}, nil)
-		}
-	})
+	return s.send(
+		ctx,
+		client.Name{Run: 1, Stream: "s000"},
+		client.Extent{},
+		0,
+		0,
+		func(context.Context) iter.Seq2[numbered, error] {
+			return func(yield func(numbered, error) bool) {
+				_ = yield(numbered{0, nil}, nil) && yield(numbered{1, nil}, nil)
+				interrupt()
+				yield(numbered{2, nil}, nil)
+			}
+		},
+	)
 }
 
 func acknowledge(w http.ResponseWriter) {

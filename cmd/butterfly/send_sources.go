@@ -112,8 +112,8 @@ func untilFinished(in io.Reader) io.Reader {
 }
 
 type finishedFile struct {
-	file    *os.File
-	before  fs.FileInfo
+	file   *os.File
+	before fs.FileInfo
 }
 
 // Read checks every read, and not only the last: a writer may have set the file's length first, and what it has not reached reads as zeros.
@@ -221,4 +221,3 @@ func readRecords(r io.Reader) iter.Seq2[[]byte, error] {
 		}
 	}
 }
-

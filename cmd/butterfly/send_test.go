@@ -42,12 +42,20 @@ func sessionWith(t *testing.T, handler http.HandlerFunc) (s *session, notes *str
 // Bug 914: an interruption is the only way in which --follow ends.
 func TestAnInterruptedSendNamesItsRefusedFrames(t *testing.T) {
 	s, notes := sessionWith(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGone) })
-	err := s.send(t.Context(), client.Name{Run: 1, Stream: "s000"}, 0, 0, func(context.Context) iter.Seq2[numbered, error] {
-		return func(yield func(numbered, error) bool) {
-			_ = yield(numbered{n: 4, data: []byte("x")}, nil) && yield(numbered{}, context.Canceled)
-		}
-	})
-	if !errors.Is(err, client.ErrRefused) || !errors.Is(err, context.Canceled) || !strings.Contains(notes.String(), "frame 4") {
+	err := s.send(
+		t.Context(),
+		client.Name{Run: 1, Stream: "s000"},
+		client.Extent{},
+		0,
+		0,
+		func(context.Context) iter.Seq2[numbered, error] {
+			return func(yield func(numbered, error) bool) {
+				_ = yield(numbered{n: 4, data: []byte("x")}, nil) && yield(numbered{}, context.Canceled)
+			}
+		},
+	)
+	if !errors.Is(err, client.ErrRefused) || !errors.Is(err, context.Canceled) ||
+		!strings.Contains(notes.String(), "frame 4") {
 		t.Errorf("it ended with %v, after the notes %q", err, notes)
 	}
 }

@@ -52,6 +52,9 @@ class Connection {
     set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
     set(CURLOPT_PROXY, "");  // as every client, it ignores $https_proxy
     set(CURLOPT_NOSIGNAL, 1L);
+#if LIBCURL_VERSION_NUM >= 0x075700
+    set(CURLOPT_QUICK_EXIT, 1L);  // a request that is given up does not wait for the lookup of its name
+#endif
     set(CURLOPT_UPLOAD_BUFFERSIZE, 1L << 20);
     set(CURLOPT_RESOLVER_START_FUNCTION, &note_lookup);
     set(CURLOPT_RESOLVER_START_DATA, &looking_up_);
@@ -83,6 +86,11 @@ class Connection {
   Answer put(const std::string& url, const Frame& frame, Clock::duration silence, bool on_new_socket) {
     prepare("PUT", url, frame.data.data(), frame.data.size(), on_new_socket);
     return perform({"Butterfly-Checksum: " + frame.checksum, "Content-Type: application/octet-stream"}, silence);
+  }
+
+  Answer put(const std::string& url, const std::string& json, Clock::duration silence) {
+    prepare("PUT", url, json.data(), json.size(), false);
+    return perform({"Content-Type: application/json"}, silence);
   }
 
   Answer post(const std::string& url, const std::string& json, Clock::duration silence) {

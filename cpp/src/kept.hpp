@@ -231,7 +231,7 @@ class Kept {
       word.states.insert(word.states.end(), states.begin(), states.end());
       word.owed = answer.header("Butterfly-Backlog") == "outage";
       word.taking |= answer.header("Butterfly-Sites") == "taking" || std::count(states.begin(), states.end(), "copied") > 0;
-      word.heard |= word.taking || !answer.header("Butterfly-Sites").empty();
+      word.heard |= word.taking || !answer.header("Butterfly-Stores").empty();
     }
     return word;
   }
@@ -252,7 +252,7 @@ class Kept {
         kept.stranded.reset();
         kept.expendable |= holder.is_behind();
         if (holder.cut_off && word.asked - kept.taken >= copied_soon) kept.vouched = word.asked;
-        if (!word.heard || holder.owed) {  // an outage is no fault of the buffer's
+        if (!word.heard) {  // an outage is no fault of the buffer's
           stop_timing(kept);
         } else if (cluster_.route.see(holder.url, kept.trip, word.asked) && !kept.hastened) {
           late.push_back(batch[i]);

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "kept.hpp"
+#include "statements.hpp"
 
 namespace butterfly {
 namespace {
@@ -110,7 +111,22 @@ class Sender::State {
     queued_.notify_one();
   }
 
+  void state_extent(std::uint64_t run, Extent extent) {
+    if (options_.keeper_urls.empty() || !(extent.from || extent.to)) throw std::invalid_argument("an extent needs keeper_urls, and an end");
+    auto ends = nlohmann::json::object();
+    if (extent.from) ends["from"] = *extent.from;
+    if (extent.to) ends["to"] = *extent.to;
+    statements_.add(run, ends);
+  }
+
   void flush() {
+    const Clock::time_point deadline = Clock::now() + rescue_patience;
+    flush_frames();
+    if (const std::string failures = statements_.await(deadline); !failures.empty()) throw ExtentError(failures);
+  }
+
+ private:
+  void flush_frames() {
     std::unique_lock lock(mutex_);
     const std::uint64_t sent = next_turn_ + queue_.size();
     ++held_back_;
@@ -122,7 +138,6 @@ class Sender::State {
     throw UnsentError(what, std::exchange(lost_, {}), std::exchange(forgotten_, {}));
   }
 
- private:
   // A frame that is larger than all the memory fits once it is alone.
   bool make_room(std::size_t size) {
     const std::size_t needed = owed_bytes_ + size;
@@ -210,6 +225,7 @@ class Sender::State {
 
   Cluster cluster_;
   const Options& options_ = cluster_.options;
+  Statements statements_{cluster_};
   std::deque<Courier> couriers_;
   std::vector<std::thread> threads_;
   std::mutex calling_;  // held during a callback
@@ -231,6 +247,7 @@ class Sender::State {
 Sender::Sender(Options options) : state_(std::make_unique<State>(std::move(options))) { state_->start(); }
 Sender::~Sender() = default;
 void Sender::send(Frame frame) { state_->send(std::move(frame)); }
+void Sender::state_extent(std::uint64_t run, Extent extent) { state_->state_extent(run, extent); }
 void Sender::flush() { state_->flush(); }
 
 }  // namespace butterfly

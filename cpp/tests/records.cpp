@@ -5,6 +5,7 @@
 #include <butterfly/sender.hpp>
 #include <csignal>
 #include <cstdio>
+#include <cstdlib>
 #include <filesystem>
 #include <iostream>
 
@@ -22,6 +23,8 @@ int main(int argc, char** argv) try {
     failed = true;
   };
   butterfly::Sender sender(options);
+  const auto end = [](const char* name) { return std::getenv(name) ? std::optional<std::uint32_t>(std::stoul(std::getenv(name))) : std::nullopt; };
+  if (end("EXTENT_FROM") || end("EXTENT_TO")) sender.state_extent(1, {end("EXTENT_FROM"), end("EXTENT_TO")});
   if (argc > 3) std::filesystem::current_path(argv[3]);
   for (std::uint32_t number = 0, length; std::fread(&length, sizeof length, 1, stdin) == 1; ++number) {
     std::vector<std::uint8_t> data(ntohl(length));
@@ -30,7 +33,7 @@ int main(int argc, char** argv) try {
   }
   sender.flush();
   return failed;
-} catch (const butterfly::UnsentError& error) {
+} catch (const std::runtime_error& error) {
   std::cout << error.what() << std::endl;
   return 1;
 }

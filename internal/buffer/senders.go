@@ -82,8 +82,9 @@ func (b *buffer) tellCopies(w http.ResponseWriter, r *http.Request) error {
 	b.mu.Unlock()
 	if taking {
 		w.Header().Set(client.SitesHeader, client.SitesTaking)
-	} else if heard {
-		w.Header().Set(client.SitesHeader, client.SitesHeard)
+	}
+	if heard {
+		w.Header().Set(client.StoresHeader, client.StoresHeard)
 	}
 	return wire.WriteJSON(w, http.StatusOK, states)
 }

@@ -145,7 +145,7 @@ func (d *delivery) check() {
 		d.holder = nil
 	case states[0] == client.Copied:
 		d.release()
-	case said.Get(client.SitesHeader) == "" || said.Get(client.BacklogHeader) != "":
+	case said.Get(client.StoresHeader) == "":
 		d.trip.End()
 		time.Sleep(about(2 * time.Second))
 	case d.trip.See(asked) && !d.hastened:

@@ -60,6 +60,7 @@ class Buffer(ThreadingTCPServer):
         self.revoked = ""  # a certificate
         self.intake, self.uplink, self.delay = Link(), Link(), 0.0
         self.copied_at = {}  # by frame
+        self.extents, self.extent_status = [], 200  # as a keeper: each statement's path and body, and the answer to it
         self.frames, self.refused, self.copied = {}, set(), set()
         self.offers, self.questions = [], []  # each PUT's frame and query; each question's frames
         threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
@@ -122,6 +123,10 @@ class _Handler(BaseHTTPRequestHandler):
 
     def do_PUT(self):
         buffer, address = self.server, urlsplit(self.path)
+        if address.path.endswith("/extent"):
+            status = buffer.extent_status
+            buffer.extents.append((self.path, json.loads(self.read())))
+            return self.answer(status, {})
         frame, query = int(address.path.rpartition("/")[2]), dict(parse_qsl(address.query))
         buffer.offers.append((frame, query))
         data, mood = self.read(), self.living_mood()
@@ -149,7 +154,7 @@ class _Handler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         """Answers a lookout, as a keeper would."""
-        certificate = dict(parse_qsl(urlsplit(self.path).query))["certificate"]
+        certificate = dict(parse_qsl(urlsplit(self.path).query)).get("certificate", "")
         self.answer(200, certificate.split() == self.server.revoked.split())
 
     def do_POST(self):
@@ -167,6 +172,6 @@ class _Handler(BaseHTTPRequestHandler):
 
         said = {"busy": {"Butterfly_Sites": "taking"}, "owed": {"Butterfly_Sites": "taking", "Butterfly_Backlog": "outage"}}
         if buffer.delay or buffer.uplink.rate < float("inf"):
-            said["well"] = {"Butterfly_Sites": "heard"}
+            said["well"] = {"Butterfly_Stores": "heard"}
         self.answer(200, [state(**each) for each in asked], **said.get(mood, {}))
         buffer.questions.append({each["frame"] for each in asked})

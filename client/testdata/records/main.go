@@ -20,6 +20,14 @@ func check(err error) {
 	}
 }
 
+func end(variable string) *uint32 {
+	n, err := strconv.ParseUint(os.Getenv(variable), 10, 32)
+	if err != nil {
+		return nil
+	}
+	return new(uint32(n))
+}
+
 func main() {
 	const wait = 30 * time.Second
 	ctx := context.Background()
@@ -34,6 +42,9 @@ func main() {
 		memory, err := strconv.ParseInt(os.Args[2], 10, 64)
 		check(err)
 		sender := c.NewSender("s000", memory)
+		if extent := (client.Extent{From: end("EXTENT_FROM"), To: end("EXTENT_TO")}); extent != (client.Extent{}) {
+			sender.StateExtent(1, extent)
+		}
 		defer func() { check(sender.Flush(ctx)) }()
 		send = func(n uint32, data []byte) error { return sender.Send(ctx, 1, n, data, wait) }
 	}

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <utility>
@@ -50,6 +51,17 @@ struct UnsentError : std::runtime_error {
 
   std::vector<Frame> frames;    // These may be the only copies. There are none if Options::on_loss has had them.
   std::vector<Name> forgotten;  // The Sender had let their bytes go in an outage of both sites.
+};
+
+// Where a stream begins and ends in a run. It then owes just those frames, whatever the run's length.
+struct Extent {
+  std::optional<std::uint32_t> from;  // its first frame
+  std::optional<std::uint32_t> to;    // one more than its last
+};
+
+// No keeper has accepted an extent. The frames are not affected.
+struct ExtentError : std::runtime_error {
+  using std::runtime_error::runtime_error;
 };
 
 struct Options {
@@ -97,6 +109,9 @@ class Sender {
 
   // Takes a frame, and returns at once unless Options::memory is used up.
   void send(Frame frame);
+  // States one end of the stream's extent, or both, each once. It returns at once, and no frame waits for it. flush waits up to 30 s
+  // for a keeper to accept it, and otherwise throws ExtentError. A Sender states no end by itself, since a readout that stops may have failed.
+  void state_extent(std::uint64_t run, Extent extent);
   // Returns when every frame that was sent before has had its outcome, and is on two machines, or its buffer still has it after two seconds
   // in which no site has taken any. Throws UnsentError, once for each frame, for losses that on_loss has not had.
   void flush();

@@ -193,7 +193,8 @@ class Kept:
                 for i in range(0, len(asked), MAX_KEPT):
                     more, said = ask_copies(self._connection, holder.url, run, self._stream, asked[i : i + MAX_KEPT], silence)
                     states += more
-                    sites = "taking" if sites == "taking" or "copied" in more else said.get("Butterfly-Sites", "")
+                    word = said.get("Butterfly-Sites") or said.get("Butterfly-Stores", "")
+                    sites = "taking" if sites == "taking" or "copied" in more else word
                     owed = said.get("Butterfly-Backlog") == "outage"
         return states, sites, owed
 
@@ -213,7 +214,7 @@ class Kept:
                     frame.stranded, frame.expendable = None, frame.expendable or holder.is_behind
                     if holder.cut_off and asked - frame.taken >= COPIED_SOON:
                         frame.vouched = asked
-                    if not sites or holder.owed:  # an outage is no fault of the buffer's
+                    if not sites:  # an outage is no fault of the buffer's
                         frame.trip.end()
                     elif frame.trip.see(asked) and not frame.hastened:
                         late.append(frame)

@@ -14,6 +14,7 @@ from .delivery import Delivery, Receipt
 from .ending import Ending, reprieve
 from .errors import Error, QueueFullError, UnreachableError, Unsent, UnsentError
 from .kept import SHORT_PAUSE, Kept
+from .statements import Statement
 from .values import as_bytes
 
 _log = logging.getLogger("butterfly")
@@ -53,6 +54,7 @@ class Sender:
         self._turns = self._owed_bytes = 0
         self._unsent: list[Unsent] = []
         self._unsent_bytes = 0
+        self._statements: list[Statement] = []  # that no flush has waited for
         self._patience = float("inf")  # until it is closed, or its process is terminated
         self._kept = Kept(self._changed, connection, stream, self._hand_back, is_heard=on_unsent is not None)
         self._connections, self._under_way = connections, 0
@@ -105,6 +107,33 @@ class Sender:
             self._owed_bytes += size
             self._queue.put((self._turns, time.monotonic(), (run, frame, data)))
 
+    def state_extent(self, run: int, *, start: int | None = None, stop: int | None = None) -> None:
+        """Says that the stream's first frame in a run is `start`, that its last is `stop` - 1, or both. Each can be said once.
+
+        It returns at once, and no frame waits for it. `flush` raises an Error unless a keeper has accepted it.
+        A sender states no end by itself, since a readout that stops may have failed.
+        """
+        ends = {name: operator.index(end) for name, end in (("from", start), ("to", stop)) if end is not None}
+        if not ends:
+            raise ValueError("an extent needs start, stop or both")
+        if os.getpid() != self._process:
+            raise Error("a forked process must make a sender of its own")
+        with self._changed:
+            if self._closed.is_set():
+                raise Error(_CLOSED)
+            self._statements.append(Statement(self._connection, self._closed, operator.index(run), self._stream, ends))
+
+    def _await_statements(self, flush_began: float) -> list[str]:
+        failures = []
+        for statement in list(self._statements):
+            if failure := statement.failure(flush_began):
+                _log.error("%s", failure)
+                failures.append(failure)
+            with self._changed:
+                if statement in self._statements:
+                    self._statements.remove(statement)
+        return failures
+
     def _make_room(self, size: int, block: bool) -> bool:
         """A frame that is larger than all the memory fits once it is alone."""
         used = self._owed_bytes + self._unsent_bytes
@@ -120,6 +149,7 @@ class Sender:
         has lost them or is silent, and which none has taken again within the client's patience.
         It does not wait for frames that other threads send meanwhile.
         """
+        unstated = self._await_statements(time.monotonic())
         with self._changed:
             last = self._turns
             self._changed.wait_for(lambda: next(iter(self._owed), last + 1) > last)
@@ -134,6 +164,8 @@ class Sender:
             forgotten, kept.lost_forgotten = kept.lost_forgotten, []
         if unsent or forgotten:
             raise UnsentError(unsent, forgotten)
+        if unstated:
+            raise Error("; ".join(unstated))
 
     def close(self) -> None:
         """Stops, and hands back the frames that no buffer has, as `flush` does. Call that first."""
