@@ -87,6 +87,9 @@ func TestAColdObjectIsRestored(t *testing.T) {
 	a.door = func(w http.ResponseWriter, r *http.Request) bool {
 		if w.Header().Set("X-Amz-Storage-Class", "GLACIER"); restores.Load() > 0 {
 			w.Header().Set("X-Amz-Restore", `ongoing-request="false"`)
+		} else if r.Method == http.MethodGet {
+			w.WriteHeader(http.StatusForbidden)
+			return true
 		}
 		asked := func(r *http.Request) bool { return r.URL.Query().Has("restore") && restores.Add(1) > 0 }
 		return refuse(http.StatusAccepted, asked)(w, r)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/smithy-go/encoding/httpbinding"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -164,7 +165,7 @@ func (a *Archive) access(ctx context.Context, method, path string, query url.Val
 	if err != nil {
 		return Access{}, err
 	}
-	x.Token = ""
+	x.Token, req.URL.RawPath = "", httpbinding.EscapePath(req.URL.Path, false) // S3 escapes more than Go does
 	x.URL, _, err = signer.NewSigner().PresignHTTP(ctx, aws.Credentials{AccessKeyID: id, SecretAccessKey: key}, req,
 		"UNSIGNED-PAYLOAD", "s3", a.config.S3Region, time.Now(),
 		func(o *signer.SignerOptions) { o.DisableURIPathEscaping = true })

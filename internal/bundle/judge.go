@@ -74,7 +74,8 @@ func (a *Archive) judge(ctx context.Context, files []File, listed listing) (map[
 
 func (a *Archive) checkListed(ctx context.Context, f File) (Standing, error) {
 	if a.config.S3Region != "" {
-		return a.checkObject(ctx, f)
+		_, err := a.checkObject(ctx, f)
+		return Standing{}, err
 	}
 	return Standing{OnDisk: true}, a.checkDigest(ctx, f)
 }

@@ -19,15 +19,22 @@ func (v Version) receipt() string {
 	return fmt.Sprintf("%sread/%x", manifests, sha256.Sum256(fmt.Appendln(nil, v.file.Path, v.file.Adler32, v.etag)))
 }
 
-// checkProven is checkListed, and also looks for an S3 object's receipt.
+// checkProven is checkListed, and also finds out whether an S3 object is cold, and whether it has a receipt.
 func (a *Archive) checkProven(ctx context.Context, f File) (Standing, error) {
-	st, err := a.checkListed(ctx, f)
-	if err != nil || !st.Unproven {
-		return st, err
+	if a.config.S3Region == "" {
+		return a.checkListed(ctx, f)
 	}
-	read, err := a.exists(ctx, st.Version.receipt())
-	st.Unproven = !read
-	return st, err
+	o, err := a.checkObject(ctx, f)
+	if err != nil {
+		return Standing{}, err
+	}
+	cold, err := a.cold(ctx, f, o)
+	if err != nil {
+		return Standing{}, err
+	}
+	version := Version{f, o.Get("ETag")}
+	read, err := a.exists(ctx, version.receipt())
+	return Standing{OnDisk: !cold, Unproven: !read, Version: version}, err
 }
 
 // NoteRead is told that an Unproven file has since been read back, and was sound.
@@ -35,7 +42,7 @@ func (a *Archive) NoteRead(ctx context.Context, v Version) error {
 	now, err := a.checkObject(ctx, v.file)
 	if err != nil {
 		return err
-	} else if now.Version != v {
+	} else if now.Get("ETag") != v.etag {
 		return errors.New("it changed while it was read back")
 	}
 	if v.etag != "" {

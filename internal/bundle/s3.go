@@ -22,34 +22,41 @@ var partSize int64 = 1 << 30
 // An object is what S3 says of a file without reading it.
 type object struct{ http.Header }
 
-// cold reports whether it is in a storage class from which it must be restored, as from tape, and is not.
-func (o object) cold() bool {
-	class := o.Get("X-Amz-Storage-Class")
-	return (class == "GLACIER" || class == "DEEP_ARCHIVE" || o.tiered()) &&
-		!strings.Contains(o.Get("X-Amz-Restore"), `ongoing-request="false"`)
-}
-
 func (o object) tiered() bool { return o.Get("X-Amz-Archive-Status") != "" }
 
-func (a *Archive) checkObject(ctx context.Context, f File) (Standing, error) {
+// restoring reports whether S3 is restoring the object, or has a restored copy of it.
+func (o object) restoring() bool { return o.Get("X-Amz-Restore") != "" }
+
+// cold reports whether an object must be restored, as from tape, before it can be read. Each site names its own storage
+// classes, so it asks for one byte of any object that has a class. The key has just been good for a HEAD, which needs
+// the same permission, so 403 can only mean InvalidObjectState.
+func (a *Archive) cold(ctx context.Context, f File, o object) (bool, error) {
+	if o.restoring() {
+		return !strings.Contains(o.Get("X-Amz-Restore"), `ongoing-request="false"`), nil
+	} else if o.Get("X-Amz-Storage-Class") == "" && !o.tiered() {
+		return false, nil
+	}
+	_, err := a.do(ctx, http.MethodGet, f.Path, http.Header{"Range": {"bytes=0-0"}})
+	if errors.Is(err, statusError(http.StatusForbidden)) {
+		return true, nil
+	}
+	return false, err
+}
+
+// checkObject compares an object's size, with one HEAD.
+func (a *Archive) checkObject(ctx context.Context, f File) (object, error) {
 	header, err := a.do(ctx, http.MethodHead, f.Path, nil)
-	if err != nil {
-		return Standing{}, err
+	if size := header.Get("Content-Length"); err == nil && size != strconv.FormatInt(f.Size, 10) {
+		err = fmt.Errorf("%w: the archive has %s bytes, not %d", ErrDiffers, size, f.Size)
 	}
-	if size := header.Get("Content-Length"); size != strconv.FormatInt(f.Size, 10) {
-		return Standing{}, fmt.Errorf("%w: the archive has %s bytes, not %d", ErrDiffers, size, f.Size)
-	}
-	return Standing{OnDisk: !object{header}.cold(), Unproven: true, Version: Version{f, header.Get("ETag")}}, nil
+	return object{header}, err
 }
 
 // thaw is stage for S3. A restored copy lapses by itself.
 func (a *Archive) thaw(ctx context.Context, files []File) (online []File, waiting error) {
 	var mu sync.Mutex
 	err := checkEach(ctx, files, func(ctx context.Context, f File) error {
-		header, err := a.do(ctx, http.MethodHead, f.Path, nil)
-		if o := (object{header}); err == nil && o.cold() {
-			err = cmp.Or(a.restore(ctx, f, o), ErrStaging)
-		}
+		err := a.thawObject(ctx, f)
 		mu.Lock()
 		defer mu.Unlock()
 		switch {
@@ -65,10 +72,33 @@ func (a *Archive) thaw(ctx context.Context, files []File) (online []File, waitin
 	return online, cmp.Or(err, waiting)
 }
 
-func (a *Archive) restore(ctx context.Context, f File, o object) error {
-	if o.Get("X-Amz-Restore") != "" {
-		return nil
+// thawObject returns nil if an object can be read now, and otherwise has it restored.
+func (a *Archive) thawObject(ctx context.Context, f File) error {
+	header, err := a.do(ctx, http.MethodHead, f.Path, nil)
+	if err != nil {
+		return err
 	}
+	o := object{header}
+	cold, err := a.cold(ctx, f, o)
+	switch {
+	case err != nil:
+		return err
+	case !cold:
+		a.staging.noteCame(f)
+		return nil
+	case !o.restoring() && !a.staging.of(f).since.IsZero():
+		a.release(ctx, f)
+		return errors.New("the archive has accepted a request to restore it, and has then left it cold")
+	case !o.restoring():
+		if err := a.restore(ctx, f, o); err != nil {
+			return err
+		}
+	}
+	a.staging.noteAsked([]File{f})
+	return a.staging.waiting(f, restorePatience)
+}
+
+func (a *Archive) restore(ctx context.Context, f File, o object) error {
 	body := "<RestoreRequest><Days>2</Days></RestoreRequest>"
 	if o.tiered() {
 		body = "<RestoreRequest/>"

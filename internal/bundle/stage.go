@@ -26,6 +26,8 @@ const (
 	askAgainAfter = 30 * time.Second
 	// tapePatience is for how long the tape may bring nothing at all before that is reported.
 	tapePatience = time.Hour
+	// restorePatience is the same for S3, whose coldest classes promise a restore only within twelve hours.
+	restorePatience = 13 * time.Hour
 )
 
 // ErrStaging is no failure: ask again later.
@@ -50,12 +52,13 @@ func (s *staging) of(f File) staged {
 	return s.files[f.Path]
 }
 
-func (s *staging) noteAsked(files []File, request string) {
+// noteAsked is given the request's ID, if it has one. S3's have none.
+func (s *staging) noteAsked(files []File, request ...string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, f := range files {
 		was := s.files[f.Path]
-		s.files[f.Path] = staged{requests: append(was.requests, request), since: cmp.Or(was.since, time.Now())}
+		s.files[f.Path] = staged{requests: append(was.requests, request...), since: cmp.Or(was.since, time.Now())}
 	}
 }
 
@@ -69,12 +72,11 @@ func (s *staging) noteCame(f File) {
 }
 
 // waiting is ErrStaging, unless the tape makes no progress.
-func (s *staging) waiting(f File) error {
+func (s *staging) waiting(f File, patience time.Duration) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if was, asked := s.files[f.Path]; asked && min(time.Since(was.since), time.Since(s.lastCame)) > tapePatience {
-		return fmt.Errorf("%s is asked for, and the archive's tape has brought nothing for over %v", f.Path,
-			tapePatience)
+	if was, asked := s.files[f.Path]; asked && min(time.Since(was.since), time.Since(s.lastCame)) > patience {
+		return fmt.Errorf("%s is asked for, and the archive's tape has brought nothing for over %v", f.Path, patience)
 	}
 	return ErrStaging
 }
@@ -145,6 +147,7 @@ func (t tapeAPI) arrived(ctx context.Context, f File, where, progress tapeFile) 
 		return true, nil
 	case t.staging.of(f).came:
 		t.release(ctx, f)
+		return false, fmt.Errorf("%s came from tape, and left the archive's disk before it could be read", f.Path)
 	case progress.Error != "" || progress.State == "FAILED" || progress.State == "CANCELLED":
 		t.release(ctx, f)
 		return false, fmt.Errorf("the archive cannot fetch %s from tape: %s %s", f.Path, progress.State, progress.Error)
@@ -197,7 +200,7 @@ func (t tapeAPI) request(ctx context.Context, offline []File) error {
 		}
 		t.staging.noteAsked(files, answer.RequestID)
 	}
-	return t.staging.waiting(offline[0])
+	return t.staging.waiting(offline[0], tapePatience)
 }
 
 // release ends the requests for a file. If the archive does not hear of that, the pin lapses by itself.

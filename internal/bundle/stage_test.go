@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/lab/archivetest"
@@ -98,6 +99,8 @@ func TestAStagedFileThatIsDroppedIsAskedForAgain(t *testing.T) {
 			return 0
 		}
 	})
+	r.try()
+	expect(t, r.try(), "before it could be read") // bug 5004
 	r.finish()
 }
 
@@ -128,4 +131,46 @@ func TestAMendedAuthorityIsRead(t *testing.T) {
 	archive = assert.Must(archive.Reopen(config))
 	defer archive.Close()
 	expect(t, archive.Claim(t.Context(), "a", "b"), "")
+}
+
+// newColdReading is of an S3 class whose name is the site's own.
+func newColdReading(t *testing.T) *reading {
+	r := &reading{t: t, tape: archivetest.StartS3(t), left: []File{fileOf("7/0", []byte("x"))}}
+	r.archive = assert.Must(OpenArchive(r.tape.Archive))
+	t.Cleanup(r.archive.Close)
+	expect(t, r.archive.Put(t.Context(), r.left[0], senderOf([]byte("x"))), "")
+	r.tape.Do(func() { r.tape.Files["7/0"].Locality = "TAPE" })
+	return r
+}
+
+// Bug 5005.
+func TestAColdClassOfAnyNameIsRestored(t *testing.T) {
+	r := newColdReading(t)
+	if assert.Must(r.archive.Judge(t.Context(), r.left))[r.left[0]].OnDisk {
+		t.Error("the object is taken to be warm")
+	}
+	r.finish()
+}
+
+// Bug 5004.
+func TestARestoreThatFailsOrNeverEndsIsReported(t *testing.T) {
+	r := newColdReading(t)
+	r.tape.Do(func() { r.tape.Busy, r.tape.Files["7/0"].Mishaps = true, 1 })
+	for _, want := range []string{ErrStaging.Error(), "has then left it cold", ErrStaging.Error(), ErrStaging.Error()} {
+		expect(t, r.try(), want)
+	}
+	r.archive.staging.files["7/0"] = staged{since: time.Now().Add(-2 * restorePatience)}
+	expect(t, r.try(), "has brought nothing")
+	r.tape.Do(func() { r.tape.Busy = false })
+	r.finish()
+}
+
+// Bug 5024.
+func TestAnS3PathIsSignedAsS3EscapesIt(t *testing.T) {
+	config := archivetest.StartS3(t).Archive
+	config.URL += "/year=2027/a:b+c d"
+	access := assert.Must(assert.Must(OpenArchive(config)).ReadAccess(t.Context(), File{Path: "7/x.tar"}))
+	if !strings.Contains(access.URL, "/year%3D2027/a%3Ab%2Bc%20d/7/x.tar?") {
+		t.Errorf("the address is %s", access.URL)
+	}
 }

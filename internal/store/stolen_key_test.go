@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -34,7 +35,7 @@ const robbedCluster = `name: test
 sites: [a, b]
 standby_count: 0
 programs: {prompt: {command: [first]}}
-retention: {archives: {a: {url: "%s", disk_only: true, ca: on-keepers-only.pem}}}
+retention: {archives: {a: {url: "%s", disk_only: true, ca: archive.pem}}}
 nodes:
   - {name: buffer, location: readout, role: buffer, addr: "h1:1", dir: d, capacity: 1GB, streams: [s]}
   - {name: sa, location: a, role: store, addr: "h3:1", dir: d}
@@ -217,7 +218,11 @@ func TestAStoreEvictsOnlyWhatItsOwnArchiveHas(t *testing.T) {
 	v := newVictim(t, server.URL+"/true")
 	contents := bundle.Contents{Run: bundle.Run{Number: 1}, Stream: "s", Range: frame.Range{To: 1}}
 	contents.Copies = []frame.Copy{v.frame}
-	loan := bundle.Loan{CA: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})}
+	ca := v.Config.Now().Retention.Archives["a"].CA
+	authority := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	assert.Must(0, os.WriteFile(ca, authority, 0o600))
+	keepers := assert.Must(bundle.OpenArchive(*v.Config.Now().Retention.Archives["a"]))
+	loan := assert.Must(keepers.Lend(t.Context(), contents.File()))
 	m := new(clustermap.Map)
 	evictTo := func(dir string) error {
 		file := assert.Must(v.Maps.Own.ParseBeside(fmt.Appendf(nil, robbedCluster, server.URL+dir)))
@@ -241,6 +246,11 @@ func TestAStoreEvictsOnlyWhatItsOwnArchiveHas(t *testing.T) {
 		}
 	}
 	files.Store("/true/"+contents.File().Path, contents.File())
+	assert.Must(0, os.Remove(ca))
+	if err := evictTo("/true"); err == nil || !v.has(v.frame) { // bug 6001
+		t.Fatalf("a store that cannot tell the archive from an impostor gave %v", err)
+	}
+	assert.Must(0, os.WriteFile(ca, authority, 0o600))
 	if err := evictTo("/true"); err != nil || v.has(v.frame) {
 		t.Errorf("a frame that the archive has is kept: %v", err)
 	}

@@ -43,9 +43,10 @@ type File struct {
 	Data            []byte
 	Locality, Error string
 	// Mishaps is how many more attempts to read it from tape fail.
-	Mishaps int
-	adler   uint32
-	etag    string // set once it has rotted
+	Mishaps   int
+	adler     uint32
+	etag      string // set once it has rotted
+	restoring bool
 }
 
 // Spoil changes a bit of every block.

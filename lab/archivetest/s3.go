@@ -25,13 +25,17 @@ func StartS3(t testing.TB) *Archive {
 func (a *Archive) serveObject(w http.ResponseWriter, r *http.Request, f *File) {
 	cold := f.Locality == "TAPE"
 	if cold {
-		w.Header().Set("X-Amz-Storage-Class", "GLACIER")
+		w.Header().Set("X-Amz-Storage-Class", "TAPE") // a site's own name
+	}
+	if cold && f.restoring && !a.Busy {
+		f.Locality, f.restoring, cold = "DISK_AND_TAPE", false, false
+	} else if cold && f.restoring {
+		w.Header().Set("X-Amz-Restore", `ongoing-request="true"`)
 	}
 	switch {
 	case r.URL.Query().Has("restore"):
-		if w.WriteHeader(http.StatusAccepted); !a.Busy {
-			f.Locality = "DISK_AND_TAPE"
-		}
+		f.restoring, f.Mishaps = f.Mishaps == 0, max(f.Mishaps-1, 0)
+		w.WriteHeader(http.StatusAccepted)
 	case r.Method == http.MethodGet && cold:
 		w.WriteHeader(http.StatusForbidden)
 	default:

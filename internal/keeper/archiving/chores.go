@@ -22,6 +22,8 @@ const (
 	streamsAtOnce = 16
 	// runsAtOnce bounds a loop's chores. It begins another only while the archive keeps all the others waiting.
 	runsAtOnce = 4
+	// stuckAfter is how many failures make a job stuck.
+	stuckAfter = 3
 )
 
 // A chore is what one loop does for one run.
@@ -46,6 +48,10 @@ var stagedAtOnce = map[string]int{evicting: 1, scrubbing: runsAtOnce}
 // A job is a chore, from its first try until it is done or no longer due. The Service's mu guards it.
 type job struct {
 	setback
+	// failures counts the tries that have failed, and failure is the last one's error. A try that only waits resets
+	// them only if it has moved a file, since a tape may accept every request and then fail it.
+	failures int
+	failure  error
 	// place is that of the archive which it works with.
 	place uint32
 	// cancel ends the try that is under way, and is nil between tries.
@@ -160,7 +166,7 @@ func (s *Service) next(verb string, due []run, cancel func()) (run, *job) {
 		if j := s.jobs[c]; j.cancel == nil && time.Now().After(j.until) {
 			j.cancel = cancel
 			return r, j
-		} else if errors.Is(j.err, bundle.ErrStaging) {
+		} else if errors.Is(j.err, bundle.ErrStaging) && j.failures < stuckAfter {
 			staging++
 		}
 	}
@@ -175,15 +181,20 @@ func (s *Service) noteOutcome(c chore, err error) {
 		delete(s.jobs, c)
 		return
 	}
-	if !passing(err) && !errors.Is(err, errNoRoom) && (j.pause < longestPause || passing(j.err)) {
-		s.Log.Warn("cannot yet finish "+c.verb+" a run", "run", c.run, "error", err)
+	switch progressed := j.notes.progressed.Swap(false); {
+	case !passing(err):
+		if j.failures, j.failure = j.failures+1, c.explain(err); j.failures <= stuckAfter && !errors.Is(err, errNoRoom) {
+			s.Log.Warn("cannot yet finish "+c.verb+" a run", "run", c.run, "error", err)
+		}
+	case progressed:
+		j.failures = 0
 	}
-	if passing(err) != passing(j.err) { // waiting is no failure
+	if passing(err) != passing(j.err) && j.failures < stuckAfter {
 		j.pause = 0
 	}
 	pause := min(max(2*j.pause, time.Second), longestPause)
 	if errors.Is(err, errNoRoom) { // which is found without asking the archive
-		pause = time.Second
+		pause, j.failures = time.Second, 0
 	}
 	j.setback = setback{c.explain(err), pause, time.Now().Add(pause)}
 }

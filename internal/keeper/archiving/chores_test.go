@@ -2,12 +2,14 @@ package archiving
 
 import (
 	"errors"
+	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/node"
 )
 
 // Bug 2329.
@@ -41,5 +43,24 @@ func TestARecallIsNotStuckWhileAnEvictionMakesItsRoom(t *testing.T) {
 		if (recalls[2].Problem != "") != (eviction.err != nil) || recalls[2] == (delay{}) {
 			t.Errorf("the eviction's error is %v, and the recall's delay %+v", eviction.err, recalls[2])
 		}
+	}
+}
+
+// Bug 5004.
+func TestFailuresBetweenWaitsAreReportedUntilAFileMoves(t *testing.T) {
+	c, j := chore{evicting, 1}, &job{}
+	s := &Service{Node: &node.Node{Log: slog.New(slog.DiscardHandler)}, jobs: map[chore]*job{c: j}}
+	for range stuckAfter {
+		s.noteOutcome(c, errors.New("the drive is broken"))
+		s.noteOutcome(c, bundle.ErrStaging)
+	}
+	if problem, _ := s.problems(site{}); !strings.Contains(problem, "the drive is broken") {
+		t.Errorf("the problem is %q", problem)
+	}
+	v := &visit{notes: &j.notes, transfers: make(transfers, 1)}
+	v.transfer(t.Context(), "GET", bundle.File{}, func() error { return nil })
+	s.noteOutcome(c, bundle.ErrStaging)
+	if problem, _ := s.problems(site{}); problem != "" {
+		t.Errorf("the tape works again, and the problem is %q", problem)
 	}
 }

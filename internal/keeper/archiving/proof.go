@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -67,6 +68,8 @@ type notes struct {
 	files    sync.Map // true for one that has been read back, and false for one that was sent and has not
 	versions sync.Map // the last of each file that was read back for being Unproven
 	finished sync.Map // when a scrub has checked each part of its run
+	// progressed says that the present try has moved a file.
+	progressed atomic.Bool
 }
 
 func (n *notes) of(p parcel) (read, known bool) {

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -52,7 +51,7 @@ func (s *Service) problems(now site) (first string, recalls map[uint64]delay) {
 	defer s.mu.Unlock()
 	makesRoom := slices.ContainsFunc(toEvict, func(r run) bool {
 		j := s.jobs[chore{evicting, r.id}]
-		return j == nil || j.err == nil || passing(j.err)
+		return j == nil || j.err == nil || passing(j.err) && j.failures < stuckAfter
 	})
 	inOrder := func(a, b chore) int { return cmp.Or(cmp.Compare(a.run, b.run), cmp.Compare(a.verb, b.verb)) }
 	for _, c := range slices.SortedFunc(maps.Keys(s.jobs), inOrder) {
@@ -64,17 +63,17 @@ func (s *Service) problems(now site) (first string, recalls map[uint64]delay) {
 	return first, recalls
 }
 
-// delay also says why a job is stuck, if it has failed three times or a request is overdue.
+// delay also says why a job is stuck, if it keeps failing or a request is overdue.
 func (j *job) delay(c chore, makesRoom bool) (d delay, stuck string) {
 	switch overdue := j.waits.Overdue(); {
 	case overdue != nil:
 		d.Waiting = c.explain(overdue).Error()
 		return d, d.Waiting
+	case j.failures >= stuckAfter:
+		return delay{Problem: j.failure.Error()}, j.failure.Error()
 	case j.err == nil || errors.Is(j.err, errOvertaken):
 	case passing(j.err) || errors.Is(j.err, errNoRoom) && makesRoom:
 		d.Waiting = j.err.Error()
-	case j.pause > 2*time.Second:
-		return delay{Problem: j.err.Error()}, j.err.Error()
 	default:
 		d.Problem = j.err.Error()
 	}

@@ -156,6 +156,10 @@ func (t transfers) do(ctx context.Context, transfer func() error) error {
 func (v *visit) transfer(ctx context.Context, method string, f bundle.File, do func() error) error {
 	return v.transfers.do(ctx, func() error {
 		defer bundle.Await(ctx, method+" "+f.Path, f.Size)()
-		return do()
+		err := do()
+		if err == nil {
+			v.notes.progressed.Store(true)
+		}
+		return err
 	})
 }
