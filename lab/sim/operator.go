@@ -158,7 +158,8 @@ func (w *world) call(r *runHistory, k *process, command Command) {
 	var pass struct{ State string } // empty, unless the answer is a pass
 	read := func(answer io.Reader) error { return json.NewDecoder(answer).Decode(&pass) }
 	status, err := k.askWith(w.tokenFor(command), "", method, path, body, read)
-	if refused, _ := errors.AsType[refusal](err); status == http.StatusPreconditionRequired && r.repeatsAnEnd(c) {
+	mayNeedVersion := c.Verb != EndRun || r.repeatsAnEnd(c)
+	if refused, _ := errors.AsType[refusal](err); status == http.StatusPreconditionRequired && mayNeedVersion {
 		status, err = k.askWith(w.tokenFor(command), refused.version, method, path, body, read)
 	}
 	c.status, c.state, c.answered = status, pass.State, w.now()
