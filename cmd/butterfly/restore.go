@@ -39,6 +39,13 @@ and gives way to one that starts meanwhile. After an interruption, run the same 
 	// This restores a run in instalments; the gain was not measured. It is off so that a bundle which was forgotten is an error. Turn it on when
 	// the bundles do not fit the disk at once, or only some are wanted. journal/archive.md is about restores, but not about this switch.
 	partial := cmd.Flags().Bool("partial", false, "take only some of the run's bundles, and leave the new run open for more")
+	// This is off because a frame that came late is in a bundle of its own, which may have been forgotten. Turn it on
+	// once you have given every bundle that the archive has of the run. See journal/a-copy-goes-on-proof.md.
+	acceptLost := cmd.Flags().Bool(
+		"accept-lost",
+		false,
+		"say that these are all the bundles, so that the frames which they list as lost are so",
+	)
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, files []string) error {
 		old, err := checkBundles(files, *partial)
 		if err != nil {
@@ -51,7 +58,7 @@ and gives way to one that starts meanwhile. After an interruption, run the same 
 		if err != nil {
 			return err
 		}
-		if err := old.checkWith(runs); err != nil && !*partial {
+		if err := old.checkWith(runs, *acceptLost); err != nil && !*partial {
 			return cli.UsageError(err)
 		}
 		if err := s.openRestored(ctx, run, runs, old, *program); err != nil {

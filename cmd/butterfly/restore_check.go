@@ -11,6 +11,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // A bundle says what was known when it was made, and is never changed. So a restore goes by all its bundles together,
@@ -24,6 +25,8 @@ type restorable struct {
 	filled  []string // the streams that have any
 	// later is the contents that some bundle marks as a conflict.
 	later map[content]bool
+	// lost and given are, by stream, the frames that some bundle lists as lost, and that some bundle has.
+	lost, given map[string]frame.Set
 }
 
 // A content is some bytes that were sent as a frame.
@@ -37,6 +40,7 @@ type content struct {
 func checkBundles(files []string, partial bool) (restorable, error) {
 	var all bundle.Collection
 	old, bundleOf := restorable{later: map[content]bool{}}, map[content]string{}
+	old.lost, old.given = map[string]frame.Set{}, map[string]frame.Set{}
 	for _, file := range files {
 		if err := withBundle(file, func(r *bundle.Reader) error {
 			if !all.Add(r.Index) {
@@ -45,7 +49,9 @@ func checkBundles(files []string, partial bool) (restorable, error) {
 			if len(r.Index.Members) > 0 && !slices.Contains(old.filled, r.Index.Stream) {
 				old.filled = append(old.filled, r.Index.Stream)
 			}
+			old.lost[r.Index.Stream] = old.lost[r.Index.Stream].Union(r.Index.LostFrames())
 			for _, m := range r.Index.Members {
+				old.given[r.Index.Stream] = old.given[r.Index.Stream].With(m.Frame)
 				c := content{r.Index.Stream, m.Frame, m.Checksum}
 				if bundleOf[c] = r.Name; m.Conflict {
 					old.later[c] = true
@@ -116,13 +122,24 @@ func checkNeighbours(files []string, all *bundle.Collection) error {
 }
 
 // checkWith refuses if the run is one of a cluster's, which knows of more frames than the bundles have.
-func (old restorable) checkWith(runs []client.Run) error {
+// Unless the cluster knows that there were no more, a frame that they list as lost may have come later. Only the user
+// can then say that it is lost.
+func (old restorable) checkWith(runs []client.Run, acceptLost bool) error {
 	for _, r := range runs {
 		same := r.Run == old.Number && r.Opened.Equal(old.Opened) && (!r.Opened.IsZero() || r.Frames == old.Frames)
 		had := slices.Max(append(slices.Collect(maps.Values(r.Archived)), r.Saved+r.BeyondEnd, r.Removed))
 		if same && had > old.count {
 			return fmt.Errorf("run %d had %d frames, and these bundles have %d. Those of its late frames are "+
 				"missing: give them too, or give --partial", old.Number, had, old.count)
+		}
+		acceptLost = acceptLost || same && had == old.count
+	}
+	for _, stream := range old.Streams {
+		lost := old.lost[stream].Minus(old.given[stream]).Intersect(frame.Span(0, old.LengthOf(stream)))
+		if !lost.Empty() && !acceptLost {
+			return fmt.Errorf("these bundles list frames %.200s of %s as lost, and this cluster cannot tell whether "+
+				"those came later, in other bundles. If the archive has no others of run %d, give --accept-lost. "+
+				"Otherwise give them too, or give --partial", lost, stream, old.Number)
 		}
 	}
 	return nil

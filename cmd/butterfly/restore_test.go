@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -60,6 +61,40 @@ func TestAForgottenBundleOfLateFramesIsNoticed(t *testing.T) {
 	}
 	if _, err := checkBundles([]string{early}, false); err == nil {
 		t.Error("a frame is taken for lost, and its bundle lies beside the other")
+	}
+}
+
+// Bug 3121.
+func TestAFrameIsRestoredAsLostOnlyIfTheClusterOrTheUserSaysSo(t *testing.T) {
+	lost := []bundle.Loss{{Range: frame.Range{From: 3, To: 4}, Reason: "never_received"}}
+	early := indexFile(t, runOfFour(), frame.Range{To: 4}, lost, 0, 1, 2)
+	late := indexFile(t, runOfFour(), frame.Range{To: 4}, nil, 3)
+	took, forgot := client.Run{
+		Run:    7,
+		Opened: runOfFour().Opened,
+		Saved:  3,
+	}, client.Run{
+		Run:    7,
+		Opened: runOfFour().Opened,
+	}
+	for name, c := range map[string]struct {
+		files            []string
+		known            client.Run
+		accepted, passes bool
+	}{
+		"another cluster":           {files: []string{early}},
+		"one that kept no count":    {files: []string{early}, known: forgot},
+		"the one that took it":      {files: []string{early}, known: took, passes: true},
+		"the user's word":           {files: []string{early}, accepted: true, passes: true},
+		"with the late frame's too": {files: []string{early, late}, passes: true},
+	} {
+		old, err := checkBundles(c.files, false)
+		if err == nil {
+			err = old.checkWith([]client.Run{c.known}, c.accepted)
+		}
+		if (err == nil) != c.passes || err != nil && !strings.Contains(err.Error(), "--accept-lost") {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }
 

@@ -168,6 +168,9 @@ func trueLosses(losses []Loss) (frames frame.Set) {
 	return frames
 }
 
+// LostFrames is those that were on record as lost when the bundle was made.
+func (x Index) LostFrames() frame.Set { return trueLosses(x.Lost) }
+
 // IndexSender sends a bundle that has no frames, and so needs no store.
 func (c Contents) IndexSender() Sender { return senderOf(c.Lay().Parts[0].Text) }
 
