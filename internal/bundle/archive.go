@@ -13,6 +13,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -36,12 +37,13 @@ type File struct {
 // An Archive is a site's storage for bundles. Only a positive answer about a file
 // counts: silence, an error, or an answer that leaves something out is a failure.
 type Archive struct {
-	config  cluster.Archive
-	base    string // its address
-	ca      []byte
-	http    *http.Client
-	staging *staging
-	loan    *Loan // set in a store, which has no credential
+	config    cluster.Archive
+	base      string // its address
+	ca        []byte
+	http      *http.Client
+	staging   *staging
+	leftovers sync.Map // by the path of the file that was being sent
+	loan      *Loan    // set in a store, which has no credential
 }
 
 // OpenArchive checks that the files which the settings name can be read.
@@ -126,6 +128,9 @@ func (a *Archive) checkDigest(ctx context.Context, f File) error {
 	}
 	return errors.New("the archive does not give its adler32")
 }
+
+// Settings are those with which it was opened.
+func (a *Archive) Settings() cluster.Archive { return a.config }
 
 // Place is that of the archive's settings.
 func (a *Archive) Place() uint32 { return a.config.Place() }

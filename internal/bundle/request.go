@@ -169,11 +169,14 @@ func refusal(resp *http.Response) error {
 	return backoff.Permanent(err)
 }
 
-// codeIn is S3's own word for a refusal, in brackets, or is empty.
+// codeIn is S3's own words for a refusal, in brackets, or is empty.
 func codeIn(body io.Reader) string {
-	var refusal struct{ Code string }
+	var refusal struct{ Code, Message string }
 	if xml.NewDecoder(io.LimitReader(body, 1<<16)).Decode(&refusal) != nil || refusal.Code == "" {
 		return ""
+	}
+	if refusal.Message != "" {
+		return fmt.Sprintf(" (%.60q: %.200q)", refusal.Code, refusal.Message)
 	}
 	return fmt.Sprintf(" (%.60q)", refusal.Code)
 }

@@ -2,7 +2,9 @@ package bundle
 
 import (
 	"context"
+	"crypto/md5"
 	"crypto/rand"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -28,6 +30,15 @@ func (u Upload) Do(ctx context.Context, body Body) (etag string, _ error) {
 	r := u.request(c, http.MethodPut)
 	r.body = body
 	header, err := r.do(ctx)
+	// A bucket with Object Lock demands a checksum. That takes a second reading, so no other archive is sent one.
+	if errors.Is(err, statusError(http.StatusBadRequest)) {
+		sum := md5.New()
+		if err := body.Write(ctx, sum); err != nil {
+			return "", err
+		}
+		r.header = http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum.Sum(nil))}}
+		header, err = r.do(ctx)
+	}
 	return header.Get("ETag"), err
 }
 
@@ -49,6 +60,9 @@ func (a *Archive) putFile(ctx context.Context, f File, send Sender) error {
 	if err := a.makeDirectory(ctx, path.Dir(f.Path)); err != nil {
 		return err
 	}
+	if err := a.removePart(ctx, f); err != nil {
+		return err
+	}
 	part := f
 	part.Path += "." + strings.ToLower(rand.Text()[:8]) + ".part"
 	_, err := a.upload(ctx, part.Path, nil, Upload{Size: f.Size}, send)
@@ -61,9 +75,33 @@ func (a *Archive) putFile(ctx context.Context, f File, send Sender) error {
 	if err != nil {
 		ctx, cancel := forCleanUp(ctx)
 		defer cancel()
-		_, _ = a.do(ctx, http.MethodDelete, part.Path, nil) // one that is left only takes room
+		a.leftovers.Store(f.Path, leftover{part.Path, err})
+		_ = a.removePart(ctx, f) // the next try reports it
 	}
 	return err
+}
+
+// A leftover is the part that a failed upload may have left, and why that failed.
+type leftover struct {
+	path  string
+	cause error
+}
+
+// removePart deletes what a file's last upload has left. An archive that refuses deletions would otherwise gain a whole
+// copy with each try.
+func (a *Archive) removePart(ctx context.Context, f File) error {
+	stored, found := a.leftovers.Load(f.Path)
+	if !found {
+		return nil
+	}
+	left := stored.(leftover)
+	if _, err := a.do(ctx, http.MethodDelete, left.path, nil); err != nil {
+		if there, unknown := a.exists(ctx, left.path); there || unknown != nil {
+			return fmt.Errorf("%v. It is sent again once %s has been deleted: %v", left.cause, left.path, err)
+		}
+	}
+	a.leftovers.Delete(f.Path)
+	return nil
 }
 
 // forCleanUp outlasts a copy that was stopped because another had failed.
