@@ -19,6 +19,10 @@ type ArchiveStatus struct {
 	// UnarchivedBytes are the frames in its stores that it has yet to copy, and EvictableBytes those that it may drop.
 	UnarchivedBytes int64 `json:"unarchived_bytes"`
 	EvictableBytes  int64 `json:"evictable_bytes"`
+	// UnprovenBytes are those that it has copied, and keeps until the archive's tape has given them back.
+	UnprovenBytes int64 `json:"unproven_bytes,omitempty"`
+	// TapeBehind says that so many wait for the tape that the stores are on their way to filling.
+	TapeBehind bool `json:"tape_behind,omitempty"`
 	// Problem says why copying or eviction is stuck.
 	Problem string `json:"problem,omitempty"`
 }

@@ -353,6 +353,8 @@ type Run struct {
 	Deleted      time.Time `json:"deleted,omitzero"`
 	GraceSeconds float64   `json:"grace_s,omitempty"`
 	Purged       bool      `json:"purged,omitempty"`
+	// PurgeWaits says what keeps a deleted run from being purged, besides its grace.
+	PurgeWaits string `json:"purge_waits,omitempty"`
 	// Archive says of a deleted run whether the archive was checked or the check was skipped, and by whom.
 	Archive string `json:"archive,omitempty"`
 	// Removed counts the frames that a purge took, if the archives were found to have them.

@@ -1,5 +1,7 @@
 # Bug 3121: a restore without a late frame's bundle recorded the frame as lost (open in part)
 
+*What was left of this is mended in [a copy goes only on proof](a-copy-goes-on-proof.md).*
+
 **Who found it.** The mend of [bug 2206](bug-2206-left-out-frames-count-as-covered.md) left it.
 
 **How it showed.** A frame was archived as lost, came late, and got a bundle of its own. Given only the earlier bundles, the restore exited 0.

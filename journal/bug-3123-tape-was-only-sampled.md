@@ -1,5 +1,7 @@
 # Bug 3123: an eviction read only one bundle of each stream from tape (open in part)
 
+*What was left of this is mended in [a copy goes only on proof](a-copy-goes-on-proof.md).*
+
 **Who found it.** The mend of [bug 2015](bug-2015-unread-tape.md) left it.
 
 **How it showed.** A run's bundles were only on tape, and it was evicted while some of them had never been read from there. A tape that had spoiled those would have gone unnoticed until a recall.

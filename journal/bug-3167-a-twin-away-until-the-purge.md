@@ -1,5 +1,7 @@
 # Bug 3167: a frame that two buffers took came back, if its store was away until after the purge (open in part)
 
+*What was left of this is mended in [a copy goes only on proof](a-copy-goes-on-proof.md).*
+
 The developer who mended [bug 3044](bug-3044-purge-takes-twins.md) found it.
 
 **Cause.** The copies of two origins were compared only at the purge, so both stores had to answer then.

@@ -1,5 +1,7 @@
 # Bug 3421: a keeper's key can have outputs, results and extra copies removed (open in part)
 
+*The extra copy is mended in [a copy goes only on proof](a-copy-goes-on-proof.md). Outputs and the ledger's backups are still open.*
+
 The developer who mended bug 3161 found it, by listing [every order that removes bytes](warrants.md).
 
 ## Parities, which are mended

@@ -1,5 +1,7 @@
 # Bug 3946: a purge removed the last copies of a run whose bundles the scrub had found gone
 
+*What was left of this is mended in [a copy goes only on proof](a-copy-goes-on-proof.md).*
+
 **Who found it.** An independent test of runs' lives.
 
 **How it showed.** A run passed the archive's check and was deleted. The only archive then lost its bundles. The scrub recorded that, nothing was copied again, `status` was green, and the purge removed all 16 frames.

@@ -1,5 +1,7 @@
 # Bug 4003: the scrub passes an archived file that rots under its stored checksum (open)
 
+*What was left of this is mended in [a copy goes only on proof](a-copy-goes-on-proof.md).*
+
 **Who found it.** A reading of the mend of [bug 3722](bug-3722-the-scrub-of-s3-checked-only-sizes.md).
 
 **How it showed.** An S3 object that had been read back got other bytes, and kept its ETag. The check that a scrub makes passed it, and the one that `verify` makes found it. By reading, it is the same for a WebDAV archive that only remembers an adler32.

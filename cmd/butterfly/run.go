@@ -106,6 +106,8 @@ for the cluster's delete_grace. Then its frames and outputs are removed for good
 Its number cannot be opened again.
 
 Keepers first check that the run is safe in every archive that the cluster file names, also under retention.
+They check again before they remove it. That waits until each tape has given the run back, and
+while any frame is unknown; "butterfly run list" says why.
 
 This needs the ledger's majority. Frames that the deletion did not see are kept, and raise an alarm.
 To delete those too, delete the run again with --force.`,
@@ -114,7 +116,12 @@ To delete those too, delete the run again with --force.`,
 	var options client.DeleteOptions
 	// This frees the room of a run that will never finish; there is no gain to measure. It is off because such a run's frames may be neither saved
 	// nor processed. Turn it on for a run that was abandoned. See journal/run-life.md.
-	cmd.Flags().BoolVar(&options.Force, "force", false, "delete a run that is unfinished, unless it is receiving frames")
+	cmd.Flags().BoolVar(
+		&options.Force,
+		"force",
+		false,
+		"delete a run that is unfinished, unless it is receiving frames; with --now, wait for no silent store",
+	)
 	// This frees the room at once, and not after delete_grace, which is a day by default. It is off because nothing can then be undeleted. Turn it
 	// on when the stores are full and the deletion is certain. See journal/deletion.md.
 	cmd.Flags().BoolVar(&options.Now, "now", false, "remove a run that was deleted before, without waiting for its grace to end")
@@ -230,6 +237,9 @@ func printRuns(w io.Writer, runs []client.Run) {
 		}
 	}
 	for _, r := range runs {
+		if r.PurgeWaits != "" {
+			fmt.Fprintf(w, "Run %d cannot be purged yet: %s.\n", r.Run, r.PurgeWaits)
+		}
 		if r.Archive != "" {
 			fmt.Fprintf(w, "Archive of run %d: %s.\n", r.Run, r.Archive)
 		}

@@ -98,7 +98,6 @@ func (a *Archive) Check(ctx context.Context, files []File, readBack func(context
 		return err
 	}
 	// Tape comes last too. Otherwise a bad file on tape could be replaced by a good one on disk in between.
-	unasked := func(context.Context, File) (Standing, error) { return Standing{}, nil }
 	_, err = a.safeOnDisk(ctx, onDisk, unasked)
 	return err
 }

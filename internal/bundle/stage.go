@@ -90,8 +90,10 @@ func (a *Archive) Fetch(ctx context.Context, files []File, use func(context.Cont
 	for i, f := range online {
 		group.Go(func() error {
 			err := use(running, f)
-			if err == nil {
+			if err == nil || IsLost(err) {
 				a.release(ctx, f)
+			}
+			if err == nil {
 				return nil
 			}
 			if errs[i] = fmt.Errorf("%s: %w", f.Path, err); IsLost(err) {

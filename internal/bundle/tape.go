@@ -132,3 +132,10 @@ func (t tapeAPI) locate(ctx context.Context, files []File) (map[File]tapeFile, e
 	}
 	return said, nil
 }
+
+// Locate is Judge without sizes and checksums, for an archive with tape. It makes one request for many files.
+func (a *Archive) Locate(ctx context.Context, files []File) (map[File]Standing, error) {
+	return a.judge(ctx, files, unasked)
+}
+
+func unasked(context.Context, File) (Standing, error) { return Standing{}, nil }

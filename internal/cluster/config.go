@@ -213,11 +213,18 @@ type Archive struct {
 	// That lets runs be deleted with such an archive; there is no gain to measure. It is off because a Tape REST API that is down looks like none,
 	// and a run would then be deleted before it is on tape. Turn it on for S3, or for an archive that truly has no tape. See journal/archive.md.
 	DiskOnly bool `yaml:"disk_only,omitempty"`
+	// TrustTape lets copies go once the archive says that a bundle is on tape, though the tape has not given it back.
+	// That saves reading each run from tape once. It is off because a tape that spoils bundles would then cost their
+	// frames. Turn it on if the site verifies its own tapes. See journal/a-copy-goes-on-proof.md.
+	TrustTape bool `yaml:"trust_tape,omitempty"`
 	// Credential is a file on each keeper's machine, with a bearer token or S3's ACCESS_KEY:SECRET_KEY.
 	Credential string `yaml:"credential,omitempty"`
 	// CA, if set, is trusted for the archive's certificate, in place of the system's authorities.
 	CA string `yaml:"ca,omitempty"`
 }
+
+// ProvesTape reports whether the archive's tape must give a bundle back before any other copy may go.
+func (a *Archive) ProvesTape() bool { return a != nil && !a.DiskOnly && !a.TrustTape }
 
 // Demand says where a run must be before it is deleted. It is empty if there is no archive.
 func (a *Archive) Demand() string {

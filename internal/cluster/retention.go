@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // Retention has each site copy runs to an archive of its own, and drop their raw frames when it needs the room.
@@ -14,12 +16,27 @@ type Retention struct {
 	EvictAbove float64 `yaml:"evict_above"`
 	// KeepRecalled is for how long frames that somebody has recalled are among the last to go.
 	KeepRecalled time.Duration `yaml:"keep_recalled"`
-	// Outputs names the passes whose outputs are copied too. They stay in the stores. It is empty because outputs
-	// can be made again: name a pass if that would cost too much. See journal/retention.md.
-	Outputs []string `yaml:"outputs,omitempty,flow"`
+	// Outputs names the passes whose outputs are copied too. They stay in the stores. See ArchivesOutputsOf.
+	Outputs PassNames `yaml:"outputs,omitempty,flow"`
 	// Archives is by site. A site that has none evicts nothing, so its stores fill until runs are deleted. It is empty
 	// because only a site knows its archive. Set it before taking runs unattended. See journal/retention.md.
 	Archives map[string]*Archive `yaml:"archives,omitempty"`
+}
+
+// PassNames is a list that may be left out, which is not the same as an empty one.
+type PassNames []string
+
+// IsZero keeps an empty list in a file that is written.
+func (p PassNames) IsZero() bool { return p == nil }
+
+// ArchivesOutputsOf reports whether sites copy a pass's outputs to their archives. Unless the file has a list, they
+// copy those of the passes that every run gets.
+func (c *Config) ArchivesOutputsOf(pass string) bool {
+	if c.Retention.Outputs != nil {
+		return slices.Contains(c.Retention.Outputs, pass)
+	}
+	_, standing := c.Passes[pass]
+	return standing || pass == frame.Prompt
 }
 
 func defaultRetention() Retention { return Retention{EvictAbove: 0.8, KeepRecalled: 24 * time.Hour} }
@@ -27,7 +44,8 @@ func defaultRetention() Retention { return Retention{EvictAbove: 0.8, KeepRecall
 // IsZero leaves the defaults out of a file that is written, and out of its digest.
 func (r Retention) IsZero() bool {
 	d := defaultRetention()
-	return len(r.Archives)+len(r.Outputs) == 0 && r.EvictAbove == d.EvictAbove && r.KeepRecalled == d.KeepRecalled
+	return len(r.Archives) == 0 && r.Outputs == nil &&
+		r.EvictAbove == d.EvictAbove && r.KeepRecalled == d.KeepRecalled
 }
 
 // Place is a checksum of an archive's address, or 0 if there is none.

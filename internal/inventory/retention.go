@@ -19,6 +19,8 @@ type Retention struct {
 	Outputs map[string]int `cbor:"5,keyasint,omitempty"`
 	// Scrubbed says when each site began its last whole check of the run in its archive, in Unix milliseconds.
 	Scrubbed map[string]int64 `cbor:"6,keyasint,omitempty"`
+	// Reread says when each site began the last such check that read every file back.
+	Reread map[string]int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Archived is what one site has copied of one stream to its archive.
@@ -48,7 +50,17 @@ type Archived struct {
 	Described uint32 `cbor:"12,keyasint,omitempty"`
 	// Astray is those of the Lacks that went with the manifest, the address or the identity. They may be sound.
 	Astray frame.Set `cbor:"13,keyasint,omitempty"`
+	// FromTape is when the archive's tape had given back every bundle that it Has, in Unix milliseconds, or is 0.
+	FromTape int64 `cbor:"14,keyasint,omitempty"`
+	// Generation counts the times that the bundles may have been replaced. A reading counts only within one.
+	Generation uint32 `cbor:"15,keyasint,omitempty"`
 }
+
+// AwaitsTape reports whether the archive has frames that its tape has yet to give back.
+func (a Archived) AwaitsTape() bool { return a.FromTape == 0 && !a.Has().Empty() }
+
+// Renew notes that some of the bundles are new, so that the tape must give them back.
+func (a *Archived) Renew() { a.FromTape, a.Generation = 0, a.Generation+1 }
 
 // Exists reports whether the stream was copied at all. One that lost every frame has a bundle too.
 func (a Archived) Exists() bool { return a.Manifest != frame.Sum{} }
@@ -118,9 +130,9 @@ func (r Retention) size() (size int) {
 		size += 2*numberBytes + len(stream)
 	}
 	for site, streams := range r.Archived {
-		size += 4*numberBytes + 2*len(site)
+		size += 6*numberBytes + 3*len(site)
 		for stream, a := range streams {
-			size += 12*numberBytes + len(stream) + len(a.Manifest)
+			size += 15*numberBytes + len(stream) + len(a.Manifest)
 			size += rangeBytes * (len(a.Frames) + len(a.Lacks) + len(a.Returning) + len(a.Astray))
 		}
 	}

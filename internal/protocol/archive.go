@@ -16,11 +16,11 @@ var (
 	Retrieve = method[bundle.Retrieval, Done]("retrieve", cluster.Keeper)
 )
 
-// Archived asks a store whether its archive has ever told it that it has a frame.
-var Archived = method[frame.Key, bool]("archived", cluster.Store)
+// Archived asks a store which frames of a run, by stream, its archive has ever told it that it has.
+var Archived = method[uint64, map[string]frame.Set]("archived", cluster.Store, cluster.Keeper)
 
 // An EvictRequest names some frames of one bundle, and lets the store ask the archive for that.
-// With no frames, the store only asks.
+// With no frames, the store only asks, and remembers the answer.
 type EvictRequest struct {
 	Bundle bundle.Contents
 	Frames frame.Set

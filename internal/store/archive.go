@@ -81,15 +81,3 @@ func (s *store) keepRetrieved(ctx context.Context, c frame.Copy, body io.Reader)
 	_, err = commit(writer, c)
 	return err
 }
-
-// evictedThere stands in for the other site's witness to a drop. It is those of some copies that its archive has.
-// A copy that has turned up here under an evicted name, and is not yet compared, may have other bytes than that.
-func (s *store) evictedThere(copies []frame.Copy) (evicted []frame.Copy) {
-	for _, c := range copies {
-		here := s.storage.Run(c.Key.Run).Retention.Archived[s.Self.Location][c.Key.Stream]
-		if s.evictedAt(s.Config.OtherSite(s.Self.Location), c.Key) && !here.Disowns(c) {
-			evicted = append(evicted, c)
-		}
-	}
-	return evicted
-}

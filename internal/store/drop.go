@@ -85,8 +85,11 @@ func (s *store) dropProven(ctx context.Context, req protocol.DropRequest, own []
 
 func (s *store) askBoth(ctx context.Context, q question, req protocol.DropRequest) (here, there []frame.Copy, _ error) {
 	here, err := s.ask(ctx, q, req.Here, s.Self.Location, req.Selection)
-	if err != nil || req.There == "" {
-		return here, s.evictedThere(here), err
+	if err != nil {
+		return nil, nil, err
+	} else if req.There == "" {
+		there, err = s.evictedThere(ctx, here)
+		return here, there, err
 	}
 	there, err = s.ask(ctx, q, req.There, s.Config.OtherSite(s.Self.Location), req.Selection)
 	return here, there, err

@@ -27,11 +27,14 @@ func (s *store) evict(ctx context.Context, _ wire.Peer, req protocol.EvictReques
 		return done, wire.Errorf(http.StatusBadGateway, "%s has asked the archive: %v", s.Self.Name, err)
 	}
 	own, err := s.evictable(req) // the eviction may have been withdrawn meanwhile
-	if err != nil || len(own) == 0 {
+	if err != nil {
 		return done, err
 	}
 	if err := s.noteArchived(req.Bundle); err != nil { // a full store must evict all the same
 		s.Log.Warn("cannot note what the archive has confirmed", "error", err)
+	}
+	if len(own) == 0 {
+		return done, nil
 	}
 	return done, s.storage.Disk.Delete(own...)
 }

@@ -39,7 +39,7 @@ retention: {archives: {a: {url: "%s", disk_only: true, ca: archive.pem}}}
 nodes:
   - {name: buffer, location: readout, role: buffer, addr: "h1:1", dir: d, capacity: 1GB, streams: [s]}
   - {name: sa, location: a, role: store, addr: "h3:1", dir: d}
-  - {name: sb, location: b, role: store, addr: "h4:1", dir: d}
+  - {name: sb, location: b, role: store, addr: "127.0.0.1:2", dir: d}
   - {name: ka, location: a, role: keeper, addr: "h5:1", dir: d}
   - {name: kb, location: b, role: keeper, addr: "h6:1", dir: d}
   - {name: la, location: a, role: ledger, addr: "h7:1", etcd_peer: "h7:2", etcd_client: "h7:3", dir: d}

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 
@@ -49,32 +50,64 @@ func (s *store) noteArchived(b bundle.Contents) error {
 }
 
 // archived answers protocol.Archived.
-func (s *store) archived(_ context.Context, _ wire.Peer, key frame.Key) (bool, error) {
-	return s.archivedOf(key.Run)[key.Stream].Has(key.N), nil
+func (s *store) archived(_ context.Context, _ wire.Peer, run uint64) (map[string]frame.Set, error) {
+	return s.archivedOf(run), nil
 }
 
 // inAnArchive reports whether a site has evicted a frame, and its archive has told one of its stores that it has it.
 func (s *store) inAnArchive(ctx context.Context, key frame.Key) bool {
-	stores := slices.DeleteFunc(slices.Clone(s.Config.Select("", cluster.Store)), func(n *cluster.Node) bool {
-		return !s.evictedAt(n.Location, key)
+	return slices.ContainsFunc(s.Config.Sites[:], func(site string) bool {
+		return s.evictedAt(site, key) && s.witnessedAt(ctx, site, key.Series(), frame.SetOf(key.N)).Has(key.N)
 	})
-	if len(stores) > 0 && s.archivedOf(key.Run)[key.Stream].Has(key.N) {
-		return true
+}
+
+// evictedThere stands in for the other site's witness to a drop. It is those of some copies of one series that its
+// archive has, by the run's record and by the word of one of its stores.
+// A copy that has turned up here under an evicted name, and is not yet compared, may have other bytes than that.
+func (s *store) evictedThere(ctx context.Context, copies []frame.Copy) (evicted []frame.Copy, _ error) {
+	there := s.Config.OtherSite(s.Self.Location)
+	var frames frame.Set
+	for _, c := range copies {
+		here := s.storage.Run(c.Key.Run).Retention.Archived[s.Self.Location][c.Key.Stream]
+		if s.evictedAt(there, c.Key) && !here.Disowns(c) {
+			evicted, frames = append(evicted, c), frames.With(c.Key.N)
+		}
+	}
+	if len(evicted) == 0 {
+		return nil, nil
+	}
+	name := evicted[0].Key.Series()
+	witnessed := s.witnessedAt(ctx, there, name, frames)
+	if witnessed.Empty() {
+		return nil, wire.Errorf(http.StatusConflict, "no store of %s says that its archive has %s", there, name)
+	}
+	return slices.DeleteFunc(evicted, func(c frame.Copy) bool { return !witnessed.Has(c.Key.N) }), nil
+}
+
+// witnessedAt picks those of some frames that a site's archive has confirmed to any of its stores. Silence is a no.
+func (s *store) witnessedAt(ctx context.Context, site string, name frame.Series, frames frame.Set) (found frame.Set) {
+	if site == s.Self.Location {
+		if found = s.archivedOf(name.Run)[name.Stream].Intersect(frames); found.Equal(frames) {
+			return found
+		}
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	var mu sync.Mutex
 	var asking sync.WaitGroup
-	answers := make([]bool, len(stores))
-	for i, witness := range stores {
+	for _, witness := range s.Config.Select(site, cluster.Store) {
 		if witness == s.Self {
 			continue
 		}
 		asking.Go(func() {
-			if answers[i], _ = protocol.Archived.Call(ctx, s.Client, witness, key); answers[i] { // silence is a no
+			noted, _ := protocol.Archived.Call(ctx, s.Client, witness, name.Run)
+			mu.Lock()
+			defer mu.Unlock()
+			if found = found.Union(noted[name.Stream].Intersect(frames)); found.Equal(frames) {
 				stop()
 			}
 		})
 	}
 	asking.Wait()
-	return slices.Contains(answers, true)
+	return found
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -70,16 +71,9 @@ func TestAParityGoesOnlyIfAStoreHasWitnessedTheEviction(t *testing.T) {
 	v, listener := newVictim(t, tape), assert.Must(wire.Listen(t.Context(), "127.0.0.1:0"))
 	v.editMap("nodes:\n", fmt.Sprintf("nodes:\n  - {name: sc, location: a, role: store, addr: %q, dir: e}\n",
 		listener.Addr()))
-	held, _ := v.Maps.Current()
-	config := assert.Must(v.Maps.Own.ParseBeside(held.File))
-	assert.Must(auth.Init(config, false))
-	n := assert.Must(node.New(node.System, config, "sc", slog.New(slog.DiscardHandler)))
-	witness := &victim{store: &store{Node: n, storage: assert.Must(storage.Open(t.Context(), n))}, t: t}
-	defer func() { witness.storage.Disk.Close() }()
+	witness := v.witness("sc", listener)
 	assert.Must(0, witness.noteArchived(bundleOf(v.add(1))))
 	witness.restart()
-	protocol.Archived.Serve(n.Server, witness.archived)
-	go n.Server.Serve(t.Context(), listener)
 
 	if v.callEvicted(); v.dropsParity("") {
 		t.Fatal("a keeper's record of an eviction has removed the parity")
@@ -101,7 +95,8 @@ func (v *victim) believesEvictionThere() bool {
 	place := v.Config.Now().Retention.Archives["b"].Place()
 	streams := map[string]inventory.Archived{"s": {Frames: frame.SetOf(0), Evicted: true, Place: place}}
 	v.tell(inventory.RunRecord{Retention: inventory.Retention{}.With("b", streams)})
-	return len(v.evictedThere([]frame.Copy{v.frame})) > 0
+	evicted, _ := v.evictedThere(v.t.Context(), []frame.Copy{v.frame})
+	return len(evicted) > 0
 }
 
 // Bug 3421.
@@ -111,10 +106,30 @@ func TestASiteWithNoArchiveHasEvictedNothing(t *testing.T) {
 	}
 }
 
+// Bug 3421.
 func TestAForgedEvictionAtTheOtherSiteCostsNoExtraCopy(t *testing.T) {
-	v := newVictim(t, tape)
+	v, listener := newVictim(t, tape), assert.Must(wire.Listen(t.Context(), "127.0.0.1:0"))
+	v.editMap("nodes:\n", fmt.Sprintf("nodes:\n  - {name: sc, location: b, role: store, addr: %q, dir: e}\n",
+		listener.Addr()))
+	witness := v.witness("sc", listener)
 	archives := v.Config.Now().Retention.Archives
 	if archives["b"] = archives["a"]; v.believesEvictionThere() {
-		t.Skip("expected to fail: bug 3421: a held frame would lose its second copy")
+		t.Error("a held frame would lose its second copy")
 	}
+	if assert.Must(0, witness.noteArchived(bundleOf(v.frame))); !v.believesEvictionThere() {
+		t.Error("the spare copy of an evicted frame is kept")
+	}
+}
+
+// witness is another store of the victim's map, which answers what its archive has told it.
+func (v *victim) witness(name string, listener net.Listener) *victim {
+	held, _ := v.Maps.Current()
+	config := assert.Must(v.Maps.Own.ParseBeside(held.File))
+	assert.Must(auth.Init(config, false))
+	n := assert.Must(node.New(node.System, config, name, slog.New(slog.DiscardHandler)))
+	witness := &victim{store: &store{Node: n, storage: assert.Must(storage.Open(v.t.Context(), n))}, t: v.t}
+	v.t.Cleanup(func() { witness.storage.Disk.Close() })
+	protocol.Archived.Serve(n.Server, witness.archived)
+	go n.Server.Serve(v.t.Context(), listener)
+	return witness
 }

@@ -33,6 +33,8 @@ type Archive struct {
 	Placed func(path string, f *File)
 	// Busy keeps the tape from bringing anything.
 	Busy bool
+	// SmallDisk has a bundle leave the disk as soon as it has been read, unless a request pins it.
+	SmallDisk bool
 
 	mu       sync.Mutex
 	requests map[string]map[string]string // each path's state, by request
@@ -149,6 +151,21 @@ func (a *Archive) serveFile(w http.ResponseWriter, r *http.Request, name string,
 	default:
 		w.Header().Set("Digest", fmt.Sprintf("adler32=%08x", f.adler))
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(f.Data))
+		if r.Method == http.MethodGet {
+			a.dropFromDisk("/" + name)
+		}
+	}
+}
+
+func (a *Archive) dropFromDisk(path string) {
+	for _, states := range a.requests {
+		if states[path] != "" {
+			return
+		}
+	}
+	if f := a.Files[path[1:]]; a.SmallDisk && f != nil && f.Locality == "DISK_AND_TAPE" &&
+		strings.HasSuffix(path, ".tar") {
+		f.Locality = "TAPE"
 	}
 }
 
@@ -175,6 +192,7 @@ func (a *Archive) tape(method string, words []string, body []byte) any {
 	}
 	for _, p := range asked.Paths {
 		delete(a.requests[words[1]], p)
+		a.dropFromDisk(p)
 	}
 	return nil
 }

@@ -99,6 +99,8 @@ func (c curator) awaitFiles(a *archivetest.Archive, pattern string, count int) {
 	c.await(fmt.Sprint(count, " files are ", pattern), func() bool { return len(a.Glob(pattern)) >= count })
 }
 
+func smallDisk(a *archivetest.Archive) { a.SmallDisk = true }
+
 func lose(a *archivetest.Archive, pattern string) {
 	for _, p := range a.Glob(pattern) {
 		a.Do(func() { delete(a.Files, p) })
@@ -193,6 +195,7 @@ func TestTheScrubReplacesAllThatIsLostAndSaysWhenItCannot(t *testing.T) {
 	shape := leanShape()
 	shape.Tune = func(c *cluster.Config) { c.ScrubPeriod, c.Retention.Outputs = 4*time.Second, []string{client.Prompt} }
 	c := newCurator(t, shape, true, 0)
+	c.both(smallDisk)
 	c.takeWhole(1)
 	c.awaitAllEvicted(1, 8)
 	for _, pattern := range []string{"1/*/*.tar", "1/passes/*/*/*.tar"} {
@@ -231,7 +234,7 @@ func TestNothingIsEvictedToATapeThatSpoilsIt(t *testing.T) {
 		}
 		return r.Archived[local.Ridgeway]+r.Archived[local.Corbel] < 8
 	})
-	c.both(func(a *archivetest.Archive) { a.Placed = nil })
+	c.both(func(a *archivetest.Archive) { a.Placed, a.SmallDisk = nil, true })
 	c.awaitAllEvicted(1, 8)
 	c.expect(0, "run recall 1")
 	c.reads("get 1 s000 0-3", sent)
@@ -276,6 +279,7 @@ func TestOnlyTheArchiveThatWasGivenTheFramesVouchesForThem(t *testing.T) {
 // Bugs 2102 and 2224.
 func TestARecallServesNoOtherBytesThanWereEvicted(t *testing.T) {
 	c := newCurator(t, leanShape(), true, 0)
+	c.both(smallDisk)
 	sent := c.takeWhole(1)
 	c.awaitEvicted()
 	buffer, o := c.Config.Select("", cluster.Buffer)[0], c.outsider()
@@ -405,6 +409,7 @@ func TestNoRunIsDeletedOnBundlesThatWereNeverRead(t *testing.T) {
 // Bug 3123.
 func TestATapeThatSpoilsOnlySomeBundlesIsNoticed(t *testing.T) {
 	c := newCurator(t, leanShape(), true, 0.99)
+	c.corbel.Do(func() { smallDisk(c.corbel) })
 	c.takeWhole(1)
 	c.awaitArchived(1, 8)
 	bundles := c.ridgeway.Glob("1/*/*.tar")

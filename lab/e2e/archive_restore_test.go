@@ -80,7 +80,11 @@ func TestVerifyFailsForOutputsThatAnArchiveWillNotTakeAgain(t *testing.T) {
 // Bugs 3342 and 3343.
 func TestARepeatedDeletionChecksAMovedTapeAndTheOutputs(t *testing.T) {
 	moved := archivetest.Start(t, true)
-	c := newCurator(t, leanShape(), true, 0.99)
+	shape := leanShape()
+	shape.Tune = func(c *cluster.Config) { c.Retention.Outputs = []string{} }
+	c := newCurator(t, shape, true, 0.99)
+	c.both(smallDisk)
+	moved.Do(func() { smallDisk(moved) })
 	c.takeWhole(1)
 	c.atBothSites(0, "wait 1")
 	c.awaitArchived(1, 8)

@@ -43,32 +43,23 @@ func chill(a *archivetest.Archive) {
 	}
 }
 
-// Bug 3722.
-func TestTheScrubReadsJustTheS3ObjectsThatHaveChanged(t *testing.T) {
+// Bugs 3722 and 4003.
+func TestTheScrubReplacesS3ObjectsThatHaveChangedOrRotted(t *testing.T) {
 	c := evictedToS3(t, 2*time.Second)
-	a, watched := c.ridgeway, "/"+c.corbel.Glob(frameBundles)[3]
-	var looks, reads atomic.Int32
-	a.Do(func() {
-		a.Before = func(r *http.Request) int {
-			if r.URL.Path == watched && r.Method == http.MethodGet {
-				reads.Add(1)
-			} else if r.URL.Path == watched {
-				looks.Add(1)
-			}
-			return 0
-		}
-	})
-	c.await("the run is scrubbed twice", func() bool { return looks.Load() >= 2 })
-	if reads.Load() > 0 {
-		t.Error("the scrub read an object that had not changed")
-	}
-	for _, damage := range [][2]string{{"1/s000/*.tar", "DISK"}, {"1/s001/*.tar", "TAPE"}, {outputBundles, "DISK"}} {
+	a, change, rot := c.ridgeway, (*archivetest.File).Spoil, (*archivetest.File).Rot
+	for _, damage := range []struct {
+		pattern, locality string
+		do                func(*archivetest.File)
+	}{
+		{"1/s000/*.tar", "DISK", change}, {"1/s001/*.tar", "TAPE", change}, {outputBundles, "DISK", change},
+		{"1/s000/*.tar", "DISK", rot}, {"1/s001/*.tar", "TAPE", rot}, {outputBundles, "DISK", rot},
+	} {
 		var good []byte
-		path := a.Glob(damage[0])[0]
+		path := a.Glob(damage.pattern)[0]
 		a.Do(func() {
 			f := a.Files[path]
-			good, f.Locality = f.Data, damage[1]
-			f.Spoil()
+			good, f.Locality = f.Data, damage.locality
+			damage.do(f)
 		})
 		c.await(path+" is replaced", func() (sound bool) {
 			a.Do(func() { sound = bytes.Equal(a.Files[path].Data, good) })

@@ -185,7 +185,7 @@ func (a archivist) tapeStandIn(host string, locality *atomic.Value) cluster.Arch
 	ca := filepath.Join(a.certificates, "tape.pem")
 	must(0, os.WriteFile(ca, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o644))
 	a.works("openssl", "rehash", a.certificates)
-	return cluster.Archive{URL: server.URL + "/raw", CA: ca}
+	return cluster.Archive{URL: server.URL + "/raw", CA: ca, TrustTape: true} // it cannot stage
 }
 
 // flip changes a byte of a file, or changes it back. XRootD works a checksum out again only if the file's time has changed.

@@ -104,10 +104,13 @@ func TestADeletionSparesOtherBytesUnderANameThatItSaw(t *testing.T) {
 	s := newShift(t, leanShape())
 	s.expect(0, "run start 2")
 	s.awaitAtBothSites(2, "s000", 1, s.send(2, "s000", 1, 1)) // so that the span begins before both contents
+	sent := s.send(2, "s001", 0, 2)                           // a run with unknown frames is not purged
+	s.awaitAtBothSites(2, "s001", 0, sent[:frameSize])
+	s.awaitAtBothSites(2, "s001", 1, sent[frameSize:])
 	first, _ := s.sendApart(0)
 	s.eventually(0, "run end 2 --frames 2 --site corbel")
 	s.eventually(0, "run delete 2 --force --site corbel")
-	s.expect(0, "run delete 2 --now --site corbel")
+	s.expect(0, "run delete 2 --now --force --site corbel")
 
 	s.start(s.dataNodes(local.Ridgeway)...)
 	until(t, func() error {

@@ -75,7 +75,7 @@ func TestTheSameBytesSentAgainUnderADeletedNumberAreKept(t *testing.T) {
 
 	send(0)
 	send(1)
-	s.expect(0, "run delete 1 --now --site ridgeway", "for good")
+	s.expect(0, "run delete 1 --now --force --site ridgeway", "for good")
 	s.start(away...)
 	s.atBothSites(0, "run list", "1 deleted, with 2 late frames")
 	s.restart(cluster.Buffer, cluster.Store)

@@ -48,7 +48,7 @@ func TestADeletionSparesOtherBytesUnderANameThatWasTakenThreeTimes(t *testing.T)
 	r.each(local.Ridgeway, cluster.Store, r.StartNode)
 	relay(1, "the third bytes")
 	r.each(local.Ridgeway, cluster.Keeper, r.StartNode)
-	for _, command := range []string{"run end 1 --frames 2", "run delete 1 --force", "run delete 1 --now"} {
+	for _, command := range []string{"run end 1 --frames 2", "run delete 1 --force", "run delete 1 --now --force"} {
 		r.eventually(0, command+" --site ridgeway")
 	}
 	r.each(local.Corbel, cluster.Store, r.StartNode)

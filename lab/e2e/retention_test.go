@@ -162,6 +162,7 @@ func TestARunIsArchivedEvictedAndRecalled(t *testing.T) {
 	disk.URL = strings.TrimSuffix(disk.URL, "/raw") + "/halcyon/raw"
 	sent := s.takeWhole(1)
 	s.expect(0, "run pin 1")
+	s.atBothSites(0, "wait 1")
 	s.eventually(0, "verify 1")
 	listed, bundles := must(s.client.Frames(t.Context(), 1, "s000")), must(s.client.Bundles(t.Context(), 1))
 	s.retain(0, &tape.Archive, &disk)

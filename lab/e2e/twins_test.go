@@ -2,9 +2,6 @@ package e2e
 
 import (
 	"net/http"
-	"os"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -13,7 +10,7 @@ import (
 )
 
 // Bug 3167. Each site has the frame from another buffer, and Corbel's store is away from before the run's end.
-func TestATwinThatOnlyItsBufferCouldShowIsPurged(t *testing.T) {
+func TestAPurgeWaitsForAStoreWhoseTwinsWereNeverCompared(t *testing.T) {
 	s := newOperator(t, standbyShape())
 	o, key, data := s.outsider(), frame.Key{Run: 1, Stream: "s000"}, noise(frameSize)
 	own, standby := s.takers()
@@ -34,16 +31,12 @@ func TestATwinThatOnlyItsBufferCouldShowIsPurged(t *testing.T) {
 	s.atBothSites(0, "gaps 1")
 
 	s.kill(away)
-	s.eventually(0, "run end 1 --frames 1")
-	until(t, func() error {
-		return check(slices.ContainsFunc(s.Config.Select("", cluster.Keeper), func(n *cluster.Node) bool {
-			return strings.Contains(string(must(os.ReadFile(s.LogPath(n.Name)))), "were taken twice")
-		}), "no keeper has noted the twins")
-	})
 	s.destroy(own, standby) // as they forget all but their latest runs
 	s.start(own, standby)
+	s.eventually(0, "run end 1 --frames 1")
 	s.eventually(0, "run delete 1 --force")
-	s.eventually(0, "run delete 1 --now", "for good")
+	s.expect(exitRefused, "run delete 1 --now", away.Name+" has been silent")
 	s.start(away)
+	s.eventually(0, "run delete 1 --now", "for good")
 	until(t, func() error { return s.onDisk(data[5000:5032]) })
 }

@@ -1,17 +1,12 @@
 package archiving
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
-	"slices"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/bundle"
-	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
@@ -20,9 +15,10 @@ import (
 type depth int
 
 const (
-	lacking  depth = iota // those that were found lost, and may have turned up
-	unproven              // those that are not known to have been read back, if need be from tape
-	thorough              // those that are on disk
+	lacking    depth = iota // those that were found lost, and may have turned up
+	unproven                // those that are not known to have been read back, if need be from tape
+	thorough                // those that are on disk
+	exhaustive              // all of them
 )
 
 // noteIn adds a loss to a stream's record. An archive that has lost one of its files must show the others again, and
@@ -64,7 +60,7 @@ func (v *visit) audit(ctx context.Context, name frame.Series, d depth) (loss, er
 	was := v.watch.RunRecord(name.Run).Retention.Archived[v.Self.Location][name.Stream]
 	next := was
 	next.Read = was.Read && !v.moved(was)
-	readsAll := d >= unproven && !next.Read
+	readsAll := d >= unproven && !next.Read || d == exhaustive
 	var lost loss
 	manifest, err := v.archive.Manifest(ctx, name, was.Manifest)
 	if bundle.IsLost(err) {
@@ -79,6 +75,9 @@ func (v *visit) audit(ctx context.Context, name frame.Series, d depth) (loss, er
 		}
 	}
 	if next = lost.noteIn(next); err == nil && v.identity != 0 {
+		if v.moved(was) || !was.Lacks.Minus(lost.frames).Empty() {
+			next.Renew()
+		}
 		next.Lacks, next.Place, next.Read = lost.frames, v.archive.Place(), next.Read || readsAll
 		next.Identity = v.identity
 	}
@@ -91,61 +90,4 @@ func (v *visit) audit(ctx context.Context, name frame.Series, d depth) (loss, er
 	}
 	found := finding{stream: stream{name: name, archived: was}, next: next}
 	return lost, gravest(err, v.record(ctx, v.archive.Place(), name.Run, found))
-}
-
-// toScrub lists the runs whose last whole check began a scrub_period ago, or by a clock that is as far ahead.
-// The longest overdue comes first. A run in its grace is among them, since it may yet be undeleted.
-func (s *Service) toScrub(now site) (due []run) {
-	if !now.hasArchive {
-		return nil
-	}
-	s.watch.Lock()
-	defer s.watch.Unlock()
-	ages := map[uint64]time.Duration{}
-	for _, id := range s.watch.View.Runs() {
-		record, _ := s.watch.View.Run(id)
-		age := clock.Now().Sub(time.UnixMilli(record.Retention.Scrubbed[s.Self.Location])).Abs()
-		if record.Retention.Archived[s.Self.Location] != nil && !record.Purged() && age >= s.Config.Now().ScrubPeriod {
-			due, ages[id] = append(due, run{id: id}), age
-		}
-	}
-	slices.SortStableFunc(due, func(a, b run) int { return cmp.Compare(ages[b.id], ages[a.id]) })
-	return due
-}
-
-// scrubRun checks all that the archive should have of a run. What it finds lost goes on record, for other chores.
-func (s *Service) scrubRun(ctx context.Context, j *job, r run) error {
-	began := clock.Now().UnixMilli()
-	v, err := s.claimedVisit(ctx, j)
-	if err != nil {
-		return err
-	}
-	streams := slices.Sorted(maps.Keys(s.watch.RunRecord(r.id).Retention.Archived[s.Self.Location]))
-	for part := range slices.Chunk(streams, streamsAtOnce) {
-		err = gravest(err, inParallel(part, func(stream string) error {
-			return v.scrubOnce(stream, func() error {
-				_, err := v.audit(ctx, frame.Series{Run: r.id, Stream: stream}, unproven)
-				return err
-			})
-		}))
-	}
-	if err := gravest(err, v.scrubOnce("", func() error { return v.checkOutputs(ctx, r.id) })); err != nil {
-		return err
-	}
-	return s.amend(ctx, j.place, r.id, func(record inventory.RunRecord) (inventory.Retention, error) {
-		record.Retention.Scrubbed = with(record.Retention.Scrubbed, s.Self.Location, began)
-		return record.Retention, nil
-	})
-}
-
-// scrubOnce checks a part of a run once in a scrub_period, however often the scrub is tried for another part's sake.
-func (v *visit) scrubOnce(part string, check func() error) error {
-	if at, ok := v.notes.finished.Load(part); ok && time.Since(at.(time.Time)) < v.Config.Now().ScrubPeriod {
-		return nil
-	}
-	err := check()
-	if err == nil {
-		v.notes.finished.Store(part, time.Now())
-	}
-	return err
 }

@@ -35,6 +35,7 @@ type chore struct {
 const (
 	copying        = "copying"
 	copyingOutputs = "copying the outputs of"
+	proving        = "reading the tape's copy of"
 	evicting       = "evicting"
 	recalling      = "recalling"
 	auditing       = "checking"
@@ -43,7 +44,7 @@ const (
 
 // stagedAtOnce is how many runs may await the tape before those behind them wait too. Newer runs, and those in use,
 // would otherwise be evicted in the place of the oldest, and a scrub could ask for a year's bundles at once.
-var stagedAtOnce = map[string]int{evicting: 1, scrubbing: runsAtOnce}
+var stagedAtOnce = map[string]int{proving: 1, evicting: 1, scrubbing: runsAtOnce}
 
 // A job is a chore, from its first try until it is done or no longer due. The Service's mu guards it.
 type job struct {
@@ -119,7 +120,8 @@ func (s *Service) cancelPointless() {
 
 // repairs reports whether a chore keeps a deleted run whole.
 func (s *Service) repairs(c chore) bool {
-	return c.verb == scrubbing || c.verb != evicting && c.verb != copyingOutputs && len(s.surveyRun(c.run).streams) > 0
+	return c.verb == scrubbing || c.verb == proving ||
+		c.verb != evicting && c.verb != copyingOutputs && len(s.surveyRun(c.run).streams) > 0
 }
 
 // busy reports whether a loop has work under way that the archive is not holding up.
@@ -183,7 +185,10 @@ func (s *Service) noteOutcome(c chore, err error) {
 	}
 	switch progressed := j.notes.progressed.Swap(false); {
 	case !passing(err):
-		if j.failures, j.failure = j.failures+1, c.explain(err); j.failures <= stuckAfter && !errors.Is(err, errNoRoom) {
+		if j.failures, j.failure = j.failures+1, c.explain(
+			err,
+		); j.failures <= stuckAfter &&
+			!errors.Is(err, errNoRoom) {
 			s.Log.Warn("cannot yet finish "+c.verb+" a run", "run", c.run, "error", err)
 		}
 	case progressed:
@@ -222,7 +227,7 @@ func (s *Service) inParts(do work) work {
 
 // passing reports whether an error only says to try again.
 func passing(err error) bool {
-	return errors.Is(err, bundle.ErrStaging) || errors.Is(err, errOvertaken)
+	return errors.Is(err, bundle.ErrStaging) || errors.Is(err, errOvertaken) || errors.Is(err, errAwaitsTape)
 }
 
 // gravest is the first failure, or else a passing error, or nil.

@@ -89,6 +89,9 @@ func (v *visit) shipStream(ctx context.Context, sh *shipment) (err error) {
 	sh.next.Place, sh.next.Identity, sh.next.Described = v.archive.Place(), v.identity, sh.described
 	sh.next.Lacks, sh.next.Read = nil, true
 	fresh := sh.sort(v.parcels(sh.name, manifest, sh.Holders), v.parcels(sh.name, last, nil))
+	if slices.ContainsFunc(fresh, parcel.hasFrames) {
+		sh.next.Renew()
+	}
 	sh.next.Astray = was.Astray.Intersect(sh.next.Lacks)
 	whole := demand{read: func(parcel, bundle.Standing) bool { return true }}
 	if err := v.deliver(ctx, fresh, was.Lacks.Intersect(sh.stored), whole); err != nil || !was.Evicted {

@@ -39,6 +39,14 @@ func (s *Service) forDeletion(ctx context.Context, name frame.Series) (*bundle.A
 	return nil, gravest(bundle.ErrStaging, s.amend(ctx, settings.Place(), name.Run, scrubNow))
 }
 
+// auditForPurge records what the archive has lost of a stream that has failed its purge's check, so that it is copied
+// again. The purge reports the failure.
+func (s *Service) auditForPurge(ctx context.Context, name frame.Series) {
+	if v, err := s.claimedVisit(ctx, &job{place: s.place()}); err == nil {
+		_, _ = v.audit(ctx, name, thorough)
+	}
+}
+
 // outputsForDeletion needs every bundle of a run's named passes on tape, and sends those that the archive lacks.
 func (s *Service) outputsForDeletion(ctx context.Context, run uint64) error {
 	summary, err := s.progress.Summary(run)

@@ -21,12 +21,7 @@ import (
 // majority has recorded that. Being on record as copied proves nothing: the archive may have lost them since.
 func (s *Service) evictStreams(ctx context.Context, j *job, r run) error {
 	shipped, failure := s.ship(ctx, j, r, func(ctx context.Context, v *visit, sh *shipment) error {
-		if r.urgent {
-			if err := v.sendUnreadAgain(ctx, sh); err != nil {
-				return err
-			}
-		}
-		if err := v.prove(ctx, sh, !r.urgent); err != nil {
+		if err := v.prove(ctx, sh, r.urgent); err != nil {
 			return err
 		}
 		if err := v.askStores(ctx, sh); err != nil {
@@ -76,32 +71,17 @@ func withinExcess(shipped []*shipment, excess int64) (needed []*shipment) {
 	return needed
 }
 
-// sendUnreadAgain replaces a stream's files if they were never read back as they are, and reads the new ones from the
-// archive's disk. Pressed stores cannot wait for a tape to stage the old ones.
-func (v *visit) sendUnreadAgain(ctx context.Context, sh *shipment) error {
-	if !sh.next.Frames.Minus(sh.stored).Empty() {
-		return nil
+// prove needs every file of a stream to be on tape, and the tape to have given the bundles back. It reads those that
+// are on the archive's disk. It stages the others too, unless an earlier reading counts for them.
+func (v *visit) prove(ctx context.Context, sh *shipment, urgent bool) error {
+	settings := v.archive.Settings()
+	if settings.ProvesTape() && sh.next.AwaitsTape() { // it has just been sent a late frame
+		return errAwaitsTape
 	}
-	unread := sh.parcels
-	if sh.next.Read {
-		standings, err := v.archive.Judge(ctx, filesOf(unread))
-		if err != nil {
-			return err
-		}
-		unread = slices.DeleteFunc(slices.Clone(unread), func(p parcel) bool {
-			return !standings[p.File].Unproven || standings[p.File].OnDisk
-		})
-	}
-	err := v.deliver(ctx, unread, sh.stored, demand{read: func(parcel, bundle.Standing) bool { return true }})
-	sh.next.Read = sh.next.Read || err == nil
-	return err
-}
-
-// prove needs every file of a stream to be on tape, and reads each back. Unless it is patient, it stages none that was
-// read back before it left the archive's disk.
-func (v *visit) prove(ctx context.Context, sh *shipment, patient bool) error {
+	recent := clock.Now().Sub(time.UnixMilli(sh.next.FromTape)).Abs() < v.Config.Now().ScrubPeriod
+	counts := settings.TrustTape && sh.next.Read || sh.next.FromTape != 0 && (recent || urgent)
 	lost, err := v.examine(ctx, sh.parcels, demand{onTape: true, read: func(_ parcel, st bundle.Standing) bool {
-		return patient || st.OnDisk || !sh.next.Read
+		return st.OnDisk || !counts
 	}})
 	if sh.next = lost.noteIn(sh.next); err == nil || lost.cause != nil {
 		v.notes.forget(sh.parcels)
@@ -123,11 +103,7 @@ func (v *visit) askStores(ctx context.Context, sh *shipment) error {
 		if !holders[store.Name] || len(bundles) == 0 {
 			return nil
 		}
-		loan, err := v.archive.Lend(ctx, bundles[0].File())
-		if err == nil {
-			_, err = protocol.Evict.Call(ctx, v.Client, store, protocol.EvictRequest{Bundle: bundles[0], Loan: loan})
-		}
-		return err
+		return v.askToConfirm(ctx, v.archive, store, bundles[0])
 	})
 }
 

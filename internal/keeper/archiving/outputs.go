@@ -43,7 +43,7 @@ func stateOf(r client.Run, p client.Pass, archives []uint64) copiedPass {
 
 // outputsToCopy lists the runs that have passes to copy.
 func (s *Service) outputsToCopy(now site) (due []run) {
-	if !now.hasArchive || len(s.Config.Now().Retention.Outputs) == 0 {
+	if !now.hasArchive {
 		return nil
 	}
 	for _, summary := range slices.Backward(s.progress.Summaries()) {
@@ -77,7 +77,7 @@ func (s *Service) namedPasses(r client.Run) (passes []copiedPass) {
 
 // names reports whether the cluster file wants a pass's outputs in the archive, and nobody has given them up.
 func (s *Service) names(p client.Pass) bool {
-	return !p.Discarded && slices.Contains(s.Config.Now().Retention.Outputs, cmp.Or(p.Redoes, p.Name))
+	return !p.Discarded && s.Config.Now().ArchivesOutputsOf(cmp.Or(p.Redoes, p.Name))
 }
 
 func (s *Service) awaitsRevisit(p copiedPass) bool {

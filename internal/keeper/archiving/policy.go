@@ -15,7 +15,7 @@ import (
 // higher. Nothing is recalled beyond it. So no pass and no recall can make the detector lose a frame.
 const crowded = 0.8
 
-// pressed is the share beyond which an eviction does not wait for the tape.
+// pressed is the share beyond which an eviction goes by a reading from tape of any age.
 const pressed = 0.9
 
 // brim is the share beyond which even frames that the other site lacks are evicted. The stores keep the rest for frames
@@ -39,14 +39,15 @@ type run struct {
 	ended, settled, receiving bool
 	begun                     bool // its prompt pass, which its bundles describe
 	streams                   []stream
+	unproven                  []stream     // those that the tape is to give back, also of a run that is deleted
 	passes                    []copiedPass // whose outputs are to be copied
 	// stalled is those of the passes that await its frames which cannot go on. waits says that some are evicted.
 	stalled []string
 	waits   bool
 	// noRoom says that the evicted ones among the streams are wanted back, and do not fit.
 	noRoom bool
-	// urgent says that the stores are pressed.
-	urgent bool
+	// urgent says that the stores are pressed, and wantsRoom that they are fuller than evict_above.
+	urgent, wantsRoom bool
 	// heldUp says that its eviction is failing, or that the archive keeps it waiting.
 	heldUp bool
 }
@@ -67,6 +68,7 @@ type stream struct {
 
 	// These are the reasons to keep it in the stores.
 	pinned, buffered bool
+	awaitsTape       bool // the archive's tape has yet to give its bundles back
 	deleted          bool // its purge frees the room
 	grouped          bool // a parity needs its frames to rebuild others
 	recalled         int64
@@ -117,7 +119,7 @@ func (st stream) atRest() bool {
 
 // evictable reports whether all that the stores have of a stream has been copied, and nothing forbids its eviction.
 func (st stream) evictable() bool {
-	return !st.stays() && !st.archived.Evicted && !st.stored.Empty() && st.uncopied().Empty()
+	return !st.stays() && !st.awaitsTape && !st.archived.Evicted && !st.stored.Empty() && st.uncopied().Empty()
 }
 
 func (st stream) stays() bool { return st.pinned || st.grouped || st.moved || st.deleted }
@@ -209,7 +211,8 @@ func (s site) toEvict() []run {
 		return nil
 	}
 	due := s.pick(func(r run, st stream) bool {
-		mayGo := !st.stays() && !st.alone() && (!s.inUse(st) || s.room() < 0)
+		mayGo := !st.stays() && (!st.awaitsTape || !st.uncopied().Empty()) && !st.alone() &&
+			(!s.inUse(st) || s.room() < 0)
 		return r.ended && !st.strays().Empty() && st.archived.Lacks.Empty() && mayGo
 	})
 	urgent := float64(s.used) > pressed*float64(s.capacity)

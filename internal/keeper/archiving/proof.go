@@ -24,6 +24,9 @@ type parcel struct {
 	read   func(context.Context) error
 }
 
+// hasFrames is false for a manifest, and for a bundle that only lists losses.
+func (p parcel) hasFrames() bool { return !p.IsManifest() && !p.frames.Empty() }
+
 func filesOf(parcels []parcel) (files []bundle.File) {
 	for _, p := range parcels {
 		files = append(files, p.File)
@@ -34,16 +37,19 @@ func filesOf(parcels []parcel) (files []bundle.File) {
 // bundles makes a parcel of each. The holders are those of their frames, if they may have to be sent.
 func (v *visit) bundles(m bundle.Manifest, holders map[uint32][]string) (parcels []parcel) {
 	for _, c := range m.Bundles {
-		f := c.File()
-		parcels = append(parcels, parcel{f, c.Frames(), v.sender(c, holders), func(ctx context.Context) error {
-			access, err := v.archive.ReadAccess(ctx, f)
-			if err != nil {
-				return err
-			}
-			return fromStore(v.runs.ReadBack(ctx, bundle.ReadBack{File: f, Access: access}))
-		}})
+		parcels = append(parcels, v.bundle(c.File(), c.Frames(), v.sender(c, holders)))
 	}
 	return parcels
+}
+
+func (v *visit) bundle(f bundle.File, frames frame.Set, send bundle.Sender) parcel {
+	return parcel{f, frames, send, func(ctx context.Context) error {
+		access, err := v.archive.ReadAccess(ctx, f)
+		if err != nil {
+			return err
+		}
+		return fromStore(v.runs.ReadBack(ctx, bundle.ReadBack{File: f, Access: access}))
+	}}
 }
 
 // parcels is all that the archive should have of a stream. The manifest is the last.
@@ -67,6 +73,7 @@ func fromStore(err error) error {
 type notes struct {
 	files    sync.Map // true for one that has been read back, and false for one that was sent and has not
 	versions sync.Map // the last of each file that was read back for being Unproven
+	offline  sync.Map // the generation in which each file was seen to be only on tape
 	finished sync.Map // when a scrub has checked each part of its run
 	// progressed says that the present try has moved a file.
 	progressed atomic.Bool
@@ -88,6 +95,7 @@ func (n *notes) forget(parcels []parcel) {
 	for _, p := range parcels {
 		n.files.Delete(p.File)
 		n.versions.Delete(p.File)
+		n.offline.Delete(p.File)
 	}
 }
 
@@ -140,6 +148,7 @@ func (v *visit) sift(
 		switch st := standings[p.File]; {
 		case st.Lost != nil:
 			lost.add(p, st.Lost)
+			v.notes.offline.Delete(p.File) // its replacement will be on disk
 		case d.onTape && st.Troubled && !read:
 			unread = append(unread, p)
 		case d.onTape && st.Unsafe != nil:
@@ -174,6 +183,7 @@ func (v *visit) readBack(
 		defer mu.Unlock()
 		if bundle.IsLost(err) {
 			lost.add(byFile[f], fmt.Errorf("%s: %w", f.Path, err))
+			v.notes.offline.Delete(f)
 		} else if err != nil {
 			return err
 		}

@@ -77,6 +77,7 @@ func (s *Service) asSurveyed(record inventory.RunRecord, st stream) bool {
 	now, was := record.Retention.Archived[s.Self.Location][st.name.Stream], st.archived
 	return !record.Purged() && now.Manifest == was.Manifest && now.Evicted == was.Evicted && now.Read == was.Read &&
 		now.Place == was.Place && now.Identity == was.Identity && now.Returning.Equal(was.Returning) &&
+		now.FromTape == was.FromTape && now.Generation == was.Generation &&
 		(now.Lacks.Equal(was.Lacks) || s.place() == 0) // one that is given up is surveyed as lacking all
 }
 

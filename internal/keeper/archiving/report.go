@@ -10,6 +10,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/timing"
@@ -37,6 +38,8 @@ func (s *Service) report(ctx context.Context, _ wire.Peer, _ protocol.Done) (rep
 		Site:            s.Self.Location,
 		UnarchivedBytes: total(now.runs, stream.uncopied),
 		EvictableBytes:  now.evictable(),
+		UnprovenBytes:   total(now.toProve(), stored),
+		TapeBehind:      now.tapeBehind(),
 	}}
 	if r.Problem, r.Recalls = s.problems(now); r.Problem != "" { // an eviction needs the archive's answer
 		r.EvictableBytes = 0
@@ -53,7 +56,10 @@ func (s *Service) problems(now site) (first string, recalls map[uint64]delay) {
 		j := s.jobs[chore{evicting, r.id}]
 		return j == nil || j.err == nil || passing(j.err) && j.failures < stuckAfter
 	})
-	inOrder := func(a, b chore) int { return cmp.Or(cmp.Compare(a.run, b.run), cmp.Compare(a.verb, b.verb)) }
+	inOrder := func(a, b chore) int { // the frames matter more than the outputs
+		outputs := inventory.CompareBools(a.verb == copyingOutputs, b.verb == copyingOutputs)
+		return cmp.Or(outputs, cmp.Compare(a.run, b.run), cmp.Compare(a.verb, b.verb))
+	}
 	for _, c := range slices.SortedFunc(maps.Keys(s.jobs), inOrder) {
 		d, stuck := s.jobs[c].delay(c, makesRoom)
 		if first = cmp.Or(first, stuck); c.verb == recalling {

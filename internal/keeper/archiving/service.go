@@ -4,6 +4,7 @@
 // As in repair, there is no queue. Loops look at what the site has (survey.go), choose what is due (policy.go), and do
 // it (chores.go). Work that fails is found again. Each chore goes to an archive whose identity is known (visit.go), has
 // its files judged by one function (proof.go), and commits what it found together with its premises (record.go).
+// Nothing is evicted or purged until the tape has given it back (tape.go).
 // The run's record in the ledger has all that must be remembered, so one keeper of a site does the work, and any other
 // can take over.
 package archiving
@@ -63,6 +64,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB, tracker *progress.Tracker, man
 		deleting: map[uint64]time.Time{},
 	}
 	manager.OwnArchive, manager.ArchiveOutputs = s.forDeletion, s.outputsForDeletion
+	manager.AuditArchive = s.auditForPurge
 	reporting.Serve(s.Server, s.report)
 	return s
 }
@@ -71,12 +73,15 @@ func New(watcher *watch.Watcher, db *resultdb.DB, tracker *progress.Tracker, man
 func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.loop(ctx, copying, site.toCopy, s.inParts(s.copyStreams)) })
+	loops.Go(func() { s.loop(ctx, proving, site.toProve, s.inParts(s.proveStreams)) })
 	loops.Go(func() { s.loop(ctx, evicting, site.toEvict, s.inParts(s.evictStreams)) })
 	loops.Go(func() { s.loop(ctx, recalling, site.toRecall, s.inParts(s.recallStreams)) })
 	loops.Go(func() { s.loop(ctx, copyingOutputs, s.outputsToCopy, s.copyOutputs) })
 	loops.Go(func() { s.loop(ctx, auditing, site.toAudit, s.inParts(s.auditStreams)) })
 	loops.Go(func() { s.loop(ctx, scrubbing, s.toScrub, s.scrubRun) })
 	loops.Go(func() { s.mindArchive(ctx) })
+	loops.Go(func() { s.keepWitnesses(ctx) })
+	loops.Go(func() { s.proveSharedTape(ctx) })
 	loops.Go(func() { s.gatherReports(ctx) })
 	loops.Wait()
 }

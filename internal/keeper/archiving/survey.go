@@ -18,10 +18,11 @@ import (
 
 // surveyed is kept until its run changes, since a year has a quarter of a million streams.
 type surveyed struct {
-	version watch.RunVersion
-	place   uint32
-	gone    []uint64
-	streams []stream
+	version           watch.RunVersion
+	place             uint32
+	gone              []uint64
+	proves            bool // the archive's tape
+	streams, unproven []stream
 }
 
 // heeded is when this keeper first saw a recall waiting, or served. It lapses by the time that has passed here since,
@@ -45,7 +46,7 @@ func (s *Service) survey() site {
 	ids := s.watch.View.Runs()
 	s.watch.Unlock()
 	for _, id := range ids {
-		if r := s.surveyRun(id); len(r.streams) > 0 {
+		if r := s.surveyRun(id); len(r.streams)+len(r.unproven) > 0 {
 			r.heldUp = s.heldUp(chore{evicting, id})
 			now.runs = append(now.runs, s.withPasses(r))
 		}
@@ -93,12 +94,18 @@ func (s *Service) surveyRun(id uint64) run {
 	}
 	version, place, gone := s.watch.VersionOf(id), s.place(), s.lastFound().gone
 	_, begun := s.db.Pass(id, frame.Prompt)
-	if last := s.surveyed[id]; last.version != version || last.place != place || !slices.Equal(last.gone, gone) {
-		var streams []stream
+	last, proves := s.surveyed[id], s.provesTape()
+	if last.version != version || last.place != place || last.proves != proves || !slices.Equal(last.gone, gone) {
+		var streams, unproven []stream
 		names := s.watch.View.Series(id, "")
 		for _, name := range names {
 			st, sum := s.surveyStream(name, record), s.watch.View.Summary(name)
 			st.described = checksum(record.Frames, record.Corrections, len(names), begun, sum.Known, sum.Lost)
+			st.awaitsTape = proves && st.archived.AwaitsTape()
+			// What an earlier release has evicted needs no proof, until another copy is to go.
+			if st.awaitsTape && !st.moved && (!st.archived.Evicted || !st.stored.Empty() || record.Deleted()) {
+				unproven = append(unproven, st)
+			}
 			streams = append(streams, st)
 		}
 		if record.Deleted() {
@@ -106,11 +113,12 @@ func (s *Service) surveyRun(id uint64) run {
 		} else {
 			s.noteReaders(id, streams)
 		}
-		s.surveyed[id] = surveyed{version, place, gone, slices.DeleteFunc(streams, stream.atRest)}
+		s.surveyed[id] = surveyed{version, place, gone, proves, slices.DeleteFunc(streams, stream.atRest), unproven}
 	}
 	return run{
 		id: id, begun: begun, sequence: record.Sequence, ended: record.Ended, settled: record.Settled,
 		receiving: s.watch.View.Receiving(id, time.Now()), streams: s.surveyed[id].streams,
+		unproven: s.surveyed[id].unproven,
 	}
 }
 

@@ -26,6 +26,8 @@ type visit struct {
 	identity uint64
 	verifies bool // for a person who has asked
 	deletes  bool // the stores' outputs are to go on the strength of it
+	// wantsRoom makes it a failure that a bundle has yet to be written to tape.
+	wantsRoom bool
 }
 
 func (s *Service) visit(j *job) (*visit, error) {
@@ -35,8 +37,12 @@ func (s *Service) visit(j *job) (*visit, error) {
 	} else if archive.Place() != j.place {
 		return nil, errOvertaken
 	}
+	return s.visitTo(archive, &j.notes), nil
+}
+
+func (s *Service) visitTo(archive *bundle.Archive, n *notes) *visit {
 	turns := transfersForAStore * max(len(s.Config.Select(s.Self.Location, cluster.Store)), 1)
-	return &visit{Service: s, archive: archive, notes: &j.notes, transfers: make(transfers, turns)}, nil
+	return &visit{Service: s, archive: archive, notes: n, transfers: make(transfers, turns)}
 }
 
 func (s *Service) claimedVisit(ctx context.Context, j *job) (*visit, error) {

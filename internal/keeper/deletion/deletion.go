@@ -101,6 +101,8 @@ func (p *Purger) Change(ctx context.Context, run uint64, by string, undeletes bo
 type grace struct {
 	step   uint32
 	waited time.Duration
+	// After a check that has failed, the next begins once recheckAt has been waited, which is a pause later.
+	recheckAt, pause time.Duration
 }
 
 // Follow purges the runs whose grace is over.
@@ -125,20 +127,36 @@ func (p *Purger) Follow(ctx context.Context) {
 				p.graces[run] = g
 				// Late frames suggest that the deletion was a mistake, so they keep it open to undoing.
 				over := reachable && g.waited >= p.Grace(record.Deletion, guardians)
-				if over && p.MayPurge(record, guardians) && len(p.watch.View.Late(run)) == 0 {
+				if over && p.MayPurge(record, guardians) && len(p.watch.View.Late(run)) == 0 &&
+					p.hindrance(run, record.Deletion, false) == nil {
 					due = append(due, run)
 				}
 			}
 		})
 		for _, run := range due {
-			twins := p.Twins(ctx, run, deletions[run])
-			purge := func(record *inventory.RunRecord, guardians results.Guardians) error {
-				if record.Deletion.Step == deletions[run].Step {
-					p.Purge(record, twins, guardians)
-				}
-				return nil
+			if d := deletions[run]; !p.restsOnArchives(d) {
+				p.purge(ctx, run, d)
+			} else if p.repeatsChecks() {
+				p.beginCheck(ctx, run, d)
 			}
-			_ = p.Change(ctx, run, "the end of its grace", false, purge) // a failure is tried again
 		}
 	}
+}
+
+// purge ends a deletion's grace, unless the deletion has taken another step, or late frames have come meanwhile.
+func (p *Purger) purge(ctx context.Context, run uint64, d inventory.Deletion) {
+	twins := p.Twins(ctx, run, d)
+	p.watch.Lock()
+	late := len(p.watch.View.Late(run)) > 0
+	p.watch.Unlock()
+	if late || p.db.StoredRun(run).Deletion.Step != d.Step {
+		return
+	}
+	step := func(record *inventory.RunRecord, guardians results.Guardians) error {
+		if record.Deletion.Step == d.Step {
+			p.Purge(record, twins, guardians)
+		}
+		return nil
+	}
+	_ = p.Change(ctx, run, "the end of its grace", false, step) // a failure is tried again
 }

@@ -2,6 +2,7 @@
 package deletion
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -17,15 +18,19 @@ type Purger struct {
 	watch *watch.Watcher
 	db    *resultdb.DB
 
-	mu     sync.Mutex // may be taken under the view's lock
-	graces map[uint64]grace
+	// CheckArchives repeats the check that a run passed when it was deleted.
+	CheckArchives func(ctx context.Context, run uint64) error
+
+	mu       sync.Mutex // may be taken under the view's lock
+	graces   map[uint64]grace
+	checking map[uint64]bool // the runs whose check is under way
 }
 
 // New makes a keeper's Purger.
 func New(watcher *watch.Watcher, db *resultdb.DB) *Purger {
 	return &Purger{
 		Node: watcher.Node, watch: watcher, db: db,
-		graces: map[uint64]grace{},
+		graces: map[uint64]grace{}, checking: map[uint64]bool{},
 	}
 }
 

@@ -17,8 +17,11 @@ import (
 // twinsMemo names the extents in which all the intakes of each frame have the same bytes.
 func twinsMemo(run uint64) string { return fmt.Sprint("twins/", run) }
 
+// unheardMemo names the stores that did not answer when a run settled.
+func unheardMemo(run uint64) string { return fmt.Sprint("unheard/", run) }
+
 // NoteTwins notes in the ledger, as each run settles, which of its frames have the same bytes under two origins.
-// A purge can then name both, though the stores with one of them are away.
+// A purge can then name both, though the stores with one of them are away. It waits for those that were away then.
 func (p *Purger) NoteTwins(ctx context.Context) {
 	unsettled := map[uint64]bool{}
 	for clock.Tick(ctx, watch.ChoreEvery) {
@@ -36,7 +39,11 @@ func (p *Purger) NoteTwins(ctx context.Context) {
 			if p.db.Problem() != nil {
 				break
 			}
-			if twins := p.findAlike(ctx, run); len(twins) > 0 {
+			twins, unheard := p.findAlike(ctx, run)
+			if len(unheard) > 0 && p.db.SetMemo(ctx, unheardMemo(run), unheard) != nil {
+				continue
+			}
+			if len(twins) > 0 {
 				if p.db.SetMemo(ctx, twinsMemo(run), twins) != nil {
 					continue
 				}
@@ -47,15 +54,21 @@ func (p *Purger) NoteTwins(ctx context.Context) {
 	}
 }
 
-// findAlike asks the buffers too. They still remember what they took, and so speak for a store that is away.
-func (p *Purger) findAlike(ctx context.Context, run uint64) (twins []inventory.Extent) {
+// findAlike compares the copies at the stores that answer, and names the others.
+func (p *Purger) findAlike(ctx context.Context, run uint64) (twins []inventory.Extent, unheard []string) {
 	ctx, cancel := context.WithTimeout(ctx, Wait)
 	defer cancel()
 	var machines []*cluster.Node
 	for _, s := range p.watch.UpSources() {
-		machines = append(machines, s.Node)
+		if s.Role == cluster.Store {
+			machines = append(machines, s.Node)
+		}
 	}
 	surveys, _ := watch.AskAll(ctx, p.Client, protocol.Survey, machines, run)
+	unheard = cluster.Names(p.Config.Select("", cluster.Store))
+	for _, survey := range surveys {
+		unheard = slices.DeleteFunc(unheard, func(name string) bool { return name == survey.Node.Name })
+	}
 	byStream := map[string]inventory.Extent{}
 	for _, survey := range surveys {
 		for _, e := range survey.Value {
@@ -68,7 +81,7 @@ func (p *Purger) findAlike(ctx context.Context, run uint64) (twins []inventory.E
 			twins = append(twins, inventory.ExtentOf(stream, found))
 		}
 	}
-	return twins
+	return twins, unheard
 }
 
 // takenTwice is the frames that are in several of an extent's intakes.

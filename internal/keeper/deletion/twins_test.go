@@ -53,12 +53,3 @@ func TestATwinThatWasAwayUntilAfterThePurgeIsNoLateFrame(t *testing.T) {
 		}
 	}
 }
-
-// This is what is left of bug 3167.
-func TestATwinThatWasNeverComparedIsNoLateFrame(t *testing.T) {
-	d := deletionOf(copyOf(0, "same", 1, frame.OriginIn(5)))
-	d.Purge()
-	if !d.Removes(copyOf(0, "same", 5, frame.OriginIn(6))) {
-		t.Skip("expected to fail: the same bytes from a standby come back as a late frame")
-	}
-}

@@ -55,7 +55,11 @@ var (
 	onStandby = advice{"StreamsOnStandby", "Bring their own buffers back, and restart no other buffer meanwhile."}
 	noBuffer  = advice{"StreamsWithoutBuffer", "Start one of their buffers at once, and tell the shift leader."}
 
-	fillingUp    = advice{"StoresFillingUp", "Make room before then: archive and delete old runs, or add a store."}
+	fillingUp  = advice{"StoresFillingUp", "Make room before then: archive and delete old runs, or add a store."}
+	tapeBehind = advice{
+		"TapeBehind",
+		"Ask those who look after that site's archive for more drives, before the stores fill.",
+	}
 	archiveStuck = advice{"ArchiveStuck", "Call those who look after that site's archive. It resumes by itself."}
 
 	siteSilent = advice{"SiteSilent", "Find out whether it is the site or its link. Nothing needs switching over."}

@@ -128,6 +128,12 @@ func (f facts) outlook(d *draft, site client.SiteHealth) {
 	case site.RoomSeconds > 0 && site.RoomSeconds < (365*24*time.Hour).Seconds():
 		d.say("At this rate %s has room for about %s.", name, span(site.RoomSeconds))
 	}
+	if archive.TapeBehind {
+		d.raise(client.Alarm, name+"'s tape is falling behind", tapeBehind,
+			"%s cannot evict %s, which its tape has yet to give back.", name, size(archive.UnprovenBytes))
+	} else if archive.UnprovenBytes > 0 {
+		d.say("%s keeps %s until its tape has given them back.", name, size(archive.UnprovenBytes))
+	}
 	switch {
 	case archive.Problem != "":
 		d.raise(client.Warning, name+"'s archiving is stuck", archiveStuck, "%s has %s to archive, and is stuck: %s.",
@@ -144,6 +150,8 @@ func (f facts) orArchive(otherwise advice, sites ...client.SiteHealth) advice {
 	for _, site := range sites {
 		if archiveOf(f.status, site.Name).Problem != "" {
 			return archiveStuck
+		} else if archiveOf(f.status, site.Name).TapeBehind {
+			return tapeBehind
 		}
 	}
 	return otherwise

@@ -113,7 +113,7 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 			map[bool]float64{true: 1}[s.Behind], site)
 		gauge("full_seconds", "How soon the site's stores will be full. Infinite while over half is free or evictable.",
 			cmp.Or(s.FullSeconds, math.Inf(1)), site)
-		stuck := func(a client.ArchiveStatus) bool { return a.Site == s.Name && a.Problem != "" }
+		stuck := func(a client.ArchiveStatus) bool { return a.Site == s.Name && (a.Problem != "" || a.TapeBehind) }
 		gauge("archive_stuck", "1 if the site cannot copy to its archive, or cannot evict.",
 			map[bool]float64{true: 1}[slices.ContainsFunc(status.Archives, stuck)], site)
 	}

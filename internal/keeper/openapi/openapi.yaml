@@ -230,6 +230,7 @@ components:
         pinned: {type: boolean}
         tags: {type: array, items: {$ref: "#/components/schemas/Name"}}
         grace_s: {type: number, description: For about how much longer the deletion can be undone}
+        purge_waits: {type: string, description: "What keeps a deleted run from being purged, besides its grace"}
         purged: {type: boolean, description: It can no longer be undone}
         archive: {type: string, description: "Of a deleted run, whether the archive was checked or the check was skipped, and by whom"}
         late: {$ref: "#/components/schemas/Count", description: "Frames that the deletion did not see, which are kept"}

@@ -77,6 +77,7 @@ func (tr *Tracker) Summary(id uint64) (client.Run, error) {
 			run.Archive = "not checked as the keepers' files now demand, " +
 				"so the run's room is not freed until it is deleted again"
 		}
+		run.PurgeWaits = tr.purger.WhyNotPurged(id, record.Deletion)
 	}
 	tr.watch.Unlock()
 

@@ -29,6 +29,8 @@ type proofRequest struct {
 	Copies []frame.Copy
 	// Outputs says that it must also have those of the run's outputs which the cluster file wants there.
 	Outputs bool
+	// Purges says that the run is about to be purged, so that nothing else would find a loss in time.
+	Purges bool
 }
 
 // proveArchived answers with all that the archive was found to have.
@@ -37,20 +39,28 @@ var proveArchived = wire.Method[proofRequest, inventory.Extent]{
 }
 
 // checkArchives checks that every archive of a map has a run, and returns the frames that they were found to have.
-func (m *Manager) checkArchives(ctx context.Context, config *cluster.Config, run uint64) ([]inventory.Extent, error) {
+func (m *Manager) checkArchives(
+	ctx context.Context, config *cluster.Config, run uint64, purges bool,
+) ([]inventory.Extent, error) {
 	if config.Archive == nil {
-		return m.checkSiteArchives(ctx, config, run)
+		return m.checkSiteArchives(ctx, config, run, purges)
 	}
 	frames, err := m.archivedFrames(ctx, *config.Archive, run)
 	if err == nil && len(config.Retention.Archives) > 0 {
-		_, err = m.checkSiteArchives(ctx, config, run)
+		_, err = m.checkSiteArchives(ctx, config, run, purges)
 	}
 	return frames, err
 }
 
+// checkArchivesAgain is the check of a run that is about to be purged.
+func (m *Manager) checkArchivesAgain(ctx context.Context, run uint64) error {
+	_, err := m.checkArchives(ctx, m.Config.Now(), run, true)
+	return err
+}
+
 // checkSiteArchives is checkArchives for those under `retention`.
 func (m *Manager) checkSiteArchives(
-	ctx context.Context, config *cluster.Config, id uint64,
+	ctx context.Context, config *cluster.Config, id uint64, purges bool,
 ) (frames []inventory.Extent, staging error) {
 	run, err := m.BundledRun(ctx, id)
 	if err != nil {
@@ -65,7 +75,7 @@ func (m *Manager) checkSiteArchives(
 		if req.Frames.Empty() && run.LengthOf(stream) == 0 { // it has no bundle
 			continue
 		}
-		req.Outputs, outputs = outputs, false
+		req.Outputs, req.Purges, outputs = outputs, purges, false
 		for _, site := range slices.Sorted(maps.Keys(config.Retention.Archives)) {
 			req.Demand = config.Retention.Archives[site].Demand()
 			proven, err := m.askForProof(ctx, site, req)
@@ -75,6 +85,8 @@ func (m *Manager) checkSiteArchives(
 			case wire.Status(err) == http.StatusLocked: // all streams' manifests are to be staged together
 				staging = wire.Errorf(http.StatusConflict, "what is to be checked of run %d is on its way from "+
 					"tape at %s: delete the run again later", id, site)
+			case purges:
+				return nil, wire.Errorf(http.StatusConflict, "it is no longer safe in %s's archive: %v", site, err)
 			case m.watch.RunRecord(id).Deleted():
 				return nil, wire.Errorf(http.StatusConflict, "run %d is not safe in %s's archive: %v. If it was "+
 					"never copied, undelete it, and delete it again later", id, site, err)
@@ -140,6 +152,9 @@ func (m *Manager) prove(ctx context.Context, _ wire.Peer, req proofRequest) (non
 		return none, wire.Errorf(http.StatusConflict, "the cluster's map has just changed that archive")
 	}
 	proven, err := m.proveFrames(ctx, req)
+	if req.Purges && wire.Status(err) == http.StatusConflict {
+		m.AuditArchive(ctx, req.Series)
+	}
 	// The outputs are staged beside the frames, since a copy that has come from tape stays only for a time.
 	if req.Outputs && (err == nil || wire.Status(err) == http.StatusLocked) {
 		if err := m.ArchiveOutputs(ctx, req.Series.Run); err != nil {

@@ -48,8 +48,16 @@ func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Ta
 	case r.URL.Query().Get("now") == "true":
 		// It takes two requests, so that no single mistyped number destroys a run.
 		var twins []inventory.Extent
-		request.ShowingLife(w, func() { twins = m.purger.Twins(r.Context(), t.Run, inLedger) })
-		step = m.signed(t.Run, sign, m.endGrace(t.Run, inLedger, twins))
+		var unproven error
+		request.ShowingLife(w, func() {
+			if m.purger.MayPurge(stored.RunRecord, guardians) {
+				unproven = m.purger.Prove(r.Context(), t.Run, inLedger, force)
+			} else {
+				inLedger = inventory.Deletion{} // nothing is proven
+			}
+			twins = m.purger.Twins(r.Context(), t.Run, inLedger)
+		})
+		step = m.signed(t.Run, sign, m.endGrace(t.Run, inLedger, twins, unproven))
 	case !deleted || force && run.Late > 0:
 		checked, err := m.prepareDeletion(w, r, run, force)
 		if err != nil {
@@ -103,8 +111,10 @@ func (m *Manager) beginGrace(run uint64, before life, checked inventory.Deletion
 	}
 }
 
-// endGrace is the step that purges a run, with the twins that were found for its deletion.
-func (m *Manager) endGrace(run uint64, surveyed inventory.Deletion, twins []inventory.Extent) deletion.Step {
+// endGrace is the step that purges a run, with the twins and the proof that were found for its deletion.
+func (m *Manager) endGrace(
+	run uint64, surveyed inventory.Deletion, twins []inventory.Extent, unproven error,
+) deletion.Step {
 	return func(record *inventory.RunRecord, guardians results.Guardians) error {
 		if record.Deletion.Step != surveyed.Step {
 			twins = nil
@@ -113,6 +123,13 @@ func (m *Manager) endGrace(run uint64, surveyed inventory.Deletion, twins []inve
 			return wire.Errorf(http.StatusConflict, "%s's archive has lost frames of run %d since its deletion: wait "+
 				"until they are copied again, or first delete it again with --skip-archive-check, and with --force "+
 				"if they are gone for good", site, run)
+		}
+		switch d := record.Deletion; {
+		case !m.purger.MayPurge(*record, guardians):
+		case !surveyed.InGrace || d.At != surveyed.At:
+			return wire.Errorf(http.StatusServiceUnavailable, "the deletion of run %d has just changed: ask again", run)
+		case unproven != nil:
+			return wire.Errorf(http.StatusConflict, "run %d is not purged: %v", run, unproven)
 		}
 		if m.purger.Purge(record, twins, guardians); record.Deletion.InGrace {
 			return wire.Errorf(http.StatusConflict, "run %d was deleted without a look at the archive that the "+
@@ -162,7 +179,7 @@ func (m *Manager) deletable(
 			"the late frames of run %d are in no bundle: to delete them, skip the archive's check", run.Run)
 	}
 	config := m.Config.Now()
-	request.ShowingLife(w, func() { d.Hidden, err = m.checkArchives(r.Context(), config, run.Run) })
+	request.ShowingLife(w, func() { d.Hidden, err = m.checkArchives(r.Context(), config, run.Run, false) })
 	if err != nil {
 		return d, err
 	}

@@ -33,6 +33,8 @@ type Manager struct {
 	OwnArchive func(context.Context, frame.Series) (*bundle.Archive, error)
 	// ArchiveOutputs returns nil once that archive has the outputs of a run that `retention.outputs` names.
 	ArchiveOutputs func(ctx context.Context, run uint64) error
+	// AuditArchive records what that archive has lost of a stream, so that it is copied again.
+	AuditArchive func(context.Context, frame.Series)
 
 	gathering *semaphore.Weighted // see maxGathered
 }
@@ -47,6 +49,7 @@ func New(
 		lineage: judge, tasks: board, purger: purger, progress: tracker, passes: passManager,
 		gathering: semaphore.NewWeighted(maxGathered),
 	}
+	purger.CheckArchives = m.checkArchivesAgain
 	proveArchived.Serve(m.Server, m.prove)
 	return m
 }
