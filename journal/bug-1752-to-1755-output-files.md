@@ -1,5 +1,7 @@
 # Bugs 1752 to 1755: output files (1755 is open)
 
+**Superseded:** see [the later entry](one-process-for-each-setup.md).
+
 ## 1755: half a file was committed (partly mended)
 
 A background job wrote half a file, closed it and slept, and the program exited. The worker waited only for open files,

@@ -1,5 +1,7 @@
 # Bug 2121: a resident program's late file was committed as the next frame's (3183 is open)
 
+**Superseded:** see [the later entry](one-process-for-each-setup.md).
+
 **How it showed.** An independent test of the limits that the journal admits found it. A thread wrote each frame's file 200 ms after the answer. Of 16 `ok` results, 15 had another frame's file.
 
 **Cause.** All of a process's tasks write to one directory, and whatever was there at an answer was that task's.

@@ -1,5 +1,7 @@
 # Bug 214: results were made with the wrong program or parameters
 
+**Superseded:** see [the later entry](what-a-build-covers.md).
+
 An independent review found these.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # Bug 3104: setups that ran at the same time wrote over each other (partly mended)
 
+**Superseded:** see [the later entry](one-process-for-each-setup.md).
+
 **Who found it.** The mend of [bug 3245](bug-3245-a-setup-is-called-twice.md) admitted it.
 
 **How it showed.** Two passes of a shared program began together, and each setup unpacked its calibration under one name. The first pass's output was made with the second's.

@@ -1,5 +1,7 @@
 # Bug 3245: a setup was called twice in one directory
 
+**Superseded:** see [the later entry](one-process-for-each-setup.md).
+
 **How it showed.** An independent test of the mends found it. Two passes began together, and a table that was built by appending came out doubled.
 
 **Cause.** The mend of 2124 repeated a setup that had written files beside another, to learn whose they were.

@@ -1,5 +1,7 @@
 # Bug 3703: a failure at a full site is committed without its log (open)
 
+**Superseded:** see [the later entry](a-failure-waits-for-its-log.md).
+
 **Who found it.** An independent check of recorded histories.
 
 **How it showed.** One site's stores had no room for outputs. Each failure whose last attempt ran there had a `log_size`, but its log got 410, and `verify` exited 3.

@@ -1,5 +1,7 @@
 # Bug 3725: a shared task lost a seed that the script chose (partly mended)
 
+**Superseded:** see [the later entry](one-process-for-each-setup.md).
+
 **Who found it.** An independent test of the clients.
 
 **How it showed.** After `random.seed(42)`, or with `PCG64(42).jumped()`, each shared task drew other numbers than by hand.

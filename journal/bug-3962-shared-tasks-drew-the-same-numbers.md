@@ -1,5 +1,7 @@
 # Bug 3962: with a seed from the clock, all shared tasks drew the same numbers
 
+**Superseded:** see [the later entry](one-process-for-each-setup.md).
+
 **Who found it.** An independent test of the mend of [bug 3725](bug-3725-a-shared-task-lost-its-seed.md).
 
 **How it showed.** After `random.seed(time.time_ns())`, eight shared tasks made two different draws, one for each worker. The last release made eight.

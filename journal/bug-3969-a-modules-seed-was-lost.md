@@ -1,5 +1,7 @@
 # Bug 3969: shared tasks lost a seed that an imported module had named
 
+**Superseded:** see [the later entry](one-process-for-each-setup.md).
+
 **Who found it.** An independent test of the mend of [bug 3962](bug-3962-shared-tasks-drew-the-same-numbers.md).
 
 **How it showed.** With `SEED = 42` in a module, and `random.seed(SEED)` in its `setup`, shared tasks drew other numbers than by hand.

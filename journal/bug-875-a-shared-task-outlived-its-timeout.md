@@ -1,5 +1,7 @@
 # Bug 875: a shared program's task ran on after its timeout (open in part)
 
+**Superseded:** see [the later entry](one-process-for-each-setup.md).
+
 **How it showed.** An independent tester found it. Ten attempts with a `timeout` of 4 s were still running, beside the worker's slots, 10 s after their frames had been committed as failed.
 
 **Cause.** The worker only closed the task's socket, and neither library looked at that. The process was replaced only if it had answered no other frame meanwhile.

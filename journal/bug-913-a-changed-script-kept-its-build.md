@@ -1,5 +1,7 @@
 # Bug 913: a changed script kept its build's ID (open in part)
 
+**Superseded:** see [the later entry](what-a-build-covers.md).
+
 An independent tester found it.
 
 **How it showed.** A script was replaced in the middle of a run. With `sh -c './reco>$BUTTERFLY_OUTPUT'`, `sh -c 'sh steps'` or `bash -euo pipefail steps`, the pass completed with outputs of both versions under one `program_id`.

@@ -1,5 +1,7 @@
 # Bug 923: two kinds of shell line were misread for their build (open in part)
 
+**Superseded:** see [the later entry](what-a-build-covers.md).
+
 An independent tester found it. The mend of bug 913 had brought it in.
 
 **How it showed.** With `cat > >(./pack)`, a change to `pack` kept the build's ID. With `./reco --format root --log root.log`, the log was part of the build, so every output was thrown away.

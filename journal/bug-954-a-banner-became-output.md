@@ -1,5 +1,7 @@
 # Bug 954: what a library printed before `serve` became part of the output
 
+**Superseded:** see [the later entry](one-process-for-each-setup.md).
+
 **Cause.** `serve` and `Serve` took standard output over only when they were called. A child or a copied descriptor from before could even write there later.
 
 **Mend.** The worker makes a named pipe for each process, and names it after the inode of that process's standard output. The libraries open it, announce that on standard output, and answer through it.

@@ -43,7 +43,7 @@ An earlier two-minute variant **failed** at a load of 230 to 790, with the drill
 
 ### Ten times the frames
 [tenfold.yaml](../docs/scale/tenfold.yaml) has 2,400 streams of 1 kB and 10 s of work a frame, for 130 s, on 12 buffers, 8 stores and 120 workers of 500 slots, each with one
-[shared program](../docs/programs.md#shared-programs). Ridgeway loses a ledger member at 35 s and a keeper at 38 s, for 20 s each. At 65 s half of all workers go for good, which leaves the rest 80% busy.
+[shared program](../docs/resident-programs.md). Ridgeway loses a ledger member at 35 s and a keeper at 38 s, for 20 s each. At 65 s half of all workers go for good, which leaves the rest 80% busy.
 There are 90 s to settle. One frame in 20 is read back.
 
 **On separate machines it [passed](../docs/scale/tenfold-28-machines.json)**, in one play at `ef09bfe` on [the testbed](#on-the-testbed): 28 machines of 130 cores in all, with real disks, 25 ms between locations and no loss.

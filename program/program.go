@@ -5,7 +5,7 @@
 //	}
 //
 // The same binary then works whether workers start it for each frame, keep it resident
-// or share it between slots. docs/programs.md gives the conventions, for other languages.
+// or share it between slots. docs/resident-programs.md gives the protocols, for other languages.
 package program
 
 import (
@@ -43,8 +43,8 @@ type Frame struct {
 	Inputs []Input `json:"inputs,omitempty"`
 	// Files has the paths of the pass's files, for a resident or shared program. File works for any.
 	Files map[string]string `json:"files,omitempty"`
-	// OutputDir is for files that are to be committed with the output. A shared program must make it first, and
-	// any other finds it in $BUTTERFLY_OUTPUT_DIR. OutputPath works for all.
+	// OutputDir is this task's own directory, for files that are to be committed with the output.
+	// A shared program must make it first. OutputPath does that, and works for any program.
 	OutputDir string `json:"output_dir,omitempty"`
 	// LogFile is where a shared program may write this task's log, to keep it apart from other tasks'.
 	LogFile string `json:"log,omitempty"`
@@ -54,9 +54,13 @@ type Frame struct {
 // Error, or else the Size of the output that follows.
 type Answer struct {
 	// Attempt repeats the frame's, so that the answer cannot be taken for another's.
-	Attempt string `json:"attempt,omitempty"`
+	Attempt string `json:"attempt"`
 	Size    *int64 `json:"size,omitempty"`
 	Error   string `json:"error,omitempty"`
+	// Setup says that this process must be given only tasks with the same parameters and files as this one.
+	Setup bool `json:"setup,omitempty"`
+	// Pool says that the child processes which the task has started are idle, and are meant to outlive it.
+	Pool bool `json:"pool,omitempty"`
 }
 
 // UnfinishedVariable has the path of a file that a program which was started for one frame keeps while it works on it.
@@ -90,19 +94,26 @@ func init() {
 // on it, Serve ends the process with status 1.
 //
 // From here on all that is printed to standard output, also by libraries in C, goes to standard error.
-// What was printed before is no part of an output either, unless a wrapper reads the program's standard output.
-func Serve(process func(Frame) ([]byte, error)) {
+// What was printed before is no part of an output either. If a wrapper may already have read it, the task fails.
+//
+// The function must not return before the goroutines that write its files have finished.
+func Serve(process func(Frame) ([]byte, error)) { serve(process, nil) }
+
+// serve is Serve. If load is set, the process has a setup, which load runs before the first task is read.
+func serve(process func(Frame) ([]byte, error), load func() error) {
 	out, announce, err := takeStandardOutput()
 	switch {
 	case err != nil:
-		err = fmt.Errorf("taking standard output: %w", err)
 	case os.Getenv("BUTTERFLY_SHARED") == "1":
-		err = serveShared(process)
+		err = serveShared(process, load)
 		runtime.KeepAlive(out) // or it would be closed when it is collected
 	case os.Getenv("BUTTERFLY_RESIDENT") == "1":
 		var frames *os.File
-		if frames, err = takeStandardInput(); err == nil {
-			err = serveResident(frames, out, process)
+		if frames, err = takeStandardInput(); err == nil && load != nil {
+			err = load()
+		}
+		if err == nil {
+			err = serveResident(frames, out, process, load != nil)
 		}
 	default:
 		err = errors.Join(serveOne(os.Stdin, out, process), announce())
@@ -137,20 +148,50 @@ func takeStandardOutput() (out *os.File, announce func() error, _ error) {
 		os.Stdout = os.Stderr
 		return moved, announce, nil
 	}
+	if fd, err := strconv.Atoi(os.Getenv(outputFDVariable)); err == nil {
+		unix.CloseOnExec(fd)
+		return os.NewFile(uintptr(fd), "output"), announce, errors.Join(os.Unsetenv(outputFDVariable), unix.Dup2(2, 1))
+	}
 	fd, err := unix.FcntlInt(1, unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, fmt.Errorf("taking standard output: %w", err)
 	}
 	stdout := os.NewFile(uintptr(fd), "output")
 	pipe, err := openPipe()
 	if err != nil {
-		return stdout, announce, unix.Dup2(2, 1)
+		return stdout, announce, errors.Join(checkNothingPrinted(stdout), unix.Dup2(2, 1))
 	}
 	announce = func() error {
 		_, err := fmt.Fprintf(stdout, "\x00%s\n", pipe.Name())
 		return err
 	}
 	return pipe, announce, errors.Join(announce(), unix.Dup2(2, 1))
+}
+
+// outputFDVariable names a descriptor that a wrapper has opened for the outputs alone.
+const outputFDVariable = "BUTTERFLY_OUTPUT_FD"
+
+// BannerRefusal fails a task if it is in the log or in the file of UnfinishedVariable, whatever a wrapper makes of the exit status.
+const BannerRefusal = "butterfly: the program wrote something before it began to serve, which a wrapper may have taken for output: " +
+	"start it as `" + outputFDVariable + "=3 PROGRAM 3>&1 >&2`"
+
+// checkNothingPrinted fails a program for one task if a banner may already be in the standard output that is to carry
+// its output. A pipe does not say what it has carried, so this goes by Linux's count of all that the process has written.
+// If a shell had written before it became this program, the worker has noted how much in a link beside the file of UnfinishedVariable.
+func checkNothingPrinted(stdout *os.File) error {
+	if info, err := stdout.Stat(); os.Getenv("BUTTERFLY_ATTEMPT") == "" || err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		return nil
+	}
+	var ignored, written, writes, writtenBefore, writesBefore int64
+	counts, _ := os.ReadFile("/proc/self/io") // without it, nothing is known
+	_, _ = fmt.Sscanf(string(counts), "rchar: %d\nwchar: %d\nsyscr: %d\nsyscw: %d", &ignored, &written, &ignored, &writes)
+	before, _ := os.Readlink(fmt.Sprint(os.Getenv(UnfinishedVariable), "-", os.Getpid())) // mostly there is none
+	_, _ = fmt.Sscan(before, &writtenBefore, &writesBefore)
+	if written-writtenBefore == 8*(writes-writesBefore) { // Go's runtime wakes its own poller with eight bytes
+		return nil
+	}
+	_ = os.WriteFile(os.Getenv(UnfinishedVariable), []byte(BannerRefusal), 0o600) // or the worker finds it in the log
+	return errors.New(BannerRefusal)
 }
 
 // openPipe opens the one that PipesVariable describes.
@@ -294,7 +335,7 @@ func frameFromEnvironment() (Frame, error) {
 	return f, nil
 }
 
-func serveResident(in io.Reader, out io.Writer, process func(Frame) ([]byte, error)) error {
+func serveResident(in io.Reader, out io.Writer, process func(Frame) ([]byte, error), hasSetup bool) error {
 	frames := bufio.NewReader(in)
 	for {
 		f, err := readFrame(frames)
@@ -305,9 +346,9 @@ func serveResident(in io.Reader, out io.Writer, process func(Frame) ([]byte, err
 			return fmt.Errorf("reading a frame: %w", err)
 		}
 		output, err := process(f)
-		answer := Answer{Attempt: f.Attempt, Size: new(int64(len(output)))}
+		answer := Answer{Attempt: f.Attempt, Size: new(int64(len(output))), Setup: hasSetup}
 		if err != nil {
-			answer, output = Answer{Attempt: f.Attempt, Error: err.Error()}, nil
+			answer.Size, answer.Error, output = nil, err.Error(), nil
 		}
 		if err := json.NewEncoder(out).Encode(answer); err != nil {
 			return err

@@ -1,14 +1,20 @@
 package program
 
 import (
+	"encoding/json"
+	"errors"
+	"fmt"
 	"maps"
-	"slices"
+	"os"
 	"sync"
-	"sync/atomic"
 )
 
-// keptSetups is for how many Settings a process keeps what it has loaded.
-const keptSetups = 8
+// A resident or shared process finds in these variables the parameters and the files of the task for which it was
+// started, each as a JSON object.
+const (
+	SetupVariable      = "BUTTERFLY_SETUP"
+	SetupFilesVariable = "BUTTERFLY_SETUP_FILES"
+)
 
 // Settings are all that a setup may depend on. Passes that have the same, over any runs, share what it returns.
 type Settings struct {
@@ -20,104 +26,54 @@ type Settings struct {
 func (s Settings) File(name string) string { return Frame{Files: s.files}.File(name) }
 
 // ServeWith is Serve for a program that must load something for each pass, such as a calibration.
-// A process calls setup once for each of the Settings that it meets, and gives the outcome to all their tasks,
-// which must not change it. An error fails the tasks that waited for it, and the next tries again.
-// If one setup replaces scratch files that another has written, that one is called again before its next task.
+// A process calls setup once, and gives the outcome to all its tasks, which must not change it.
+// The worker starts another process for other Settings. If setup fails, so does the task, and the next gets a new process.
 func ServeWith[T any](setup func(Settings) (T, error), process func(Frame, T) ([]byte, error)) {
-	Serve(withSetup(setup, process))
-}
-
-func withSetup[T any](
-	setup func(Settings) (T, error), process func(Frame, T) ([]byte, error),
-) func(Frame) ([]byte, error) {
-	kept := &setups[T]{setup: setup}
-	return func(f Frame) ([]byte, error) {
-		loaded, l, err := kept.get(f)
+	l := &loader[T]{setup: setup}
+	serve(func(f Frame) ([]byte, error) {
+		loaded, err := l.get(Settings{f.Parameters, f.Files})
 		if err != nil {
 			return nil, err
 		}
-		output, err := process(f, loaded)
-		if spoiled := kept.check(l); spoiled != nil {
-			return nil, spoiled
-		}
-		return output, err
-	}
+		return process(f, loaded)
+	}, l.loadFirst)
 }
 
-type setups[T any] struct {
+// A loader keeps what a process's one successful setup has returned.
+type loader[T any] struct {
 	setup func(Settings) (T, error)
-	mu    sync.Mutex
-	loads []*load[T] // the last used first
 
-	begun, ended atomic.Int64 // calls of setup
+	mu       sync.Mutex
+	settings *Settings // nil until then
+	loaded   T
 }
 
-type load[T any] struct {
-	Settings
-	outcome func() (T, error)
-	written footprint
-	checked atomic.Int64 // how many setups had ended when that was last found whole
-}
-
-func (s *setups[T]) get(f Frame) (loaded T, l *load[T], err error) {
-	for range 2 {
-		l = s.find(f)
-		if loaded, err = l.outcome(); err != nil {
-			s.forget(l)
-			break
-		}
-		if err = s.check(l); err == nil {
-			break
-		}
-	}
-	return loaded, l, err
-}
-
-// check forgets a load whose files another setup has replaced.
-func (s *setups[T]) check(l *load[T]) error {
-	ended := s.ended.Load()
-	if l.checked.Load() == s.begun.Load() {
+// loadFirst calls the setup before any task is read, so that the worker counts it as loading.
+// In a container that was not given the variables, the first task calls it.
+func (l *loader[T]) loadFirst() error {
+	parameters, files := os.Getenv(SetupVariable), os.Getenv(SetupFilesVariable)
+	if parameters == "" || files == "" {
 		return nil
 	}
-	if err := l.written.check(); err != nil {
-		s.forget(l)
-		return err
+	var first Settings
+	if err := errors.Join(json.Unmarshal([]byte(parameters), &first.Parameters), json.Unmarshal([]byte(files), &first.files)); err != nil {
+		return fmt.Errorf("reading $%s and $%s: %w", SetupVariable, SetupFilesVariable, err)
 	}
-	l.checked.Store(ended)
-	return nil
+	_, err := l.get(first)
+	return err
 }
 
-// run calls setup. Files that were written beside another setup may be either's, and are not noted.
-func (s *setups[T]) run(l *load[T], given Settings) (loaded T, err error) {
-	ended := s.ended.Load()
-	s.begun.Add(1)
-	defer s.ended.Add(1)
-	if written := footprintOf(func() { loaded, err = s.setup(given) }); s.begun.Load() == ended+1 {
-		l.written = written
+func (l *loader[T]) get(wanted Settings) (loaded T, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.settings == nil {
+		own := Settings{maps.Clone(wanted.Parameters), maps.Clone(wanted.files)} // the setup may change its argument
+		if l.loaded, err = l.setup(wanted); err != nil {
+			return loaded, err
+		}
+		l.settings = &own
+	} else if !maps.Equal(l.settings.Parameters, wanted.Parameters) || !maps.Equal(l.settings.files, wanted.files) {
+		return loaded, errors.New("this process has called its setup for other parameters or files")
 	}
-	l.checked.Store(ended + 1)
-	return loaded, err
-}
-
-func (s *setups[T]) find(f Frame) *load[T] {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	i := slices.IndexFunc(s.loads, func(l *load[T]) bool {
-		return maps.Equal(l.Parameters, f.Parameters) && maps.Equal(l.files, f.Files)
-	})
-	if i < 0 {
-		l := &load[T]{Settings: Settings{maps.Clone(f.Parameters), maps.Clone(f.Files)}}
-		given := Settings{f.Parameters, f.Files}
-		l.outcome = sync.OnceValues(func() (T, error) { return s.run(l, given) })
-		i, s.loads = len(s.loads), append(s.loads, l)
-	}
-	s.loads = slices.Concat(s.loads[i:i+1], s.loads[:i], s.loads[i+1:])
-	s.loads = slices.Delete(s.loads, min(len(s.loads), keptSetups), len(s.loads))
-	return s.loads[0]
-}
-
-func (s *setups[T]) forget(failed *load[T]) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.loads = slices.DeleteFunc(s.loads, func(l *load[T]) bool { return l == failed })
+	return l.loaded, nil
 }

@@ -1,45 +1,34 @@
 package program
 
 import (
-	"errors"
-	"fmt"
 	"sync"
-	"sync/atomic"
 	"testing"
 )
 
-func TestASetupRunsOnceForEachOfItsSettings(t *testing.T) {
-	var loads atomic.Int64
-	process := withSetup(func(s Settings) (string, error) {
-		if loads.Add(1); s.Parameters["gain"] == "bad" {
-			return "", errors.New("a bad gain")
-		}
+// Bug 3104.
+func TestAProcessRunsOneSetupOnly(t *testing.T) {
+	t.Setenv(SetupVariable, `{"gain":"2"}`)
+	t.Setenv(SetupFilesVariable, `{"cal":"/a"}`)
+	loads := 0
+	l := &loader[string]{setup: func(s Settings) (string, error) {
+		loads++
 		return s.Parameters["gain"] + s.File("cal"), nil
-	}, func(_ Frame, loaded string) ([]byte, error) { return []byte(loaded), nil })
-	ask := func(gain, file string) {
-		got, err := process(Frame{Parameters: map[string]string{"gain": gain}, Files: map[string]string{"cal": file}})
-		if (err != nil) != (gain == "bad") || err == nil && string(got) != gain+file {
-			t.Errorf("%s and %s give %q, %v", gain, file, got, err)
-		}
-	}
-	expect := func(want int64, of string) {
-		if got := loads.Swap(0); got != want {
-			t.Errorf("%s took %d loads, not %d", of, got, want)
-		}
+	}}
+	if err := l.loadFirst(); err != nil || loads != 1 {
+		t.Fatalf("before the first task it made %d loads: %v", loads, err)
 	}
 	var tasks sync.WaitGroup
-	for n := range 48 {
-		tasks.Go(func() { ask(fmt.Sprint(n%2), fmt.Sprint("/", n%3)) })
+	for _, gain := range []string{"2", "3"} {
+		for _, file := range []string{"/a", "/b"} {
+			tasks.Go(func() {
+				got, err := l.get(Settings{map[string]string{"gain": gain}, map[string]string{"cal": file}})
+				if isOwn := gain+file == "2/a"; isOwn != (err == nil) || isOwn && got != "2/a" {
+					t.Errorf("%s and %s give %q, %v", gain, file, got, err)
+				}
+			})
+		}
 	}
-	tasks.Wait()
-	expect(6, "six settings")
-	ask("bad", "")
-	ask("bad", "")
-	expect(2, "two failures")
-	for n := range keptSetups {
-		ask("0", "/0")
-		ask("new", fmt.Sprint(n))
+	if tasks.Wait(); loads != 1 {
+		t.Errorf("it made %d loads", loads)
 	}
-	ask("1", "/1")
-	expect(keptSetups+1, "new settings beside a busy one, and then a forgotten one")
 }

@@ -3,15 +3,12 @@ package main
 import (
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/worker"
 )
 
 func init() {
@@ -54,10 +51,5 @@ Keep authority.pem, which can make any certificate, to yourself.`,
 func warnOfPrograms(out io.Writer, config *cluster.Config) {
 	if err := config.CheckCommands(nil); err != nil {
 		fmt.Fprintln(out, "warning:", err)
-	}
-	for _, name := range slices.Sorted(maps.Keys(config.Programs)) {
-		for _, doubt := range worker.Doubts(config.Programs[name]) {
-			fmt.Fprintf(out, "warning: programs.%s: %s\n", name, doubt)
-		}
 	}
 }

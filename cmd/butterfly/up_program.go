@@ -46,6 +46,14 @@ func declareCommand(here string, command []string) (cluster.Program, error) {
 			p.Link = append(p.Link, name)
 		}
 	}
+	// A linked directory may have code, and a worker then asks for a `build`. It is too large to be part of that.
+	isDir := func(name string) bool {
+		info, err := os.Stat(filepath.Join(here, name))
+		return err == nil && info.IsDir()
+	}
+	if slices.ContainsFunc(p.Link, isDir) {
+		p.Build = slices.Concat([]string{path}, p.Copy, slices.DeleteFunc(slices.Clone(p.Link), isDir))
+	}
 	return p, nil
 }
 

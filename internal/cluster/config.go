@@ -157,7 +157,7 @@ type Program struct {
 	Link Paths `yaml:"link,flow,omitempty"`
 	// Stdin is StdinFile or StdinPipe. Empty means a file.
 	Stdin string `yaml:"stdin,omitempty"`
-	// Build, if set, lists all the files, directories and digests that identify the program's build, in place of those found in Command.
+	// Build, if set, lists all the files, directories and digests that identify the program's build, in place of Command and the copies.
 	Build []string `yaml:"build,flow,omitempty"`
 	// ID, if set, is the program_id of the build that new passes take, in place of the one that most workers have.
 	ID string `yaml:"id,omitempty"`
@@ -189,7 +189,7 @@ type Program struct {
 	MaxOutput Size `yaml:"max_output,omitempty"`
 	// Slots, if set, is how many of a worker's slots one task takes.
 	Slots int `yaml:"slots,omitempty"`
-	// Timeout and Memory, if set, bound the time that one task runs and the data of each of the program's processes.
+	// Timeout and Memory, if set, bound the time that one task runs and the memory that its processes use together.
 	Timeout time.Duration `yaml:"timeout,omitempty"`
 	Memory  Size          `yaml:"memory,omitempty"`
 }

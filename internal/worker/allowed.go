@@ -33,9 +33,6 @@ func (p *programs) allow(specs map[string]cluster.Program) {
 
 func (p *programs) newInstallation(name string, spec cluster.Program) *installation {
 	in := &installation{name: name, spec: spec, simulated: p.standIn != nil}
-	if !in.simulated {
-		in.doubts = Doubts(spec)
-	}
 	in.source = p.newSource(spec)
 	in.refusal = p.checkConfinement(in)
 	if _, err := in.look(); err != nil {

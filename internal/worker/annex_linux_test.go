@@ -122,7 +122,7 @@ func TestASharedProgramThatKeepsNoLogsHasOneInCommon(t *testing.T) {
 		" with open(fds[0], 'rb') as f:",
 		"  task = json.loads(f.readline()); f.read(task['size'])",
 		"  print(task['parameters']['line'][-3:] * 99, file=sys.stderr)",
-		`  os.write(fds[0], b'{"size": 0}\n')`)
+		`  os.write(fds[0], b'{"attempt": "%s", "size": 0}\n' % task['attempt'].encode())`)
 	spec.Shared = true
 	b := newBench(t, spec, t.TempDir())
 	for _, word := range []string{"one", "two"} {
@@ -191,18 +191,52 @@ func TestTheFileOfAChildThatIsNotJoinedIsNotLost(t *testing.T) {
 	})
 }
 
-// TestEveryForgottenJobIsNoticed is expected to fail: see journal/bug-1752-to-1755-output-files.md.
+// Bug 1755. The job may have made no file yet, and is an orphan or a child for which nobody waits.
 func TestEveryForgottenJobIsNoticed(t *testing.T) {
 	t.Parallel()
-	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
-		b := newBench(t, spec, t.TempDir())
-		for _, first := range []string{"echo half >a", "true"} {
-			if h := b.harvest(t, first+`; (sleep 999; echo rest >>a) >/dev/null 2>&1 &`); h.State == work.Finished {
-				if !spec.Resident && !spec.Shared {
-					t.Fatalf("the task is ok with %q", h.files)
+	starts := served(t, "", `lambda task: subprocess.Popen(task.parameters["line"], shell=True, stdout=2) and b""`)
+	for name, c := range map[string]struct {
+		spec cluster.Program
+		line string
+	}{
+		"an orphan": {runsLines(t), `(sleep 999; echo late >a) >/dev/null 2>&1 &`},
+		"a child":   {starts, `sleep 999; echo late >a`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inEachConvention(t, c.spec, func(t *testing.T, spec cluster.Program) {
+				if h := newBench(t, spec, t.TempDir()).harvest(t, c.line); h.State != work.Failed || !strings.Contains(h.Error, "still running") {
+					t.Errorf("%s with %q: %s", h.State, h.files, h.Error)
 				}
-				t.Skipf("expected to fail: the task is ok with %q", h.files)
+			})
+		})
+	}
+}
+
+// Bug 1755. Python would wait for each of these before it exits, however long it takes.
+func TestAPythonTaskEndsWithItsThreadsAndPools(t *testing.T) {
+	t.Parallel()
+	const lines = `import concurrent.futures as futures, threading
+def write(to): time.sleep(1.5); (to / "a").write_text("late")
+threads, processes = futures.ThreadPoolExecutor(1), futures.ProcessPoolExecutor(1)
+`
+	for name, start := range map[string]string{
+		"a thread":            "threading.Thread(target=write, args=[task.output_dir]).start()",
+		"a pool of threads":   "threads.submit(write, task.output_dir)",
+		"a pool of processes": "processes.submit(write, task.output_dir)",
+	} {
+		for _, shared := range []bool{false, true} {
+			if shared && name == "a pool of processes" { // a fork cannot use one that is older
+				continue
 			}
+			t.Run(fmt.Sprint(name, "/shared=", shared), func(t *testing.T) {
+				t.Parallel()
+				spec := served(t, lines, "lambda task: ["+start+", b''][1]")
+				spec.Resident, spec.Shared = !shared, shared
+				if h := newBench(t, spec, t.TempDir()).harvest(t, ""); h.files["a"] != "late" {
+					t.Errorf("%s with %q: %s", h.State, h.files, h.Error)
+				}
+			})
 		}
-	})
+	}
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/program"
@@ -82,14 +81,10 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 	switch {
 	case job.Lease.Canary:
 		report.Annex = nil
-	case err == nil:
+	case err == nil || len(output) > 0: // a failure's object is its log, without which it does not count
 		if err := w.keep(ctx, l, job, output, &report); err != nil {
 			return returned(job.Lease, fmt.Errorf("storing the output: %w", err))
 		}
-	case len(output) > 0:
-		ctx, cancel := context.WithTimeout(ctx, timing.LeaseExpiry)
-		defer cancel()
-		_ = w.keep(ctx, l, job, output, &report) // a failure counts without its log too
 	}
 	return report
 }

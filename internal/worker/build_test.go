@@ -3,11 +3,16 @@ package worker
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
 func write(t *testing.T, path, text string, mode os.FileMode) {
@@ -17,7 +22,30 @@ func write(t *testing.T, path, text string, mode os.FileMode) {
 	}
 }
 
+// installed is a program that may be looked at, with its files in a directory.
+func installed(spec cluster.Program, dir string) *installation {
+	replace := func(list []string) (replaced []string) {
+		for _, text := range list {
+			replaced = append(replaced, strings.ReplaceAll(text, "ABSOLUTE", dir))
+		}
+		return replaced
+	}
+	if !strings.Contains(strings.Join(spec.Command, " "), "ABSOLUTE") {
+		spec.Dir = dir
+	}
+	spec.Command = replace(spec.Command)
+	nothing := func() func(string) bool { return func(string) bool { return false } }
+	return &installation{spec: spec, source: &workdir.Source{Dir: spec.Dir, Copy: spec.Copy, Link: spec.Link, Hidden: nothing}}
+}
+
 func TestWhichFilesMakeABuild(t *testing.T) {
+	command := func(words ...string) cluster.Program { return cluster.Program{Command: words} }
+	linking := func(name string) cluster.Program {
+		return cluster.Program{Command: []string{"cat"}, Link: []string{name}}
+	}
+	listing := func(name string) cluster.Program {
+		return cluster.Program{Command: []string{"cat"}, Build: []string{name}}
+	}
 	for _, c := range []struct {
 		name   string
 		spec   cluster.Program
@@ -25,54 +53,44 @@ func TestWhichFilesMakeABuild(t *testing.T) {
 		mode   os.FileMode
 		counts bool
 	}{
-		{"the command", cluster.Program{Command: []string{"./reco"}}, "reco", 0o700, true},
-		{"an interpreter's script", cluster.Program{Command: []string{"sh", "-e", "reco"}}, "reco", 0o600, true},
-		{"a script behind a wrapper", cluster.Program{Command: []string{"env", "A=1", "python3.12", "-u", "reco"}}, "reco", 0o600, true},
-		{"a program in a shell's line", cluster.Program{Command: []string{"sh", "-c", "cd .; exec ./reco --fast"}}, "reco", 0o700, true},
-		{"a file that a shell's line reads", cluster.Program{Command: []string{"sh", "-c", ". ./setup.sh; cat"}}, "setup.sh", 0o600, true},
-		{"a file named in build", cluster.Program{Command: []string{"cat"}, Build: []string{"libreco.so"}}, "libreco.so", 0o600, true},
-		{"a module in a directory named in build", cluster.Program{Command: []string{"cat"}, Build: []string{"lib"}}, "lib/reco/fit.py", 0o600, true},
-		{"what Python writes there as it runs", cluster.Program{Command: []string{"cat"}, Build: []string{"lib"}}, "lib/__pycache__/fit.pyc", 0o600, false},
-		{"a checkout's own files", cluster.Program{Command: []string{"cat"}, Build: []string{"."}}, ".git/index", 0o600, false},
-		{"a submodule's, which names a path", cluster.Program{Command: []string{"cat"}, Build: []string{"."}}, "fit/.git", 0o600, false},
-		{"a log", cluster.Program{Command: []string{"sh", "-c", "echo >>$0", "log"}}, "log", 0o600, false},
-		// Bug 913.
-		{"a program before a redirection", script("./reco>$BUTTERFLY_OUTPUT"), "reco", 0o700, true},
-		{"a program in backquotes", script("echo `./reco`"), "reco", 0o700, true},
-		{"a program with signs in its path", script("c++/v=1/reco"), "c++/v=1/reco", 0o700, true},
-		{"an interpreter's script in a line", script("cd .; sh steps"), "steps", 0o600, true},
-		{"an interpreter's standard input", script("sh <steps"), "steps", 0o600, true},
-		{"a script after an option's value", cluster.Program{Command: []string{"sh", "-euo", "pipefail", "steps"}}, "steps", 0o600, true},
-		{"the same in a line", script("python3 -W ignore -u steps"), "steps", 0o600, true},
-		{"a script as an option's value", cluster.Program{Command: []string{"cat", "--script=reco.py"}}, "reco.py", 0o600, true},
-		{"a macro that ROOT compiles", cluster.Program{Command: []string{"env", "root", "-b", "-q", "reco.C+"}}, "reco.C", 0o600, true},
-		{"a macro with arguments", cluster.Program{Command: []string{"env", "root", "-b", `reco.cxx++O("x")`}}, "reco.cxx", 0o600, true},
-		{"a module's log", script("python3 -O -m reco --log log"), "log", 0o600, false},
-		{"a log after another command", script("python3 -V; tee log"), "log", 0o600, false},
-		{"a log that is written to", script("python3 -V >>log"), "log", 0o700, false},
-		// Bug 923.
-		{"a program that is written to", script("cat > >(./pack)"), "pack", 0o700, true},
-		{"a log after a format", script("cat --format root --log log"), "log", 0o600, false},
-		{"the same with short options", script("cat -f root -l log"), "log", 0o600, false},
-		{"the same as arguments", cluster.Program{Command: []string{"cat", "--format", "root", "--log", "log"}}, "log", 0o600, false},
-		{"a log after a machine's directory", script("cat /data/node01 log"), "log", 0o600, false},
-		{"a macro in a line", script("cd . && root -b -q macro"), "macro", 0o600, true},
-		{"a macro behind a wrapper", cluster.Program{Command: []string{"env", "--", "root", "-b", "macro"}}, "macro", 0o600, true},
+		// Bugs 913 and 923: no command is read to find what is copied.
+		{"a module that is copied", command("cat"), "reco/fit.py", 0o600, true},
+		{"a script behind a variable", script("D=.; sh $D/steps"), "steps", 0o600, true},
+		{"a file that is not copied", cluster.Program{Command: []string{"cat"}, Copy: []string{}}, "log", 0o600, false},
+		{"a linked program", linking("reco"), "reco", 0o700, true},
+		{"a linked library", linking("libreco.so"), "libreco.so", 0o600, true},
+		{"a linked calibration", linking("gains"), "gains", 0o600, false},
+		{"a copy's bytecode", command("cat"), "__pycache__/fit.pyc", 0o600, false},
+
+		{"a file named in build", listing("libreco.so"), "libreco.so", 0o600, true},
+		{"a module in a directory named in build", listing("lib"), "lib/reco/fit.py", 0o600, true},
+		{"what Python writes there as it runs", listing("lib"), "lib/__pycache__/fit.pyc", 0o600, false},
+		{"a checkout's own files", listing("."), ".git/index", 0o600, false},
+		{"a submodule's, which names a path", listing("."), "fit/.git", 0o600, false},
+
+		{"the command", command("ABSOLUTE/reco"), "reco", 0o700, true},
+		{"an interpreter's script", command("sh", "-euo", "pipefail", "ABSOLUTE/steps"), "steps", 0o600, true},
+		{"a script behind a wrapper", command("env", "A=1", "python3", "ABSOLUTE/reco.py"), "reco.py", 0o600, true},
+		{"a program in a line", script("cat > >(ABSOLUTE/pack)"), "pack", 0o700, true},
+		{"a script as an option's value", command("cat", "--script=ABSOLUTE/reco.py"), "reco.py", 0o600, true},
+		{"a macro that ROOT compiles", command("env", "root", "-b", "-q", "ABSOLUTE/reco.C+"), "reco.C", 0o600, true},
+		{"a log", command("sh", "-c", "echo >>$0", "ABSOLUTE/log"), "log", 0o600, false},
+		{"a log after an interpreter's name", script("cat --language python --log ABSOLUTE/log"), "log", 0o600, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			idOf := func(in *installation, text string) string {
-				write(t, filepath.Join(in.spec.Dir, c.file), text, c.mode)
-				b, err := in.look()
-				if err != nil {
-					t.Fatal(err)
-				}
-				return b.id
+			idOf := func(dir, text string) string {
+				write(t, filepath.Join(dir, c.file), text, c.mode)
+				return assert.Must(installed(c.spec, dir).look()).id
 			}
-			here, there := &installation{spec: c.spec}, &installation{spec: c.spec}
-			here.spec.Dir, there.spec.Dir = t.TempDir(), t.TempDir()
+			here := t.TempDir()
 			first, edited, restored := idOf(here, "one"), idOf(here, "two"), idOf(here, "one")
-			if elsewhere := idOf(there, "one"); (first != edited) != c.counts || restored != first || elsewhere != first {
-				t.Errorf("first %s, edited %s, restored %s, elsewhere %s", first, edited, restored, elsewhere)
+			if (first != edited) != c.counts || restored != first {
+				t.Errorf("first %s, edited %s, restored %s", first, edited, restored)
+			}
+			inText := slices.ContainsFunc(assert.Must(installed(c.spec, here).coverage()).text,
+				func(text string) bool { return strings.Contains(text, here) })
+			if elsewhere := idOf(t.TempDir(), "one"); !inText && elsewhere != first {
+				t.Errorf("it is %s here, and %s elsewhere", first, elsewhere)
 			}
 		})
 	}
@@ -83,11 +101,72 @@ func TestAModulesNameAndAnImagesDigestArePartOfABuild(t *testing.T) {
 	for _, c := range [][2]string{{"a.py", "sha256:aa"}, {"b.py", "sha256:aa"}, {"a.py", "sha256:bb"}} {
 		dir := t.TempDir()
 		write(t, filepath.Join(dir, c[0]), "the same", 0o600)
-		b, err := (&installation{spec: cluster.Program{Command: []string{"cat"}, Build: []string{dir, c[1]}}}).look()
-		if err != nil || ids[b.id] {
+		b, err := installed(cluster.Program{Command: []string{"cat", "reco@" + c[1]}, Build: []string{dir, c[1]}}, dir).look()
+		if err != nil || b.refusal != nil || ids[b.id] {
 			t.Fatalf("%v gave %v, %v, after %v", c, b, err, ids)
 		}
 		ids[b.id] = true
+	}
+}
+
+func TestAProgramWhoseCodeCouldChangeUnseenIsRefused(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	write(t, filepath.Join(dir, "lib/reco/fit.py"), "", 0o600)
+	write(t, filepath.Join(dir, "geometry/pixel.gdml"), "", 0o600)
+	for _, c := range []struct {
+		spec cluster.Program
+		says string
+	}{
+		{cluster.Program{Link: []string{"geometry", "lib"}}, "`build: [lib]`"},
+		{cluster.Program{Build: []string{"sha256:aa"}}, "IMAGE@sha256:aa"},
+		{cluster.Program{Link: []string{"geometry", "lib"}, Build: []string{"lib"}}, ""},
+		{cluster.Program{Link: []string{"geometry"}}, ""},
+	} {
+		c.spec.Command, c.spec.Dir = []string{"cat"}, dir
+		_, _, err := allowing(t, c.spec).runBuild(t.Context(), "p", "", frameOf(""))
+		if (err == nil) != (c.says == "") || err != nil && (!errors.Is(err, errEnvironment) || !strings.Contains(err.Error(), c.says)) {
+			t.Errorf("%+v gave %v", c.spec, err)
+		}
+	}
+}
+
+// Bug 6100.
+func TestABuildCoversWhatLiesBehindALinkedDirectory(t *testing.T) {
+	t.Parallel()
+	dir, behind := t.TempDir(), t.TempDir()
+	assert.Must(0, errors.Join(os.Symlink(behind, dir+"/fit"), os.Symlink(dir, behind+"/back")))
+	in := installed(cluster.Program{Command: []string{"cat"}, Build: []string{"."}}, dir)
+	idWith := func(module string) string {
+		write(t, filepath.Join(behind, "track.py"), module, 0o600)
+		return assert.Must(in.look()).id
+	}
+	if old := idWith("old"); idWith("new") == old {
+		t.Error("both have the program_id " + old)
+	}
+}
+
+// Bug 6101. The installer gives every file the same time.
+func TestStaleBytecodeDoesNotRunUnderANewID(t *testing.T) {
+	t.Parallel()
+	for _, linked := range []bool{false, true} {
+		spec := cluster.Program{Command: commandFor(t, "python3", "import fit"), Dir: t.TempDir()}
+		if linked {
+			spec.Command[2], spec.Build = "import os, sys; sys.path[0] = os.environ['BUTTERFLY_DIR']; import fit", []string{"."}
+		}
+		install := func(version string) {
+			write(t, spec.Dir+"/fit.py", "print(end='"+version+"')", 0o600)
+			assert.Must(0, os.Chtimes(spec.Dir+"/fit.py", time.Unix(1, 0), time.Unix(1, 0)))
+		}
+		install("old")
+		assert.Must(0, exec.Command("python3", "-m", "compileall", "-q", spec.Dir).Run())
+		p := allowing(t, spec)
+		for _, version := range []string{"new", "3rd"} {
+			install(version)
+			if output, _, err := p.runBuild(t.Context(), "p", "", frameOf("")); string(output) != version {
+				t.Errorf("linked %v: version %s gave %q, %v", linked, version, output, err)
+			}
+		}
 	}
 }
 
@@ -103,7 +182,9 @@ func TestAnOutputIsDroppedIfTheProgramChangedWhileItRan(t *testing.T) {
 
 func TestAResidentProcessIsNotTakenForTheBuildThatReplacedIt(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "reco.sh")
-	version := func(v string) { write(t, path, `while read -r _; do printf '{"size":1}\n`+v+`'; done`, 0o600) }
+	version := func(v string) {
+		write(t, path, `while read -r _; do printf '{"attempt":"a-1","size":1}\n`+v+`'; done`, 0o600)
+	}
 	version("1")
 	p := allowing(t, cluster.Program{Command: []string{"sh", path}, Resident: true})
 	old, oldID, _ := p.runBuild(t.Context(), "p", "", frameOf(""))
@@ -127,7 +208,7 @@ func TestASharedProcessIsReplacedWithItsBuild(t *testing.T) {
 		if _, _, err := p.runBuild(t.Context(), "p", "", frameOf("")); err != nil {
 			t.Fatal(err)
 		}
-		return p.shared["p"]
+		return p.shared[sharedKey{program: "p"}]
 	}
 	if old, fresh := processAfter("1"), processAfter("2"); old == fresh || old.alive() {
 		t.Error("the old process lives on")
@@ -139,31 +220,7 @@ func TestAFileCountsWhateverItsNamesEncoding(t *testing.T) {
 	if err := errors.Join(os.Symlink(dir, link), os.WriteFile(filepath.Join(dir, "Ma\xdfe.txt"), nil, 0o600)); err != nil {
 		t.Skipf("this filesystem takes only UTF-8: %v", err)
 	}
-	if files, _, err := listed(cluster.Program{Build: []string{link}}); len(files) != 1 {
-		t.Errorf("the build has the files %q: %v", files, err)
-	}
-}
-
-// Bug 923. The log is taken for a script, but once each task has its own, it changes no more.
-func TestAProgramWhoseLogIsTakenForAScriptStillGivesOutputs(t *testing.T) {
-	spec := script(`: --language python --log log; eval "$BUTTERFLY_PARAM_LINE"`)
-	spec.Dir = t.TempDir()
-	write(t, filepath.Join(spec.Dir, "log"), "", 0o600)
-	if got := newBench(t, spec, t.TempDir()).shell(t, "echo ran >>log; printf made"); got != "made" {
-		t.Errorf("got %q", got)
-	}
-}
-
-// TestTheCommandsThatAreStillMisread is expected to fail: see journal/bug-923-a-line-was-misread.md.
-func TestTheCommandsThatAreStillMisread(t *testing.T) {
-	for line, counts := range map[string]bool{"D=.; sh $D/file": true, "nice root file": true, "cat --language python --log file": false} {
-		t.Run(line, func(t *testing.T) {
-			spec := script(line)
-			spec.Dir = t.TempDir()
-			write(t, filepath.Join(spec.Dir, "file"), "one", 0o600)
-			if files, _ := codeIn(spec); (len(files) > 0) != counts {
-				t.Skipf("expected to fail: the build's files are %q", files)
-			}
-		})
+	if b := assert.Must(installed(cluster.Program{Command: []string{"cat"}, Build: []string{link}}, dir).look()); len(b.stamps) != 1 {
+		t.Errorf("the build has the files %v", b.stamps)
 	}
 }

@@ -56,8 +56,9 @@ type task struct {
 	lackedRoom bool
 	room       taskRoom
 	// log is what the program wrote to standard error, and made is the files that it left, once it has run.
-	log  []byte
-	made []annex.File
+	log   []byte
+	made  []annex.File
+	timer *taskTimer // nil unless its program has a timeout: see runInTime
 }
 
 // gather fetches all that a task reads, before the program sees any of it. So the program never gets bytes that are not

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -52,31 +50,6 @@ func unread(file *os.File) (bytes int) {
 		})
 	}
 	return bytes
-}
-
-// stateOf looks at a process that gets its frames through a pipe, and at those that it has started.
-func stateOf(pid int, frames *os.File) processState {
-	if threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid)); len(threads) > 1 { // it may have gone
-		return opaque
-	}
-	dir, call, fd := fmt.Sprintf("/proc/%d/task/%[1]d/", pid), -1, 0
-	text, err := os.ReadFile(dir + "syscall")
-	if errors.Is(err, os.ErrPermission) {
-		return opaque
-	}
-	_, _ = fmt.Sscanf(string(text), "%d 0x%x", &call, &fd) // one that is running has no call
-	list, _ := os.ReadFile(dir + "children")
-	switch children := strings.Fields(string(list)); {
-	case len(children) == 0 && (call == unix.SYS_READ || call == unix.SYS_READV):
-		ours, _ := frames.Stat()
-		if theirs, err := os.Stat(dir + "fd/" + strconv.Itoa(fd)); err == nil && os.SameFile(ours, theirs) {
-			return reading
-		}
-	case len(children) == 1 && (call == unix.SYS_WAIT4 || call == unix.SYS_WAITID):
-		child, _ := strconv.Atoi(children[0]) // the kernel wrote it
-		return stateOf(child, frames)
-	}
-	return busy
 }
 
 // wasDeniedPrivileges reports whether a process runs a file that would have given it some, had it not been watched.

@@ -8,8 +8,6 @@ func beingWritten(*os.File) bool { return false }
 
 func unread(*os.File) int { return 0 }
 
-func stateOf(int, *os.File) processState { return opaque }
-
 func watchWriters(string) *os.File { return nil }
 
 func wasDeniedPrivileges(int) bool { return false }

@@ -8,24 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
-
-// TestTwoVersionsOfAModuleAreTwoBuilds is expected to fail: bug 913.
-func TestTwoVersionsOfAModuleAreTwoBuilds(t *testing.T) {
-	t.Parallel()
-	in := &installation{spec: cluster.Program{Command: []string{"sh", "reco.sh"}, Dir: t.TempDir()}}
-	write(t, filepath.Join(in.spec.Dir, "reco.sh"), ". ./fit.sh", 0o600)
-	idWith := func(module string) string {
-		write(t, filepath.Join(in.spec.Dir, "fit.sh"), module, 0o600)
-		return assert.Must(in.look()).id
-	}
-	if old := idWith("echo old"); idWith("echo new") == old {
-		t.Skip("expected to fail: both have the program_id " + old)
-	}
-}
 
 // TestAProgramCannotReachAnotherWorkersScratch is expected to fail: bug 204.
 func TestAProgramCannotReachAnotherWorkersScratch(t *testing.T) {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -122,6 +123,15 @@ func (t *tail) saysUnfinished() bool {
 	defer t.mu.Unlock()
 	log := string(t.own.bytes())
 	return strings.LastIndex(log, program.BegunLine) > strings.LastIndex(log, program.ReturnedLine)
+}
+
+// refusesBanner reports whether a library has said program.BannerRefusal, in its log or in a file.
+func (t *tail) refusesBanner(path string) bool {
+	t.catchUp()
+	said, _ := readLog(path)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return bytes.Contains(append(said, t.own.bytes()...), []byte(program.BannerRefusal))
 }
 
 // take gives the log of a task that has ended, and begins the next one's.

@@ -13,8 +13,9 @@ func TestAResidentProgramThatTalksAndNeverReadsFailsAtItsTimeout(t *testing.T) {
 		spec := script(text)
 		spec.Resident, spec.Timeout = true, time.Second
 		p := allowing(t, spec)
+		p.deadline = func() time.Duration { return time.Second }
 		_, _, err := p.runBuild(t.Context(), "p", "", frameOf("x"))
-		if err == nil || !strings.Contains(err.Error(), "timeout") || len(p.idle["p"]) > 0 {
+		if err == nil || !strings.Contains(err.Error(), "timeout for loading") || len(p.idle["p"]) > 0 {
 			t.Errorf("%s: got %v, and %d idle processes", text, err, len(p.idle["p"]))
 		}
 	}

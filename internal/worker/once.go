@@ -75,6 +75,9 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 
 // finish gives a task its files, once all its processes have ended well.
 func (p *process) finish(ctx context.Context, t *task, output []byte, maxOutput int64) (err error) {
+	if p.stderr.refusesBanner(t.unfinished) {
+		return errors.New(program.BannerRefusal)
+	}
 	if len(output) == 0 && (t.isUnfinished() || p.stderr.saysUnfinished()) { // an output may be a wrapper's fallback
 		return fmt.Errorf("the program exited with status 0 before its function had returned an output\n%s", &p.stderr)
 	}
@@ -88,9 +91,6 @@ func (p *process) finish(ctx context.Context, t *task, output []byte, maxOutput 
 // lingerLimit is how long a task's other processes may run on, once the first has exited and standard output is closed.
 // One that is still there is taken for a daemon, which would hold the slot for ever.
 const lingerLimit = 5 * time.Second
-
-var errLeftJob = errors.New("a process for which the program did not wait is still running, " +
-	"so the files may not be whole: wait for it before the task ends")
 
 // awaitAll fails unless all of a task's processes end well. It is given how the reading of their output ended.
 func (p *process) awaitAll(ctx context.Context, reading error) error {

@@ -41,36 +41,10 @@ func (d outputDir) open() (dir *os.File, names []string, _ error) {
 	return dir, names, err
 }
 
-// awaitWriters returns once no process is writing to any of its files, and reports whether there is anything to read.
-func (d outputDir) awaitWriters(ctx context.Context, isWritten writeTest) (used bool) {
-	await(ctx, func() bool {
-		dir, names, err := d.open()
-		defer closeAll(dir)
-		used = len(names) > 0 || err != nil
-		return !slices.ContainsFunc(names, func(name string) bool {
-			file, _, err := openPlain(dir, name)
-			defer closeAll(file)
-			return err == nil && isWritten(file)
-		})
-	})
-	return used
-}
-
-// awaitLeftJobs is for a task that has been answered. If that has files, its jobs must end in a moment.
-func (d outputDir) awaitLeftJobs(ctx context.Context, leftJobs func() bool) error {
-	if !leftJobs() {
-		return nil
-	}
-	dir, names, _ := d.open() // read says what is wrong
-	if closeAll(dir); len(names) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, exitWithin)
-	defer cancel()
-	if await(ctx, func() bool { return !leftJobs() }); leftJobs() {
-		return errLeftJob
-	}
-	return nil
+func (d outputDir) hasFiles() bool {
+	dir, names, err := d.open()
+	closeAll(dir)
+	return len(names) > 0 || err != nil
 }
 
 // read gives all its files, or fails. They may have so many bytes together.

@@ -47,7 +47,8 @@ func inEachConvention(t *testing.T, spec cluster.Program, test func(*testing.T, 
 
 // runsLines is a program that gives the parameter "line" to a shell.
 func runsLines(t *testing.T) cluster.Program {
-	return served(t, "", `lambda task: subprocess.check_output(task.parameters["line"], shell=True)`)
+	return served(t, "", `lambda task: subprocess.check_output(task.parameters["line"], shell=True,
+	env=os.environ | {"BUTTERFLY_OUTPUT_DIR": task.output_dir})`)
 }
 
 // shell has runsLines run a line. Like a keeper, it asks again if the attempt is handed back.

@@ -19,6 +19,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/preempt"
 	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/family"
+	"github.com/halcyon-daq/butterfly/internal/worker/memory"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
@@ -30,6 +31,8 @@ const stderrTimeout = time.Second
 
 // errSignalled is an errEnvironment as far as one worker can tell. Its keeper sees whether it keeps befalling one frame.
 var errSignalled = &handBack{work.Signalled, "a signal ended the program, as in preemption"}
+
+var errMemory = errors.New("the task's processes were killed, since together they used more than the program's `memory`")
 
 // A process is a program and whatever it starts, in a process group of their own.
 type process struct {
@@ -47,6 +50,7 @@ type process struct {
 	build   *build // what was installed when it started
 	stop    func() // kills them all, waits and closes the pipes; safe to repeat
 
+	memory    *memory.Bound // nil if its program has none
 	isWritten writeTest
 	refusals  atomic.Int32 // in a row: see checkWear
 
@@ -126,7 +130,13 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 		return nil, err
 	}
 	proc.stderr.pipe = stderr
-	proc.follow(hangUp, func() { stopped(proc) })
+	// A process that is watched waits for watch.Serve, and so can start no other outside its cgroup.
+	proc.memory = memory.Start(cmd.Process.Pid, proc.watched, int64(in.spec.Memory), max(space.tasks, 1), proc.family)
+	proc.follow(hangUp, func() {
+		proc.memory.End()
+		in.forgetBytecodeOf(space)
+		stopped(proc)
+	})
 	go proc.startAgainAt(hang)
 	if proc.watched {
 		proc.watchesReads = proc.build.readsSignals.Load()
@@ -142,7 +152,10 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 	}
 	cmd, space := proc.cmd, proc.space
 	view := sandbox.Task{Scratch: p.scratch.dir, Own: append([]string{space.dir}, space.shown...), Tag: proc.family.Tag}
-	view.Unconfined, view.Memory = proc.unconfined, int64(in.spec.Memory)
+	view.Unconfined = proc.unconfined
+	if cache := in.bytecodeCache(proc.build, p.scratch); cache != "" {
+		view.Own, cmd.Env = append(view.Own, cache), append(cmd.Env, "PYTHONPYCACHEPREFIX="+cache)
+	}
 	for _, dir := range view.Own {
 		err = errors.Join(err, os.MkdirAll(dir, 0o700))
 	}
@@ -240,12 +253,12 @@ func (p *process) killAll() {
 }
 
 // startServer starts a resident or shared process, whose workspace lasts until it is stopped.
-func (p *programs) startServer(in *installation, cmd *exec.Cmd, stopped func()) (*process, error) {
+func (p *programs) startServer(in *installation, cmd *exec.Cmd, tasks int, stopped func()) (*process, error) {
 	space, err := p.scratch.newWorkspace()
 	if err != nil {
 		return nil, err
 	}
-	space.shown = []string{p.scratch.filesDir(), p.scratch.inputsDir(in.name)}
+	space.shown, space.tasks = []string{p.scratch.filesDir(), p.scratch.inputsDir(in.name)}, tasks
 	proc, err := p.start(in, space, cmd, func(proc *process) {
 		stopped()
 		p.closeWorkspace(proc)

@@ -3,11 +3,9 @@ package worker
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,13 +21,8 @@ import (
 	"github.com/halcyon-daq/butterfly/program"
 )
 
-const (
-	// lookEvery is how often a worker checks which programs are installed.
-	lookEvery = time.Second
-	// retireAfter is how long a resident process is kept without a frame. It
-	// outlasts the pause between runs, but a finished pass's memory comes back.
-	retireAfter = 30 * time.Minute
-)
+// lookEvery is how often a worker checks which programs are installed.
+const lookEvery = time.Second
 
 // programs runs those that the worker's own configuration allows.
 type programs struct {
@@ -53,8 +46,8 @@ type programs struct {
 
 	mu          sync.Mutex
 	everAllowed []*installation
-	idle        map[string][]*resident    // by program; the last used last
-	shared      map[string]*sharedProcess // by program
+	idle        map[string][]*resident // by program; the last used last
+	shared      map[sharedKey]*sharedProcess
 }
 
 func newPrograms(n *node.Node) *programs {
@@ -66,7 +59,7 @@ func newPrograms(n *node.Node) *programs {
 		log:       n.Log,
 		standIn:   n.Env.RunProgram,
 		idle:      map[string][]*resident{},
-		shared:    map[string]*sharedProcess{},
+		shared:    map[sharedKey]*sharedProcess{},
 	}
 	if p.standIn == nil {
 		p.sandbox = newSandbox(n)
@@ -158,9 +151,6 @@ func (p *programs) look() {
 		installed[name] = b.id
 		if b.id != old {
 			p.log.Info("found a build of a program", "program", name, "program_id", b.id)
-			for _, doubt := range in.doubts {
-				p.log.Warn("a program cannot be checked in full", "program", name, "why", doubt)
-			}
 		}
 	}
 	p.installed.Store(&installed)
@@ -177,31 +167,6 @@ func (p *programs) maintain(ctx context.Context) {
 			p.protectNeighbours()
 		}
 		p.trim()
-	}
-}
-
-func (p *programs) close() { p.retire(0) }
-
-// retire stops the resident and shared processes that have been idle for so long.
-func (p *programs) retire(after time.Duration) {
-	var stopping sync.WaitGroup
-	defer stopping.Wait()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for name, h := range p.shared {
-		if h.frames == 0 && time.Since(h.answered) >= after {
-			delete(p.shared, name)
-			stopping.Go(h.dismiss)
-		}
-	}
-	for name, idle := range p.idle {
-		p.idle[name] = slices.DeleteFunc(idle, func(r *resident) bool {
-			if time.Since(r.idleSince) < after {
-				return false
-			}
-			stopping.Go(r.dismiss)
-			return true
-		})
 	}
 }
 
@@ -223,27 +188,14 @@ func (p *programs) runBuild(ctx context.Context, name, wanted string, t *task) (
 	if wanted != "" && wanted != before.id {
 		return nil, "", fmt.Errorf("%w: this worker has build %s, and the pass keeps to %s", errEnvironment, before.id, wanted)
 	}
+	if before.refusal != nil {
+		return nil, "", &handBack{work.LargeDir, before.refusal.Error()}
+	}
 	output, err = p.runInTime(ctx, name, t)
 	if after, _ := in.look(); after != before {
 		return nil, "", fmt.Errorf("%w: the program's files changed while it ran%s", errEnvironment, before.blame())
 	}
 	return output, before.id, err
-}
-
-// runInTime is run, within the program's timeout if it has one.
-func (p *programs) runInTime(ctx context.Context, name string, t *task) ([]byte, error) {
-	timeout := p.installationFor(t, name).spec.Timeout
-	if timeout == 0 {
-		return p.run(ctx, name, t)
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	output, err := p.run(ctx, name, t)
-	if err == nil || !errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return output, err
-	}
-	//nolint:errorlint // however it then died, this is a failure
-	return nil, fmt.Errorf("the program was stopped at its timeout of %s: %v", timeout, err)
 }
 
 // run gives a task to a program, and returns its output.
@@ -264,55 +216,4 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 		return p.runOnce(ctx, in, t)
 	}
 	return p.runResident(ctx, in, t)
-}
-
-// runResident gives a task to an idle process, or to a fresh one if there is none or its result is in doubt.
-func (p *programs) runResident(ctx context.Context, in *installation, t *task) ([]byte, error) {
-	name := in.name
-	// One that died or spoke while idle is passed over, so that this is not held against a frame.
-	r := p.takeIdle(name)
-	for ; r != nil && !(r.ready() && p.fit(in, r.process, t)); r = p.takeIdle(name) {
-		r.stop()
-	}
-	spent := false
-	if r != nil {
-		output, err := p.feed(ctx, name, r, t)
-		if spent = errors.Is(err, errSpent); !spent && !errors.Is(err, errMayBeStale) {
-			return output, err
-		}
-	}
-	r, err := p.startResident(in)
-	if err != nil {
-		return nil, err
-	}
-	output, err := p.feed(ctx, name, r, t)
-	if spent {
-		r.noteSecondOpinion(err)
-	}
-	return output, err
-}
-
-// feed gives a task to a resident process, which is idle afterwards if it is still alive.
-func (p *programs) feed(ctx context.Context, name string, r *resident, t *task) ([]byte, error) {
-	output, err := r.feed(ctx, t, p.maxOutput(name))
-	err = r.checkWear(r.checkEnd(t, r.family.Losses(), err))
-	t.process, t.log, err = r.process, r.stderr.take(), p.judge(r.process, t, err)
-	if !r.alive() || errors.Is(err, errSpent) {
-		r.stop() // it may have left others behind
-		return output, err
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	r.idleSince, p.idle[name] = time.Now(), append(p.idle[name], r)
-	return output, err
-}
-
-// takeIdle returns nil if the program has no idle process.
-func (p *programs) takeIdle(name string) (r *resident) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if idle := p.idle[name]; len(idle) > 0 {
-		r, p.idle[name] = idle[len(idle)-1], idle[:len(idle)-1]
-	}
-	return r
 }

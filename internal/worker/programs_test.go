@@ -37,6 +37,9 @@ func TestMain(m *testing.M) {
 		if moved, err := os.Create(os.Getenv("MOVE_STDOUT_TO")); err == nil {
 			os.Stdout = moved
 		}
+		if banner := os.Getenv("PRINT_BANNER"); banner != "" {
+			fmt.Println(banner)
+		}
 		program.Serve(func(f program.Frame) ([]byte, error) {
 			fmt.Println("a stray line")
 			switch word, file, _ := strings.Cut(string(f.Data), " "); word {
@@ -78,6 +81,10 @@ func TestMain(m *testing.M) {
 			}
 			return fmt.Appendf(nil, "%d %s %d %s %s %v %d", f.Run, f.Stream, f.N, f.Pass, f.Attempt, f.Parameters, len(f.Data)), nil
 		})
+		return
+	}
+	if len(os.Args) == 2 && os.Args[1] == "as-program-with-setup" {
+		program.ServeWith(unpackGains, func(_ program.Frame, path string) ([]byte, error) { return os.ReadFile(path) })
 		return
 	}
 	os.Exit(m.Run())
@@ -266,14 +273,15 @@ func TestAResidentProgramIsRestartedOnlyIfItDies(t *testing.T) {
 
 func TestAResidentProgramThatBreaksTheProtocolFails(t *testing.T) {
 	for text, want := range map[string]string{
-		`echo hello; cat >/dev/null; sleep 3600`: "neither",
-		`echo '{}'; cat >/dev/null; sleep 3600`:  "neither",
-		`echo '{"size":-1}'; sleep 3600`:         "max_frame",
-		`echo '{"size":99999999}'; sleep 3600`:   "max_frame",
-		`echo '{"size":9}'; printf short`:        "without a whole answer",
-		`exec >&-; sleep 3600`:                   "without a whole answer",
+		`echo hello; cat >/dev/null; sleep 3600`:               "neither",
+		`echo '{}'; cat >/dev/null; sleep 3600`:                "neither",
+		`echo '{"attempt":"a-1","size":-1}'; sleep 3600`:       "max_frame",
+		`echo '{"attempt":"a-1","size":99999999}'; sleep 3600`: "max_frame",
+		`echo '{"size":0}'; sleep 3600`:                        `add "attempt"`,
+		`echo '{"attempt":"a-1","size":9}'; printf short`:      "without a whole answer",
+		`exec >&-; sleep 3600`:                                 "without a whole answer",
 	} {
-		spec := script(text)
+		spec := script("read -r _; " + text)
 		spec.Resident = true
 		p := allowing(t, spec)
 		if _, err := p.run(t.Context(), "p", frameOf("x")); err == nil || !strings.Contains(err.Error(), want) || len(p.idle["p"]) > 0 {
@@ -283,7 +291,7 @@ func TestAResidentProgramThatBreaksTheProtocolFails(t *testing.T) {
 }
 
 func FuzzReadAnswer(f *testing.F) {
-	f.Add([]byte("{\"size\":2}\nok"))
+	f.Add([]byte(`{"attempt":"a-1","size":2}` + "\nok"))
 	f.Add([]byte("{\"error\":\"why\"}\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		output, _, err := readAnswerTo("a-1", bufio.NewReader(bytes.NewReader(data)), 100)

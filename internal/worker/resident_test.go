@@ -4,7 +4,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -17,11 +16,11 @@ import json, select, sys, time
 frames, answers = sys.stdin.buffer, sys.stdout.buffer
 def echo(line):
     data = frames.read(json.loads(line)["size"])
-    answers.write(json.dumps({"size": len(data)}).encode() + b"\n" + data)
+    answers.write(json.dumps({"attempt": json.loads(line)["attempt"], "size": len(data)}).encode() + b"\n" + data)
     answers.flush()
 `
 
-const shellEcho = `size=${line#*'"size":'}; size=${size%%[,\}]*}; printf '{"size":%s}\n' $size; head -c $size`
+const shellEcho = `size=${line#*'"size":'}; size=${size%%[,\}]*}; printf '{"attempt":"a-1","size":%s}\n' $size; head -c $size`
 
 const cEcho = `
 #include <stdio.h>
@@ -31,7 +30,7 @@ int main(void) {
 	static char line[65536], data[1 << 20];
 	while (fgets(line, sizeof line, stdin)) {
 		size_t size = fread(data, 1, atol(strstr(line, "\"size\":") + 7), stdin);
-		printf("{\"size\":%zu}\n", size);
+		printf("{\"attempt\":\"a-1\",\"size\":%zu}\n", size);
 		fwrite(data, 1, size, stdout);
 		fflush(stdout);
 	}
@@ -44,11 +43,11 @@ int main() {
 	for (std::string line; std::getline(std::cin, line);) {
 		std::string data(std::stoul(line.substr(line.find("\"size\":") + 7)), 0);
 		std::cin.read(&data[0], data.size());
-		std::cout << "{\"size\":" << data.size() << "}\n" << data << std::flush;
+		std::cout << "{\"attempt\":\"a-1\",\"size\":" << data.size() << "}\n" << data << std::flush;
 	}
 }`
 
-// Each program keeps the protocol, names no attempt, and echoes its frames.
+// Each program keeps the protocol, and echoes its frames.
 func TestSoundResidentProgramsNeverFailAndEndCleanly(t *testing.T) {
 	for name, c := range map[string]struct{ tool, text string }{
 		"python":             {"python3", pythonEcho + "for line in frames: echo(line)"},
@@ -68,11 +67,8 @@ func TestSoundResidentProgramsNeverFailAndEndCleanly(t *testing.T) {
 					t.Fatalf("%.9q gave %.9q, %v", data, output, err)
 				}
 			}
-			// Each that plainly reads must be kept. A busy machine may not let it come back in time, so it has several tries.
-			for tries := 0; len(p.idle["p"]) == 0 && runtime.GOOS == "linux" && !strings.Contains(name, "select"); tries++ {
-				if _, err := p.run(t.Context(), "p", frameOf("again")); err != nil || tries == 20 {
-					t.Fatalf("no process was kept: %v", err)
-				}
+			if len(p.idle["p"]) != 1 || p.idle["p"][0].tasks != 4 {
+				t.Fatal("its process was not kept")
 			}
 			for _, r := range p.idle["p"] {
 				r.stdin.Close()
@@ -103,7 +99,7 @@ func commandFor(t *testing.T, tool, text string) []string {
 }
 
 func TestWhatAResidentProgramDoesAfterItsAnswerDoesNotFailTheFrame(t *testing.T) {
-	spec := script(`read -r line; printf '{"size":2}\nok'; sleep 3600`)
+	spec := script(`read -r line; printf '{"attempt":"a-1","size":2}\nok'; sleep 3600`)
 	spec.Resident, spec.Timeout = true, 20*time.Second
 	if output, _, err := allowing(t, spec).runBuild(t.Context(), "p", "", frameOf("")); err != nil || string(output) != "ok" {
 		t.Errorf("got %q, %v", output, err)
@@ -111,61 +107,24 @@ func TestWhatAResidentProgramDoesAfterItsAnswerDoesNotFailTheFrame(t *testing.T)
 }
 
 func TestASecondAnswerThatComesVeryLateIsNotTheNextFrames(t *testing.T) {
-	text := pythonEcho + `for line in frames: echo(line); time.sleep(1.5); answers.write(b'{"size":4}\nlate'); answers.flush(); time.sleep(1.5)`
+	text := pythonEcho + `for line in frames: echo(line); time.sleep(1.5); answers.write(b'{"attempt":"first","size":4}\nlate'); answers.flush(); time.sleep(1.5)`
 	p := allowing(t, cluster.Program{Command: commandFor(t, "python3", text), Resident: true})
 	for _, data := range []string{"first", "next"} {
-		if output, err := p.run(t.Context(), "p", frameOf(data)); err == nil && string(output) != data {
+		task := frameOf(data)
+		task.Attempt = data
+		if output, err := p.run(t.Context(), "p", task); err == nil && string(output) != data {
 			t.Errorf("%q gave %q", data, output)
 		}
 	}
 }
 
-// The program names no attempt, and answers the frame "bad" twice, the second time once the next frame has come.
-func TestAProgramThatReadsAheadCannotShiftItsAnswers(t *testing.T) {
-	const work = `
-import json, sys, time
-for line in iter(readline, b""):
-    data = read(json.loads(line)["size"])
-    if data == b"bad":
-        sys.stdout.buffer.write(b'{"error":"no"}\n'); sys.stdout.flush()
-    time.sleep(0.3)
-    sys.stdout.buffer.write(json.dumps({"size": len(data)}).encode() + b"\n" + data); sys.stdout.flush()`
-	const thread = `
-import os, threading
-r, w = os.pipe()
-def relay():
-    while chunk := os.read(0, 4096): os.write(w, chunk)
-threading.Thread(target=relay, daemon=True).start()
-frames = open(r, "rb"); readline, read = frames.readline, frames.read`
-	for name, command := range map[string][]string{
-		"in a thread":    commandFor(t, "python3", thread+work),
-		"behind a relay": {"sh", "-c", `cat | python3 -c "$0"`, "import sys; readline, read = sys.stdin.buffer.readline, sys.stdin.buffer.read" + work},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			p := allowing(t, cluster.Program{Command: command, Resident: true})
-			for _, data := range []string{"first", "bad", "next", "last"} {
-				if output, err := p.run(t.Context(), "p", frameOf(data)); data != "bad" && (err != nil || string(output) != data) {
-					t.Errorf("%q gave %q, %v", data, output, err)
-				}
-			}
-		})
-	}
-}
-
-// A busy machine may not let it come back in time, so it has several tries.
-func TestAPlainProgramThatNamesNoAttemptStaysResident(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux shows a process reading")
-	}
-	p := allowing(t, cluster.Program{Command: []string{"sh", "-c", `sh -c "$0"; exit`, "while read -r line; do " + shellEcho + "; done"}, Resident: true})
-	for range 20 {
-		if _, err := p.run(t.Context(), "p", frameOf("frame")); err != nil {
-			t.Fatal(err)
-		}
-		if len(p.idle["p"]) == 1 {
-			return
+func TestAResidentProgramBehindARelayLeavesNoJob(t *testing.T) {
+	t.Parallel()
+	text := pythonEcho + "for line in frames: echo(line)"
+	p := allowing(t, cluster.Program{Command: []string{"sh", "-c", `cat | { sleep 0.3; python3 -c "$0"; true; }`, text}, Resident: true})
+	for _, data := range []string{"first", "next"} {
+		if output, err := p.run(t.Context(), "p", frameOf(data)); err != nil || string(output) != data {
+			t.Errorf("%q gave %q, %v", data, output, err)
 		}
 	}
-	t.Error("no process was kept")
 }

@@ -5,91 +5,71 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strconv"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
-// A resident process has one $BUTTERFLY_OUTPUT_DIR, which it may keep open or work in. So that is emptied in place,
-// and this file keeps what a task writes there after its answer from passing for the next task's.
+// Each task of a resident process has a new output directory, which is removed once its answer has been read.
+// So a write that comes late fails in the program, and can never be another task's file.
 
-// lendDir gives a task a path to the directory, which leads there only until the task has been answered.
-func (r *resident) lendDir(t *task) error {
-	r.family.NextTask()
-	t.OutputDir = filepath.Join(r.linkOfTask(), filepath.Base(r.space.out())) // to find, a link is no directory
-	if r.tasks > 0 {                                                          // takeFiles has passed it on
-		return nil
-	}
-	return os.Symlink(".", r.linkOfTask())
+// errFixedOutputDir is why $BUTTERFLY_OUTPUT_DIR still names a real directory: some libraries only warn of one that
+// they cannot write to, and the files would be lost unnoticed.
+var errFixedOutputDir = errors.New("a resident program has written to $" + cluster.OutputDirVariable + ", which is " +
+	`no task's: write to the "output_dir" of each task, which is task.output_dir in Python and f.OutputPath in Go`)
+
+// makeOutputDir gives the next task its directory.
+func (r *resident) makeOutputDir(t *task) error {
+	t.OutputDir = r.space.out() + "-" + strconv.Itoa(r.tasks)
+	return os.Mkdir(t.OutputDir, 0o700)
 }
 
-func (r *resident) linkOfTask() string { return r.space.dir + "/task-" + strconv.Itoa(r.tasks) }
-
-// dirIsVacant reports whether an idle process's directory is empty, and can be expected to stay so.
-func (r *resident) dirIsVacant() bool {
-	dir, names, err := outputDir(r.space.out()).open()
-	closeAll(dir)
-	if len(names) > 0 {
-		// Once the worker waits for a task's jobs, a late file can only be from one that lasts.
-		r.build.writesLate.Store(r.awaitedJobs || r.build.writesLate.Load())
-		r.build.leavesFiles.Store(true)
-	}
-	return dir != nil && err == nil && len(names) == 0 && !r.build.writesLate.Load()
-}
-
-// takeFiles moves the files of a task that has been answered out of the process's directory.
-// It also reports whether that is fit for the next task.
-func (r *resident) takeFiles(ctx context.Context, t *task, room int64) (clean bool, err error) {
-	if err := outputDir(r.space.out()).awaitLeftJobs(ctx, r.family.LeftJobs); err != nil {
+// takeFiles reads those of a task that has been answered, and removes their directory.
+// It also reports whether the process is fit for the next task. See program.Answer for hasPool.
+func (r *resident) takeFiles(ctx context.Context, t *task, hasPool bool, room int64) (fit bool, err error) {
+	dir := outputDir(t.OutputDir)
+	isLeft := func() bool { return r.family.LeftJobs() || !hasPool && r.family.LeftChild() }
+	if err := awaitLeftJobs(ctx, isLeft); err != nil {
 		return false, err
 	}
-	r.awaitJobs(ctx)
+	r.awaitThreads(ctx, dir)
 	r.verdict.Lock() // or the workspace could be removed meanwhile
 	defer r.verdict.Unlock()
 	if r.spaceClosed {
 		return false, errors.New("the program was stopped before its files were read")
 	}
-	passedOn := os.Rename(filepath.Dir(t.OutputDir), r.linkOfTask()) == nil
-	exists := false
-	if t.made, exists, err = outputDir(r.space.out()).read(ctx, r.isWritten, room); err == nil && len(t.made) == 0 {
-		return passedOn && (exists || os.Mkdir(r.space.out(), 0o700) == nil), nil
+	if outputDir(r.space.out()).hasFiles() {
+		return false, errFixedOutputDir
 	}
-	r.build.leavesFiles.Store(true)
-	if _, earlierEnded := r.family.Jobs(); earlierEnded {
-		return false, fmt.Errorf("%w: a job of an earlier task may have written its files", errMayBeStale)
+	if t.made, _, err = dir.read(ctx, r.isWritten, room); len(t.made) > 0 {
+		r.build.leavesFiles.Store(true)
 	}
-	if stale := r.checkCount(int32(len(t.made))); stale != nil {
-		return false, stale
-	}
-	return emptyDir(r.space.out()) == nil && passedOn, err
+	return workdir.RemoveAll(t.OutputDir) == nil, err
 }
 
-// checkCount allows a task only as many files as some process has left for its first, which cannot have had another's.
-func (r *resident) checkCount(files int32) error {
-	switch most := &r.build.mostFiles; {
-	case files <= most.Load():
-	case r.tasks > 1:
-		return fmt.Errorf("%w: no fresh process has left so many files", errMayBeStale)
-	default:
-		most.Store(files)
+// awaitThreads gives the threads that a task has started a moment to end, if they may be writing its files.
+// One that runs on is taken for a pool's, since OpenMP and Go's runtime start theirs whenever they need them.
+func (r *resident) awaitThreads(ctx context.Context, dir outputDir) {
+	if r.family.Jobs() > 0 && (r.build.leavesFiles.Load() || dir.hasFiles()) {
+		ctx, cancel := context.WithTimeout(ctx, exitWithin)
+		defer cancel()
+		await(ctx, func() bool { return r.family.Jobs() == 0 })
+	}
+}
+
+var errLeftJob = fmt.Errorf("a process that the task has started is still running %s after its answer, so its files may "+
+	`not be whole: wait for it, start it before the first task, or answer with "pool": true`, lingerLimit)
+
+// awaitLeftJobs is for a task that has been answered. It fails unless the processes that the task has started end soon.
+func awaitLeftJobs(ctx context.Context, isLeft func() bool) error {
+	if !isLeft() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lingerLimit)
+	defer cancel()
+	if await(ctx, func() bool { return !isLeft() }); isLeft() {
+		return errLeftJob
 	}
 	return nil
-}
-
-// awaitJobs gives the threads and processes that a task has left running a moment to end, if they may be writing
-// its files. One that runs on is taken for a pool's.
-func (r *resident) awaitJobs(ctx context.Context) {
-	ended := func() bool { running, _ := r.family.Jobs(); return running == 0 }
-	if r.awaitedJobs = ended(); r.awaitedJobs {
-		return
-	}
-	dir, names, _ := outputDir(r.space.out()).open() // read says what is wrong
-	closeAll(dir)
-	mayMakeFirst := !r.build.leavesDaemon.Load() && r.family.HasChildJob() // as in awaitLateFiles
-	if r.awaitedJobs = len(names) > 0 || r.build.leavesFiles.Load() || mayMakeFirst; r.awaitedJobs {
-		moment, cancel := context.WithTimeout(ctx, exitWithin)
-		defer cancel()
-		if await(moment, ended); !ended() && ctx.Err() == nil {
-			r.build.leavesDaemon.Store(true)
-		}
-	}
 }

@@ -1,8 +1,7 @@
 package worker
 
 import (
-	"os"
-	"path/filepath"
+	"errors"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
@@ -28,15 +27,12 @@ func fileOf(t *testing.T, p runner, frame string) (files, output string) {
 	return files, output
 }
 
-// Bug 2118.
-func TestAResidentProgramMayStayInItsOutputDirectory(t *testing.T) {
+// Bug 3183.
+func TestAResidentTaskThatWritesToTheFixedDirectoryFails(t *testing.T) {
 	t.Parallel()
-	p := residentWriter(t, "os.chdir(fixed)\ndef reconstruct(task): pathlib.Path('hits').write_bytes(task.data)")
-	_, first := fileOf(t, p, "a")
-	for _, frame := range []string{"b", "c"} {
-		if file, process := fileOf(t, p, frame); file != frame || process != first {
-			t.Errorf("frame %s has the file %q, from process %s after %s", frame, file, process, first)
-		}
+	p := residentWriter(t, "def reconstruct(task): (fixed / 'hits').write_bytes(task.data)")
+	if _, err := p.run(t.Context(), "p", frameOf("a")); !errors.Is(err, errFixedOutputDir) {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -85,60 +81,48 @@ const (
         while os.path.exists(f"/proc/self/task/{thread.native_id}"): time.sleep(0.001)
     return end
 `
-	inAPool     = "pool = concurrent.futures.ThreadPoolExecutor(1)\ndef start(*job): return pool.submit(*job).done\n"
+	// Python does not wait for this kind of pool.
+	inAPool = "import multiprocessing.pool\npool = multiprocessing.pool.ThreadPool(1)\n" +
+		"def start(job, *arguments): return pool.apply_async(job, arguments).wait\n"
 	toFixedPath = "def where(task): return fixed / 'hits'\n"
 	toOwnPath   = "def where(task): return task.output_dir / 'hits'\n"
 )
 
-// Bug 2121.
-func TestALateFileIsNotTheNextFrames(t *testing.T) {
+// Bugs 2121 and 3183. The first task leaves a file in time, so that a later one's is no surprise.
+func TestNoLateFileIsTheNextFrames(t *testing.T) {
 	t.Parallel()
-	for name, job := range map[string]string{
-		"a thread":                        inAThread + toFixedPath,
-		"a pool":                          inAPool + toOwnPath,
-		"a pool that uses the fixed path": inAPool + toFixedPath, // bug 3183
-	} {
-		p := residentWriter(t, job+writesDuringTheNext)
-		fileOf(t, p, "a")
-		if file, _ := fileOf(t, p, "b"); file == "a" {
-			t.Errorf("%s: frame b has the file of frame a", name)
+	for _, job := range []string{inAThread, inAPool} {
+		for _, where := range []string{toFixedPath, toOwnPath} {
+			p := residentWriter(t, job+where+writesDuringTheNext+`late = reconstruct
+def reconstruct(task): (task.output_dir / "hits").touch() if task.data == b"in time" else late(task)`)
+			fileOf(t, p, "in time")
+			fileOf(t, p, "a")
+			next := frameOf("b")
+			if _, err := p.run(t.Context(), "p", next); len(next.made) > 0 || (err != nil) != (where == toFixedPath) {
+				t.Errorf("with %s%sframe b has the files %q: %v", job, where, next.made, err)
+			}
 		}
-	}
-}
-
-// Bug 2121.
-func TestAFileThatComesBetweenTasksIsNotTheNextFrames(t *testing.T) {
-	t.Parallel()
-	p := residentWriter(t, "def reconstruct(task): pass")
-	fileOf(t, p, "a")
-	assert.Must(0, os.WriteFile(filepath.Join(p.idle["p"][0].space.out(), "hits"), []byte("a"), 0o600))
-	if file, _ := fileOf(t, p, "b"); file != "" {
-		t.Errorf("frame b has the file %q", file)
 	}
 }
 
 // Bug 3183.
 func TestAProgramWhoseTasksDoNotAllLeaveFilesStaysResident(t *testing.T) {
 	t.Parallel()
-	p := residentWriter(t, inAPool+`def reconstruct(task):
-    if task.data: pool.submit((fixed / "hits").write_bytes, task.data).result()`)
-	fileOf(t, p, "")
-	_, first := fileOf(t, p, "a")
-	for _, frame := range []string{"", "b", "", "c"} {
+	p := residentWriter(t, `def reconstruct(task):
+    if task.data: (task.output_dir / "hits").write_bytes(task.data)`)
+	_, first := fileOf(t, p, "")
+	for _, frame := range []string{"a", "", "b"} {
 		if file, process := fileOf(t, p, frame); file != frame || process != first {
 			t.Errorf("frame %q has the file %q, from process %s after %s", frame, file, process, first)
 		}
 	}
 }
 
-// TestNoLateFileIsTheNextFrames is expected to fail: bug 3183, in journal/bug-2121-a-late-file-was-the-next-frames.md.
-func TestNoLateFileIsTheNextFrames(t *testing.T) {
+// TestAJobInAnOlderThreadIsWaitedFor is expected to fail: bug 6104, in journal/one-process-for-each-setup.md.
+func TestAJobInAnOlderThreadIsWaitedFor(t *testing.T) {
 	t.Parallel()
-	p := residentWriter(t, inAPool+toFixedPath+writesDuringTheNext+`late = reconstruct
-def reconstruct(task): where(task).touch() if task.data == b"in time" else late(task)`)
-	fileOf(t, p, "in time")
-	fileOf(t, p, "a")
-	if file, _ := fileOf(t, p, "b"); file == "a" {
-		t.Skip("expected to fail: frame b has the file of frame a")
+	p, task := residentWriter(t, inAPool+toOwnPath+writesDuringTheNext), frameOf("a")
+	if _, err := p.run(t.Context(), "p", task); err == nil && len(task.made) == 0 {
+		t.Skip("expected to fail: the task is ok without the file of the job that it did not wait for")
 	}
 }

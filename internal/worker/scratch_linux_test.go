@@ -70,7 +70,7 @@ func TestAProgramWhoseToolsCannotRunInScratchIsRefused(t *testing.T) {
 			t.Errorf("%s is %s, with %q: %s", line, h.State, h.output, h.Error)
 		}
 	}
-	spec.Dir, spec.Link = installOrdinary(t), cluster.Paths{"bin"} // bug 3256
+	spec.Dir, spec.Link, spec.Build = installOrdinary(t), cluster.Paths{"bin"}, []string{"bin"} // bug 3256
 	if h := newBench(t, spec, disk).harvest(t, `PATH=$OLDPWD/bin:$PATH; factor 7`); h.output != "calibrated\n" {
 		t.Errorf("a program that links its tools gave %q: %s", h.output, h.Error)
 	}

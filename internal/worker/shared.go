@@ -10,9 +10,13 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/worker/handover"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
@@ -20,15 +24,30 @@ import (
 var errSharedDied = errors.New("the shared program died")
 
 // A sharedProcess is one process of a shared program. It is handed a socket for each frame,
-// and so works on many at once. docs/programs.md has the protocol.
+// and so works on many at once. docs/resident-programs.md has the protocol.
 type sharedProcess struct {
 	*process
-	control *net.UnixConn
+	control  *net.UnixConn
+	settings [2]string // of its first task
+	started  time.Time
+
+	// The first task's socket is handed over at once, and the others wait until the process has taken that.
+	handFirst sync.Once
+	handed    atomic.Bool
+	greeted   chan struct{} // closed once it is known whether it has a setup
+	loaded    chan struct{} // closed once it has taken its first task, or has ended
+	loadedAt  time.Time     // set before that
 
 	// Guarded by programs.mu.
+	key      sharedKey
 	frames   int
 	answered time.Time // when it last answered, or started
-	loaded   bool      // it has answered
+}
+
+// A sharedKey has settings only for a process with a setup.
+type sharedKey struct {
+	program  string
+	settings [2]string
 }
 
 // runShared gives a frame to the program's shared process, and to its successor if that one seems spent.
@@ -46,38 +65,23 @@ func (p *programs) runShared(ctx context.Context, in *installation, t *task) ([]
 func (p *programs) tryShared(
 	ctx context.Context, in *installation, t *task, checkWear func(*process, error) error,
 ) ([]byte, error) {
-	name := in.name
-	h, err := p.joinShared(in, t)
+	h, err := p.joinShared(ctx, in, t)
 	if err != nil {
 		return nil, err
 	}
 	began := time.Now()
-	due, timed := ctx.Deadline()
-	if !timed {
-		due = began.Add(p.deadline())
-	}
-	// A task that waits for the program to load may be late for that alone. To replace the program then would make the next one late too.
-	p.mu.Lock()
-	if !h.loaded {
-		due = due.Add(due.Sub(began))
-	}
-	p.mu.Unlock()
-	output, err := p.feedShared(ctx, h, t, func(line *os.File) {
-		if !givenUp(line, due) {
-			p.replaceShared(name, h)
-		}
-	})
+	output, err := p.feedShared(ctx, h, t, func(line *os.File) { p.seeOff(in, h, line, began) })
 	t.process, err = h.process, p.judge(h.process, t, checkWear(h.process, err))
 	if errors.Is(err, errSpent) {
-		p.replaceShared(name, h)
+		p.replaceShared(h)
 	}
-	if last := p.leaveShared(name, h, began, ctx.Err() == nil); last {
+	if last := p.leaveShared(h, began, ctx.Err() == nil); last {
 		h.stop() // outside the lock: a stuck process may be slow to die
 	}
-	if !errors.Is(err, errSharedDied) && !errors.Is(err, errLostProcess) {
+	if !errors.Is(err, errSharedDied) && !errors.Is(err, errLostProcess) && !errors.Is(err, errMemory) {
 		return output, err
 	}
-	if h, err = p.startShared(in); err != nil {
+	if h, err = p.startShared(in, t, 1); err != nil {
 		return nil, err
 	}
 	defer h.stop()
@@ -126,13 +130,30 @@ func (p *programs) feedShared(ctx context.Context, h *sharedProcess, t *task, se
 func (h *sharedProcess) takeFiles(
 	ctx context.Context, t *task, leftJobs func() bool, room int64,
 ) (exists bool, err error) {
-	if err = outputDir(t.OutputDir).awaitLeftJobs(ctx, leftJobs); err != nil { // it may be a neighbour's
+	if err = awaitLeftJobs(ctx, leftJobs); err != nil { // it may be a neighbour's
 		return true, fmt.Errorf("%w: %w", errLostProcess, err)
 	}
 	if t.made, exists, err = outputDir(t.OutputDir).read(ctx, h.isWritten, room); len(t.made) > 0 && h.killed.Load() {
 		t.made, err = nil, fmt.Errorf("%w before the task's files were read", errSharedDied)
 	}
 	return exists, err
+}
+
+// seeOff hangs up on a task that was stopped. If the program keeps it, as it must keep a goroutine, only the end of its
+// process ends it. That comes at the program's timeout, and the process's other tasks are then run again.
+// With no timeout, the process gets no more tasks after the cluster's deadline, and goes with its last.
+func (p *programs) seeOff(in *installation, h *sharedProcess, line *os.File, began time.Time) {
+	if !clock.Signalled(h.loaded) {
+		began = h.started.Add(p.deadline())
+	} else if h.loadedAt.After(began) {
+		began = h.loadedAt
+	}
+	if givenUp(line, began.Add(cmp.Or(in.spec.Timeout, p.deadline()))) {
+		return
+	}
+	if p.replaceShared(h); in.spec.Timeout > 0 {
+		h.stop()
+	}
 }
 
 // givenUp hangs up on a task, and reports whether the program closes its end too by the time that the task was due.
@@ -145,13 +166,12 @@ func givenUp(line *os.File, due time.Time) bool {
 	return !errors.Is(err, os.ErrDeadlineExceeded)
 }
 
-// replaceShared gives a shared process no more frames, and so it goes with its last. Nothing else ends a task that it will not give up.
-func (p *programs) replaceShared(name string, h *sharedProcess) {
+// replaceShared gives a shared process no more frames, and so it goes with its last.
+func (p *programs) replaceShared(h *sharedProcess) {
 	p.mu.Lock()
-	idle := false
-	if p.shared[name] == h {
-		delete(p.shared, name)
-		idle = h.frames == 0
+	idle := p.shared[h.key] == h && h.frames == 0
+	if p.shared[h.key] == h {
+		delete(p.shared, h.key)
 	}
 	p.mu.Unlock()
 	if idle {
@@ -160,60 +180,122 @@ func (p *programs) replaceShared(name string, h *sharedProcess) {
 }
 
 // joinShared counts a frame in at the program's shared process, which it starts if none is fit for it.
-func (p *programs) joinShared(in *installation, t *task) (*sharedProcess, error) {
+func (p *programs) joinShared(ctx context.Context, in *installation, t *task) (*sharedProcess, error) {
+	for {
+		h, joined, err := p.tryToJoin(in, t)
+		if joined || err != nil {
+			return h, err
+		}
+		if !t.awaitLoading(ctx, h.greeted) {
+			return nil, errStillLoading
+		}
+	}
+}
+
+var errStillLoading = errors.New("the program was still loading")
+
+// tryToJoin does not join a process that was started for other settings, until it is known to have no setup.
+func (p *programs) tryToJoin(in *installation, t *task) (_ *sharedProcess, joined bool, _ error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	h := p.shared[in.name]
+	key := sharedKey{program: in.name}
+	if in.last.Load().hasSetup.Load() {
+		key.settings = t.settings()
+	}
+	h := p.shared[key]
 	if h == nil || !p.fit(in, h.process, t) {
-		fresh, err := p.startShared(in)
+		fresh, err := p.startShared(in, t, p.tasksAtOnce(in)+1) // one more for what its forks have in common
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if h != nil && h.frames == 0 {
 			h.stop()
 		}
-		h, p.shared[in.name] = fresh, fresh
+		h, p.shared[key], fresh.key = fresh, fresh, key
+	}
+	if !clock.Signalled(h.greeted) && h.settings != t.settings() {
+		return h, false, nil
 	}
 	h.frames++
-	return h, nil
+	return h, true, nil
 }
 
-// leaveShared notes that a frame is done with a shared process. One frame cannot be killed, only hung up on. A shared process that
-// answered nothing during that frame may be stuck, so it gets no more, and goes with its last.
-func (p *programs) leaveShared(name string, h *sharedProcess, began time.Time, ended bool) (last bool) {
+// leaveShared notes that a frame is done with a shared process. One frame cannot be killed, only hung up on. A loaded
+// process that answered nothing during that frame may be stuck, so it gets no more, and goes with its last.
+func (p *programs) leaveShared(h *sharedProcess, began time.Time, ended bool) (last bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if ended {
-		h.answered, h.loaded = time.Now(), true
-	} else if p.shared[name] == h && h.answered.Before(began) {
-		delete(p.shared, name)
+		h.answered = time.Now()
+	} else if p.shared[h.key] == h && h.answered.Before(began) && clock.Signalled(h.loaded) {
+		delete(p.shared, h.key)
 	}
 	h.frames--
-	return h.frames == 0 && p.shared[name] != h
+	return h.frames == 0 && p.shared[h.key] != h
 }
 
-func (p *programs) startShared(in *installation) (*sharedProcess, error) {
+// startShared starts a process with the settings of a task, and with the `memory` of so many.
+func (p *programs) startShared(in *installation, t *task, tasks int) (*sharedProcess, error) {
 	ours, theirs, err := socketPair()
 	if err != nil {
 		return nil, err
 	}
 	defer ours.Close()
-	defer theirs.Close()
 	control, err := net.FileConn(ours)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errEnvironment, err)
+		return nil, fmt.Errorf("%w: %w", errEnvironment, errors.Join(err, theirs.Close()))
 	}
-	cmd := p.command(in.spec.Command, "BUTTERFLY_SHARED=1")
+	h := &sharedProcess{
+		control: control.(*net.UnixConn), settings: t.settings(), started: time.Now(), answered: time.Now(),
+		greeted: make(chan struct{}), loaded: make(chan struct{}),
+	}
+	cmd := p.command(in.spec.Command, "BUTTERFLY_SHARED=1", h.settings[0], h.settings[1])
 	cmd.ExtraFiles = []*os.File{theirs}
-	proc, err := p.startServer(in, cmd, func() { control.Close() })
-	if err != nil {
+	if h.process, err = p.startServer(in, cmd, tasks, func() { control.Close() }); err != nil {
 		control.Close()
+		theirs.Close()
 		return nil, err
 	}
-	proc.stdin.Close() // or a tool that reads it would wait for ever
+	h.stdin.Close() // or a tool that reads it would wait for ever
 
-	go io.Copy(&proc.stderr, proc.stdout) //nolint:errcheck // it carries no answers, and must not fill
-	return &sharedProcess{process: proc, control: control.(*net.UnixConn), answered: time.Now()}, nil
+	go io.Copy(&h.stderr, h.stdout) //nolint:errcheck // it carries no answers, and must not fill
+	go p.greet(h, theirs)
+	return h, nil
+}
+
+// greet follows a process until it has loaded, which the worker sees from the process's own end of the control socket.
+// A process with a setup writes program.HasSetup there first, and is then kept for its own settings.
+func (p *programs) greet(h *sharedProcess, theirs *os.File) {
+	hasLoaded := func() bool { return h.handed.Load() && !receives(theirs, syscall.MSG_PEEK) || !h.alive() }
+	await(h.doomed, func() bool { return receives(h.control, syscall.MSG_PEEK) || hasLoaded() })
+	p.mu.Lock()
+	if receives(h.control, 0) {
+		h.build.hasSetup.Store(true)
+		if own := (sharedKey{h.key.program, h.settings}); p.shared[h.key] == h && h.key != own {
+			delete(p.shared, h.key)
+			if earlier := p.shared[own]; earlier != nil && earlier.frames == 0 { // it is of an earlier build
+				go earlier.stop()
+			}
+			h.key, p.shared[own] = own, h
+		}
+	}
+	close(h.greeted)
+	p.mu.Unlock()
+	await(h.doomed, hasLoaded)
+	theirs.Close()
+	h.loadedAt = time.Now()
+	close(h.loaded)
+}
+
+// receives reports whether a byte waits in a socket. It does not wait.
+func receives(socket syscall.Conn, flags int) bool {
+	n := 0
+	if conn, err := socket.SyscallConn(); err == nil {
+		_ = conn.Control(func(fd uintptr) { // it fails if the socket is closed
+			n, _, _ = syscall.Recvfrom(int(fd), make([]byte, 1), flags|syscall.MSG_DONTWAIT)
+		})
+	}
+	return n > 0
 }
 
 // feed has the process work on one frame. If ctx ends first, seeOff is called in the background, before the frame's socket is closed.
@@ -222,8 +304,8 @@ func (h *sharedProcess) feed(
 	ctx context.Context, t *task, line, theirs *os.File, maxOutput int64, seeOff func(*os.File),
 ) ([]byte, error) {
 	defer context.AfterFunc(ctx, func() { _ = line.SetReadDeadline(time.Now()) })()
-	delivery := t.send(line)
-	h.hand(theirs)
+	delivery := handover.Send(line, t.line(), t.Data, t.memory)
+	h.handWhenLoaded(ctx, t, theirs)
 
 	answers := bufio.NewReader(line)
 	output, _, err := readAnswerTo(t.Attempt, answers, maxOutput)
@@ -247,6 +329,21 @@ func (h *sharedProcess) feed(
 		return nil, fmt.Errorf("%w: %w", errSharedDied, cmp.Or(h.wait(), err))
 	}
 	return nil, h.explain(err)
+}
+
+// handWhenLoaded returns once the process has loaded, or ctx has ended. It closes the socket.
+func (h *sharedProcess) handWhenLoaded(ctx context.Context, t *task, socket *os.File) {
+	isFirst := false
+	h.handFirst.Do(func() {
+		h.hand(socket)
+		h.handed.Store(true)
+		isFirst = true
+	})
+	if loaded := t.awaitLoading(ctx, h.loaded); !isFirst && loaded {
+		h.hand(socket)
+	} else if !isFirst {
+		socket.Close()
+	}
 }
 
 // hand gives the process a socket, and closes that. It does not wait. Any failure shows as a missing answer.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
@@ -103,7 +104,7 @@ func TestASharedProgramIsReplacedOnlyIfItMayBeStuck(t *testing.T) {
 		t.Error("a program that answers was replaced")
 	}
 
-	stuck := p.shared["p"]
+	stuck := p.shared[sharedKey{program: "p"}]
 	syscall.Kill(stuck.cmd.Process.Pid, syscall.SIGSTOP)
 	ctx, cancel = context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
@@ -119,8 +120,8 @@ func TestASharedProgramThatIsSlowToDieHoldsUpNothingElse(t *testing.T) {
 	finish := hold(ctx, t, p)
 	dying, dead := make(chan struct{}), make(chan struct{})
 	p.mu.Lock()
-	stop := p.shared["p"].stop
-	p.shared["p"].stop = func() { close(dying); <-dead; stop() }
+	stop := p.shared[sharedKey{program: "p"}].stop
+	p.shared[sharedKey{program: "p"}].stop = func() { close(dying); <-dead; stop() }
 	p.mu.Unlock()
 	cancel()
 	<-dying
@@ -141,7 +142,7 @@ func TestASharedProgramThatKeepsAStoppedTaskIsReplaced(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer hold(ctx, t, p)()
 	finishNeighbour, first := hold(t.Context(), t, p), pid()
-	kept := p.shared["p"]
+	kept := p.shared[sharedKey{program: "p"}]
 	cancel()
 	eventually(t, "another process answers", func() bool { return pid() != first })
 	if held, err := finishNeighbour(); err != nil || held != first {
@@ -151,18 +152,46 @@ func TestASharedProgramThatKeepsAStoppedTaskIsReplaced(t *testing.T) {
 }
 
 // Bug 898: each new process's load made a task late, and so had that process replaced in turn.
-func TestATaskThatWaitedForItsProgramToLoadHasLongerToEnd(t *testing.T) {
-	p, pid := sharing(t)
-	p.deadline = func() time.Duration { return 3 * time.Second }
-	began := time.Now()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer hold(ctx, t, p)()
-	first := pid()
-	cancel()
-	time.Sleep(p.deadline())
-	eventually(t, "another process answers", func() bool { return pid() != first })
-	if took := time.Since(began); took < 2*p.deadline() {
-		t.Errorf("the process was replaced after %s", took)
+func TestASharedProgramIsNotReplacedForATaskThatWasStoppedWhileItLoaded(t *testing.T) {
+	t.Parallel()
+	gate, spec := filepath.Join(t.TempDir(), "gate"), goProgram(t, false)
+	spec.Command = append([]string{"sh", "-c", `until [ -e "$0" ]; do sleep 0.01; done; exec "$@"`, gate}, spec.Command...)
+	spec.Shared, spec.Timeout = true, time.Millisecond
+	p, stopped := allowing(t, spec), frameOf("pid")
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if _, err := p.run(ctx, "p", stopped); err == nil {
+		t.Fatal("a program answered before it had loaded")
+	}
+	time.Sleep(2 * exitWithin)
+	write(t, gate, "", 0o600)
+	next := frameOf("pid")
+	if _, err := p.run(t.Context(), "p", next); err != nil || next.process != stopped.process {
+		t.Errorf("the next task had another process: %v", err)
+	}
+}
+
+// Bug 875.
+func TestATaskOfASharedGoProgramEndsAtItsTimeout(t *testing.T) {
+	t.Parallel()
+	spec := goProgram(t, false)
+	spec.Shared, spec.Timeout = true, 100*time.Millisecond
+	p := allowing(t, spec)
+	finishNeighbour, late := hold(t.Context(), t, p), frameOf("hang") // run sets the neighbour no timeout
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if _, _, err := p.runBuild(t.Context(), "p", "", late); !errors.Is(err, errTimeout) {
+			t.Errorf("the task that hangs gave %v", err)
+		}
+	}()
+	for ended := false; !ended; { // so that the process is not taken to be stuck
+		ended = clock.Signalled(done)
+		_, _ = p.run(t.Context(), "p", frameOf("pid"))
+	}
+	eventually(t, "the task's process is dead", func() bool { return !late.process.alive() })
+	if _, err := finishNeighbour(); err != nil {
+		t.Errorf("its neighbour got %v", err)
 	}
 }
 

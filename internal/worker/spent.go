@@ -9,7 +9,7 @@ import "errors"
 const maxPatience = 5
 
 // errSpent has the process replaced, and its task given to a fresh one. A process's first task never gives it.
-var errSpent = errors.New("the process has refused several frames in a row")
+var errSpent = errors.New("the process may have failed for its earlier tasks")
 
 // checkWear takes what each of a process's tasks has ended with, and returns the task's error.
 func (p *process) checkWear(err error) error {

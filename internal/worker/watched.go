@@ -16,12 +16,10 @@ import (
 
 // habits are what a build's processes have shown.
 type habits struct {
-	readsSignals atomic.Bool // from a descriptor, so that the watch must stop each read
-	leavesDaemon atomic.Bool // see awaitJobs
-	// A resident program leavesFiles once it has left one. One that writesLate gets a new process for each task.
-	leavesFiles, writesLate atomic.Bool
-	mostFiles               atomic.Int32 // see checkCount
-	patience                atomic.Int32 // see checkWear
+	readsSignals atomic.Bool  // from a descriptor, so that the watch must stop each read
+	leavesFiles  atomic.Bool  // see awaitThreads
+	hasSetup     atomic.Bool  // of a shared program: see greet
+	patience     atomic.Int32 // see checkWear
 }
 
 // errDisturbed has a task run again at once, up to maxTries times.
@@ -58,6 +56,7 @@ func (p *process) note(e watch.Event) {
 				e.Signal, addUnwatched)))
 		}
 	case watch.Starts:
+		p.noteEarlierWrites(e.Thread)
 		if p.unconfined && wasDeniedPrivileges(e.Thread) {
 			p.abandon(unwatchable("it needs a setuid helper"))
 		}

@@ -40,18 +40,18 @@ func TestAResidentProgramsAnswersCannotShift(t *testing.T) {
 	const loop = `
 import json, sys, time
 frames, answers = sys.stdin.buffer, sys.stdout.buffer
-def answer(data, **more): answers.write(json.dumps(dict(size=len(data), **more)).encode() + b"\n" + data)
+def answer(data, **more): answers.write(json.dumps(dict(attempt=frame["attempt"], size=len(data)) | more).encode() + b"\n" + data)
 for line in frames:
     frame = json.loads(line)
     data = frames.read(frame["size"])
     if data == b"bad":
         `
-	const refuse = `answers.write(b'{"error":"no"}\n'); answers.flush(); `
+	const refuse = `answers.write(b'{"attempt":"bad","error":"no"}\n'); answers.flush(); `
 	for name, mistake := range map[string]string{
 		"answers twice":                refuse + "answer(data)",
 		"answers again later":          refuse + "time.sleep(0.2); answer(data)",
 		"leaves its second in buffers": refuse + "answer(data); continue",
-		"prints within its output":     `answers.write(b'{"size":3}\nwarning\n' + data)`,
+		"prints within its output":     `answers.write(b'{"attempt":"bad","size":3}\nwarning\n' + data)`,
 		"names another attempt":        `answer(b"old", attempt="a-0")`,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -59,7 +59,9 @@ for line in frames:
 			text := loop + mistake + "\n    else:\n        answer(data)\n    answers.flush()"
 			p := allowing(t, cluster.Program{Command: []string{"python3", "-c", text}, Resident: true})
 			for _, data := range []string{"first", "bad", "next", "last", strings.Repeat("x", 1<<20)} {
-				output, err := p.run(t.Context(), "p", frameOf(data))
+				task := frameOf(data)
+				task.Attempt = data[:3]
+				output, err := p.run(t.Context(), "p", task)
 				// What was left in the program's buffers comes out with the next answer, which is lost with it.
 				mayFail := data == "bad" || data == "next" && strings.HasSuffix(mistake, "continue")
 				if err == nil && string(output) != data || err != nil && !mayFail {
@@ -71,7 +73,7 @@ for line in frames:
 }
 
 func TestAResidentProgramMayExitAfterAnAnswer(t *testing.T) {
-	spec := script(`read -r line; printf '{"size":2}\nok'`)
+	spec := script(`read -r line; printf '{"attempt":"a-1","size":2}\nok'`)
 	spec.Resident = true
 	p := allowing(t, spec)
 	for range 3 {

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/work"
@@ -19,6 +18,8 @@ type workspace struct {
 	dir string
 	// shown is the other directories in scratch that its process needs to see.
 	shown []string
+	// tasks is how many times the program's `memory` a resident or shared process may use.
+	tasks int
 }
 
 // The directories in a workspace.
@@ -71,24 +72,13 @@ func (p *process) outdatedFor(in *installation, t *task) bool {
 	return false
 }
 
-// emptyDir removes all of a directory's entries. It follows no link that a program has put in its place.
-func emptyDir(path string) error {
-	dir, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	names, err := dir.Readdirnames(0)
-	for _, name := range names {
-		err = errors.Join(err, workdir.RemoveAll(filepath.Join(path, name)))
-	}
-	return err
-}
-
 // judge takes what a process's task ended with, and what its workspace shows. It returns the task's error.
 func (p *programs) judge(proc *process, t *task, err error) error {
 	if why := proc.abandoned.Load(); why != nil {
 		return *why
+	}
+	if proc.memory.Exceeded() {
+		err = fmt.Errorf("%w of %d bytes", errMemory, proc.memory.Task)
 	}
 	proc.verdict.Lock()
 	defer proc.verdict.Unlock()
@@ -125,7 +115,7 @@ func (p *programs) closeWorkspace(proc *process) {
 func (p *programs) fit(in *installation, proc *process, t *task) bool {
 	proc.verdict.Lock()
 	defer proc.verdict.Unlock()
-	sound := proc.abandoned.Load() == nil && !proc.spaceClosed && proc.spaceErr == nil
+	sound := proc.abandoned.Load() == nil && !proc.spaceClosed && proc.spaceErr == nil && !proc.memory.Exceeded()
 	return sound && !proc.outdatedFor(in, t) && proc.alive() && proc.build == in.last.Load() && !p.toldToStop(proc)
 }
 

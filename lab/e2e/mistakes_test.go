@@ -181,7 +181,7 @@ func TestACancelledPassLeavesNothingOnADrainingStore(t *testing.T) {
 	shape.Sites[0].Stores, shape.Sites[1].Stores = 2, 2
 	signals := t.TempDir()
 	line := "touch " + signals + "/started; until [ -e $BUTTERFLY_DIR/go ]; do sleep 0.1; done; cat"
-	shape.Programs["slow"] = cluster.Program{Command: []string{"sh", "-c", line}, Dir: signals}
+	shape.Programs["slow"] = cluster.Program{Command: []string{"sh", "-c", line}, Dir: signals, Link: cluster.Paths{}}
 	s := newOperator(t, shape)
 	s.take(1, 4)
 	s.expect(0, "run end 1 --frames 4")

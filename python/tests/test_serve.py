@@ -1,8 +1,7 @@
-"""A script under `serve` gives what it gives by hand. The tests play the worker's part."""
+"""A script under `serve` gives what a process for one task gives. The tests play the worker's part."""
 
 import json
 import os
-import random
 import re
 import socket
 import subprocess
@@ -14,7 +13,7 @@ from pathlib import Path
 from typing import IO
 
 import pytest
-from cluster import REPOSITORY, until
+from cluster import REPOSITORY
 
 Give = Callable[..., Callable[[], str]]
 
@@ -40,10 +39,13 @@ def started(kind: str, script: str, home: Path) -> Iterator[Give]:
 
     (home / "tmp").mkdir()
     env = os.environ | {f"BUTTERFLY_{kind.upper()}": "1", "BUTTERFLY_WORKER": "w", "TMPDIR": str(home / "tmp"), "PYTHONUNBUFFERED": ""}
+    env |= {"BUTTERFLY_SETUP": "{}", "BUTTERFLY_SETUP_FILES": "{}"}
     control, theirs = socket.socketpair()
     command = [sys.executable, "-c", "import os; os.dup2(0, 3)\nimport butterfly\n" + script]
     with (home / "log").open("w") as log, subprocess.Popen(command, stdin=theirs, stdout=theirs, stderr=log, env=env, cwd=home), control:
         theirs.close()
+        if kind == "shared" and "setup=" in script:
+            assert control.recv(1) == b"S"
         yield give
 
 
@@ -109,60 +111,68 @@ def test_shared_tasks_cannot_read_one_pipe(tmp_path: Path) -> None:
         assert "Error" in give(read="yes")() and "make it in the task" in (tmp_path / "log").read_text()
 
 
-def test_shared_tasks_draw_their_own_numbers(tmp_path: Path) -> None:
-    script = """import numpy, random
-made = [random.Random(7), numpy.random.default_rng(7 << 100), numpy.random.default_rng(7)]
-made += [numpy.random.default_rng(), numpy.random, random.Random()]
-butterfly.serve(lambda task: str([each.random() for each in [*made, task.loaded]]).encode(), setup=lambda _: numpy.random.default_rng())"""
-    with started("shared", script, tmp_path) as give:
-        first, second = (json.loads(give()()) for _ in range(2))
-    assert [a == b for a, b in zip(first, second, strict=True)] == [True, True, True, False, False, False, False]
+# Each makes a generator, and a function that draws from it.
+SEEDED = [
+    "random.seed(6 * 7); draw = random.random",
+    "draw = random.Random(7).random",
+    "numpy.random.seed(7); draw = numpy.random.random",
+    "draw = Generator(MT19937(42).jumped()).random",
+    "made = Generator(SFC64()); made.bit_generator.state = SFC64(42).state; draw = made.random",
+    "made = SeedSequence(7); draw = lambda: default_rng(made.spawn(1)[0]).random()",
+    "libc = ctypes.CDLL(None); libc.srand(7); draw = libc.rand",
+]
+UNSEEDED = ["draw = random.random", "draw = default_rng().random", "made = default_rng(); draw = lambda: made.spawn(1)[0].random()"]
+IMPORTS = "from numpy.random import *\nimport copy, ctypes, numpy, random\n"
+
+
+def _two_draws(making: str, generators: str | None, home: Path) -> list[str]:
+    script = f"{IMPORTS}{making}\nbutterfly.serve(lambda _: str(draw()).encode(), generators={generators!r})"
+    with started("shared", script, home) as give:
+        return [give()(), give()()]
+
+
+@pytest.mark.parametrize("making", SEEDED + UNSEEDED)
+def test_a_shared_task_inherits_no_numbers_unasked(making: str, tmp_path: Path) -> None:
+    """Bug 3725."""
+    assert all('generators="fresh"' in answer for answer in _two_draws(making, None, tmp_path))
+
+
+@pytest.mark.parametrize("making", SEEDED + UNSEEDED)
+def test_shared_tasks_may_ask_for_fresh_numbers(making: str, tmp_path: Path) -> None:
+    assert len(set(map(float, _two_draws(making, "fresh", tmp_path)))) == 2
+
+
+@pytest.mark.parametrize("making", SEEDED)
+def test_shared_tasks_may_ask_for_the_numbers_of_a_process_for_one_task(making: str, tmp_path: Path) -> None:
+    alone = subprocess.check_output([sys.executable, "-c", f"{IMPORTS}{making}\nprint(draw(), end='')"], text=True)
+    assert _two_draws(making, "inherited", tmp_path) == [alone, alone]
 
 
 @pytest.mark.parametrize(
-    ("making", "is_chosen"),
+    ("making", "is_allowed"),
     [
-        ("random.seed(42); made = random", True),
-        ("random.setstate(random.Random(7).getstate()); made = random", True),
-        ("made = copy.deepcopy(random.Random(7))", True),
-        ("made = Generator(PCG64(42).jumped())", True),
-        ("made = Generator(Philox(42).jumped())", True),
-        ("made = default_rng(); made.bit_generator.state = PCG64(42).state", True),
-        pytest.param("made = Generator(MT19937(42).jumped())", True, marks=pytest.mark.xfail(reason="bug 3725")),
-        ("state = random.getstate(); random.seed(42); random.setstate(state); made = random", False),
-        ("random.seed(42); random.seed(); made = random", False),
-        ("def main(seed=42): random.seed(seed)\nmain(); made = random", True),
-        ("import time; random.seed(time.time_ns()); made = random", False),  # bug 3962
-        ("import os; random.seed(int.from_bytes(os.urandom(2500))); made = random", False),
-        ("made = copy.deepcopy(random.Random())", False),
-        ("made = pickle.loads(pickle.dumps(random.uniform)).__self__", False),
-        ("made = copy.deepcopy(default_rng())", False),
-        ("made = Generator(PCG64().jumped())", False),
-        ("made = default_rng().spawn(2)[1]; made.random(9)", False),
-        ("made = Generator(SFC64()); made.random(9)", False),
+        ("draw = lambda: random.seed(3) or random.random()", True),
+        ("draw = lambda: numpy.random.seed(3) or numpy.random.random()", True),
+        ("made = random.Random(); draw = lambda: made.seed(3) or made.random()", True),
+        ("draw = lambda: default_rng(3).random()", True),
+        ("draw = ctypes.CDLL(None).rand", True),
+        ("draw = lambda: [random.random(), random.seed(3)][0]", False),
+        ("draw = lambda: [kept := random.getstate(), random.seed(3), random.setstate(kept), random.random()][3]", False),
     ],
 )
-def test_shared_tasks_keep_only_a_state_that_the_script_chose(making: str, is_chosen: bool, tmp_path: Path) -> None:
-    """Bug 3725."""
-    script = f"from numpy.random import *\nimport copy, pickle, random\n{making}\n"
-    by_hand = subprocess.check_output([sys.executable, "-c", script + "print(made.random(), end='')"], text=True)
-    with started("shared", script + "butterfly.serve(lambda _: str(made.random()).encode(), setup=id)", tmp_path) as give:
-        assert len({by_hand, give()(), give()()}) == (1 if is_chosen else 3)
+def test_a_shared_task_may_draw_from_what_it_has_seeded(making: str, is_allowed: bool, tmp_path: Path) -> None:
+    first, second = _two_draws(making, None, tmp_path)
+    assert first == second and ("generators=" not in first) == is_allowed
 
 
-def test_shared_tasks_keep_a_seed_that_a_module_names(tmp_path: Path) -> None:
-    """Bug 3969."""
-    (tmp_path / "smear.py").write_text("import random\nSEED = 977\ndef load(_): random.seed(SEED)")
-    script = f"import random, sys; sys.path.append({str(tmp_path)!r}); import smear\n"
-    with started("shared", script + "butterfly.serve(lambda _: str(random.random()).encode(), setup=smear.load)", tmp_path) as give:
-        assert give()() == str(random.Random(977).random())
+@pytest.mark.xfail(reason="bug 6103", strict=True)
+def test_a_generator_inside_compiled_code_is_noticed(tmp_path: Path) -> None:
+    first, second = _two_draws("libc = ctypes.CDLL(None); libc.srand48(os.getpid()); draw = libc.lrand48", None, tmp_path)
+    assert first != second or "generators=" in first
 
 
-def test_shared_tasks_keep_a_seed_from_their_parameters(tmp_path: Path) -> None:
-    script = """import random
-butterfly.serve(lambda _: str(random.random()).encode(), setup=lambda given: random.seed(int(given.parameters['seed'])))"""
-    with started("shared", script, tmp_path) as give:
-        assert [give(seed="977")() for _ in range(2)] == [str(random.Random(977).random())] * 2
+def test_a_copy_of_an_unseeded_generator_differs_between_shared_tasks(tmp_path: Path) -> None:
+    assert len(set(map(float, _two_draws("made = default_rng(); draw = lambda: copy.deepcopy(made).random()", None, tmp_path)))) == 2
 
 
 def test_a_shared_tasks_thread_may_finish_its_file(tmp_path: Path) -> None:
@@ -189,75 +199,6 @@ def test_a_tool_finds_a_resident_programs_standard_input_empty(tmp_path: Path) -
         assert give()().strip() == "0"
 
 
-UNPACKING = """import pathlib, time
-notes = open('notes', 'w', buffering=1)
-def stop_at(gate):
-    print(gate, file=notes)
-    while gate and not os.path.exists(gate):
-        time.sleep(0.01)
-def load(settings):
-    path = pathlib.Path(settings.parameters.get('into', 'calib'), 'gains')
-    path.parent.mkdir(exist_ok=True)
-    if settings.parameters.get('by') == 'a tool':
-        os.system(f"printf {settings.parameters['gains']} >{path}")
-    else:
-        path.write_text(settings.parameters['gains'])
-    stop_at(settings.parameters.get('loading'))
-    return path
-def process(task):
-    if 'working' in task.parameters:
-        stop_at(task.parameters['working'])
-    return task.loaded.read_bytes()
-butterfly.serve(process, setup=load)"""
-
-
-@pytest.mark.parametrize("kind", ["resident", "shared"])
-def test_a_task_has_the_files_of_its_own_setup(kind: str, tmp_path: Path) -> None:
-    """Bug 2124."""
-    with started(kind, UNPACKING, tmp_path) as give:
-        assert [give(gains=gains)() for gains in "ABAAB"] == list("ABAAB")
-
-
-def test_setups_that_replace_nothing_are_not_repeated(tmp_path: Path) -> None:
-    with started("resident", UNPACKING, tmp_path) as give:
-        assert [give(gains=gains, into=gains)() for gains in "ABAB"] == list("ABAB")
-        assert [give(gains="C", other=other)() for other in "1212"] == list("CCCC")
-    assert len((tmp_path / "notes").read_text().split()) == 4
-
-
-@pytest.mark.parametrize("by", ["Python", "a tool"])
-@pytest.mark.parametrize("stage", ["loading", "working"])
-def test_a_setup_beside_another_pass_spoils_no_output(stage: str, by: str, tmp_path: Path) -> None:
-    with started("shared", UNPACKING, tmp_path) as give:
-        try:
-            first = give(None, gains="A", by=by, **{stage: "gate"})
-            until(lambda: (tmp_path / "notes").exists() and "gate" in (tmp_path / "notes").read_text())
-            second = give(gains="B", by=by)
-            until(lambda: (tmp_path / "calib/gains").read_text() == "B")
-        finally:
-            (tmp_path / "gate").touch()
-        are_right = re.search("^A$|mkdtemp", first()) and re.search("^B$|mkdtemp", second())
-        if not are_right and (stage, by) == ("loading", "a tool"):
-            pytest.xfail("bug 3104: the tools of setups that run at the same time are not told apart")
-        assert are_right
-
-
-def test_setups_with_one_log_are_called_once_each(tmp_path: Path) -> None:
-    """Bugs 3242 and 3245."""
-    script = """import time
-def load(settings):
-    os.mkdir(name := settings.parameters['name'])
-    with open('setup.log', 'a') as log:
-        print(name, file=log)
-    while not (os.path.exists('a') and os.path.exists('b')):
-        time.sleep(0.01)
-    return name.encode()
-butterfly.serve(lambda task: task.loaded, setup=load)"""
-    with started("shared", script, tmp_path) as give:
-        assert [answer() for answer in [give(name="a"), give(name="b")]] == ["a", "b"]
-        assert [give(name=name)() for name in "cdcab"] == list("cdcab")
-
-
 @pytest.mark.parametrize("loop", ["{} < list", "cat list | {}"])
 def test_a_wrapper_keeps_the_list_that_it_reads(loop: str, tmp_path: Path) -> None:
     """Bug 3246."""
@@ -268,7 +209,7 @@ def test_a_wrapper_keeps_the_list_that_it_reads(loop: str, tmp_path: Path) -> No
 
 def test_the_guides_shared_program_sees_a_tool_fail(tmp_path: Path) -> None:
     """Bug 2113."""
-    blocks = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/programs.md").read_text(), re.DOTALL)
+    blocks = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/resident-programs.md").read_text(), re.DOTALL)
     loop, shared = (next(block for block in blocks if word in block) for word in ("for line in frames", "recv_fds"))
     physics = "import json, subprocess\nload_geometry = dict\nreconstruct = lambda _, given: subprocess.check_output(given['tool'])\n"
     script = physics + "def serve(frames, answers):\n" + textwrap.indent(loop[loop.index("for line in frames") :], "    ") + shared

@@ -3,7 +3,6 @@
 import json
 import os
 import re
-import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -12,7 +11,6 @@ import pytest
 from cluster import REPOSITORY, take_run
 
 import butterfly
-from butterfly.program import KEPT
 
 
 @pytest.mark.parametrize(("run", "program"), [(971, "plain"), (972, "resident"), (973, "shared")])
@@ -26,44 +24,23 @@ def test_each_pass_gets_what_was_loaded_for_it(client: butterfly.Client, run: in
         assert [client.get(run, "s000", frame, name).decode() for frame in range(2)] == [name, name]
 
 
-SHARED = """
-import butterfly, os, sys
+def test_a_process_loads_before_its_first_task_and_for_no_other_settings() -> None:
+    """Bug 3104."""
+    script = """import butterfly, sys
 def load(settings):
-    if (how := settings.parameters["how"]) == "hang":
-        os.read(int(sys.argv[1]), 1)
-    return os.kill(os.getpid(), 9) if how == "crash" else 1 / 0 if how == "raise" else os.urandom(8).hex()
-os.dup2(0, 3)
-butterfly.serve(lambda task: task.loaded.encode(), setup=load)
-"""
+    print("loading", file=sys.stderr, flush=True)
+    return settings.parameters["gain"].encode()
+butterfly.serve(lambda task: task.loaded + b"\\n", setup=load)"""
+    env = os.environ | {"BUTTERFLY_RESIDENT": "1", "BUTTERFLY_SETUP": '{"gain": "2"}', "BUTTERFLY_SETUP_FILES": "{}"}
+    task = {"run": 1, "stream": "s000", "frame": 0, "pass": "p", "attempt": "a", "size": 0}
+    lines = "".join(json.dumps(task | {"parameters": {"gain": gain}}) + "\n" for gain in "23")
 
+    def run(tasks: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([sys.executable, "-c", script], input=tasks, env=env, text=True, capture_output=True, check=True)
 
-def test_a_shared_program_loads_once_and_no_setup_holds_up_another() -> None:
-    def give(how: str) -> socket.socket:
-        slot, its_slot = socket.socketpair()
-        task = {"run": 1, "stream": "s000", "frame": 0, "pass": how, "attempt": "a", "parameters": {"how": how}, "size": 0}
-        slot.sendall(json.dumps(task).encode() + b"\n")
-        with its_slot:
-            socket.send_fds(control, [b"."], [its_slot.fileno()])
-        return slot
-
-    def answer(slot: socket.socket) -> str:
-        with slot, slot.makefile() as answers:
-            line = json.loads(answers.readline())
-            return line.get("error") or answers.read(line["size"])
-
-    (control, its_control), (gate, its_gate) = socket.socketpair(), socket.socketpair()
-    command, env = [sys.executable, "-c", SHARED, str(its_gate.fileno())], os.environ | {"BUTTERFLY_SHARED": "1"}
-    with subprocess.Popen(command, stdin=its_control, env=env, pass_fds=[its_gate.fileno()]), control, gate:
-        hung = give("hang")
-        [loaded] = {answer(slot) for slot in [give("well") for _ in range(6)]}
-        assert "ZeroDivisionError" in answer(give("raise"))
-        for _ in range(2):
-            with pytest.raises((ConnectionError, ValueError)):
-                answer(give("crash"))
-        assert answer(give("well")) == loaded
-        assert len({loaded, *(answer(give(f"other-{n}")) for n in range(KEPT)), answer(give("well"))}) == KEPT + 2
-        gate.send(b".")
-        assert len(answer(hung)) == len(loaded)
+    assert run("").stderr == "loading\n"
+    answer, output, refusal = run(lines).stdout.splitlines()
+    assert json.loads(answer)["setup"] and output == "2" and "other parameters" in json.loads(refusal)["error"]
 
 
 def test_the_guides_program(tmp_path: Path) -> None:

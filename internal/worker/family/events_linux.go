@@ -31,11 +31,9 @@ func (f *Family) Note(e watch.Event) {
 		f.dismissed[f.processOf(e.Thread)] = true
 	case watch.Ends:
 		f.noteOrphans(e.Thread, f.reap())
-		f.earlierEnded = f.earlierEnded || f.earlier[e.Thread]
 		delete(f.aside, e.Thread)
 		delete(f.outputs, e.Thread)
 		delete(f.dismissed, e.Thread)
-		delete(f.earlier, e.Thread)
 		delete(f.present, e.Thread)
 	case watch.Appears:
 		f.noteJob(e.Thread)
@@ -70,7 +68,7 @@ func (f *Family) noteHandling(e watch.Event) {
 // noteJob passes over what a process in a shell's background starts, such as a wrapper's monitor.
 // That process is a job itself, and cannot be the one that reads the frames. The caller holds mu.
 func (f *Family) noteJob(thread int) {
-	if !f.resident {
+	if f.began == nil || !f.began() {
 		return
 	}
 	s := statusOf(thread)
@@ -82,16 +80,24 @@ func (f *Family) noteJob(thread int) {
 	}
 }
 
-// HasChildJob reports whether one of the present task's Jobs is a process.
-func (f *Family) HasChildJob() bool {
+// LeftChild reports whether one of the present task's Jobs is a process. Behind a relay, as in `cat | reco`, the first
+// task seems to have been read before the program has started. So a process for which its parent waits is no job then.
+func (f *Family) LeftChild() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for thread := range f.present {
-		if f.processOf(thread) == thread {
+		if s := statusOf(thread); s.process == thread && !s.dead && (f.given > 1 || !waitsForChild(s.parent)) {
 			return true
 		}
 	}
 	return false
+}
+
+func waitsForChild(pid int) bool {
+	call := -1
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", pid)) // it may have gone
+	_, _ = fmt.Sscan(string(text), &call)                        // one that is running has no call
+	return call == syscall.SYS_WAIT4 || call == syscall.SYS_WAITID
 }
 
 func (f *Family) processOf(thread int) int {

@@ -69,5 +69,8 @@ func (*Family) Gone() bool { return true }
 // Written is not known here.
 func (*Family) Written() int64 { return 0 }
 
-// HasChildJob is never known here.
-func (*Family) HasChildJob() bool { return false }
+// LeftChild is never known here.
+func (*Family) LeftChild() bool { return false }
+
+// Members are not known here.
+func (*Family) Members() []int { return nil }

@@ -74,7 +74,8 @@ func (f *Family) LossesBehind(socket os.FileInfo) (leftJobs func() bool, end fun
 func (f *Family) TaskBegins(began func() bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.began = began
+	f.began, f.given = began, f.given+1
+	clear(f.present)
 	for pid := range f.orphans {
 		f.orphans[pid] = nil
 	}

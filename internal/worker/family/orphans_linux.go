@@ -38,7 +38,7 @@ var ownLimit = sync.OnceValue(func() (limit unix.Rlimit) {
 func New() *Family {
 	tag := aboveTags() - made.Add(1)
 	return &Family{
-		Tag: tag, handlers: map[handler]bool{}, jobs: jobs{present: map[int]bool{}, earlier: map[int]bool{}},
+		Tag: tag, handlers: map[handler]bool{}, jobs: jobs{present: map[int]bool{}},
 		outlived: map[int]bool{}, aside: map[int]bool{}, reaped: make(chan struct{}),
 		stages:  stages{piped: map[string]bool{}, outputs: map[int]string{}, dismissed: map[int]bool{}},
 		mishaps: mishaps{orphans: map[int][]*Losses{}},

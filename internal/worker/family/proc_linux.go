@@ -8,6 +8,13 @@ import (
 	"syscall"
 )
 
+// Members lists the processes that are left.
+func (f *Family) Members() []int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.members()
+}
+
 // members lists the processes that are left. The caller holds mu.
 func (f *Family) members() []int {
 	pids := f.reap()

@@ -62,8 +62,6 @@ type Task struct {
 	Linked []string
 	// Tag, if set, becomes the program's soft RLIMIT_LOCKS, by which the worker knows its processes.
 	Tag uint64
-	// Memory, if set, bounds the bytes of data of each process. Files that are mapped to be read do not count.
-	Memory int64
 	// Unconfined says that nothing is hidden from the program.
 	Unconfined bool
 	// Watcher, if set, is the gate at which the program submits to package watch.

@@ -104,7 +104,7 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) (admit func()) {
 	}
 	plan := launcher.Plan{
 		Namespaces: kind == Namespaces, Landlock: kind == Landlock, Scratch: t.Scratch, Own: t.Own,
-		Tag: int(t.Tag), Memory: int(t.Memory), Watcher: t.watcher, Seccomp: unix.SYS_SECCOMP,
+		Tag: int(t.Tag), Watcher: t.watcher, Seccomp: unix.SYS_SECCOMP,
 		Hidden: existing(s.hidden), Command: append([]string{cmd.Path}, cmd.Args...),
 	}
 	n := cmp.Or(s.neighbours.Load(), &neighbours{})

@@ -4,7 +4,6 @@ package sandbox
 
 import (
 	"errors"
-	"fmt"
 	"os/exec"
 	"syscall"
 )
@@ -17,14 +16,8 @@ func New(...string) (*Sandbox, error) {
 // KeepUnmountable does nothing here.
 func (s *Sandbox) KeepUnmountable([]string) {}
 
-// Confine only limits memory here. With no launcher, that takes a shell.
-func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) (admit func()) {
-	if t.Memory > 0 {
-		limit := fmt.Sprintf(`ulimit -d %d && exec "$@"`, t.Memory>>10)
-		cmd.Path, cmd.Args = "/bin/sh", append([]string{"sh", "-c", limit, "sh"}, cmd.Args...)
-	}
-	return func() {}
-}
+// Confine does nothing here.
+func (s *Sandbox) Confine(*exec.Cmd, Task) (admit func()) { return func() {} }
 
 // Hides reports that nothing is hidden here.
 func (s *Sandbox) Hides() func(path string) bool { return func(string) bool { return false } }

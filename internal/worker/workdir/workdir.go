@@ -77,6 +77,15 @@ func (l *Listing) Linked() (paths []string) {
 	return paths
 }
 
+// Copied yields the name and the real path of each file that is copied.
+func (l *Listing) Copied(yield func(name, path string) bool) {
+	for _, e := range l.entries {
+		if e.kind == copiedFile && !yield(e.name, e.from) {
+			return
+		}
+	}
+}
+
 // LastChange is when a copied file was last written.
 func (l *Listing) LastChange() (last time.Time) {
 	for _, e := range l.entries {

@@ -1,17 +1,19 @@
-"""Turns a function into a processing program, of any of the conventions in docs/programs.md.
+"""Turns a function into a processing program, for one frame, resident or shared. docs/resident-programs.md has the protocols.
 
 This file imports only the standard library, and works outside its package.
 """
 
+import concurrent.futures
 import contextlib
 import copy
 import ctypes
-import dis
 import fcntl
 import functools
 import gc
+import itertools
 import json
 import os
+import pickle
 import random
 import re
 import select
@@ -24,20 +26,13 @@ import tempfile
 import threading
 import time
 import traceback
-import types
-import weakref
-import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any, BinaryIO, Literal
 
-KEPT = 8
-"""For how many settings a process keeps what it has loaded."""
-
-# In seconds: how far the times of files may lag behind the clock.
-_TICK = 0.01
-_STARTED = time.time() - _TICK
+# For how many seconds a process that a task has started may outlive it, as in the worker.
+_LINGER_LIMIT = 5
 # The descriptors that a shared program's forks are meant to have in common.
 _common: set[int] = {0, 1, 2}
 # A buffer's format names a record's fields between colons. Z is a pointer unless it begins a complex number.
@@ -129,196 +124,81 @@ Process = Callable[[Task], bytes]
 Setup = Callable[[Settings], object]
 
 
-def serve(process: Process, *, setup: Setup | None = None) -> None:
+def serve(process: Process, *, setup: Setup | None = None, generators: Literal["fresh", "inherited"] | None = None) -> None:
     """Calls `process` for each task that the worker gives this program, and returns when there are no more.
 
     What it returns is the task's output, and an exception or an exit fails the task. A shared program calls it in a fork for each task.
     From here on all that is printed to standard output, also by C++ libraries, goes to standard error.
-    What was printed before is no part of an output either, unless a wrapper reads the program's standard output.
+    What was printed before is no part of an output either. If a wrapper may already have read it, the task fails.
 
-    `setup` loads what all of a pass's tasks need. A process calls it once for each of the `Settings` that it meets, and their
-    tasks find the outcome in `loaded`. They must not change it. If it raises, the task fails, and the next tries again.
-    If one setup replaces scratch files that another has written, that one is called again before its next task.
+    `setup` loads what all of a pass's tasks need, and they find the outcome in `loaded`. They must not change it.
+    A process calls it once, since the worker then starts another process for other `Settings`. If it raises, the process ends.
+
+    `generators` is for a shared program whose tasks draw from a random generator that the script or its `setup` has made.
+    With "fresh", each task finds those seeded anew by the system. With "inherited", each finds them as the script left them.
+    With neither, a task that draws from one without seeding it first fails.
     """
-    if setup:
-        setups = _Setups(setup)
-        setup, process = setups.get, functools.partial(setups.serve, process)
+    if generators not in ("fresh", "inherited", None):
+        raise ValueError(f'generators must be "fresh" or "inherited", not {generators!r}')
     with _take_standard_output() as outputs:
         if os.environ.get("BUTTERFLY_SHARED") == "1":
-            _serve_shared(process, setup)
+            control = socket.socket(fileno=3)
+            if setup:
+                control.send(b"S")  # tells the worker to give this process the tasks of one set of settings only
+                process = _after_setup(process, setup, _first_settings(required=True))
+            _serve_shared(functools.partial(_apart, process, _Generators(generators)), control)
         elif os.environ.get("BUTTERFLY_RESIDENT") == "1":
-            _flush()
             with _take_standard_input() as tasks:
-                _serve_resident(process, tasks, outputs)
+                if setup:
+                    process = _after_setup(process, setup, _first_settings(required=False))
+                _flush()
+                _serve_resident(process, _Jobs(), tasks, outputs, has_setup=setup is not None)
         else:
-            _serve_one(process, outputs)
+            _serve_one(_after_setup(process, setup, None) if setup else process, outputs)
 
 
-@dataclass
-class _Load:
-    """What a setup has returned, and the content of each scratch file that it has written."""
-
-    value: object
-    written: dict[str, object]
-    checked: int  # after how many beginnings and ends of setups those were last found whole
+def _settings(parameters: Mapping[str, str] | None, files: Mapping[str, str] | None) -> Settings:
+    return Settings(parameters or {}, {_variable(name): _path(path) for name, path in (files or {}).items()})
 
 
-def _common_file() -> int:
-    with tempfile.NamedTemporaryFile() as file:
-        _common.add(descriptor := os.open(file.name, os.O_RDWR | os.O_APPEND))
-    return descriptor
-
-
-class _Names:
-    """The files that Python has made anew for the last setup of a shared program's fork.
-
-    Each has a byte of a common file, which is locked while the setup runs. Another that finds it locked adds its number there.
-    """
-
-    def __init__(self) -> None:
-        self._file, self._since, self._is_noting = _common_file(), 0, False
-        self._own: set[int] = set()
-        self._is_hooked = os.environ.get("BUTTERFLY_SHARED") != "1"  # no other program's setups overlap
-
-    @contextlib.contextmanager
-    def noting(self) -> Iterator[None]:
-        if not self._is_hooked:
-            sys.addaudithook(self._hear)
-        self._own, self._since, self._is_noting, self._is_hooked = set(), os.fstat(self._file).st_size, True, True
-        try:
-            yield
-        finally:
-            self._is_noting = False
-            fcntl.lockf(self._file, fcntl.LOCK_UN)
-
-    def _hear(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if not self._is_noting:
-            return
-        if event == "open" and arguments[2] & (os.O_TRUNC | os.O_EXCL) and not isinstance(arguments[0], int):
-            self._claim(self._number(arguments[0]))
-        elif event in ("os.rename", "os.link", "os.symlink"):
-            self._claim(self._number(arguments[1]))
-
-    def _claim(self, number: int) -> None:
-        self._own.add(number)
-        if not _try_lock(self._file, 1, number):
-            os.write(self._file, b"%d " % number)
-
-    @staticmethod
-    def _number(path: str) -> int:
-        directory, name = os.path.split(os.fsdecode(path))
-        return hash((os.path.realpath(directory), name)) % (1 << 62)  # forks have the same hashes
-
-    def has(self, path: str) -> bool:
-        return self._number(path) in self._own
-
-    def any_contested(self, paths: Iterable[str]) -> bool:
-        contested = map(int, os.pread(self._file, os.fstat(self._file).st_size, self._since).split())
-        return not self._own.intersection(contested).isdisjoint(map(self._number, paths))
-
-
-class _Setups:
-    """Keeps what `setup` has returned. The rules are those of program/setup.go.
-
-    All of a program's setups have one working directory and one $TMPDIR, so one may put its own bytes under another's names.
-    A shared program's are in different forks. So they lock a common file while they run, and add a byte to it as they begin and end.
-    """
-
-    def __init__(self, setup: Setup) -> None:
-        self._setup = setup
-        self._loads: dict[Settings, _Load] = {}  # the last used last
-        self._tally: int | None = None
-        lasts = "1" in (os.environ.get("BUTTERFLY_RESIDENT"), os.environ.get("BUTTERFLY_SHARED"))
-        if lasts and os.environ.get("BUTTERFLY_WORKER"):  # only a worker gives it directories of its own
-            self._tally, self._names = _common_file(), _Names()
-
-    def serve(self, process: Process, task: Task) -> bytes:
-        settings = Settings(dict(task.parameters), dict(task.files))
-        load = self.get(settings)
-        object.__setattr__(task := copy.copy(task), "loaded", load.value)
-        output = process(task)
-        if path := self._replaced(load):
-            del self._loads[settings]
-            raise RuntimeError(f"let each setup write in a directory from tempfile.mkdtemp: another pass's has replaced {path}")
-        return output
-
-    def get(self, settings: Settings) -> _Load:
-        load = self._loads.pop(settings, None)
-        if load is None or self._replaced(load):
-            load = self._run(settings)
-        self._loads[settings] = load
-        if len(self._loads) > KEPT:
-            del self._loads[next(iter(self._loads))]
-        return load
-
-    def _run(self, settings: Settings, lock: int = fcntl.LOCK_SH) -> _Load:
-        """Files that were written beside another setup are noted only if Python has said whose they are."""
-        if (tally := self._tally) is None:
-            return _Load(self._setup(settings), {}, 0)
-        fcntl.lockf(tally, lock)
-        try:
-            begun = os.fstat(tally).st_size + os.write(tally, b".")
-            time.sleep(2 * _TICK)
-            with self._names.noting():
-                since, value, logs = time.time() - _TICK, self._setup(settings), _open_logs()
-                written = {path: _content(path) for top in (os.getcwd(), tempfile.gettempdir()) for path in _written_in(top, since, logs)}
-            is_alone = _try_lock(tally) and os.fstat(tally).st_size == begun
-        finally:
-            os.write(tally, b".")
-            fcntl.lockf(tally, fcntl.LOCK_UN)
-        if is_alone:
-            return _Load(value, written, begun + 1)
-        if self._names.any_contested(written):
-            return self._run(settings, fcntl.LOCK_EX)
-        return _Load(value, {path: content for path, content in written.items() if self._names.has(path)}, 0)
-
-    def _replaced(self, load: _Load) -> str | None:
-        """A file that has other bytes now. In a shared program, one that is gone was some task's."""
-        if self._tally is None or not load.written or (count := os.fstat(self._tally).st_size) == load.checked:
-            return None
-        is_quiet = _try_lock(self._tally)
-        fcntl.lockf(self._tally, fcntl.LOCK_UN)
-        for path, content in load.written.items():
-            if (now := _content(path, content)) != content and (now or os.environ.get("BUTTERFLY_SHARED") != "1"):
-                return path
-        if is_quiet:
-            load.checked = count
-        return None
-
-
-def _try_lock(descriptor: int, length: int = 0, start: int = 0) -> bool:
-    try:
-        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, length, start)
-    except (BlockingIOError, PermissionError):
-        return False
-    return True
-
-
-def _written_in(directory: str, since: float, logs: set[int]) -> Iterator[str]:
-    """Looks only into directories that have changed since the program started, because the working directory may show a large tree."""
-    with contextlib.suppress(OSError), os.scandir(directory) as entries:
-        for entry in entries:
-            with contextlib.suppress(OSError):  # it has gone
-                status = entry.stat(follow_symlinks=False)
-                if stat.S_ISDIR(status.st_mode):
-                    yield from _written_in(entry.path, since, logs) if status.st_ctime >= _STARTED else ()
-                elif status.st_ctime >= since and status.st_ino not in logs:
-                    yield entry.path
-
-
-def _content(path: str, earlier: object = None) -> object:
-    """It is None for what is gone, or is neither a file nor a link. Lines that were added to the `earlier` content are left out."""
-    end = earlier[0] if isinstance(earlier, tuple) and earlier[2] == b"\n" else sys.maxsize
-    with contextlib.suppress(OSError):
-        if os.path.islink(path):
-            return os.readlink(path)
-        if os.path.isfile(path):
-            with open(path, "rb") as file:
-                checksum, last = 0, b""
-                while piece := file.read(min(1 << 20, end - file.tell())):
-                    checksum, last = zlib.crc32(piece, checksum), piece[-1:]
-                return file.tell(), checksum, last
+def _first_settings(required: bool) -> Settings | None:
+    """Those of the task for which the worker has started this process. A container may not have been given the variables."""
+    names = ("BUTTERFLY_SETUP", "BUTTERFLY_SETUP_FILES")
+    if all(name in os.environ for name in names):
+        return _settings(*(json.loads(os.fsencode(os.environ[name])) for name in names))
+    if required:
+        raise RuntimeError("a shared program's setup needs $BUTTERFLY_SETUP and $BUTTERFLY_SETUP_FILES: have its wrapper pass them on")
     return None
+
+
+def _after_setup(process: Process, setup: Setup, first: Settings | None) -> Process:
+    """Calls `setup` now if the settings are known, so that the worker counts it as loading. Otherwise the first task calls it."""
+    loads: dict[Settings, object] = {}
+
+    def loaded_for(settings: Settings) -> object:
+        if not loads:
+            loads[settings] = setup(copy.deepcopy(settings))
+        if settings not in loads:
+            raise RuntimeError("this process has called its setup for other parameters or files")
+        return loads[settings]
+
+    def process_with_load(task: Task) -> bytes:
+        object.__setattr__(task := copy.copy(task), "loaded", loaded_for(Settings(dict(task.parameters), dict(task.files))))
+        return process(task)
+
+    if first is not None:
+        with _noting_cause():
+            loaded_for(first)
+    return process_with_load
+
+
+@contextlib.contextmanager
+def _noting_cause() -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        error.add_note(_summary(error))  # the worker takes the last line for the cause
+        raise
 
 
 def _descriptors() -> Iterator[tuple[int, int, os.stat_result]]:
@@ -326,10 +206,6 @@ def _descriptors() -> Iterator[tuple[int, int, os.stat_result]]:
     for descriptor in map(int, os.listdir("/dev/fd")):
         with contextlib.suppress(OSError):  # it was the listing's own
             yield descriptor, fcntl.fcntl(descriptor, fcntl.F_GETFL), os.fstat(descriptor)
-
-
-def _open_logs() -> set[int]:
-    return {status.st_ino for _, flags, status in _descriptors() if flags & os.O_ACCMODE == os.O_WRONLY}
 
 
 @contextlib.contextmanager
@@ -349,10 +225,17 @@ def _take_standard_output() -> Iterator[BinaryIO]:
     The pipe is named after the standard output that the worker gave. So there is none if a wrapper has led that
     elsewhere, and then the outputs are the wrapper's.
     """
+    if descriptor := os.environ.pop("BUTTERFLY_OUTPUT_FD", None):
+        os.set_inheritable(int(descriptor), False)
+        os.dup2(2, 1)
+        with open(int(descriptor), "wb") as named:
+            yield named
+        return
     with open(os.dup(1), "wb") as stdout:
         path = f"{os.environ.get('BUTTERFLY_PIPES', os.devnull)}/pipe-{os.fstat(1).st_ino}"
         os.dup2(2, 1)
         if not os.access(path, os.W_OK):
+            _check_nothing_printed(stdout.fileno())
             yield stdout
             return
         announcement = b"\0" + os.fsencode(path) + b"\n"
@@ -363,6 +246,45 @@ def _take_standard_output() -> Iterator[BinaryIO]:
             finally:
                 if os.environ.get("BUTTERFLY_RESIDENT") != "1":  # there, it would count among the program's last words
                     os.write(stdout.fileno(), announcement)
+
+
+def _check_nothing_printed(stdout: int) -> None:
+    """Fails a program for one task if a banner may already be in the standard output that is to carry its output.
+
+    A pipe does not say what it has carried, so this goes by Linux's count of all that the process has written.
+    """
+    if "BUTTERFLY_ATTEMPT" not in os.environ or (stat.S_ISREG((status := os.fstat(stdout)).st_mode) and status.st_size == 0):
+        return
+    written = _written()
+    if written > 0 and written != _bytecode_written():
+        with contextlib.suppress(KeyError, OSError):  # the worker then finds it in the log
+            Path(os.environ["BUTTERFLY_UNFINISHED"]).write_text(_BANNER_REFUSAL)
+        raise SystemExit(_BANNER_REFUSAL)
+
+
+def _written() -> int:
+    """The bytes that this program and its ended children have written. The worker notes those of a shell that has become it."""
+    count = 0
+    with contextlib.suppress(KeyError, OSError):  # only Linux counts them, and mostly there is no note
+        count = int(Path("/proc/self/io").read_text().split()[3])
+        count -= int(os.readlink(os.environ["BUTTERFLY_UNFINISHED"] + f"-{os.getpid()}").split()[0])
+    return count
+
+
+# The worker knows this text, and fails the task whatever a wrapper makes of the exit status.
+_BANNER_REFUSAL = (
+    "butterfly: the program wrote something before it began to serve, which a wrapper may have taken for output: "
+    "start it as `BUTTERFLY_OUTPUT_FD=3 PROGRAM 3>&1 >&2`"
+)
+
+
+def _bytecode_written() -> int:
+    """The size of the files in __pycache__ that Python has written for this process's modules."""
+    ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
+    started = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + (ticks - 1) / os.sysconf("SC_CLK_TCK")
+    paths = {vars(module).get("__cached__") for module in list(sys.modules.values()) if type(module) is type(sys)}
+    statuses = [os.stat(path) for path in paths if path and os.path.exists(path)]
+    return sum(status.st_size for status in statuses if status.st_mtime >= started)
 
 
 def _output(process: Process, task: Task) -> bytes:
@@ -483,16 +405,17 @@ def _task_from_environment() -> Task:
 
 
 def _task_from_line(line: Mapping[str, Any], data: bytes) -> Task:
+    settings = _settings(line["parameters"], line.get("files"))
     return Task(
         run=line["run"],
         stream=line["stream"],
         frame=line["frame"],
         pass_name=line["pass"],
         attempt=line["attempt"],
-        parameters=line["parameters"] or {},
+        parameters=settings.parameters,
         data=data,
         inputs=_inputs(line.get("inputs", [])),
-        files={_variable(name): _path(path) for name, path in line.get("files", {}).items()},
+        files=settings.files,
         _output_dir=_path(line["output_dir"]) if "output_dir" in line else None,
     )
 
@@ -505,16 +428,14 @@ def _serve_one(process: Process, outputs: BinaryIO) -> None:
             task = _task_from_environment()
         finally:  # not sooner: until the input ends, the file belongs to a pipeline's earlier stage
             unmark = _mark_unfinished()
-        outputs.write(_output(process, task))
+        with _noting_cause():
+            outputs.write(_output(process, task))
         outputs.flush()
         finished = True
     except SystemExit as leaving:
         as_success = leaving.code is None or (isinstance(leaving.code, int) and leaving.code % 256 == 0)
         if as_success and os.getpid() == pid:  # a fork of the function may end as it likes
             raise RuntimeError("a program's function must return bytes, and this one called sys.exit") from leaving
-        raise
-    except Exception as error:
-        error.add_note(_summary(error))  # the worker takes the last line for the cause
         raise
     finally:
         if unmark and os.getpid() == pid:
@@ -546,68 +467,127 @@ def _unmark(mark: Path, finished: bool) -> None:
             mark.write_text("failed")
 
 
-def _serve_resident(process: Process, tasks: BinaryIO, answers: BinaryIO) -> None:
+def _serve_resident(process: Process, jobs: "_Jobs", tasks: BinaryIO, answers: BinaryIO, has_setup: bool = False) -> None:
     for text in tasks:
         line = json.loads(text)
         data = tasks.read(line["size"])
         if len(data) != line["size"]:
             raise EOFError("the worker hung up in the middle of a frame")
-        answer: dict[str, object]
+        answer: dict[str, object] = {"attempt": line["attempt"]} | ({"setup": True} if has_setup else {})
+        jobs.begin_task()
         try:
             if "log" in line:
                 _move_in(line)
             output = _output(process, _task_from_line(line, data))
-            answer = {"size": len(output)}
+            answer["size"] = len(output)
+            jobs.wait()
+            if "log" in line and not jobs.has_new_pool():
+                _await_children()
         except Exception as error:
             traceback.print_exc()
-            output, answer = b"", {"error": _summary(error)}
+            output, answer["error"] = b"", _summary(error)
+        if jobs.has_new_pool():
+            answer["pool"] = True
         _flush()
-        answers.writelines([json.dumps({"attempt": line["attempt"], **answer}).encode(), b"\n", output])
+        answers.writelines([json.dumps(answer).encode(), b"\n", output])
         answers.flush()
 
 
-def _serve_shared(process: Process, setup: Setup | None) -> None:
-    def load_and_serve(control: socket.socket, settings: Settings | None) -> None:
-        def load() -> object:
-            signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # for the sake of its subprocesses
-            try:
-                return setup and settings and setup(settings)
-            except (Exception, SystemExit):  # each task then tries for itself, and says why it fails
-                return None
-            finally:
-                signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+class _Jobs:
+    """The threads, futures and processes of `multiprocessing` that a task has begun.
 
-        _reopen_files()
-        _stated.update(settings.parameters.values() if settings else ())
-        _common.add(control.fileno())
-        _fork_for_each_task(process, control, load)
+    Python would wait for them before it exits, so a task that is one of many waits before it answers. They may be writing its files.
+    """
 
-    if setup:
-        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
-        _serve_by_settings(socket.socket(fileno=3), load_and_serve)
-    else:
-        _fork_for_each_task(process, socket.socket(fileno=3))
+    def __init__(self) -> None:
+        self._earlier: set[object] = set()
+        self._tracker: int | None = None
+        self._futures: set[concurrent.futures.Future[Any]] = set()
+        for name in ("ThreadPoolExecutor", "ProcessPoolExecutor"):
+            self._note_futures_of(getattr(concurrent.futures, name))
+
+    def _note_futures_of(self, executor: Any) -> None:
+        submit = executor.submit
+
+        @functools.wraps(submit)
+        def noting_submit(*arguments: Any, **named: Any) -> Any:
+            self._futures.add(future := submit(*arguments, **named))
+            future.add_done_callback(self._futures.discard)
+            return future
+
+        executor.submit = noting_submit
+
+    def begin_task(self) -> None:
+        self._earlier, self._tracker = set(_threads_and_children()), _tracker()
+        self._futures.clear()
+
+    def wait(self) -> None:
+        """It has no limit but the program's `timeout`, so the log says what a task that hangs here is waiting for."""
+        for seconds in itertools.count():
+            threads_and_children = [each for each in self._new() if not each.daemon and not _is_of_a_pool(each)]
+            futures = self._futures.copy()
+            if not threads_and_children and not futures:
+                return
+            if seconds == 10:
+                print("the function has returned, and the task waits for", *threads_and_children, *futures, file=sys.stderr, flush=True)
+            if futures:
+                concurrent.futures.wait(futures, 1)
+            else:
+                threads_and_children[0].join(1)
+
+    def has_new_pool(self) -> bool:
+        """Whether the task has started processes that rightly outlive it."""
+        children = [each for each in self._new() if not isinstance(each, threading.Thread)]
+        return _tracker() != self._tracker or any(each.daemon or _is_of_a_pool(each) for each in children)
+
+    def _new(self) -> list[Any]:
+        return [each for each in _threads_and_children() if each not in self._earlier]
 
 
-def _fork_for_each_task(process: Process, control: socket.socket, load: Callable[[], object] = lambda: None) -> None:
-    """Tasks so run on separate cores, and share what was loaded before."""
+def _threads_and_children() -> list[Any]:
+    children = sys.modules["multiprocessing"].active_children()  # ProcessPoolExecutor has imported it
+    return [*threading.enumerate(), *(child for child in children if child._parent_pid == os.getpid())]  # a fork has its parent's list
+
+
+def _tracker() -> int | None:
+    """The process with which `multiprocessing` cleans up shared memory. It lasts as long as its parent."""
+    module = sys.modules.get("multiprocessing.resource_tracker")
+    return module._resource_tracker._pid if module else None
+
+
+def _await_children() -> None:
+    """Does for a shared task's fork what the worker does for a resident process. They are killed once the task is answered."""
+    due = time.monotonic() + _LINGER_LIMIT
+    with contextlib.suppress(ChildProcessError):
+        while time.monotonic() < due:
+            if os.waitpid(-1, os.WNOHANG)[0] == 0:
+                time.sleep(0.01)
+        raise RuntimeError("a process that the task has started is still running, so its files may not be whole: wait for it")
+
+
+def _is_of_a_pool(job: Any) -> bool:
+    """An executor's threads and processes last until it is shut down. Its futures say when they are idle."""
+    if not isinstance(job, threading.Thread):
+        return any(job.pid in getattr(thread, "processes", ()) for thread in threading.enumerate())
+    return hasattr(job, "processes") or job in sys.modules["concurrent.futures.thread"]._threads_queues
+
+
+def _serve_shared(process: Process, control: socket.socket) -> None:
+    """Forks for each task. Tasks so run on separate cores, and share what was loaded before."""
+    jobs = _Jobs()
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel then reaps the forks
-    loaded, reseedings = load(), _reseedings()
     while descriptors := socket.recv_fds(control, 1, 1)[1]:
         with socket.socket(fileno=descriptors[0]) as worker:
-            if loaded and loaded is not (loaded := load()):
-                reseedings = _reseedings()
             _flush()
-            if _fork() != 0:
+            if os.fork() != 0:
                 continue
             status = 1  # it matters only to a fork of the function, which comes this way when it exits
             try:
-                _common.discard(control.fileno())
                 _common.add(worker.fileno())
                 control.close()
                 signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # or the task's own subprocesses would all seem to succeed
                 worker.setblocking(True)
-                _serve_guarded(functools.partial(_apart, process, reseedings), worker)
+                _serve_guarded(process, jobs, worker)
                 status = 0
             except SystemExit as leaving:
                 status = leaving.code % 256 if isinstance(leaving.code, int) else int(leaving.code is not None)
@@ -615,39 +595,12 @@ def _fork_for_each_task(process: Process, control: socket.socket, load: Callable
                 os._exit(status)
 
 
-def _fork() -> int:
-    """Python seeds `random`'s own generator anew in a fork, even if the script has chosen its seed."""
-    chosen = None if vars(random)["_inst"] in _unseeded else random.getstate()
-    if (child := os.fork()) == 0 and chosen:
-        random.setstate(chosen)
-    return child
-
-
-def _await_threads() -> None:
-    """Gives those that a shared task has left running a second, as the worker gives a resident task's. So it does for processes."""
-    children = sys.modules["multiprocessing"].active_children() if "multiprocessing" in sys.modules else []
-    own = [child for child in children if child._parent_pid == os.getpid()]
-    left = [each for each in [*threading.enumerate(), *own] if not each.daemon and each is not threading.current_thread()]
-
-    def join() -> None:
-        if pools := sys.modules.get("concurrent.futures.thread"):
-            pools._python_exit()  # they end once they are idle
-        for each in left:
-            each.join()
-
-    if left:
-        (joiner := threading.Thread(target=join, daemon=True)).start()
-        joiner.join(1)
-
-
-def _apart(process: Process, reseedings: list[Callable[[], object]], task: Task) -> bytes:
+def _apart(process: Process, generators: "_Generators", task: Task) -> bytes:
     """Runs a task without what its fork would have in common with other tasks'."""
     _reopen_files()
     for descriptor in (channels := _channels()):
         _put_at(descriptor, os.open("/", os.O_RDONLY))  # a directory can be neither read nor written
-    for reseed in reseedings:
-        reseed()
-    pid = os.getpid()
+    generators.begin_task()
     try:
         output = process(task)
     except Exception as error:
@@ -656,8 +609,7 @@ def _apart(process: Process, reseedings: list[Callable[[], object]], task: Task)
                 "A shared program's task cannot use a pipe, a connection or a pool that was made before it: make it in the task."
             )
         raise
-    if os.getpid() == pid:
-        _await_threads()
+    generators.check_undrawn()
     return output
 
 
@@ -704,128 +656,128 @@ def _is_connection(descriptor: int) -> bool:
         return borrowed.type != socket.SOCK_DGRAM
 
 
-# The generators of `random` that the system has seeded, the hashes of the states that were read from those,
-# and the seeds that it may have given to numpy's.
-_unseeded: "weakref.WeakSet[random.Random]" = weakref.WeakSet()
-_unseeded_states: set[int] = set()
-_entropies: set[int] = set()
-# The words of the command, and the values of the environment and of the pass's parameters.
-_stated = {*os.environ.values(), *(word.rpartition("=")[2] for word in getattr(sys, "argv", ()))}
+@dataclass
+class _Generator:
+    """A source of random numbers that is older than a shared program's forks, each of which gets a copy."""
+
+    name: str
+    state: Callable[[], object]
+    reseed: Callable[[], object]
+    has_system_seed: bool = False  # as far as it remembers
 
 
-def _is_stated(seed: object) -> bool:
-    """Whether a seed is written down, and so is the same at each start. One from the clock is meant to differ between tasks."""
-    with contextlib.suppress(ValueError):  # it has thousands of digits
-        text, callers = str(seed), [caller for caller, _ in traceback.walk_stack(sys._getframe(2))]
-        if text in _stated or any(text in _literals(caller.f_code) for caller in callers):
-            return True
-        modules = (str(caller.f_globals.get("__name__")) for caller in callers)
-        return text in _named_in(next((name for name in modules if name not in ("random", __name__)), ""))
-    return False
+class _Generators:
+    """Applies the argument `generators` of `serve`. It is made before the forks, and each task's fork calls `begin_task`."""
+
+    def __init__(self, choice: str | None) -> None:
+        self._choice, self._all, self._random_state = choice, _find_generators(), random.getstate()
+        self._watched: dict[int, object] = {}  # the state of each from which the task must not draw
+        self._drawn: set[str] = set()
+
+    def begin_task(self) -> None:
+        if self._choice == "inherited":
+            random.setstate(self._random_state)  # Python seeds this one anew in a fork
+            return
+        for generator in self._all.values():
+            if self._choice == "fresh" or generator.has_system_seed:  # since a draw from a copy, or in a child process, is not seen
+                generator.reseed()
+        if self._choice is None:
+            self._watched = {key: generator.state() for key, generator in self._all.items()}
+            self._hook(random.Random, None, "seed", "setstate")
+            self._hook(random, vars(random)["_inst"], "seed", "setstate")
+            if numpy_random := sys.modules.get("numpy.random"):
+                self._hook(numpy_random, numpy_random.mtrand._rand._bit_generator, "seed", "set_state")
+
+    def _hook(self, owner: Any, generator: object, seed: str, set_state: str) -> None:
+        """Lets the task draw from a generator once it has seeded it. A state that it puts back may be the inherited one."""
+
+        def replace(name: str, original: Callable[..., object]) -> None:
+            def hooked(*arguments: Any, **named: Any) -> object:
+                key = id(generator or arguments[0])
+                self._note_draws(key)
+                result = original(*arguments, **named)
+                self._watched.pop(key, None)
+                if name == set_state and key in self._all:
+                    self._watched[key] = self._all[key].state()
+                return result
+
+            setattr(owner, name, hooked)
+
+        for name in (seed, set_state):
+            replace(name, getattr(owner, name))
+
+    def _note_draws(self, key: int) -> None:
+        if key in self._watched and self._watched[key] != self._all[key].state():
+            self._drawn.add(self._all[key].name)
+
+    def check_undrawn(self) -> None:
+        for key in list(self._watched):
+            self._note_draws(key)
+        if self._drawn:
+            raise RuntimeError(
+                'give `serve` generators="fresh" for new numbers in each task, or generators="inherited" for the same\n'
+                f"This shared task has drawn from a generator that is older than the task: {', '.join(sorted(self._drawn))}"
+            )
 
 
-@functools.cache
-def _named_in(module: str) -> set[str]:
-    """The literals at the top level of a module that has been imported."""
-    with contextlib.suppress(Exception):  # it has no source, or no loader
-        spec: Any = sys.modules[module].__spec__
-        return _literals(spec.loader.get_code(spec.name))
-    return set()
-
-
-@functools.cache
-def _literals(code: types.CodeType) -> set[str]:
-    loaded = [step.argval for step in dis.get_instructions(code) if step.opname in ("LOAD_CONST", "LOAD_SMALL_INT")]
-    return {str(each) for value in loaded for each in (value if isinstance(value, tuple) else [value])}
-
-
-def _watch_generators(kind: Any) -> None:
-    seed, getstate, setstate = kind.seed, kind.getstate, kind.setstate
-
-    def noting_seed(self: random.Random, a: object = None, *more: int, **named: int) -> None:
-        seed(self, a, *more, **named)
-        is_chosen = a is not None and (self is not vars(random)["_inst"] or _is_stated(a))
-        (_unseeded.discard if is_chosen else _unseeded.add)(self)
-
-    def noting_getstate(self: random.Random) -> object:
-        state = getstate(self)
-        if self in _unseeded:
-            _unseeded_states.add(hash(state))
-        return state
-
-    def noting_setstate(self: random.Random, state: Iterable[object]) -> None:
-        setstate(self, state)
-        (_unseeded.add if hash(tuple(state)) in _unseeded_states else _unseeded.discard)(self)
-
-    kind.seed, kind.getstate, kind.setstate = noting_seed, noting_getstate, noting_setstate
-
-
-def _watch_seeds(module: Any) -> None:
-    """A generator does not remember who chose its seed, and one that the script chose must stay."""
-    urandom = module._urandom
-
-    def noting_urandom(size: int) -> bytes:
-        drawn: bytes = urandom(size)
-        if size == 16:
-            _entropies.add(int.from_bytes(drawn))
-        return drawn
-
-    # The module's functions are bound already, and may have been imported by name. But each goes on to the class above.
-    above = type("Above", module.Random.__bases__, {})
-    _watch_generators(above)
-    _watch_generators(module.Random)
-    module._inst.__class__, module._urandom = type("Random", (module.Random, above), {"__reduce__": _reduce_as_plain}), noting_urandom
-    _unseeded.add(module._inst)
-
-
-def _reduce_as_plain(generator: random.Random) -> object:
-    return random.Random, (), generator.getstate()
-
-
-if os.environ.get("BUTTERFLY_SHARED") == "1":
-    _watch_seeds(random)
-
-
-def _sequence(generator: Any) -> str:
-    """The part of a numpy generator's state that its seed gives, and that no draw or jump changes. Not all kinds have one."""
-    state = generator.state.get("state")
-    return str(state.get("key" if "counter" in state else "inc") if isinstance(state, dict) else None)
-
-
-def _reseedings() -> list[Callable[[], object]]:
-    """Finds the generators from which every fork would draw the same numbers. A seed that the script chose stays."""
+def _find_generators() -> dict[int, _Generator]:
+    """By `id`. Those of `random` and numpy are found wherever they are, and other libraries' global ones by name."""
     numpy_random = sys.modules.get("numpy.random")
-    kinds = (random.Random, numpy_random.BitGenerator) if numpy_random else random.Random
     was_frozen = gc.get_freeze_count() > 0
     gc.unfreeze()
-    generators = [each for each in gc.get_objects() if issubclass(type(each), kinds)]
+    everything = gc.get_objects()
     if was_frozen:
         gc.freeze()
-
-    def was_made_unseeded(generator: Any) -> bool:
-        entropy = getattr(generator._seed_seq, "entropy", None)  # numpy.random.seed leaves none
-        is_global = numpy_random is not None and generator is numpy_random.mtrand._rand._bit_generator
-        return isinstance(entropy, int) and (is_global or entropy in _entropies)
-
-    # Such a one may since have been given another's state, as by `jumped`.
-    numpys = [each for each in generators if not isinstance(each, random.Random) and was_made_unseeded(each)]
-    seeds = {(type(each), each._seed_seq) for each in numpys} | {(kind, seed) for kind in set(map(type, numpys)) for seed in _entropies}
-    systems = {_sequence(kind(seed)) for kind, seed in seeds}
-    reseedings = [each.seed for each in generators if isinstance(each, random.Random) and each in _unseeded]
-    return reseedings + [each.__init__ for each in numpys if _sequence(each) in systems]
+    found: dict[int, _Generator] = {}
+    for each in everything:
+        if issubclass(type(each), random.Random) and not issubclass(type(each), random.SystemRandom):
+            found[id(each)] = _Generator("random", each.getstate, each.seed)
+        elif numpy_random and issubclass(type(each), (numpy_random.BitGenerator, numpy_random.SeedSequence)):
+            found[id(each)] = _numpy_generator(each)
+    return found | {id(each): each for each in _global_generators()}
 
 
-def _serve_guarded(process: Process, worker: socket.socket) -> None:
+def _numpy_generator(made: Any) -> _Generator:
+    """It is a BitGenerator or a SeedSequence. The state of the latter counts the generators that it has spawned."""
+    entropy = getattr(getattr(made, "_seed_seq", made), "entropy", None)
+    is_long = isinstance(entropy, int) and entropy.bit_length() > 96  # numpy takes 128 bits from the system
+    return _Generator("numpy", lambda: pickle.dumps((made.state, getattr(made, "_seed_seq", None))), made.__init__, is_long)
+
+
+def _global_generators() -> Iterator[_Generator]:
+    def new_seed() -> int:
+        return int.from_bytes(os.urandom(4))
+
+    libc = ctypes.CDLL(None)
+    libc.initstate.restype = libc.setstate.restype = ctypes.c_void_p
+    unseeded = ctypes.create_string_buffer(128)
+
+    def state_of_rand() -> bytes:
+        """The C library shows its state only when it is given another, which this fills as at the start of a process."""
+        state = ctypes.c_void_p(libc.initstate(1, unseeded, ctypes.c_size_t(len(unseeded))))
+        libc.setstate(state)
+        return ctypes.string_at(state, len(unseeded))
+
+    # If C's or ROOT's is still as it starts, a process for one task would draw the same numbers as a fork.
+    if state_of_rand() != unseeded.raw:
+        yield _Generator("C's rand", state_of_rand, lambda: libc.srandom(new_seed()))
+    if torch := sys.modules.get("torch"):
+        yield _Generator("torch", lambda: bytes(torch.get_rng_state().tolist()), torch.seed)
+    if (root := sys.modules.get("ROOT")) and root.gRandom.GetSeed() != root.TRandom3().GetSeed():
+        yield _Generator("ROOT's gRandom", lambda: root.gRandom.GetSeed(), lambda: root.gRandom.SetSeed(0))
+
+
+def _serve_guarded(process: Process, jobs: _Jobs, worker: socket.socket) -> None:
     """Runs a task in a further fork, and kills that with all that it has started once the worker hangs up.
 
     A thread could not, since a library may never let Python run again.
     """
     os.setpgid(0, 0)  # so that this outlives a kill of the program's group, which would miss the task's
     ended, running = os.pipe()
-    if (task := _fork()) == 0:
+    if (task := os.fork()) == 0:
         os.setpgid(0, 0)
         os.close(ended)
-        _serve_resident(process, worker.makefile("rb"), worker.makefile("wb"))
+        _serve_resident(process, jobs, worker.makefile("rb"), worker.makefile("wb"))
         return
     os.close(running)
     with contextlib.suppress(OSError):  # the task was first
@@ -836,59 +788,3 @@ def _serve_guarded(process: Process, worker: socket.socket) -> None:
     events.poll()
     os.killpg(task, signal.SIGKILL)
     os.waitpid(task, 0)
-
-
-def _serve_by_settings(control: socket.socket, serve: Callable[[socket.socket, Settings | None], None]) -> None:
-    """Hands each of a shared program's tasks to a fork that serves all those with its settings.
-
-    So one pass's setup holds up no other pass, even if it hangs or crashes, and its memory goes with that fork.
-    """
-    forks: dict[Settings | None, socket.socket] = {}  # the last used last
-    while descriptors := socket.recv_fds(control, 1, 1)[1]:
-        with socket.socket(fileno=descriptors[0]) as worker:
-            settings = _peek(worker)
-            fork = forks.pop(settings, None)
-            if fork is None or not _hand(fork, worker):
-                fork = _start(serve, settings, [control, worker, *forks.values()])
-                _hand(fork, worker)
-            forks[settings] = fork
-            if len(forks) > KEPT:
-                forks.pop(next(iter(forks))).close()
-
-
-def _peek(worker: socket.socket) -> Settings | None:
-    """A task whose line is too long for the socket, since it has thousands of inputs, must load for itself."""
-    worker.setblocking(True)
-    try:
-        line: dict[str, Any] = json.loads(worker.recv(1 << 18, socket.MSG_PEEK).partition(b"\n")[0])
-    except (OSError, ValueError):
-        return None
-    return Settings(line["parameters"] or {}, {_variable(name): _path(path) for name, path in line.get("files", {}).items()})
-
-
-def _hand(fork: socket.socket, worker: socket.socket) -> bool:
-    try:
-        socket.send_fds(fork, [b"\0"], [worker.fileno()])
-    except OSError:  # it has died
-        fork.close()
-        return False
-    return True
-
-
-def _start(
-    serve: Callable[[socket.socket, Settings | None], None], settings: Settings | None, not_its_own: list[socket.socket]
-) -> socket.socket:
-    ours, theirs = socket.socketpair()
-    if _fork() != 0:
-        theirs.close()
-        return ours
-    try:
-        for other in (ours, *not_its_own):
-            other.close()
-        serve(theirs, settings)
-        with contextlib.suppress(ChildProcessError):  # SIGCHLD is ignored, so this waits for all its tasks
-            os.wait()
-    except Exception:
-        traceback.print_exc()
-    finally:
-        os._exit(0)

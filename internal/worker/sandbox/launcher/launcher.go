@@ -29,7 +29,7 @@ type Plan struct {
 	WorkIn               string // with Namespaces, its working directory, which root may reach only once it is mapped
 	Own, Hidden          []string
 	ReadOnly             []string
-	Tag, Memory          int
+	Tag                  int
 	Watcher              int // a descriptor, or 0
 	Complaints           int // likewise
 	Mapped               int // with Namespaces, the descriptor that gives a byte once its IDs are mapped
@@ -40,7 +40,7 @@ type Plan struct {
 
 func (p *Plan) fields() ([]*bool, []*int, []*string, []*[]string) {
 	return []*bool{&p.Namespaces, &p.Landlock, &p.Thrifty},
-		[]*int{&p.Tag, &p.Memory, &p.Watcher, &p.Complaints, &p.Mapped, &p.Seccomp},
+		[]*int{&p.Tag, &p.Watcher, &p.Complaints, &p.Mapped, &p.Seccomp},
 		[]*string{&p.Scratch, &p.WorkIn}, []*[]string{&p.Own, &p.Hidden, &p.ReadOnly, &p.Command}
 }
 

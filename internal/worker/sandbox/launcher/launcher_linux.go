@@ -57,31 +57,7 @@ func launch(p Plan) error {
 	if p.Thrifty {
 		environment = environment[:len(environment)-1]
 	}
-	return failed("cannot start "+path, become(path, p.Command[1:], environment, uint64(p.Memory)))
-}
-
-// become is syscall.Exec, within a limit of memory unless that is zero.
-// The launcher itself may have more than that, so it must allocate nothing once the limit is set.
-func become(path string, arguments, environment []string, memory uint64) error {
-	if memory == 0 {
-		return syscall.Exec(path, arguments, environment)
-	}
-	var limit syscall.Rlimit
-	file, errFile := syscall.BytePtrFromString(path)
-	argv, errArguments := syscall.SlicePtrFromStrings(arguments)
-	envp, errEnvironment := syscall.SlicePtrFromStrings(environment)
-	err := errors.Join(errFile, errArguments, errEnvironment, syscall.Getrlimit(syscall.RLIMIT_DATA, &limit))
-	if err != nil {
-		return err
-	}
-	_ = syscall.Exec("", nil, nil) // it fails, but first puts back the limit of open files, which Go has raised
-	limit = syscall.Rlimit{Cur: min(memory, limit.Max), Max: min(memory, limit.Max)}
-	if err := syscall.Setrlimit(syscall.RLIMIT_DATA, &limit); err != nil {
-		return err
-	}
-	_, _, errno := syscall.RawSyscall(syscall.SYS_EXECVE,
-		uintptr(unsafe.Pointer(file)), uintptr(unsafe.Pointer(&argv[0])), uintptr(unsafe.Pointer(&envp[0])))
-	return errno
+	return failed("cannot start "+path, syscall.Exec(path, p.Command[1:], environment))
 }
 
 // prepare does all that can fail through no fault of the program.

@@ -1,0 +1,198 @@
+package worker
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// A build covers what the program's `build` lists. With no list, it covers the command and all that is copied into the
+// working directory, and also each file of code that is linked or that the command names. docs/builds.md has the rules.
+
+var (
+	// interpreter matches the commands that belong to the machine, like the C library, and may differ between sites.
+	interpreter = regexp.MustCompile(`^((ba|da|z|k|c|tc)?sh|python|pypy|perl|ruby|node|julia|lua|Rscript|root|java|awk)[0-9.]*$`)
+	// inlineCode matches the options that give an interpreter its code in place of a script.
+	inlineCode = regexp.MustCompile(`^-[a-zA-Z]*[cm]$`)
+	codeSuffix = regexp.MustCompile(`\.(sh|py|pl|rb|js|jl|lua|R|C|cxx|jar|sif|so)$`)
+	// word matches what may be a path within an argument. It leaves out the plus signs of ROOT's reco.C+
+	word = regexp.MustCompile("[^;&|<>()='\"`\\s]*[^;&|<>()='\"`\\s+]")
+)
+
+// A coverage is the files and the text of which a build's ID is the checksum.
+type coverage struct {
+	stamps      []stamp
+	text        []string
+	hasBytecode bool
+}
+
+// coverage fails if the program is not installed.
+func (in *installation) coverage() (*coverage, error) {
+	spec, c := in.spec, &coverage{}
+	command := spec.Command[0]
+	if strings.ContainsRune(command, '/') {
+		command = within(spec.Dir, command)
+	}
+	command, err := exec.LookPath(command)
+	if err != nil {
+		return nil, err
+	}
+	if len(spec.Build) > 0 {
+		return c, c.addListed(spec)
+	}
+	files := c.addArguments(spec)
+	if !isInterpreter(spec.Command[0]) {
+		files = append(files, command)
+	}
+	for _, name := range spec.Link {
+		if path := within(spec.Dir, name); isCode(path) {
+			files, c.text = append(files, path), append(c.text, filepath.Clean(name))
+		}
+	}
+	if listing, err := in.source.List(); err == nil { // if it fails, each task is handed back with the reason
+		for name, path := range listing.Copied {
+			if parts := strings.Split(name, "/"); !slices.ContainsFunc(parts, differsByMachine) {
+				files, c.text = append(files, path), append(c.text, name)
+			}
+		}
+	}
+	return c, c.addFiles(files...)
+}
+
+func (c *coverage) addFiles(paths ...string) error {
+	for _, path := range paths {
+		s, err := stampOf(path)
+		if err != nil {
+			return err
+		}
+		c.stamps = append(c.stamps, s)
+		c.hasBytecode = c.hasBytecode || hasBytecode(path)
+	}
+	return nil
+}
+
+// differsByMachine reports whether an entry of a directory differs between machines that have the same code.
+func differsByMachine(name string) bool { return name == "__pycache__" || name == ".git" }
+
+// addListed adds the entries of a program's `build`.
+func (c *coverage) addListed(spec cluster.Program) (err error) {
+	for i := 0; i < len(spec.Build) && err == nil; i++ {
+		entry := spec.Build[i]
+		path := within(spec.Dir, entry)
+		if info, _ := os.Stat(path); isDigest(entry) {
+			c.text = append(c.text, entry)
+		} else if info != nil && info.IsDir() {
+			err = c.addDir(path, "", []os.FileInfo{info})
+		} else {
+			err = c.addFiles(path)
+		}
+	}
+	return err
+}
+
+// addDir adds the names and the files below a directory. It follows symbolic links, unless they lead back to one of
+// the directories that it is within.
+func (c *coverage) addDir(root, dir string, outer []os.FileInfo) error {
+	entries, err := os.ReadDir(filepath.Join(root, dir))
+	for i := 0; i < len(entries) && err == nil; i++ {
+		name := filepath.Join(dir, entries[i].Name())
+		switch info, broken := os.Stat(filepath.Join(root, name)); {
+		case broken != nil || differsByMachine(entries[i].Name()):
+		case info.Mode().IsRegular():
+			c.text, err = append(c.text, name), c.addFiles(filepath.Join(root, name))
+		case info.IsDir() && !slices.ContainsFunc(outer, func(above os.FileInfo) bool { return os.SameFile(above, info) }):
+			err = c.addDir(root, name, append(outer, info))
+		}
+	}
+	return err
+}
+
+// addArguments adds the text of the command's arguments, and returns the files of code that they name.
+// An argument that is only such a file's path is left out, so that each site may install that where it likes.
+func (c *coverage) addArguments(spec cluster.Program) (files []string) {
+	awaitsScript := isInterpreter(spec.Command[0])
+	for _, argument := range spec.Command[1:] {
+		awaitsScript = awaitsScript && !inlineCode.MatchString(argument)
+		if path := named(spec, argument); isCode(path) || awaitsScript && isFile(path) {
+			files, awaitsScript = append(files, path), false
+			continue
+		}
+		c.text = append(c.text, argument)
+		for _, name := range word.FindAllString(argument, -1) {
+			if path := named(spec, name); isCode(path) {
+				files = append(files, path)
+			}
+		}
+	}
+	return files
+}
+
+// named is the real path of what a process would find by a name, or empty. With no dir, it finds only absolute paths.
+func named(spec cluster.Program, name string) string {
+	if spec.Dir == "" && !filepath.IsAbs(name) {
+		return ""
+	}
+	return within(spec.Dir, name)
+}
+
+func isInterpreter(command string) bool { return interpreter.MatchString(filepath.Base(command)) }
+
+func isDigest(entry string) bool { return strings.HasPrefix(entry, "sha256:") }
+
+func isFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular()
+}
+
+// isCode reports whether a file is executable, or is named like a script or a library.
+func isCode(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular() && !isInterpreter(path) && (info.Mode()&0o111 != 0 || codeSuffix.MatchString(path))
+}
+
+// within finds a file as a program does that runs in dir.
+func within(dir, path string) string {
+	if filepath.IsAbs(path) || dir == "" {
+		return path
+	}
+	return filepath.Join(dir, path)
+}
+
+// checkDigests refuses a digest in `build` by which the command does not run its image. Nothing would tie the two together.
+func checkDigests(spec cluster.Program) error {
+	for _, entry := range spec.Build {
+		if isDigest(entry) && !strings.Contains(strings.Join(spec.Command, " "), entry) {
+			return fmt.Errorf("its `build` lists %s, which its command does not name: "+
+				"run the image as IMAGE@%[1]s, or list the image's file in `build`", entry)
+		}
+	}
+	return nil
+}
+
+// maxLinkedEntries bounds the search for code in one linked directory, which may be a whole software stack.
+const maxLinkedEntries = 10_000
+
+// checkLinks refuses a program that links to a directory with code, and has no `build` to say how much of that is its own.
+func checkLinks(spec cluster.Program) (refusal error) {
+	for i := 0; i < len(spec.Link) && len(spec.Build) == 0 && refusal == nil; i++ {
+		seen := 0
+		root := within(spec.Dir, spec.Link[i]) + "/" // with the slash, it may itself be a symbolic link, but not a file
+		refusal = filepath.WalkDir(root, func(path string, _ fs.DirEntry, _ error) error {
+			if seen++; seen > maxLinkedEntries {
+				return fs.SkipAll
+			} else if !isCode(path) {
+				return nil
+			}
+			return fmt.Errorf("it links to a directory with code, such as %s: list all of its own code, as in `build: [%s]`",
+				path, strings.Join(slices.Concat(spec.Copy, spec.Link[i:i+1]), ", "))
+		})
+	}
+	return refusal
+}
