@@ -1,6 +1,6 @@
 #!/bin/sh
-# One opportunistic worker. Do not give this to sbatch yourself: `submit`, beside it, adds
-# a credential to its end for each job.
+# One opportunistic worker. Do not give this to sbatch yourself: `submit`, beside it, sets
+# $node and $cluster before the line with exec, and adds a credential to its end for each job.
 #
 # One job gets no more than its worker node's slots, and all together no more than its max_slots.
 #
@@ -15,7 +15,7 @@
 #SBATCH --open-mode=append
 
 exec butterfly worker \
-  --cluster "${BUTTERFLY_CLUSTER:-/etc/butterfly/cluster.yaml}" \
-  --node "${BUTTERFLY_NODE:?name a worker of the cluster file}" \
+  --cluster "${cluster:?use submit}" \
+  --node "${node:?use submit}" \
   --credential "$0" \
   --slots "$SLURM_CPUS_PER_TASK"
