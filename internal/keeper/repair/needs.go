@@ -27,6 +27,8 @@ type needs struct {
 	silent frame.Set
 	// A frame that the other site lacks should be on two machines here, and so should every pack of results.
 	double frame.Set
+	// wasPaired is no need: both sites have had these.
+	wasPaired frame.Set
 	// An extra copy, a second primary, or one on a draining store, is needless once both sites have a primary.
 	drop frame.Set
 	// An output's copies should be kept or deleted once the ledger has named the winner.
@@ -148,10 +150,24 @@ func needsOf(view *catalog.View, name frame.Series) needs {
 		silent:      silent.Minus(evicted),
 		restore:     lacking.Intersect(here.up),
 		double:      wantedTwice.Minus(here.upTwice).Minus(inHand).Minus(lacking),
+		wasPaired:   wasPaired(view, name),
 		drop:        here.spare.Union(surplus).Intersect(here.primaryUp).Intersect(there.primaryUp),
 		pending:     here.pending,
 		arrived:     here.primaryUp,
 		rebuild:     cover.Rebuildable,
 		dropParity:  cover.Needless,
+	}
+}
+
+// wasPaired is the frames that both sites have had. Until a site has lost some, those that are saved and unpaired owe
+// that to a pin.
+func wasPaired(view *catalog.View, name frame.Series) frame.Set {
+	switch record := view.Record(name); {
+	case name.Stream == frame.PackStream: // each site needs two copies, whatever the other has
+		return nil
+	case record.Round == 0:
+		return record.Saved.Minus(record.Unpaired)
+	default:
+		return record.Saved
 	}
 }

@@ -21,11 +21,12 @@ const (
 	Recent                 // the same, and soon: it has only just missed its live copy
 	Later                  // the same, and last: it is an output or an input of a later pass
 	Restore                // make a primary copy from another in this site
-	Double                 // make an extra copy
+	Double                 // make an extra copy of a frame that the other site has never had
 	Drop                   // suggest dropping copies
 	Decide                 // tell a store which outputs won
 	Rebuild                // work out a frame from its parity
 	DropParity             // suggest dropping a parity
+	Redouble               // make an extra copy of a frame that the other site has had, and may have lost
 	kinds
 )
 
@@ -41,7 +42,8 @@ func budget(stores, keepers int) [kinds]int {
 	fetches := max(leastFetches, fetchesForAStore*stores/keepers)
 	return [kinds]int{
 		Fetch: fetches, Stranded: fetches, Recent: fetches, Later: fetches,
-		Restore: 32, Double: 32, Drop: 16, Decide: 2048, Rebuild: max(2*stores/keepers, 1), DropParity: 16,
+		Restore: 32, Double: 32, Redouble: 32,
+		Drop: 16, Decide: 2048, Rebuild: max(2*stores/keepers, 1), DropParity: 16,
 	}
 }
 
@@ -72,9 +74,8 @@ const (
 	// in one message and one sync. No reader waits for them.
 	decideEvery = 250 * time.Millisecond
 
-	// roomForExtras is the share of a disk that must be free for repair to put extra
-	// copies there. When a site is destroyed, the other would otherwise double a
-	// year's frames and leave no room for new ones.
+	// roomForExtras is the share of a disk that Redoubles leave free, unless all of them fit in half of the site's
+	// room. When a site is destroyed, the other would otherwise double a year's frames and leave no room for new ones.
 	roomForExtras = 0.1
 )
 
@@ -133,6 +134,9 @@ type Planner struct {
 	inFlight  [kinds]int
 	decided   time.Time
 	overtaken []frame.Key
+	// keepers is how many share the site's repair, and redoublesFit is as in roomForExtras.
+	keepers      int
+	redoublesFit bool
 	// failedTo and failedFrom are the nodes whose latest request failed, as its target and as its source.
 	failedTo   map[*cluster.Node]backoff
 	failedFrom map[*cluster.Node]time.Time
@@ -164,7 +168,8 @@ func NewPlanner(view *catalog.View, config *cluster.Config, processing Processin
 	stores := len(config.Select(view.Site(), cluster.Store))
 	return &Planner{
 		view: view, config: config, placement: config.Placement(), processing: processing, siteStores: stores, budget: budget(stores, 1),
-		series: map[frame.Series]*work{}, stale: map[frame.Series]struct{}{},
+		keepers: 1,
+		series:  map[frame.Series]*work{}, stale: map[frame.Series]struct{}{},
 		failedTo: map[*cluster.Node]backoff{}, failedFrom: map[*cluster.Node]time.Time{},
 	}
 }
@@ -175,7 +180,7 @@ func (p *Planner) SetMap(config *cluster.Config) {
 }
 
 // Keepers says how many of the site's keepers are up, this one included.
-func (p *Planner) Keepers(up int) { p.budget = budget(p.siteStores, up) }
+func (p *Planner) Keepers(up int) { p.budget, p.keepers = budget(p.siteStores, up), up }
 
 // Changed says that the view of a series has changed.
 func (p *Planner) Changed(name frame.Series) { p.stale[name] = struct{}{} }
@@ -211,6 +216,7 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Request {
 		}
 	}
 
+	p.redoublesFit = p.fitInHalf(due[Redouble])
 	var requests []Request
 	for kind := range kinds {
 		free := p.budget[kind] - p.inFlight[kind]
@@ -258,7 +264,9 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 	if now.After(w.pausedUntil) {
 		w.paused, w.pausedUntil = [kinds]frame.Set{}, now.Add(retryPause)
 	}
-	due := [kinds]frame.Set{Double: w.alone.of(now, now, patience, w.double), Drop: w.drop}
+	alone := w.alone.of(now, now, patience, w.double)
+	due := [kinds]frame.Set{Double: alone.Minus(w.wasPaired), Redouble: alone.Intersect(w.wasPaired), Drop: w.drop}
+	due[Double], due[Redouble] = due[Double].Minus(w.inFlight[Redouble]), due[Redouble].Minus(w.inFlight[Double])
 	due[Rebuild], due[DropParity] = w.missed.of(now, now, patience, w.rebuild), w.dropParity
 	// An extra copy may be heard of before its primary.
 	due[Restore] = w.orphaned.of(now, heard, patience, w.restore)

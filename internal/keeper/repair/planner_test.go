@@ -75,7 +75,17 @@ func (s *story) plans(d time.Duration, want ...string) (requests []Request) {
 	}
 	var got []string
 	for _, t := range requests {
-		names := [kinds]string{"fetch", "stranded", "fetch recent", "later", "restore", "double", "drop", "decide"}
+		names := [kinds]string{
+			"fetch",
+			"stranded",
+			"fetch recent",
+			"later",
+			"restore",
+			"double",
+			"drop",
+			"decide",
+			Redouble: "double",
+		}
 		text := fmt.Sprint(names[t.Kind], " ", t.Frames, " at ", t.To.Name)
 		if t.Kind != Drop {
 			text += " as " + t.Mark.String()

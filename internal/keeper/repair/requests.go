@@ -73,7 +73,7 @@ func (p *Planner) forFrame(now time.Time, kind Kind, key frame.Key) []Request {
 func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Request, bool) {
 	name := key.Series()
 	r := Request{Kind: kind, Series: name, Frames: frame.SetOf(key.N), Mark: frame.Primary, Size: p.view.Summary(name).MeanSize}
-	r.From = p.source(key, kind == Restore || kind == Double)
+	r.From = p.source(key, !kind.Fetches())
 	if r.From == nil {
 		return r, false
 	}
@@ -81,7 +81,7 @@ func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Request, bool) 
 		r.To = r.From // an extra copy becomes the primary where it lies
 		return r, true
 	}
-	if kind == Double && name.Stream != frame.PackStream { // a pack's second copy stays
+	if (kind == Double || kind == Redouble) && name.Stream != frame.PackStream { // a pack's second copy stays
 		r.Mark = frame.Extra
 	}
 
@@ -115,7 +115,7 @@ func (p *Planner) target(now time.Time, r Request, homes []*cluster.Node) (to *c
 		cramped := float64(s.Gauges.Used) > float64(s.Gauges.Capacity)*(1-roomForExtras)
 		// The store would refuse it, and such requests would use up the budget that frames need.
 		reserved := reserve > 0 && float64(s.Gauges.Capacity-s.Gauges.Used-2*r.Size) < reserve*float64(s.Gauges.Capacity) && s.Gauges.Capacity > 0
-		if !s.Up || n == r.From || r.Kind == Double && cramped || reserved {
+		if !s.Up || n == r.From || r.Kind == Redouble && cramped && !p.redoublesFit || reserved {
 			continue
 		}
 		full := s.Gauges.Capacity > 0 && s.Gauges.Capacity-s.Gauges.Used < r.Size
@@ -127,6 +127,21 @@ func (p *Planner) target(now time.Time, r Request, homes []*cluster.Node) (to *c
 		}
 	}
 	return to, true
+}
+
+// fitInHalf reports whether copies of some frames, and as many for each other keeper, would leave half of the site's
+// room.
+func (p *Planner) fitInHalf(due []candidate) bool {
+	var room int64
+	for _, c := range due {
+		room -= 2 * int64(p.keepers) * int64(c.frames.Len()) * p.view.Summary(c.series).MeanSize
+	}
+	for _, s := range p.view.Sources() {
+		if s.Up && s.Location == p.view.Site() && !s.Now().Draining {
+			room += s.Gauges.Capacity - s.Gauges.Used
+		}
+	}
+	return room >= 0
 }
 
 // batches makes a Drop or a Decide for each store that has some of the frames.
