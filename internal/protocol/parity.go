@@ -5,6 +5,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/parity"
 )
 
@@ -18,6 +19,7 @@ var (
 type RebuildRequest struct {
 	Frame frame.Key
 	Size  int64 // an estimate
+	Rank  link.Rank
 	parity.Whereabouts
 }
 
@@ -25,6 +27,9 @@ type RebuildRequest struct {
 func (r RebuildRequest) Check() error {
 	if !r.Frame.Series().Raw() {
 		return errors.New("only frames have parities")
+	}
+	if r.Rank >= link.Ranks {
+		return errors.New("no such rank")
 	}
 	return r.Frame.Check()
 }

@@ -28,7 +28,6 @@ func (s *store) admitParity(key frame.Key) error {
 
 // rebuild works out a frame from the rest of its group. The frame's own checksum shows that the bytes are right.
 func (s *store) rebuild(ctx context.Context, _ wire.Peer, req protocol.RebuildRequest) (done protocol.Done, _ error) {
-	const rank = link.Backfill
 	if s.Self.Now().Draining {
 		return done, wire.Errorf(http.StatusServiceUnavailable, "%s is draining", s.Self.Name)
 	}
@@ -37,8 +36,8 @@ func (s *store) rebuild(ctx context.Context, _ wire.Peer, req protocol.RebuildRe
 		parities = append(parities, p.Sum)
 	}
 	has := func(key frame.Key) bool { _, found := req.Find(key); return found }
-	return done, s.inTurn(ctx, rank, req.Frame, req.Size, func(flow *flow) error {
-		r, err := parity.NewRebuilder(req.Frame, req.Key, parities, has, s.opener(ctx, req.Whereabouts, rank, flow))
+	return done, s.inTurn(ctx, req.Rank, req.Frame, req.Size, func(flow *flow) error {
+		r, err := parity.NewRebuilder(req.Frame, req.Key, parities, has, s.opener(ctx, req.Whereabouts, req.Rank, flow))
 		if err != nil {
 			return wire.Errorf(http.StatusBadGateway, "cannot rebuild %s: %v", req.Frame, err)
 		}

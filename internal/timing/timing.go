@@ -87,6 +87,9 @@ const (
 // pass's program and parameters. Nobody may: a buffer takes frames of any run.
 func OpenWait(deadline time.Duration) time.Duration { return deadline / 3 }
 
+// RepairFirst is how long the repair of exposed frames may keep a site from beginning tasks.
+func RepairFirst(deadline time.Duration) time.Duration { return deadline / 3 }
+
 // UnknownWait is how long a prompt task waits for an input of which nobody can say whether it still exists.
 // It stays under half the deadline, so that the other half is left for the work.
 func UnknownWait(deadline time.Duration) time.Duration { return deadline * 9 / 20 }

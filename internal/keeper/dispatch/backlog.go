@@ -149,7 +149,7 @@ func (t *Table) claim(p *pass, slots *budget, limit int) {
 		}
 		return !s.listed
 	})
-	if len(p.backlog) == 0 || !t.self.Ledger || t.uncommittedFor(p) >= t.maxUncommitted() {
+	if len(p.backlog) == 0 || !t.self.Ledger || t.hold.on || t.uncommittedFor(p) >= t.maxUncommitted() {
 		p.starved = time.Time{}
 		return
 	}

@@ -25,6 +25,8 @@ type Report struct {
 	Site int
 	// Unheard stands in for the report of a keeper that is silent, yet reaches the ledger. It may have any workers.
 	Unheard bool
+	// Repairing is as in KeeperState.
+	Repairing bool
 	// Builds has "program build" for each that its workers offer. It is empty if the keeper cannot claim frames.
 	Builds map[string]bool
 	// Unfit is the passes for which none of its workers will do all the same.
@@ -65,7 +67,7 @@ type referral struct {
 
 // Report describes this keeper to the others.
 func (t *Table) Report() Report {
-	r := Report{Site: t.self.Site, Builds: map[string]bool{}}
+	r := Report{Site: t.self.Site, Repairing: t.self.Repairing, Builds: map[string]bool{}}
 	if !t.self.Ledger {
 		return r
 	}

@@ -103,6 +103,8 @@ type KeeperState struct {
 	Site, Keeper, Keepers int
 	// Ledger says that the keeper can reach the ledger, so that claims and commits may succeed.
 	Ledger bool
+	// Repairing says that its repair of exposed frames needs all that the site's stores can spare; see hold.go.
+	Repairing bool
 	// Urgent is the runs whose prompt passes go first; see the function Urgent.
 	Urgent []uint64
 	// Votes has the commonest build of each program, among the workers of all keepers.
@@ -150,6 +152,8 @@ type Table struct {
 	// adoptions says until when a further adoption of a frame is extra. It outlasts the frame's item, which a worker can have closed.
 	adoptions map[frame.Key]time.Time
 
+	hold hold
+
 	lost int // workers that died on no deadly frame; see blame.go
 
 	counts  Counts
@@ -181,6 +185,7 @@ func (t *Table) Step(now time.Time, self KeeperState) Actions {
 		// This keeper was paused or starved. The silence was its own, not the workers'.
 		t.awake = now
 	}
+	t.reviewHold()
 	t.stepped = now
 	for _, p := range t.passes {
 		t.chooseBuild(p)

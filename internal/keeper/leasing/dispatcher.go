@@ -110,6 +110,8 @@ type Dispatcher struct {
 	calls    sync.WaitGroup // those to the ledger and the stores that are under way
 	summary  atomic.Pointer[summary]
 	metrics  *metrics
+	// repairing is as in dispatch.KeeperState.
+	repairing atomic.Bool
 
 	changedMu sync.Mutex
 	changed   map[frame.Series]struct{}
@@ -173,6 +175,9 @@ func (d *Dispatcher) Changed(s frame.Series) {
 	d.stepSoon()
 }
 
+// SetRepairing says whether this keeper's repair of exposed frames needs all that the site's stores can spare.
+func (d *Dispatcher) SetRepairing(repairing bool) { d.repairing.Store(repairing) }
+
 func (d *Dispatcher) stepSoon() { clock.Wake(d.kick) }
 
 // Run works until ctx ends.
@@ -230,6 +235,8 @@ func (d *Dispatcher) keeperState() dispatch.KeeperState {
 		Votes:   d.site.Votes(),
 		Reports: d.site.Reports(),
 		Ledger:  d.resultDB.Problem() == nil,
+
+		Repairing: d.repairing.Load(),
 	}
 }
 

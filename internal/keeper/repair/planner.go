@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -92,6 +93,10 @@ type Request struct {
 	Size          int64      // an estimate
 	Insist        bool
 	Group         parity.Whereabouts // for a Rebuild or a DropParity
+
+	mendsAt link.Rank // the rank of a Double or a Rebuild
+	sent    time.Time
+	serial  uint64
 }
 
 // Rank is the request's claim on the link.
@@ -99,6 +104,8 @@ func (r Request) Rank() link.Rank {
 	switch {
 	case r.Series.File():
 		return link.Prompt
+	case r.Kind.mendsExposure():
+		return r.mendsAt
 	case r.Kind == Later:
 		return link.Background
 	case r.Kind == Stranded:
@@ -137,6 +144,9 @@ type Planner struct {
 	// keepers is how many share the site's repair, and redoublesFit is as in roomForExtras.
 	keepers      int
 	redoublesFit bool
+	serial       uint64 // of the latest request
+	exposure     exposure
+	mending      []Request // the Doubles and Rebuilds that are under way
 	// failedTo and failedFrom are the nodes whose latest request failed, as its target and as its source.
 	failedTo   map[*cluster.Node]backoff
 	failedFrom map[*cluster.Node]time.Time
@@ -201,6 +211,7 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Request {
 		}
 	}
 	var due [kinds][]candidate // in no order: requests sorts them
+	exposed := false
 	for name, w := range p.series {
 		if !mine(name) {
 			w.needs = needs{}
@@ -210,25 +221,38 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Request {
 			continue
 		}
 		for kind, frames := range p.due(now, heard, name, w, deciding) {
+			exposed = exposed || Kind(kind).mendsExposure() && name.Raw() && !frames.Empty()
 			if frames = frames.Minus(w.inFlight[kind]).Minus(w.paused[kind]); !frames.Empty() {
 				due[kind] = append(due[kind], candidate{name, frames})
 			}
 		}
 	}
 
+	p.noteExposure(now, exposed)
 	p.redoublesFit = p.fitInHalf(due[Redouble])
 	var requests []Request
 	for kind := range kinds {
 		free := p.budget[kind] - p.inFlight[kind]
 		for _, r := range p.requests(now, kind, due[kind], free) {
-			w := p.series[r.Series]
-			w.inFlight[kind] = w.inFlight[kind].Union(r.Frames)
-			w.underWay++
-			p.inFlight[kind]++
-			requests = append(requests, r)
+			requests = append(requests, p.begin(now, r))
 		}
 	}
 	return requests
+}
+
+// begin counts a request as under way.
+func (p *Planner) begin(now time.Time, r Request) Request {
+	w := p.series[r.Series]
+	w.inFlight[r.Kind] = w.inFlight[r.Kind].Union(r.Frames)
+	w.underWay++
+	p.inFlight[r.Kind]++
+	p.serial++
+	r.sent, r.serial = now, p.serial
+	if r.Kind.mendsExposure() {
+		r.mendsAt = p.mendingRank(r.Series)
+		p.mending = append(p.mending, r)
+	}
+	return r
 }
 
 // Overtaken is the frames that the last Plan found at the site while they were still being fetched. Their buffer has
@@ -308,6 +332,9 @@ func (p *Planner) Finished(now time.Time, r Request, failed bool) {
 	w.paused[r.Kind] = w.paused[r.Kind].Union(r.Frames)
 	w.underWay--
 	p.inFlight[r.Kind]--
+	if r.Kind.mendsExposure() {
+		p.mending = slices.DeleteFunc(p.mending, func(other Request) bool { return other.serial == r.serial })
+	}
 	if r.Kind == DropParity { // its failure says nothing of the store's room or health
 		return
 	}

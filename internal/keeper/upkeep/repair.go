@@ -37,6 +37,7 @@ func (u *Service) repair(ctx context.Context) {
 			})
 			fetches.callOff(u.planner.Overtaken())
 		}
+		u.tasks.Dispatcher.SetRepairing(u.watch.Current() && u.planner.HoldsTasks())
 		u.watch.Unlock()
 		decisions := map[*cluster.Node][]repair.Request{}
 		for _, request := range requests {
@@ -74,7 +75,7 @@ func (u *Service) perform(ctx context.Context, r repair.Request) (err error) {
 	case repair.DropParity:
 		err = u.dropParity(ctx, r)
 	case repair.Rebuild:
-		req := protocol.RebuildRequest{Frame: key, Size: r.Size, Whereabouts: r.Group}
+		req := protocol.RebuildRequest{Frame: key, Size: r.Size, Rank: r.Rank(), Whereabouts: r.Group}
 		_, err = protocol.Rebuild.Call(ctx, u.Client, r.To, req)
 	default:
 		_, err = protocol.Take.Call(ctx, u.Client, r.To, protocol.TakeRequest{

@@ -1,0 +1,64 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+)
+
+// A frame is exposed if the loss of one more machine would destroy it: the other site lacks it, and its extra copy or
+// part of its parity's group has gone. Its repair comes before the prompt pass, and even before new frames while
+// every buffer has room for those. That lasts for at most timing.RepairFirst, so that results still come
+// within their deadline. See journal/exposed-frames.md.
+type exposure struct {
+	since time.Time // zero while no frame is exposed
+	// urgent says that the time for coming first is not yet over.
+	urgent bool
+	// contended says that a repair has been late, so the stores have too little to spare for both repair and tasks.
+	contended bool
+}
+
+// mendsExposure reports whether requests of this kind give the site's copies their redundancy back.
+func (k Kind) mendsExposure() bool { return k == Double || k == Rebuild }
+
+// noteExposure is told at each Plan whether any frame is due for such a repair.
+func (p *Planner) noteExposure(now time.Time, exposed bool) {
+	e := &p.exposure
+	if !exposed {
+		*e = exposure{}
+		return
+	}
+	if e.since.IsZero() {
+		e.since = now
+	}
+	e.urgent = now.Sub(e.since) < timing.RepairFirst(p.config.Deadline)
+	e.contended = e.contended || slices.ContainsFunc(p.mending, func(r Request) bool {
+		return r.Series.Raw() && now.Sub(r.sent) > timing.FrameLate
+	})
+}
+
+// HoldsTasks reports whether the site should begin no task for now, so that its stores repair exposed frames instead.
+func (p *Planner) HoldsTasks() bool {
+	return p.exposure.urgent && p.exposure.contended && len(p.mending) > 0
+}
+
+// mendingRank is the rank of a Double or a Rebuild that is asked for now.
+func (p *Planner) mendingRank(name frame.Series) link.Rank {
+	crowded := func(s *catalog.Source) bool {
+		g := s.Gauges
+		return s.Up && s.Role == cluster.Buffer && custody.Crowded(g.Used-g.Pinned, g.Capacity-g.Pinned)
+	}
+	switch {
+	case !p.exposure.urgent || !name.Raw() && !p.config.TakesData(name.Pass):
+		return link.Backfill
+	case slices.ContainsFunc(p.view.Sources(), crowded):
+		return link.Prompt
+	}
+	return link.Extra
+}
