@@ -120,7 +120,7 @@ type Nearby[T any] struct {
 
 // AddNearby queues such a copy. It may begin when NextNearby returns it.
 func (q *Queue[T]) AddNearby(owner T, rank Rank, key frame.Key, size int64) *Nearby[T] {
-	n := &Nearby[T]{Owner: owner, place: placeOf(rank, key, size)}
+	n := &Nearby[T]{Owner: owner, place: PlaceOf(rank, key, size)}
 	q.insertNearby(n)
 	return n
 }

@@ -92,8 +92,22 @@ func (t *Transfer[T]) Begun() bool { return t.place.Begun }
 func (t *Transfer[T]) Rank() Rank { return t.place.Rank }
 
 // Add begins a transfer at an offset. The size may be a guess.
-func (q *Queue[T]) Add(now time.Time, owner T, from *cluster.Node, rank Rank, key frame.Key, offset, size int64) *Transfer[T] {
-	t := &Transfer[T]{Owner: owner, place: placeOf(rank, key, size), source: q.sourceOf(from), added: now, asked: offset, size: max(size, offset+1)}
+func (q *Queue[T]) Add(
+	now time.Time,
+	owner T,
+	from *cluster.Node,
+	rank Rank,
+	key frame.Key,
+	offset, size int64,
+) *Transfer[T] {
+	t := &Transfer[T]{
+		Owner:  owner,
+		place:  PlaceOf(rank, key, size),
+		source: q.sourceOf(from),
+		added:  now,
+		asked:  offset,
+		size:   max(size, offset+1),
+	}
 	t.place.Begun = offset > 0
 	q.insert(t)
 	return t

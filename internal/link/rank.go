@@ -54,7 +54,8 @@ type Place struct {
 	Size  int64
 }
 
-func placeOf(rank Rank, key frame.Key, size int64) Place {
+// PlaceOf is that of a copy that has not begun.
+func PlaceOf(rank Rank, key frame.Key, size int64) Place {
 	return Place{Rank: rank, Run: key.Run, Frame: key.N, Size: size}
 }
 

@@ -97,6 +97,7 @@ type Request struct {
 	mendsAt link.Rank // the rank of a Double or a Rebuild
 	sent    time.Time
 	serial  uint64
+	flight  *flight // nil unless it fetches from the other site
 }
 
 // Rank is the request's claim on the link.
@@ -145,6 +146,7 @@ type Planner struct {
 	keepers      int
 	redoublesFit bool
 	serial       uint64 // of the latest request
+	laggards     laggards
 	exposure     exposure
 	mending      []Request // the Doubles and Rebuilds that are under way
 	// failedTo and failedFrom are the nodes whose latest request failed, as its target and as its source.
@@ -178,8 +180,9 @@ func NewPlanner(view *catalog.View, config *cluster.Config, processing Processin
 	stores := len(config.Select(view.Site(), cluster.Store))
 	return &Planner{
 		view: view, config: config, placement: config.Placement(), processing: processing, siteStores: stores, budget: budget(stores, 1),
-		keepers: 1,
-		series:  map[frame.Series]*work{}, stale: map[frame.Series]struct{}{},
+		keepers: 1, laggards: laggards{machines: map[*cluster.Node]*record{}},
+
+		series: map[frame.Series]*work{}, stale: map[frame.Series]struct{}{},
 		failedTo: map[*cluster.Node]backoff{}, failedFrom: map[*cluster.Node]time.Time{},
 	}
 }
@@ -204,6 +207,13 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Request {
 		p.decided = now
 	}
 	p.refresh(mine)
+	hasOtherSource := func(f *flight) bool {
+		from := p.source(now, f.key, false)
+		return from != nil && from.Role == cluster.Store && !p.laggards.avoids(now, from)
+	}
+	p.overtaken = append(
+		p.overtaken,
+		p.laggards.review(now, float64(p.siteStores)/float64(p.keepers), hasOtherSource)...)
 	heard := now // every store here that is up has answered a question sent since
 	for _, s := range p.view.Sources() {
 		if s.Up && s.Location == p.view.Site() && s.Asked.Before(heard) {
@@ -252,11 +262,14 @@ func (p *Planner) begin(now time.Time, r Request) Request {
 		r.mendsAt = p.mendingRank(r.Series)
 		p.mending = append(p.mending, r)
 	}
+	if r.Kind.Fetches() && r.From.Role == cluster.Store {
+		r.flight = p.laggards.begin(now, r)
+	}
 	return r
 }
 
-// Overtaken is the frames that the last Plan found at the site while they were still being fetched. Their buffer has
-// chosen another store. Those requests should be called off, or a busy site would write the frames twice.
+// Overtaken is the frames whose fetches should be called off, as of the last Plan. Either they wait for a slow machine,
+// or their buffer has brought them to another store, and a busy site would write them twice.
 func (p *Planner) Overtaken() []frame.Key { return p.overtaken }
 
 func (p *Planner) refresh(mine func(frame.Series) bool) {
@@ -332,6 +345,9 @@ func (p *Planner) Finished(now time.Time, r Request, failed bool) {
 	w.paused[r.Kind] = w.paused[r.Kind].Union(r.Frames)
 	w.underWay--
 	p.inFlight[r.Kind]--
+	if r.flight != nil {
+		p.laggards.end(now, r.flight, !failed)
+	}
 	if r.Kind.mendsExposure() {
 		p.mending = slices.DeleteFunc(p.mending, func(other Request) bool { return other.serial == r.serial })
 	}

@@ -73,7 +73,7 @@ func (p *Planner) forFrame(now time.Time, kind Kind, key frame.Key) []Request {
 func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Request, bool) {
 	name := key.Series()
 	r := Request{Kind: kind, Series: name, Frames: frame.SetOf(key.N), Mark: frame.Primary, Size: p.view.Summary(name).MeanSize}
-	r.From = p.source(key, !kind.Fetches())
+	r.From = p.source(now, key, !kind.Fetches())
 	if r.From == nil {
 		return r, false
 	}
@@ -90,8 +90,9 @@ func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Request, bool) 
 }
 
 // source chooses a node that has the frame, at this site or away from it. One whose last request succeeded
-// comes before one that failed, then a primary copy before an extra one, and that before a buffer's.
-func (p *Planner) source(key frame.Key, here bool) (best *cluster.Node) {
+// comes before one that failed, then a store before a buffer, one that keeps up before a slow one, and a primary
+// copy before an extra one.
+func (p *Planner) source(now time.Time, key frame.Key, here bool) (best *cluster.Node) {
 	marks := []frame.Mark{frame.Primary, frame.Extra, frame.Pinned, frame.Unpinned}
 	bestMark := 0
 	for _, h := range p.view.Holders(key.Series()) {
@@ -99,16 +100,25 @@ func (p *Planner) source(key frame.Key, here bool) (best *cluster.Node) {
 			continue
 		}
 		mark := slices.IndexFunc(marks, func(m frame.Mark) bool { return h.Marked[m].Has(key.N) })
-		if mark >= 0 && (best == nil || cmp.Or(p.failedFrom[h.Node].Compare(p.failedFrom[best]), mark-bestMark) < 0) {
+		switch {
+		case mark < 0:
+			continue
+		case h.Role == cluster.Buffer:
+			mark += len(marks)
+		case p.laggards.avoids(now, h.Node):
+			mark += len(marks) / 2
+		}
+		if best == nil || cmp.Or(p.failedFrom[h.Node].Compare(p.failedFrom[best]), mark-bestMark) < 0 {
 			best, bestMark = h.Node, mark
 		}
 	}
 	return best
 }
 
-// target chooses the first of the frame's homes that has room and has not just failed.
+// target chooses the first of the frame's homes that has room, has not just failed and is not slow, or else a slow one.
 // If there is none, it insists on the one whose backoff ends first.
 func (p *Planner) target(now time.Time, r Request, homes []*cluster.Node) (to *cluster.Node, insist bool) {
+	var slow *cluster.Node
 	reserve := p.config.Reserve(r.Series)
 	for _, n := range homes {
 		s := p.view.Source(n)
@@ -120,13 +130,16 @@ func (p *Planner) target(now time.Time, r Request, homes []*cluster.Node) (to *c
 		}
 		full := s.Gauges.Capacity > 0 && s.Gauges.Capacity-s.Gauges.Used < r.Size
 		if !full && now.After(p.failedTo[n].until) {
-			return n, false
+			if !p.laggards.avoids(now, n) {
+				return n, false
+			}
+			slow = cmp.Or(slow, n)
 		}
 		if to == nil || p.failedTo[n].until.Before(p.failedTo[to].until) {
 			to = n
 		}
 	}
-	return to, true
+	return cmp.Or(slow, to), slow == nil
 }
 
 // fitInHalf reports whether copies of some frames, and as many for each other keeper, would leave half of the site's

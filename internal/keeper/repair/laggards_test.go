@@ -1,0 +1,105 @@
+package repair
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+// A backfill plays the planner against a link that carries ten frames a second, the oldest first.
+type backfill struct {
+	*story
+	// every has the least time between two frames, for each slow store.
+	every     map[string]time.Duration
+	calledOff int
+	at        map[string]frame.Set
+}
+
+const owed = 600
+
+func newBackfill(t *testing.T, every map[string]time.Duration) *backfill {
+	b := &backfill{story: newStory(t, "r2", "r3", "r4", "r5"), every: every, at: map[string]frame.Set{}}
+	// The other site's two stores take turns as the home, and each has the extra copies of the other's frames.
+	var spans [2]frame.Set
+	for n := uint32(0); n < owed; n += 20 {
+		spans[n/20%2] = spans[n/20%2].Union(frame.Span(n, n+20))
+	}
+	for i, store := range []string{"c0", "c1"} {
+		entry := inventory.Entry{Series: raw, Holding: frame.Holding{Bytes: owed * 1000}}
+		entry.Holding.Marked[frame.Primary], entry.Holding.Marked[frame.Extra] = spans[i], spans[1-i]
+		b.view.Hear(b.now, b.source(store), inventory.Update{Boot: 1, Entries: []inventory.Entry{entry}})
+	}
+	return b
+}
+
+// play says how long it takes until the site has every frame.
+func (b *backfill) play() time.Duration {
+	var waiting []Request
+	began, last, arrived := b.now, map[string]time.Time{}, 0
+	free := func(store string) bool { return b.now.Sub(last[store]) >= b.every[store] }
+	for ; arrived < owed && b.now.Sub(began) < time.Hour; b.now = b.now.Add(100 * time.Millisecond) {
+		for _, name := range b.view.Changed() {
+			b.planner.Changed(name)
+		}
+		waiting = append(waiting, b.planner.Plan(b.now, func(frame.Series) bool { return true })...)
+		waiting = slices.DeleteFunc(waiting, func(r Request) bool {
+			off := slices.Contains(b.planner.Overtaken(), raw.At(r.Frames[0].From))
+			if off {
+				b.planner.Finished(b.now, r, false)
+				b.calledOff++
+			}
+			return off
+		})
+		slices.SortFunc(waiting, func(x, y Request) int { return byPlace(x.flight, y.flight) })
+		if i := slices.IndexFunc(
+			waiting,
+			func(r Request) bool { return free(r.To.Name) && free(r.From.Name) },
+		); i >= 0 {
+			r := waiting[i]
+			waiting, last[r.To.Name], last[r.From.Name] = slices.Delete(waiting, i, i+1), b.now, b.now
+			b.planner.Finished(b.now, r, false)
+			b.at[r.To.Name], arrived = b.at[r.To.Name].Union(r.Frames), arrived+1
+			b.has(r.To.Name, raw, frame.Primary, slices.Collect(b.at[r.To.Name].All())...)
+		}
+	}
+	return b.now.Sub(began)
+}
+
+func (b *backfill) ranges() (count int) {
+	for _, frames := range b.at {
+		count += len(frames)
+	}
+	return count
+}
+
+const linkAllows = owed * 100 * time.Millisecond
+
+func TestBackfillOnEqualStoresStaysAtItsHomes(t *testing.T) {
+	b := newBackfill(t, nil)
+	if took := b.play(); took > linkAllows || b.calledOff > 0 {
+		t.Errorf("it took %s, and %d fetches were called off", took, b.calledOff)
+	}
+}
+
+func TestBackfillLeavesASlowStoreAndKeepsItsRangesFew(t *testing.T) {
+	equal := newBackfill(t, nil)
+	equal.play()
+	for _, every := range []time.Duration{2 * time.Second, 20 * time.Second} {
+		t.Run(fmt.Sprint(every), func(t *testing.T) {
+			b := newBackfill(t, map[string]time.Duration{"r1": every})
+			if took := b.play(); took > linkAllows*12/10 || b.ranges() > equal.ranges()*3/2 {
+				t.Errorf("it took %s, and left %d ranges in place of %d", took, b.ranges(), equal.ranges())
+			}
+		})
+	}
+}
+
+func TestBackfillLeavesASourceThatTurnsOutSlow(t *testing.T) {
+	if took := newBackfill(t, map[string]time.Duration{"c0": time.Second}).play(); took > linkAllows*13/10 {
+		t.Errorf("it took %s", took)
+	}
+}
