@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -61,4 +62,17 @@ func (p *Planner) mendingRank(name frame.Series) link.Rank {
 		return link.Prompt
 	}
 	return link.Extra
+}
+
+// leastMendingFirst orders stores by the repairs that they have under way, so that each gets them at its own pace.
+// They are counted in twos of the given size, so that a stream's copies stay together while stores differ little.
+func (p *Planner) leastMendingFirst(stores []*cluster.Node, size int64) []*cluster.Node {
+	bytes := map[*cluster.Node]int64{}
+	for _, r := range p.mending {
+		bytes[r.To] += r.Size
+	}
+	step := max(2*size, 1)
+	return slices.SortedStableFunc(slices.Values(stores), func(a, b *cluster.Node) int {
+		return cmp.Compare(bytes[a]/step, bytes[b]/step)
+	})
 }

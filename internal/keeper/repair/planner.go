@@ -242,10 +242,7 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Request {
 	p.redoublesFit = p.fitInHalf(due[Redouble])
 	var requests []Request
 	for kind := range kinds {
-		free := p.budget[kind] - p.inFlight[kind]
-		for _, r := range p.requests(now, kind, due[kind], free) {
-			requests = append(requests, p.begin(now, r))
-		}
+		requests = append(requests, p.requests(now, kind, due[kind], p.budget[kind]-p.inFlight[kind])...)
 	}
 	return requests
 }

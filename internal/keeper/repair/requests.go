@@ -16,7 +16,7 @@ type candidate struct {
 	frames frame.Set
 }
 
-// requests makes at most limit requests of one kind, for the oldest frames first.
+// requests begins at most limit requests of one kind, for the oldest frames first.
 func (p *Planner) requests(now time.Time, kind Kind, due []candidate, limit int) []Request {
 	if limit <= 0 || len(due) == 0 {
 		return nil
@@ -27,9 +27,10 @@ func (p *Planner) requests(now time.Time, kind Kind, due []candidate, limit int)
 			return a.series.At(a.frames[0].From).Compare(b.series.At(b.frames[0].From))
 		})
 		for _, c := range due {
-			requests = append(requests, p.batches(kind, c.series, c.frames.Lowest(batchSize))...)
-			if len(requests) >= limit {
-				return requests[:limit]
+			for _, r := range p.batches(kind, c.series, c.frames.Lowest(batchSize)) {
+				if requests = append(requests, p.begin(now, r)); len(requests) == limit {
+					return requests
+				}
 			}
 		}
 		return requests
@@ -49,7 +50,10 @@ func (p *Planner) requests(now time.Time, kind Kind, due []candidate, limit int)
 		slices.Reverse(keys)
 	}
 	for _, key := range keys {
-		if requests = append(requests, p.forFrame(now, kind, key)...); len(requests) >= limit {
+		for _, r := range p.forFrame(now, kind, key) {
+			requests = append(requests, p.begin(now, r))
+		}
+		if len(requests) >= limit {
 			break
 		}
 	}
@@ -118,6 +122,9 @@ func (p *Planner) source(now time.Time, key frame.Key, here bool) (best *cluster
 // target chooses the first of the frame's homes that has room, has not just failed and is not slow, or else a slow one.
 // If there is none, it insists on the one whose backoff ends first.
 func (p *Planner) target(now time.Time, r Request, homes []*cluster.Node) (to *cluster.Node, insist bool) {
+	if r.Kind.mendsExposure() {
+		homes = p.leastMendingFirst(homes, r.Size)
+	}
 	var slow *cluster.Node
 	reserve := p.config.Reserve(r.Series)
 	for _, n := range homes {
