@@ -21,8 +21,9 @@ type needs struct {
 	// The site should have a primary copy of each frame that any store has.
 	fetch frame.Set // only the other site has it
 	// A buffer has these, and should be making the site's copy. If that takes too long, they are fetched too.
-	undelivered frame.Set
-	restore     frame.Set // an extra copy or a draining store has it here
+	// Those that are unplaced have not reached the other site either, and can come only by the buffer's uplink.
+	undelivered, unplaced frame.Set
+	restore               frame.Set // an extra copy or a draining store has it here
 	// Only a silent store has these here, and the other site has them too. Those that workers wait for are fetched.
 	silent frame.Set
 	// A frame that the other site lacks should be on two machines here, and so should every pack of results.
@@ -144,9 +145,11 @@ func needsOf(view *catalog.View, name frame.Series) needs {
 		wantedTwice = here.up.Minus(here.down)
 	}
 	surplus := keptOnce(view, name, here.upTwice)
+	undelivered := deliverable.Minus(here.up).Minus(here.primaryDown).Minus(evicted)
 	return needs{
 		fetch:       lacking.Minus(here.up),
-		undelivered: deliverable.Minus(here.up).Minus(here.primaryDown).Minus(evicted),
+		undelivered: undelivered,
+		unplaced:    undelivered.Minus(there.up),
 		silent:      silent.Minus(evicted),
 		restore:     lacking.Intersect(here.up),
 		double:      wantedTwice.Minus(here.upTwice).Minus(inHand).Minus(lacking),

@@ -53,8 +53,7 @@ const (
 	// doubled or called stranded. Word from the other site takes a moment.
 	patience = time.Second
 
-	// deliveryTime is how long a buffer has to bring a frame to the site before the site fetches it. If the
-	// buffer is only waiting for the link, both ask the same store, and the frame still crosses once.
+	// deliveryTime is how long a buffer has to bring a frame to the site before the site fetches it.
 	deliveryTime = 10 * time.Second
 
 	// A silent store has one part in silentShare of the deadline to come back with the frames that workers wait for.
@@ -173,6 +172,10 @@ type work struct {
 	// wasSilent is the frames that were silent when later passes were last asked, and forLater those that they wanted.
 	wasSilent, forLater frame.Set
 	askedLater          time.Time
+
+	// oldestUnplaced has been that since stuckSince, or the frames before it have left only by this keeper's fetches.
+	oldestUnplaced uint32
+	stuckSince     time.Time
 }
 
 // NewPlanner makes a planner for the view's site, whose other keepers have yet to be heard.
@@ -304,7 +307,11 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 	due[Rebuild], due[DropParity] = w.missed.of(now, now, patience, w.rebuild), w.dropParity
 	// An extra copy may be heard of before its primary.
 	due[Restore] = w.orphaned.of(now, heard, patience, w.restore)
-	fetch := w.fetch.Union(w.overdue.of(now, now, deliveryTime, w.undelivered))
+	overdue := w.overdue.of(now, now, deliveryTime, w.undelivered)
+	if p.leavesToBuffer(now, name, w) {
+		overdue = overdue.Minus(w.unplaced)
+	}
+	fetch := w.fetch.Union(overdue)
 	if name.Raw() {
 		outOfReach := w.outOfReach.of(now, now, p.config.Deadline/silentShare, w.silent)
 		due[Stranded] = w.unclaimed.of(now, now, patience, p.processing.Wanted(name, w.fetch.Union(outOfReach)))
@@ -323,6 +330,29 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 	}
 	due[Fetch] = fetch.Minus(due[Stranded]).Minus(due[Recent]).Minus(w.inFlight[Recent])
 	return due
+}
+
+// leavesToBuffer reports whether a series' unplaced frames should not be fetched. A buffer whose oldest ones keep
+// reaching a site is only slow, and a fetch would take its uplink for a frame that it is about to send elsewhere.
+// If they stay, one site fetches them. The other waits longer, and then sees them move.
+func (p *Planner) leavesToBuffer(now time.Time, name frame.Series, w *work) bool {
+	if w.unplaced.Empty() {
+		w.stuckSince = time.Time{}
+		return true
+	}
+	oldest := w.unplaced[0].From
+	fetched := w.inFlight[Fetch].Has(w.oldestUnplaced) || w.paused[Fetch].Has(w.oldestUnplaced)
+	if w.stuckSince.IsZero() || oldest != w.oldestUnplaced && !fetched {
+		w.stuckSince = now
+	}
+	w.oldestUnplaced = oldest
+	stuck := now.Sub(w.stuckSince)
+	if stuck < deliveryTime || stuck >= 2*deliveryTime {
+		return stuck < deliveryTime
+	}
+	first := p.config.Sites[p.placement.FirstSite(name.Stream)]
+	return first != p.view.Site() &&
+		slices.ContainsFunc(p.view.Sources(), func(s *catalog.Source) bool { return s.Up && s.Location == first })
 }
 
 // forLaterPasses is the frames that those wait for, and whose store has been silent for deliveryTime. They take only

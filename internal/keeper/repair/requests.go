@@ -98,22 +98,26 @@ func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Request, bool) 
 // copy before an extra one.
 func (p *Planner) source(now time.Time, key frame.Key, here bool) (best *cluster.Node) {
 	marks := []frame.Mark{frame.Primary, frame.Extra, frame.Pinned, frame.Unpinned}
-	bestMark := 0
+	bestMark, bestFailed := 0, time.Time{}
 	for _, h := range p.view.Holders(key.Series()) {
 		if !h.Up || (h.Location == p.view.Site()) != here {
 			continue
 		}
 		mark := slices.IndexFunc(marks, func(m frame.Mark) bool { return h.Marked[m].Has(key.N) })
+		failed := p.failedFrom[h.Node]
 		switch {
 		case mark < 0:
 			continue
 		case h.Role == cluster.Buffer:
-			mark += len(marks)
+			// Its uplink is scarce, so it stands in only for stores that have just failed.
+			if mark += len(marks); now.Sub(failed) > deliveryTime {
+				failed = now.Add(-deliveryTime)
+			}
 		case p.laggards.avoids(now, h.Node):
 			mark += len(marks) / 2
 		}
-		if best == nil || cmp.Or(p.failedFrom[h.Node].Compare(p.failedFrom[best]), mark-bestMark) < 0 {
-			best, bestMark = h.Node, mark
+		if best == nil || cmp.Or(failed.Compare(bestFailed), mark-bestMark) < 0 {
+			best, bestMark, bestFailed = h.Node, mark, failed
 		}
 	}
 	return best
