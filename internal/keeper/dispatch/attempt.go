@@ -197,6 +197,7 @@ func (t *Table) finish(a *attempt, r work.Report) {
 		a.worker.succeededIn, a.worker.succeededAt = a.pass, a.started
 	}
 	t.notePace(a)
+	t.timeWorker(a)
 	a.worker.returns, a.worker.overdue = 0, 0
 	if a.pass.priority == background {
 		delete(a.worker.later, a.pass.owner)
@@ -284,6 +285,10 @@ func (t *Table) revoke(a *attempt) {
 	if a.State == work.Finished {
 		t.end(a, a.Report)
 		return
+	}
+	// A worker that may be sitting on its leases keeps getting some until it can be named for that.
+	if overdue := a.worker.overdue; a.overdue && a.State == work.Running && (overdue == 0 || overdue >= sittingAfter) {
+		t.timeWorker(a)
 	}
 	t.stop(a, work.Returned, "no longer needed")
 }

@@ -149,6 +149,7 @@ func (t *Table) claim(p *pass, slots *budget, limit int) {
 		}
 		return !s.listed
 	})
+	p.queue.look(t.now, p.backlog)
 	if len(p.backlog) == 0 || !t.self.Ledger || t.hold.on || t.uncommittedFor(p) >= t.maxUncommitted() {
 		p.starved = time.Time{}
 		return

@@ -32,6 +32,7 @@ type pass struct {
 
 	backlog    []*series // those with frames that nobody has taken up
 	passedOver passedOver
+	queue      queueTimer
 	items      int
 	waiting    []*item // those that need something of this keeper
 
@@ -47,6 +48,8 @@ type pass struct {
 	overdue     []*attempt
 	adopted     []*attempt // see adopted.go
 	took        workTimes
+	usual       pace // of the attempts that have been timed; see pace.go
+	timed       int
 	turnover    turnover
 	longestOf   map[shape]time.Duration
 	crowding    handBacks // for lack of room

@@ -227,6 +227,7 @@ func (t *Table) since(then time.Time) time.Duration {
 // sweep does what only the passing of time calls for.
 func (t *Table) sweep() {
 	t.expireWorkers()
+	t.reviewPaces()
 	t.conduct.forget(t.now)
 	t.hearReports()
 	maps.DeleteFunc(t.adoptions, func(_ frame.Key, until time.Time) bool { return t.now.After(until) })

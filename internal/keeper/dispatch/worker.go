@@ -34,6 +34,8 @@ type worker struct {
 
 	returns     int // attempts returned in a row
 	overdue     int // prompt attempts that have become overdue since it last finished one
+	slowness    slowness
+	delay       time.Duration // that it adds to a result, as of the last sweep; see pace.go
 	pausedUntil time.Time
 	// later has the same for each owner's background passes alone.
 	later      map[*owner]*pause
@@ -275,28 +277,35 @@ func (t *Table) freeFor(p *pass, limit int) int {
 	}
 	free := 0
 	for e := t.ready.Front(); e != nil && free < limit; e = e.Next() {
-		if w := e.Value.(*worker); t.readyFor(w, p) {
+		if w := e.Value.(*worker); t.readyFor(w, p) && w.worthClaiming(p) {
 			free += t.free(w) / p.width
 		}
 	}
 	return min(free, limit)
 }
 
-// workerFor finds a free worker for an item, or nil. A worker gets the same frame
+// workerFor finds a free worker for an item, or nil. A slow one comes last. A worker gets the same frame
 // again only if there is no other here, and other keepers have had their turn.
 func (t *Table) workerFor(it *item) *worker {
 	if it.counted() >= maxAttempts || it.pass.restrained() || it.pass.contained {
 		return nil
 	}
-	var again *worker
+	var slow, again *worker
 	for w := range t.nearestFirst(it) {
 		if !t.readyFor(w, it.pass) || it.deadly() && !t.fitForTrial(w, it) {
 			continue
 		}
-		if !it.knows(w) {
+		switch {
+		case it.knows(w):
+			again = cmp.Or(again, w)
+		case !w.slow():
 			return w
+		case slow == nil || w.delay < slow.delay:
+			slow = w
 		}
-		again = cmp.Or(again, w)
+	}
+	if slow != nil {
+		return slow
 	}
 	if again == nil || !it.offered || t.hasNewWorker(it) {
 		return nil
