@@ -157,16 +157,21 @@ func (t *Table) claim(p *pass, slots *budget, limit int) {
 	if p.yields {
 		limit = max(1-slots.own, 0)
 	}
-	room := slots.claimable(t, p, limit)
-	var chosen []candidate
-	if room > 0 {
-		chosen = t.choose(p, room, slots.own)
+	left := slots.claimable(t, p, limit)
+	ask := func(chosen []candidate) int {
+		for _, c := range chosen {
+			t.askClaim(t.item(c.series, c.n))
+		}
+		slots.own, left = slots.own+len(chosen), left-len(chosen)
+		return len(chosen)
 	}
-	for _, c := range chosen {
-		t.askClaim(t.item(c.series, c.n))
-		slots.own++
+	if left > 0 {
+		ask(t.chooseNewest(p, left))
 	}
-	if len(chosen) < room {
+	if left > 0 {
+		p.newestOwes = max(p.newestOwes-ask(t.choose(p, left, slots.own)), 0)
+	}
+	if left > 0 {
 		p.starved = time.Time{}
 	} else if p.starved.IsZero() {
 		p.starved = t.now

@@ -33,8 +33,10 @@ type pass struct {
 	backlog    []*series // those with frames that nobody has taken up
 	passedOver passedOver
 	queue      queueTimer
-	items      int
-	waiting    []*item // those that need something of this keeper
+	// newestOwes is how many old frames are to be claimed before the next new one, and newestTurn whose that is.
+	newestOwes, newestTurn int
+	items                  int
+	waiting                []*item // those that need something of this keeper
 
 	slots    int       // those that its attempts fill
 	claiming int       // the attempts that wait for its claims to come back, in this Step
