@@ -249,9 +249,11 @@ func (w *worker) store(ctx context.Context, use *permitUse, described frame.Copy
 	}
 	defer turns.take(ctx)()
 	patience := max(putPatience, 3*time.Duration(w.putTook.Load())) + time.Duration(float64(described.Size)/putRate*float64(time.Second))
+	stores = w.puts.Order(stores)
 	return protocol.Hedge(ctx, stores, patience, func(ctx context.Context, to *cluster.Node) (string, error) {
 		began := time.Now()
-		if err := w.put(ctx, to, use, protocol.Small{Copy: described, Bytes: output}); err != nil {
+		err := w.put(ctx, to, use, protocol.Small{Copy: described, Bytes: output})
+		if w.puts.Note(to, began, described.Size, err == nil); err != nil {
 			if wire.Status(err) == http.StatusInsufficientStorage {
 				err = fmt.Errorf("%w: %w", errStoreFull, err)
 			}

@@ -269,7 +269,7 @@ func (w *worker) fetch(ctx context.Context, l *lease, in protocol.Input, keep si
 	return w.withPermit(ctx, l, func(use *permitUse) error {
 		defer w.transfers.take(ctx)()
 		err := fmt.Errorf("no store of this site has %s", in.Key)
-		for _, from := range w.stores(in.Holders) {
+		for _, from := range w.reads.Order(w.stores(in.Holders)) {
 			failure := w.fetchFrom(ctx, from, use, in, keep)
 			if failure == nil {
 				return nil
@@ -284,6 +284,7 @@ func (w *worker) fetch(ctx context.Context, l *lease, in protocol.Input, keep si
 }
 
 func (w *worker) fetchFrom(ctx context.Context, from *cluster.Node, use *permitUse, in protocol.Input, keep sink) error {
+	began := time.Now()
 	described, body, err := protocol.GetInput(ctx, w.node.Client, from, use.token, in.Key, in.Sum)
 	if err != nil {
 		return use.note(err)
@@ -293,7 +294,7 @@ func (w *worker) fetchFrom(ctx context.Context, from *cluster.Node, use *permitU
 		return fmt.Errorf("%d bytes is not the size of a frame", described.Size)
 	}
 	sum, err := keep(described.Size, body)
-	if err != nil {
+	if w.reads.Note(from, began, described.Size, err == nil); err != nil {
 		return err
 	}
 	if sum != described.Sum {

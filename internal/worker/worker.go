@@ -38,7 +38,8 @@ type worker struct {
 	filling      chan struct{} // held by the attempt that is taking slots, so that no two wait with a part each
 	transfers    turns
 	smallOutputs turns
-	putTook      atomic.Int64  // see putPatience
+	putTook      atomic.Int64 // see putPatience
+	reads, puts  protocol.Speeds
 	news         chan struct{} // an attempt has ended, or needs a permit
 	attempts     sync.WaitGroup
 	keeper       atomic.Pointer[contact] // nil while none answers

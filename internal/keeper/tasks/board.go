@@ -13,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/task"
 )
 
@@ -43,7 +44,8 @@ type Board struct {
 	deciding     map[frame.Series]bool      // see decide
 	ledgerMissed time.Time                  // when the ledger was last seen to be out of reach
 
-	welcomes welcomes
+	welcomes   welcomes
+	nearCopies protocol.Speeds // of outputs
 }
 
 // New makes a keeper's Board.

@@ -48,7 +48,7 @@ func (s site) CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Nod
 		})
 	}
 	patience := watch.Promptly + time.Duration(float64(output.Size)/locate.SlowCopyRate*float64(time.Second))
-	return locate.TakeAtOne(ctx, slices.Concat(near, far), patience, request, s.take)
+	return locate.TakeAtOne(ctx, slices.Concat(s.nearCopies.Order(near), far), patience, request, s.take)
 }
 
 // bring takes a small output to the other site. That spares a neighbour's copy, and all the work of dropping it again.
@@ -68,6 +68,9 @@ func (s site) bring(ctx context.Context, request protocol.TakeRequest, from, to 
 func (s site) take(ctx context.Context, store *cluster.Node, request protocol.TakeRequest) (frame.Copy, error) {
 	began := time.Now()
 	taken, err := protocol.Take.Unhurried().Call(ctx, s.Client, store, request)
+	if store.Location == s.Self.Location {
+		s.nearCopies.Note(store, began, request.Size, err == nil)
+	}
 	s.welcomes.note(store, request.Rank, taken.Welcome && time.Since(began) < watch.Promptly)
 	return taken.Copy, err
 }
