@@ -56,16 +56,21 @@ type Grant struct {
 // An Allocator divides one site's window among its stores. The zero Allocator is ready
 // for use. It keeps nothing worth saving, so any keeper can take over at any moment.
 type Allocator struct {
-	stores []*storeState
+	// Each store has the same place in names and stores.
+	places map[string]int
+	names  []string
+	stores []storeState
+	line   line
 	window window
 	// quickest is the depth of the site's quickest connection to each location.
 	quickest map[string]int64
 }
 
+// A storeState is what counts of a store's last report. It is zero once that is too old.
 type storeState struct {
-	Report
-	name     string
 	at       time.Time
+	waiting  bool
+	inFlight int64
 	expected int64 // what it has in flight, or will have once it has used its credit
 }
 
@@ -85,26 +90,50 @@ func (a *Allocator) Allocate(now time.Time, store string, r Report) Grant {
 	if w.best == 0 && r.Last.Rate > 0 {
 		*w = window{best: r.Last.Rate, queue: queueLimit{bytes: float64(r.Last.Window)}, probed: probeBeats}
 	}
-	a.stores = slices.DeleteFunc(a.stores, func(s *storeState) bool { return now.Sub(s.at) > reportLife })
+	mine := a.placeOf(store)
 	// The bytes that this report tells of arrived while the earlier reports held.
-	w.count(now, store, r.Arrived, slices.ContainsFunc(a.stores, func(s *storeState) bool { return s.Waiting }))
+	waiting, others, inFlight := a.sumUp(now, mine)
+	w.count(now, store, r.Arrived, waiting)
 	for _, location := range slices.Sorted(maps.Keys(r.RoundTrips)) {
 		w.sample(now, location, r.RoundTrips[location])
 	}
 
-	mine := &storeState{Report: r, name: store, at: now}
-	a.stores = append(slices.DeleteFunc(a.stores, func(s *storeState) bool { return s.name == store }), mine)
-	size, others, inFlight := w.size(), int64(0), int64(0)
-	for _, s := range a.stores {
-		others, inFlight = others+s.expected, inFlight+s.InFlight
-	}
-	share, full := a.share(mine, size)
+	a.line.replace(mine, r.Wants, a.names)
+	size := w.size()
+	share, full := a.line.share(mine, size)
 	step := &w.queue.step
-	w.full, step.full, step.inFlight = full, step.full || full, inFlight
+	w.full, step.full, step.inFlight = full, step.full || full, inFlight+r.InFlight
 	step.owing = step.owing || len(r.Wants) > 0 && !r.Wants[len(r.Wants)-1].Place.Rank.Urgent()
 	credit := max(min(share, size+size/overcommit-others), 0)
-	mine.expected = max(credit, r.InFlight)
+	a.stores[mine] = storeState{at: now, waiting: r.Waiting, inFlight: r.InFlight, expected: max(credit, r.InFlight)}
 	return Grant{Credit: credit, Window: size, Rate: w.best, Quickest: a.quickestOfAll(r)}
+}
+
+func (a *Allocator) placeOf(store string) int {
+	if a.places == nil {
+		a.places = map[string]int{}
+	}
+	if _, known := a.places[store]; !known {
+		a.places[store], a.names, a.stores = len(a.names), append(a.names, store), append(a.stores, storeState{})
+	}
+	return a.places[store]
+}
+
+// sumUp forgets the reports that are too old. It says whether any store was waiting, and adds up the other stores'
+// bytes.
+func (a *Allocator) sumUp(now time.Time, mine int) (waiting bool, expected, inFlight int64) {
+	oldest := now.Add(-reportLife)
+	for i := range a.stores {
+		s := &a.stores[i]
+		if !s.at.IsZero() && s.at.Before(oldest) {
+			*s = storeState{}
+			a.line.replace(i, nil, a.names)
+		}
+		if waiting = waiting || s.waiting; i != mine {
+			expected, inFlight = expected+s.expected, inFlight+s.inFlight
+		}
+	}
+	return waiting, expected, inFlight
 }
 
 // quickestOfAll takes in one store's quickest connections, and gives the site's.
@@ -117,49 +146,4 @@ func (a *Allocator) quickestOfAll(r Report) map[string]int64 {
 	}
 	a.quickest = all
 	return all
-}
-
-// share fills some room with the best of all stores' wants. It returns how much of that is one store's, and whether the room is full.
-//
-// TCP knows nothing of ranks, so a copy that is let in takes the link from all others alike. New frames therefore count one and a half times
-// against older ones. At least two thirds of the room is then in use. With only half, the link idled while the last new frames crossed.
-func (a *Allocator) share(mine *storeState, room int64) (share int64, full bool) {
-	// ahead[i] is what the others' wants weigh that come just before mine.Wants[i], and the last is the rest.
-	ahead, urgent, older := make([]int64, len(mine.Wants)+1), int64(0), false
-	for _, s := range a.stores {
-		i := 0
-		for _, want := range s.Wants {
-			if want.Place.Rank.Urgent() {
-				urgent += want.Bytes
-			} else {
-				older = true
-			}
-			if s != mine {
-				i = mine.countBefore(i, want, s.name)
-				ahead[i] += want.Bytes
-			}
-		}
-	}
-	for i, want := range mine.Wants {
-		if room -= ahead[i]; !want.Place.Rank.Urgent() {
-			room, urgent = room-urgent/2, 0
-		}
-		share += min(want.Bytes, max(room, 0))
-		room -= want.Bytes
-	}
-	if older {
-		room -= urgent / 2
-	}
-	return share, room <= ahead[len(mine.Wants)]
-}
-
-// countBefore is how many of a store's wants come before another store's, given that so many do.
-// Names break ties, the same way at every report.
-func (s *storeState) countBefore(count int, other Want, store string) int {
-	for ; count < len(s.Wants); count++ {
-		if order := s.Wants[count].Place.Compare(other.Place); order > 0 || order == 0 && s.name > store {
-			break
-		}
-	}
-	return count
 }

@@ -28,8 +28,11 @@ func TestEachStoreGetsItsPartOfOneSortedLineOfWants(t *testing.T) {
 		var a Allocator
 		var line []owned
 		for _, name := range []string{"a", "b", "c", "d"} {
+			a.Allocate(time.Now(), name, Report{Wants: randomWants(rng, rng.IntN(5))})
+		}
+		for _, name := range []string{"c", "a", "d", "b"} {
 			wants := randomWants(rng, rng.IntN(5))
-			a.stores = append(a.stores, &storeState{Report: Report{Wants: wants}, name: name})
+			a.line.replace(a.placeOf(name), wants, a.names)
 			for _, want := range wants {
 				line = append(line, owned{want, name})
 			}
@@ -47,9 +50,9 @@ func TestEachStoreGetsItsPartOfOneSortedLineOfWants(t *testing.T) {
 			shares[want.store] += min(want.Bytes, max(room-used, 0))
 			used += want.Bytes
 		}
-		for _, s := range a.stores {
-			if share, full := a.share(s, room); share != shares[s.name] || full != (used >= room) {
-				t.Fatalf("%s gets %d of %d (full: %t), from %v", s.name, share, room, full, line)
+		for store, name := range a.names {
+			if share, full := a.line.share(store, room); share != shares[name] || full != (used >= room) {
+				t.Fatalf("%s gets %d of %d (full: %t), from %v", name, share, room, full, line)
 			}
 		}
 	}
