@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// ReportEvery is how often a store with transfers reports.
+	// ReportEvery is how often a store with transfers reports, at most.
 	ReportEvery = 25 * time.Millisecond
 	// A store that has work and has not reported for this long is dead or paused, and its pieces with it. That outlasts
 	// a report that is lost twice. Otherwise the share of a store with first copies would go to others' old ones whenever packets are lost.
@@ -17,6 +17,13 @@ const (
 	// copy appears, its store starts at once, and gets the rest as other stores' pieces arrive.
 	overcommit = 4
 )
+
+// QuietReportEvery is how often a store reports while none of its copies begins or ends. A large site's stores do so
+// less often, since one keeper answers them all, and each has only a small part of the window.
+func QuietReportEvery(stores int) time.Duration {
+	const forAStore, longest = 500 * time.Microsecond, 100 * time.Millisecond
+	return min(max(time.Duration(stores)*forAStore, ReportEvery), longest)
+}
 
 // A Report is one store's use of the link.
 type Report struct {

@@ -249,6 +249,7 @@ func (r *receiver) end(in *incoming, err error) {
 	}
 	clear(in.pieces)
 	clock.Wake(in.changed)
+	clock.Wake(r.wake) // its credit is wanted elsewhere
 }
 
 // arrived takes in a connection's oldest piece, or the reason why its source did not give it.
@@ -292,7 +293,13 @@ func (r *receiver) count(rank link.Rank, bytes int64) {
 
 // run reports to the allocator while there is anything to report.
 func (r *receiver) run() {
+	var config *cluster.Config
+	var quiet time.Duration
 	for r.life.Err() == nil {
+		if latest := r.Config.Now(); latest != config {
+			config, quiet = latest, link.QuietReportEvery(len(latest.Select(r.Self.Location, cluster.Store)))
+		}
+		clock.Signalled(r.wake) // this report answers it
 		r.mu.Lock()
 		r.queue.Network = r.gate.nearby.read()
 		idle, report := r.queue.Idle(), r.queue.Report(time.Now())
@@ -306,7 +313,9 @@ func (r *receiver) run() {
 		}
 		grant := r.ask(report)
 		r.change(func() { r.queue.Grant(time.Now(), grant) })
-		clock.Sleep(r.life, link.ReportEvery)
+		if clock.Sleep(r.life, link.ReportEvery) && quiet > link.ReportEvery {
+			clock.SleepUntil(r.life, r.wake, quiet-link.ReportEvery)
+		}
 	}
 }
 
