@@ -1,6 +1,8 @@
-# Bug 3145: held frames stay exposed on a busy site (open)
+# Bug 3145: held frames stay exposed on a busy site (open in part)
 
-It is open. [The measurements of parity](parity.md) found it.
+It is mended for copies, and open in part for one parity: see [exposed frames](exposed-frames.md).
+
+[The measurements of parity](parity.md) found it.
 
 **How it shows.** Beside a dark site, a store is destroyed. Its held frames are then on one machine, or need every member of their group, until repair has caught up. Repair ranks as backfill, and so yields to new frames and to the prompt pass.
 
