@@ -7,6 +7,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
@@ -130,13 +131,9 @@ func (p *Planner) target(now time.Time, r Request, homes []*cluster.Node) (to *c
 		homes = p.leastMendingFirst(homes, r.Size)
 	}
 	var slow *cluster.Node
-	reserve := p.config.Reserve(r.Series)
 	for _, n := range homes {
 		s := p.view.Source(n)
-		cramped := float64(s.Gauges.Used) > float64(s.Gauges.Capacity)*(1-roomForExtras)
-		// The store would refuse it, and such requests would use up the budget that frames need.
-		reserved := reserve > 0 && float64(s.Gauges.Capacity-s.Gauges.Used-2*r.Size) < reserve*float64(s.Gauges.Capacity) && s.Gauges.Capacity > 0
-		if !s.Up || n == r.From || r.Kind == Redouble && cramped && !p.redoublesFit || reserved {
+		if !s.Up || n == r.From || p.keepsRoomFrom(r, s.Gauges) {
 			continue
 		}
 		full := s.Gauges.Capacity > 0 && s.Gauges.Capacity-s.Gauges.Used < r.Size
@@ -151,6 +148,15 @@ func (p *Planner) target(now time.Time, r Request, homes []*cluster.Node) (to *c
 		}
 	}
 	return cmp.Or(slow, to), slow == nil
+}
+
+// keepsRoomFrom reports whether a store's last room is for better copies than a request's.
+func (p *Planner) keepsRoomFrom(r Request, g inventory.Gauges) bool {
+	reserve, capacity := p.config.Reserve(r.Series), float64(g.Capacity)
+	cramped := float64(g.Used) > capacity*(1-roomForExtras)
+	// The store would refuse it, and such requests would use up the budget that frames need.
+	reserved := reserve > 0 && capacity > 0 && float64(g.Capacity-g.Used-2*r.Size) < reserve*capacity
+	return reserved || r.Kind == Redouble && cramped && !p.redoublesFit
 }
 
 // fitInHalf reports whether copies of some frames, and as many for each other keeper, would leave half of the site's
