@@ -15,6 +15,8 @@ type RevokeRequest struct {
 	// Keep, if set, is a newer token, or a newer certificate in PEM without its key.
 	// Only those that were issued before it are revoked.
 	Keep string `json:"keep,omitempty"`
+	// Serial, if set, names the newest credential to revoke. It is needed once an earlier one of that name is revoked.
+	Serial int64 `json:"serial,omitempty"`
 	// DryRun asks what would happen, and changes nothing.
 	// It has no gain to measure, and is off because a request is meant to revoke. Turn it on first, since a revocation is for good.
 	// journal/revocation.md is about revocation, but not about this switch.

@@ -28,12 +28,16 @@ There is no undoing it, but what "butterfly init --renew NAME" issues afterwards
 To replace a credential with no pause, issue the new one first, put it to use, and
 name its file with --keep. The admin and detector tokens can only be replaced that way.
 
+Once a name has been revoked, the same command leaves its replacement alone. It
+prints the --serial with which to revoke that too.
+
 "butterfly redo" lists a worker's results, and makes them again.
 
 On a terminal it asks first if the cluster would lack something that it needs.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	keep := cmd.Flags().String("keep", "", "revoke only what was issued before the node.pem or token in this `FILE`")
+	serial := cmd.Flags().Int64("serial", 0, "revoke the credential with this serial `NUMBER`, and all earlier ones")
 	// These three have no gain to measure, and are off because the plain command asks and then revokes. Use --dry-run to see what a revocation
 	// would stop, --yes in a script that has checked that, since a revocation is for good, and --list to see earlier ones. journal/revocation.md
 	// is about revocation, but not about these switches.
@@ -47,7 +51,7 @@ On a terminal it asks first if the cluster would lack something that it needs.`,
 		if *list {
 			return listRevoked(ctx, s)
 		}
-		req := client.RevokeRequest{Name: args[0], DryRun: *dryRun}
+		req := client.RevokeRequest{Name: args[0], Serial: *serial, DryRun: *dryRun}
 		if req.Keep, err = readKept(*keep); err != nil {
 			return cli.UsageError(err)
 		}

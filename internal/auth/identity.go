@@ -250,7 +250,16 @@ func CredentialIn(text string) (_ Credential, ok bool) {
 }
 
 // Issued reads the serial of each credential that Init last issued. Only keepers have the list.
-func (id *Identity) Issued() (Serials, error) { return readIssued(filepath.Join(id.dir, issuedFile)) }
+func (id *Identity) Issued() (Serials, error) {
+	list, err := readIssued(filepath.Join(id.dir, issuedFile))
+	return list.Serials, err
+}
+
+// Replaced has the serial up to which `init` has replaced each token.
+func (id *Identity) Replaced() (Serials, error) {
+	list, err := readIssued(filepath.Join(id.dir, issuedFile))
+	return list.Replaced, err
+}
 
 // ErrUnheard puts a request off until the node has heard from the cluster.
 var ErrUnheard = errors.New("this node has not yet heard from the cluster")

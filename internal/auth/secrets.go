@@ -80,12 +80,20 @@ func Init(c *cluster.Config, renew bool, names ...string) (written []string, err
 	if err := s.loadAuthority(renew); err != nil {
 		return s.written, err
 	}
-	if s.issued, err = readIssued(filepath.Join(c.Secrets, issuedFile)); err != nil {
+	list, err := readIssued(filepath.Join(c.Secrets, issuedFile))
+	if err != nil {
 		return s.written, err
 	}
+	s.issued, s.replaced = list.Serials, list.Replaced
+	wiped := s.isRenamed()
 	for _, name := range slices.Sorted(maps.Keys(staticScopes)) {
-		if err := s.issueToken(name, renew && slices.Contains(names, TokenPrefix+name)); err != nil {
+		// A wipe forgets which tokens were revoked. These two are revoked only once they have been replaced.
+		mayBeRevoked := wiped && name != AdminToken && name != DetectorToken
+		if err := s.issueToken(name, mayBeRevoked || renew && slices.Contains(names, TokenPrefix+name)); err != nil {
 			return s.written, fmt.Errorf("token %s: %w", name, err)
+		}
+		if wiped { // an earlier release noted no replacements
+			s.replaced[TokenPrefix+name] = s.issued[TokenPrefix+name] - 1
 		}
 	}
 	if err := s.initStreams(); err != nil {
@@ -127,7 +135,17 @@ type secrets struct {
 	authority tls.Certificate
 	ca        []byte  // the content of every caFile
 	issued    Serials // also of nodes that have left, whose names may be used again
+	replaced  Serials // see issuedList
 	written   []string
+}
+
+// isRenamed reports whether the nodes' certificates were issued under another name of the cluster, as before a wipe.
+func (s *secrets) isRenamed() bool {
+	return slices.ContainsFunc(s.config.Nodes, func(n *cluster.Node) bool {
+		path := filepath.Join(nodeDir(s.config, n.Name), pairFile)
+		old, err := tls.LoadX509KeyPair(path, path)
+		return err == nil && !slices.Contains(old.Leaf.Subject.Organization, s.config.Name)
+	})
 }
 
 func (s *secrets) loadAuthority(mustExist bool) error {
@@ -180,25 +198,27 @@ const issuedVersion = 2
 type issuedList struct {
 	Version int     `json:"version"`
 	Serials Serials `json:"serials"`
+	// Replaced has the serial up to which each token has been replaced. A founding revokes those.
+	Replaced Serials `json:"replaced,omitempty"`
 }
 
 // readIssued takes a missing file for an empty list.
-func readIssued(path string) (Serials, error) {
-	list := issuedList{Serials: Serials{}}
+func readIssued(path string) (issuedList, error) {
+	list := issuedList{Serials: Serials{}, Replaced: Serials{}}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return list.Serials, nil
+		return list, nil
 	}
 	if err == nil {
 		err = json.Unmarshal(text, &list)
 	}
-	if err == nil && (list.Version != issuedVersion || list.Serials == nil) {
+	if err == nil && (list.Version != issuedVersion || list.Serials == nil || list.Replaced == nil) {
 		err = fmt.Errorf("it has version %d, and this build reads lists of version %d", list.Version, issuedVersion)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("reading %s: %w", path, err)
+		return issuedList{}, fmt.Errorf("reading %s: %w", path, err)
 	}
-	return list.Serials, nil
+	return list, nil
 }
 
 func (s *secrets) writeIssued() error {
@@ -215,7 +235,11 @@ func (s *secrets) writeIssued() error {
 }
 
 func (s *secrets) writeIssuedIn(dir string) error {
-	return s.write(filepath.Join(dir, issuedFile), statefile.JSON(issuedList{issuedVersion, s.issued}), 0o644)
+	return s.write(
+		filepath.Join(dir, issuedFile),
+		statefile.JSON(issuedList{issuedVersion, s.issued, s.replaced}),
+		0o644,
+	)
 }
 
 // keep notes a credential that need not be issued again.
@@ -233,7 +257,12 @@ func (s *secrets) issueToken(name string, renew bool) error {
 	if !renew && err == nil && credential.Name == TokenPrefix+name {
 		s.keep(credential)
 	} else {
-		token, err = signToken(name, s.nextSerial(TokenPrefix+name), &s.authority)
+		issuedBefore := s.issued[TokenPrefix+name] != 0 || err == nil
+		serial := s.nextSerial(TokenPrefix + name)
+		if issuedBefore {
+			s.replaced[TokenPrefix+name] = serial - 1
+		}
+		token, err = signToken(name, serial, &s.authority)
 	}
 	if err == nil && name == AdminToken && !strings.Contains(token, keyMark) {
 		token, err = withAdminKey(token, &s.authority)

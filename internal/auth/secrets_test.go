@@ -64,7 +64,14 @@ func TestInitWritesOnlyWhatIsNeeded(t *testing.T) {
 func TestSerialsRiseThoughTheClockGoesBack(t *testing.T) {
 	c := newConfig(t)
 	tomorrow := time.Now().Add(day).UnixMicro()
-	must(0, os.WriteFile(filepath.Join(c.Secrets, issuedFile), must(json.Marshal(issuedList{issuedVersion, Serials{"store": tomorrow}})), 0o600))
+	must(
+		0,
+		os.WriteFile(
+			filepath.Join(c.Secrets, issuedFile),
+			must(json.Marshal(issuedList{issuedVersion, Serials{"store": tomorrow}, nil})),
+			0o600,
+		),
+	)
 	must(Init(c, true, "store"))
 	if serial := must(LoadIdentity(c, c.Nodes[0])).Leaf().SerialNumber.Int64(); serial <= tomorrow {
 		t.Errorf("serial %d follows %d", serial, tomorrow)

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
@@ -69,7 +71,12 @@ func (s *Service) revoke(w http.ResponseWriter, r *http.Request) error {
 	outcome := client.Revocation{Revoked: describe(target), Warning: warning, Already: s.identity.Revocations.Check(target) != nil}
 	// A request that was given up may arrive after the name has been given a new credential.
 	takesNewest := req.Keep == "" && target.Serial != auth.JobSerial
-	if takesNewest && !outcome.Already && !req.DryRun {
+	if takesNewest && !outcome.Already && req.Serial == 0 && (meant == 0 || req.DryRun) {
+		if err := s.refuseRepeat(target); err != nil {
+			return err
+		}
+	}
+	if takesNewest && !outcome.Already && req.Serial == 0 && !req.DryRun {
 		if err := s.checkMeant(target, meant); err != nil {
 			w.Header().Set(client.VersionHeader, strconv.FormatInt(target.Serial, 10))
 			return err
@@ -84,6 +91,16 @@ func (s *Service) revoke(w http.ResponseWriter, r *http.Request) error {
 		outcome.Sites, outcome.Unreached = s.spread(r.Context(), news)
 	}
 	return wire.WriteJSON(w, http.StatusOK, outcome)
+}
+
+// RevokeReplaced shuts out every token that `init` has replaced. A new cluster begins with that, since an earlier one
+// with the same secrets may have revoked any of them.
+func (s *Service) RevokeReplaced(ctx context.Context, sign auth.AdminSigner) error {
+	replaced, err := s.identity.Replaced()
+	if len(replaced) > 0 {
+		s.spread(ctx, s.sign(sign, replaced))
+	}
+	return err
 }
 
 // noVersion is the version of a request that names none.
@@ -101,6 +118,17 @@ func (s *Service) checkMeant(target auth.Credential, meant int64) error {
 	return wire.Errorf(status, "the newest credential of %s was not revoked, since it may have been issued after "+
 		"this command was given: to revoke it, give the command again, or repeat the request with %s: %d",
 		target.Name, client.VersionHeader, target.Serial)
+}
+
+// refuseRepeat refuses to pick the successor of a credential that is revoked already, for a client that names neither.
+// Its command may be a repeat of the first, unless that one named this very credential as the one to keep.
+func (s *Service) refuseRepeat(target auth.Credential) error {
+	if revoked, _ := s.identity.Revocations.List(); revoked[target.Name] == 0 ||
+		revoked[target.Name] == target.Serial-1 {
+		return nil
+	}
+	return wire.Errorf(http.StatusConflict, "%s was revoked before, and its replacement of %s still works. To revoke "+
+		"that too, add --serial %d", target.Name, auth.IssueTime(target.Serial).Format(time.RFC3339), target.Serial)
 }
 
 // newestMeant is a request's version: the newest serial that its client was told of.
@@ -123,6 +151,12 @@ func newestMeant(r *http.Request) (int64, error) {
 // choose finds the newest credential that a request means to shut out, and what that would cost.
 func (s *Service) choose(ctx context.Context, req client.RevokeRequest) (target auth.Credential, warning string, err error) {
 	target.Name = req.Name
+	if req.Serial < 0 || req.Serial > 0 && (req.Keep != "" || strings.Contains(req.Name, "/")) {
+		return target, "", wire.Errorf(
+			http.StatusBadRequest,
+			"a serial is above 0, and goes with neither a job nor a credential to keep",
+		)
+	}
 	if req.Keep != "" {
 		kept, err := s.identity.Identify(req.Keep)
 		if err == nil && kept.Name != req.Name {
@@ -161,6 +195,11 @@ func (s *Service) choose(ctx context.Context, req client.RevokeRequest) (target 
 		return target, "", wire.Errorf(http.StatusNotFound, "no keeper knows of a credential named %.80q: there is no node or token:NAME of that name, or "+
 			"the keepers' issued.json is older than it", req.Name)
 	}
+	if req.Serial > newest {
+		return target, "", wire.Errorf(http.StatusNotFound, "no keeper knows of a credential of %s with so high a "+
+			"serial: its newest has %d", req.Name, newest)
+	}
+	target.Serial = cmp.Or(req.Serial, newest)
 	return target, warning, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
@@ -36,7 +37,11 @@ func (m *Manager) create(w http.ResponseWriter, r *http.Request) error {
 	if err := errors.Join(file.CheckFitForData(), m.checkIsOwn(file)); err != nil {
 		return wire.Errorf(http.StatusConflict, "%w", err)
 	}
-	request.ShowingLife(w, func() { err = m.found(r.Context(), incarnation) })
+	sign, err := wire.Signer(r)
+	if err != nil {
+		return err
+	}
+	request.ShowingLife(w, func() { err = m.found(r.Context(), incarnation, sign) })
 	switch {
 	case errors.Is(err, catalog.ErrFounded), errors.Is(err, resultdb.ErrUsed):
 		return wire.Errorf(http.StatusConflict, "%w. Nothing was changed; docs/operations.md says how to wipe it", err)
@@ -60,8 +65,16 @@ func (m *Manager) checkIsOwn(file *cluster.Config) error {
 
 // found has the ledger record an incarnation, and returns once every buffer and store is stamped with it.
 // If it stops after the ledger's write, keepers finish the founding by themselves.
-func (m *Manager) found(ctx context.Context, incarnation inventory.Incarnation) error {
-	if err := watch.AskFounding(m.watch, func(f *catalog.Founding) error { return f.MayFound(incarnation) }); err != nil {
+func (m *Manager) found(ctx context.Context, incarnation inventory.Incarnation, sign auth.AdminSigner) error {
+	if err := watch.AskFounding(
+		m.watch,
+		func(f *catalog.Founding) error { return f.MayFound(incarnation) },
+	); err != nil {
+		return err
+	}
+	// This comes before the ledger's write, so that no founding is finished without it. It goes on if it cuts this
+	// request.
+	if err := m.Gossip.RevokeReplaced(m.watch.Life, sign); err != nil {
 		return err
 	}
 	if err := m.db.Found(ctx, uint64(incarnation)); errors.Is(err, resultdb.ErrUsed) {
