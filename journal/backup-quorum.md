@@ -1,5 +1,7 @@
 # A restore counts stores, and joins all backups into one chain
 
+The stores no longer keep their note on disk: [a restarted machine proves nothing](a-restart-proves-nothing.md).
+
 **The problem.** A restore asked, for each keeper, whether its site's first two stores had backups by it. That is no proof, since backups go to any store that answers.
 It passed when results were lost ([810](bug-810-recover-misses-lost-backups.md)), and refused when none were ([865](bug-865-a-keeper-that-never-ran.md), [867](bug-867-backups-lost-with-the-ledger.md)).
 

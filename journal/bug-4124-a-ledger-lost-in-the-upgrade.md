@@ -1,5 +1,7 @@
 # Bug 4124: a ledger that is lost in the upgrade from f8cda1f needs `--accept-loss` (open)
 
+This has ended, and its scripts are gone: [a restarted machine proves nothing](a-restart-proves-nothing.md).
+
 **Who found it.** An independent test of the upgrade saw it once.
 
 **How it shows.** A cluster of f8cda1f is stopped, its members' disks are lost, and the new build is started. Every store is intact, but `ledger recover` refuses: "the newest backups may have been on stores that are new or were emptied". If the disks are lost after the new build's first run, it succeeds.

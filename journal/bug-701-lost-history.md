@@ -1,5 +1,7 @@
 # Bug 701: what a lost part of the ledger's history leaves behind (open in part)
 
+This has ended, and its scripts are gone: [a restarted machine proves nothing](a-restart-proves-nothing.md).
+
 An independent review found it.
 
 **An output or a pack is taken for its namesake.** Ridgeway went away with the only outputs and backups, the ledger was restored with `--accept-loss`, and Corbel made second outputs.

@@ -1,5 +1,7 @@
 # Bug 810: `ledger recover` did not notice that the newest backups were gone (open in part)
 
+This has ended, and its scripts are gone: [a restarted machine proves nothing](a-restart-proves-nothing.md).
+
 [The quorum of stores](backup-quorum.md) has since replaced what this entry describes, and says what is left.
 
 **How it showed.** An independent tester found it. A store's restart had once sent a few of Ridgeway's backups to Corbel. Ridgeway later showed 10 results while Corbel's keeper was down, and then lost its stores with the ledger.

@@ -1,5 +1,7 @@
 # Bug 867: a restore is refused when a keeper's backups were lost just before the ledger (partly mended)
 
+This has ended, and its scripts are gone: [a restarted machine proves nothing](a-restart-proves-nothing.md).
+
 [The quorum of stores](backup-quorum.md) has since replaced what this entry describes, and says what is left.
 
 An independent review found it, as a part of bug 603. The check `ledger-restore` of lab/verification met it too.

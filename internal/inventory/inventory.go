@@ -90,7 +90,8 @@ type Gauges struct {
 	DisksOut []DiskProblem
 	// Unread says that one of those could not even be opened, and so may have any frame.
 	Unread bool
-	// Unenlisted says that a store may have lost backups of the ledger, and has not been told how far those can go.
+	// Unenlisted says that a store has not been told, since its start, how far the backups that it may have lost can
+	// go.
 	Unenlisted bool
 	// ForeignDisks are the directories that are not of the incarnation that keepers have named.
 	ForeignDisks []string

@@ -90,6 +90,7 @@ type member struct {
 	etcd         atomic.Pointer[running]  // nil until etcd has started
 	silent       atomic.Pointer[[]string] // who did not answer the last survey
 	majorityLost atomic.Bool              // by that survey
+	checked      atomic.Bool              // see checked.go
 }
 
 func (m *member) expose() {
@@ -122,6 +123,7 @@ func (m *member) answer(ctx context.Context, from wire.Peer, q question) (report
 		if q.ClusterIsNew {
 			e.raft.hearClusterIsNew()
 		}
+		m.hearChecked(q.Checked)
 		return m.report(), nil // at once: when all disks are slow, a keeper should keep its member
 	}
 	r, err := e.raft.answer(ctx, q.Fence)
@@ -139,7 +141,7 @@ func (m *member) report() report {
 // complete adds to a report what raft does not know.
 func (m *member) complete(e *running, r report) report {
 	r.Life, r.Applied = m.life, e.server.AppliedIndex()
-	r.MajorityLost = m.majorityLost.Load()
+	r.MajorityLost, r.Checked = m.majorityLost.Load(), r.Current && m.checked.Load()
 	r.Reach = len(m.members) - len(*m.silent.Load())
 	if hashes := e.server.KV().HashStorage().Hashes(); len(hashes) > 0 {
 		h := hashes[len(hashes)-1]

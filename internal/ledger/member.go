@@ -215,6 +215,9 @@ func (m *member) watch(ctx context.Context, e *running) error {
 		if own := reports[m.self]; own != nil && own.Life != m.life {
 			return errNamesake
 		}
+		if mostlyChecked(reports) {
+			m.checked.Store(true)
+		}
 		var replaced bool
 		if fence, replaced = e.raft.learn(forGuard(reports), began); replaced {
 			return errReplaced

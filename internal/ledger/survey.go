@@ -21,6 +21,8 @@ type question struct {
 	Fence uint64 // see guard.Guard.Fence; heeded only from a member
 	// ClusterIsNew is a keeper's word: see guard.Guard.HearClusterIsNew.
 	ClusterIsNew bool
+	// Checked is a keeper's word, for the members with these lives: see Unchecked.
+	Checked []uint64
 }
 
 type report struct {
@@ -36,6 +38,8 @@ type report struct {
 	MajorityLost bool
 	// Life tells the process from any other with the same name.
 	Life uint64
+	// Checked says that it is current, and has run ever since the ledger was known to be whole: see Unchecked.
+	Checked bool
 }
 
 // problem says why a member does not serve, to follow its name in a sentence. It is empty if it does.

@@ -18,7 +18,6 @@ import (
 const (
 	backupPrefix = "ledger/"
 	marksPrefix  = "ledger-marks/"
-	enlistedNote = "ledger-enlisted"
 )
 
 // partNames is the notes of a backup that has several parts.
@@ -133,19 +132,19 @@ func (s *store) readBackupParts(_ context.Context, _ wire.Peer, names []string) 
 	return parts, nil
 }
 
-// enlist notes the marks from which on the store keeps every backup that it takes. An emptied disk lacks that note.
+// enlist notes the marks from which on the store keeps every backup that it takes. They stay in memory, and last for
+// one boot, because a store that restarts cannot tell whether its disks are old.
 func (s *store) enlist(_ context.Context, _ wire.Peer, e protocol.Enlistment) (protocol.Done, error) {
 	if e.Boot != s.storage.Boot() {
 		return protocol.Done{}, wire.Errorf(http.StatusConflict, "%s has restarted meanwhile", s.Self.Name)
 	}
-	return protocol.Done{}, s.storage.Disk.PutNotes(map[string][]byte{enlistedNote: e.Marks})
+	s.enlistment.Store(&e)
+	return protocol.Done{}, nil
 }
 
 func (s *store) enlisted() []byte {
-	for _, v := range s.storage.Disk.Volumes() {
-		if marks := v.Note(enlistedNote); marks != nil {
-			return marks
-		}
+	if e := s.enlistment.Load(); e != nil && e.Boot == s.storage.Boot() {
+		return e.Marks
 	}
 	return nil
 }

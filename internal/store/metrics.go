@@ -31,6 +31,9 @@ func newMetrics(s *store) *metrics {
 		defer s.mu.Unlock()
 		return float64(len(s.taking))
 	})
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "enlisted", Help: "1 once a restore of the ledger can rely on this store's backups, until it restarts.",
+	}, func() float64 { return map[bool]float64{true: 1}[s.enlisted() != nil] })
 	m := &metrics{
 		fetches:       with.NewCounterVec(prometheus.CounterOpts{Name: "fetches_total", Help: "Copies fetched from other nodes: done or failed."}, []string{"outcome"}),
 		forbidden:     with.NewCounter(prometheus.CounterOpts{Name: "forbidden_total", Help: "Requests of a worker that no lease of its own allowed."}),

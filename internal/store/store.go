@@ -64,6 +64,7 @@ type store struct {
 	taking   map[frame.Key]*turn
 	partials map[frame.Key]*partial
 
+	enlistment  atomic.Pointer[protocol.Enlistment]
 	backupParts sync.Mutex // held while a part of a large backup is stored
 	noting      sync.Mutex // see noteArchived
 }

@@ -46,7 +46,13 @@ func TestOnlyAnOperatorFoundsACluster(t *testing.T) {
 
 	text, other := string(must(os.ReadFile(u.ConfigPath()))), filepath.Join(u.dir, "other.yaml")
 	must(0, os.WriteFile(other, []byte(strings.Replace(text, "rehearsal: true\n", "", 1)), 0o600))
-	u.expect(cli.ExitUsage, "cluster create "+other, "fewer than 3 stores", "fewer than 3 ledger members", "one computer")
+	u.expect(
+		cli.ExitUsage,
+		"cluster create "+other,
+		"fewer than 3 stores",
+		"fewer than 3 ledger members",
+		"one computer",
+	)
 	must(0, os.WriteFile(other, []byte(strings.Replace(text, "name: local-", "name: other-", 1)), 0o600))
 	u.expect(exitRefused, "cluster create "+other, "another cluster file")
 

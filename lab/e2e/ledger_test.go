@@ -209,46 +209,76 @@ func TestAnOldBackupAtHomeDoesNotPassForTheNewest(t *testing.T) {
 	for _, n := range slices.Concat(stores[1:], keeper, away) {
 		must(0, s.StartNode(n.Name))
 	}
-	s.eventually(exitRefused, "ledger recover", "were emptied ("+stores[1].Name)
+	s.eventually(exitRefused, "ledger recover", "were emptied ("+stores[0].Name+", "+stores[1].Name)
 }
 
-// Bugs 810 and 867. Ridgeway's first two stores are away with older backups, so the other two take the newest.
-// Every keeper then restarts. The ledger can be lost with one of those two stores, but not with both.
-func TestARestoreOutlastsOneLostStoreAndNoticesTwo(t *testing.T) {
+// Bugs 810 and 867. Every keeper is lost with the ledger and one store. The other stores prove that the restore is
+// whole only if they have run throughout, since one that restarts may have an old disk.
+func TestARestoreOutlastsOneLostStoreAndRefusesIfAnotherRestarts(t *testing.T) {
 	shape := leanShape()
 	shape.Sites[0].Stores, shape.Sites[1].Stores = 4, 3
 	s := newOperator(t, shape)
-	stores, keeper := s.Config.Select(local.Ridgeway, cluster.Store), s.Config.Select(local.Ridgeway, cluster.Keeper)
-	away := slices.Concat(stores[:2], s.Config.Select(local.Corbel, cluster.Keeper))
-	showAndLose := func(n int, lost []*cluster.Node) {
+	stores, keepers := s.Config.Select(local.Ridgeway, cluster.Store), s.Config.Select("", cluster.Keeper)
+	showAndLose := func(n int, restarted ...*cluster.Node) {
 		s.awaitEnlisted()
-		s.kill(away...)
 		s.send(1, "s000", n, 1)
 		s.eventually(0, fmt.Sprint("get 1 s000 ", n, " --pass prompt --site ridgeway"))
-		s.destroy(slices.Concat(keeper, lost, s.members())...)
-		s.start(s.members()...)
-		for _, n := range slices.Concat(lost, keeper, away) {
-			must(0, s.StartNode(n.Name))
-		}
+		s.destroy(slices.Concat(keepers, stores[:1], s.members())...)
+		s.kill(restarted...)
+		s.start(slices.Concat(s.members(), stores[:1], restarted)...)
+		s.each("", cluster.Keeper, s.StartNode)
 	}
 	s.take(1, 1)
 	s.atBothSites(0, "run list", "prompt 2/2")
-	showAndLose(1, stores[3:])
+	showAndLose(1)
 	s.eventually(0, "ledger recover", "3 results")
 	s.atBothSites(0, "get 1 s000 1 --pass prompt")
-	showAndLose(2, stores[2:])
-	s.eventually(exitRefused, "ledger recover", "were emptied ("+stores[2].Name+", "+stores[3].Name+")")
+	showAndLose(2, stores[1])
+	s.eventually(exitRefused, "ledger recover", "were emptied ("+stores[0].Name+", "+stores[1].Name+")")
+	s.eventually(0, "ledger recover --accept-loss", "4 results")
 }
 
-// awaitEnlisted waits until every store's log has the note that a restore goes by.
+// Bug 701. The members come back with older disks, while all who know of the lost commits are silent.
+func TestALedgerThatHasRestartedWaitsForTheStores(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[0].Stores = 2
+	s := newOperator(t, shape)
+	at := func(site string) []*cluster.Node {
+		return slices.Concat(s.Config.Select(site, cluster.Keeper), s.Config.Select(site, cluster.Store))
+	}
+	s.expect(0, "run start 1")
+	s.atBothSites(0, "run list", "1 open")
+	s.kill(s.members()...)
+	old := t.TempDir()
+	for _, m := range s.members() {
+		must(0, os.CopyFS(filepath.Join(old, m.Name), os.DirFS(m.Dir)))
+	}
+	s.start(s.members()...)
+	s.eventually(0, "run start 2 --site ridgeway")
+	s.eventually(0, "reprocess 2 probe --program prompt --site ridgeway") // so the ledger works again
+	s.kill(at(local.Corbel)...)
+	s.send(1, "s000", 0, 1)
+	s.eventually(0, "get 1 s000 0 --pass prompt --site ridgeway")
+
+	s.kill(at(local.Ridgeway)...)
+	s.destroy(slices.Concat(s.members(), at(local.Corbel))...)
+	for _, m := range s.members() {
+		must(0, os.Rename(filepath.Join(old, m.Name), m.Dir))
+	}
+	s.start(slices.Concat(s.members(), s.Config.Select(local.Corbel, cluster.Store))...)
+	s.each(local.Corbel, cluster.Keeper, s.StartNode)
+	s.eventually(0, "status --site corbel", "results wait for these stores: ridgeway-store-0")
+	s.expect(exitUnreachable, "results 1 --site corbel --patience 1s")
+	s.each(local.Ridgeway, cluster.Store, s.StartNode)
+	s.eventually(0, "status --site corbel", "has gone backwards")
+}
+
+// awaitEnlisted waits until a restore can rely on every store.
 func (u user) awaitEnlisted() {
 	for _, store := range u.Config.Select("", cluster.Store) {
 		until(u.t, func() error {
-			paths := must(filepath.Glob(filepath.Join(store.Dir, "*")))
-			return check(slices.ContainsFunc(paths, func(path string) bool {
-				data, _ := os.ReadFile(path) // it may be a directory, or have just been replaced
-				return bytes.Contains(data, []byte("ledger-enlisted"))
-			}), store.Name+" is not enlisted")
+			_, metrics := u.outsider().ask(http.MethodGet, "https://"+store.Addr+"/metrics", nil)
+			return check(bytes.Contains(metrics, []byte("butterfly_store_enlisted 1")), store.Name+" is not enlisted")
 		})
 	}
 }

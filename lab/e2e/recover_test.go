@@ -36,7 +36,7 @@ func TestAKeeperThatRestartsKnowsThatItsLastBackupIsMissing(t *testing.T) {
 	for _, keeper := range keepers {
 		must(0, s.StartNode(keeper.Name))
 	}
-	s.eventually(exitRefused, "ledger recover", "no store has the last backup that ridgeway-keeper-0 made")
+	s.eventually(exitRefused, "ledger recover", "keepers have restarted")
 }
 
 // Bug 2228. With no store, there is no backup, and only the buffer can keep the tag.
@@ -52,6 +52,7 @@ func TestATagOutlivesTheLedgerOnceItIsAcknowledged(t *testing.T) {
 	s.destroy(s.members()...)
 	s.start(slices.Concat(s.members(), stores)...)
 	s.each("", cluster.Keeper, s.StartNode)
-	s.eventually(0, "ledger recover")
+	s.eventually(exitRefused, "ledger recover", "stores that have restarted")
+	s.eventually(0, "ledger recover --accept-loss")
 	s.atBothSites(0, "run list --tag good", "1 settled")
 }

@@ -72,5 +72,25 @@ func TestARestoreAsksTheStoresOfTheMapInItsBackups(t *testing.T) {
 	for _, n := range older {
 		must(0, s.StartNode(n.Name))
 	}
-	s.eventually(0, "ledger recover", "3 results")
+	s.eventually(0, "ledger recover --accept-loss", "3 results")
+}
+
+// Bug 4161. The ledger, the secrets and the keepers' machines are lost, and the new keepers have other names.
+func TestARestoreListsKeepersWithNewNames(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.takeAndEnd(1, 2)
+	s.eventually(0, "verify 1", "4 frames and 4 outputs")
+	s.kill(s.Config.Nodes...)
+	s.destroy(slices.Concat(s.members(), s.Config.Select("", cluster.Keeper))...)
+	must(0, os.RemoveAll(s.Config.Secrets))
+	s.edit(func(c *cluster.Config) {
+		for _, keeper := range c.Select("", cluster.Keeper) {
+			keeper.Name += "-new"
+		}
+	})
+	s.token = must(auth.ReadToken(s.Config, auth.AdminToken))
+	s.startAllBut()
+	s.eventually(0, "ledger recover --accept-loss", "4 results")
+	s.eventually(0, "cluster apply "+s.ConfigPath())
+	s.atBothSites(0, "get 1 s000 1 --pass prompt")
 }

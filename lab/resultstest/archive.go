@@ -117,6 +117,9 @@ func (a *Archive) HasHere(key frame.Key) bool {
 // Has is HasHere, since there is one site.
 func (a *Archive) Has(key frame.Key) bool { return a.HasHere(key) }
 
+// Quorum is that of a small cluster.
+func (a *Archive) Quorum() int { return 1 }
+
 // Purged is true of the run in PurgedRun.
 func (a *Archive) Purged(run uint64) bool { return run == a.PurgedRun.Load() }
 

@@ -49,6 +49,9 @@ func (l *SoundLedger) Latest(context.Context) (int64, error) {
 	return l.ledger.Revision(), nil
 }
 
+// Unchecked implements results.Ledger.
+func (*SoundLedger) Unchecked(context.Context) func(context.Context) error { return nil }
+
 // Read implements results.Ledger.
 func (l *SoundLedger) Read(ctx context.Context, key string) ([]byte, error) {
 	l.mu.Lock()

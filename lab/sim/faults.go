@@ -104,9 +104,6 @@ func (w *world) schedule() {
 			if f.Kind == LoseLedger {
 				damaged := w.damage.tookDisks() && !w.mended()
 				w.ledger.lostWithDisks = damaged && slices.ContainsFunc(slices.Concat(w.stores[:]...), func(m *machine) bool { return len(w.damage.disks[m]) > 0 })
-				if damaged && w.SparesLedger {
-					f.Kind = NoLedger
-				}
 			}
 			w.apply(f, hit, 1)
 			time.Sleep(f.For)

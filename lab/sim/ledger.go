@@ -3,13 +3,8 @@ package sim
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
-	"math/rand/v2"
-	"net/http"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -40,6 +35,9 @@ type ledger struct {
 	sessions map[int64]time.Duration // when each was last renewed
 	news     chan struct{}           // closed and replaced at each change
 
+	checked      bool    // a keeper has vouched for it since its members last started
+	lostSessions []int64 // those on the shelved disks
+
 	lostWithDisks bool // of stores, so that backups may have been destroyed too
 }
 
@@ -66,6 +64,7 @@ func (l *ledger) expire(session int64) {
 func (w *world) loseLedger() {
 	w.ledger.shelved = *w.ledger.Clone()
 	w.ledger.Empty()
+	w.ledger.checked, w.ledger.lostSessions = false, slices.Sorted(maps.Keys(w.ledger.sessions))
 	clear(w.ledger.sessions)
 	w.ledger.losses, w.ledger.lost, w.ledger.lostAt = w.ledger.losses+1, true, w.now()
 	w.ledger.announce()
@@ -77,35 +76,9 @@ func (l *ledger) swapDisks() {
 		l.expire(session)
 	}
 	l.Ledger, l.shelved, l.losses, l.old = l.shelved, l.Ledger, l.losses+1, !l.old
+	l.checked = false
 	l.announce()
 }
-
-// recoverLedger is the operator, who tries again for as long as the restore is refused.
-func (w *world) recoverLedger() {
-	for ; ; time.Sleep(time.Second) {
-		keepers := slices.Concat(w.keepers[:]...)
-		if k := keepers[rand.IntN(len(keepers))]; k.running() {
-			_, err := k.life.ask(http.MethodPost, "ledger/restore", nil, nil)
-			w.trace(k, "restore", err)
-			if w.ledger.lostWithDisks && w.now() > w.calmAt+w.Deadline && doubtsOnlyBackups.MatchString(fmt.Sprint(err)) {
-				w.broken(4, "%s: %v", refusedForGood, err)
-			}
-		}
-		if _, records := w.ledger.Snapshot(); slices.ContainsFunc(records, func(r results.Record) bool { return strings.HasPrefix(r.Key, "m/head/_") }) {
-			w.ledger.lost = false
-			w.figures.Recoveries++
-			return
-		}
-	}
-}
-
-// refusedForGood begins the violation that is bug 867.
-const refusedForGood = "the ledger was lost while disks were damaged, and its restore is refused for good"
-
-// doubtsOnlyBackups matches a refusal to which every machine has answered.
-var doubtsOnlyBackups = regexp.MustCompile(
-	`second result: (((no store has|the newest backups|the stores have \d+ outputs|` +
-		`\S+ has seen writes) [^;]*)(; )?)+\. Mend that`)
 
 // A ledgerClient is one keeper's results.Ledger.
 type ledgerClient struct {
@@ -114,7 +87,9 @@ type ledgerClient struct {
 }
 
 func (p *process) openResultDB(n *node.Node, archive results.Archive, changed func(frame.Series)) (*resultdb.DB, error) {
-	return resultdb.New(n, ledgerClient{p.machine, &p.world.ledger}, archive, changed, p.world.Packing)
+	db, err := resultdb.New(n, ledgerClient{p.machine, &p.world.ledger}, archive, changed, p.world.Packing)
+	p.db = db
+	return db, err
 }
 
 func (c ledgerClient) reaches() bool {
@@ -169,6 +144,18 @@ func (c ledgerClient) Latest(ctx context.Context) (int64, error) {
 	var revision int64
 	err := c.ask(ctx, func() { revision = c.Revision() })
 	return revision, err
+}
+
+func (c ledgerClient) Unchecked(context.Context) func(context.Context) error {
+	if c.checked {
+		return nil
+	}
+	lives := c.losses
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, ledgerSilence)
+		defer cancel()
+		return c.ask(ctx, func() { c.checked = c.checked || c.losses == lives })
+	}
 }
 
 func (c ledgerClient) Grant(ctx context.Context) (int64, error) {

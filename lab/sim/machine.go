@@ -16,6 +16,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/clustermap"
 	"github.com/halcyon-daq/butterfly/internal/keeper"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/storage"
@@ -98,6 +99,10 @@ type process struct {
 	turnedAway int
 	watched    bool
 
+	started  time.Duration
+	enlisted bool         // a keeper has told the store how far the backups have come
+	db       *resultdb.DB // a keeper's
+
 	// What a keeper has answered.
 	shown     []shown // for each stream
 	settled   bool
@@ -111,7 +116,7 @@ func (p *process) mustAnswer(asked time.Duration) bool {
 
 // start runs the machine's role, as the butterfly command would.
 func (m *machine) start() {
-	p := &process{machine: m, conns: map[*conn]bool{}}
+	p := &process{machine: m, conns: map[*conn]bool{}, started: m.world.now()}
 	p.client = p.newClient()
 	p.alive, p.died = context.WithCancel(context.Background())
 	m.life, m.hampered = p, m.world.now()
@@ -135,7 +140,12 @@ func (p *process) main(ctx context.Context) error {
 	env := node.Env{Network: p, OpenDisk: p.openDisk, RunProgram: p.runProgram}
 	logs := slog.NewTextHandler(p, nil) // even if nobody reads them, so that a replay with logs runs the same code
 	n := value(node.New(env, p.world.config, p.Name, slog.New(logs)))
-	n.Server.Observe = p.noteDrop
+	n.Server.Observe = func(req any) func(error) {
+		if _, is := req.(protocol.Enlistment); is {
+			return func(err error) { p.enlisted = p.enlisted || err == nil }
+		}
+		return p.noteDrop(req)
+	}
 	// These two measure the real machine, which no seed decides.
 	n.Metrics.Unregister(collectors.NewGoCollector())
 	n.Metrics.Unregister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -168,7 +178,10 @@ func (p *process) stampFirstDisks(ctx context.Context, env node.Env) {
 	if p.world.now() > 0 || p.disks == nil || p.world.Unstamped {
 		return
 	}
-	if h, err := storage.Open(ctx, value(node.New(env, p.world.config, p.Name, slog.New(slog.DiscardHandler)))); err == nil {
+	if h, err := storage.Open(
+		ctx,
+		value(node.New(env, p.world.config, p.Name, slog.New(slog.DiscardHandler))),
+	); err == nil {
 		_ = h.Found(incarnation) // a disk that has already failed is stamped by a keeper later
 		h.Disk.Close()
 	}

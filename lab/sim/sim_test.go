@@ -58,10 +58,6 @@ func play(t *testing.T, setup Setup) Outcome {
 	setup.Trace = *trace
 	outcome, err := simulator.Run(setup)
 	if err == nil && outcome.Violation != nil {
-		if strings.HasPrefix(outcome.Violation.What, refusedForGood) {
-			setup.SparesLedger = true
-			return playOn(t, setup, outcome.Violation, "bug-867-backups-lost-with-the-ledger.md")
-		}
 		if known, listed := expectedFailures[t.Name()]; listed && strings.Contains(outcome.Violation.What, known.says) {
 			eased := setup
 			if known.around(&eased); !reflect.DeepEqual(eased, setup) {

@@ -233,7 +233,6 @@ func TestEmptiedStoresGetAFullBackupAtOnce(t *testing.T) {
 				{At: 23 * time.Second, For: time.Second, Kind: Kill, Location: Sites[1], Role: cluster.Keeper},
 				{At: 23 * time.Second, For: 5 * time.Second, Kind: LoseLedger},
 			}
-			// play would take a refusal for what is left of the bug.
 			if outcome, err := simulator.Run(setup); err != nil || outcome.Violation != nil || outcome.Recoveries != 1 || outcome.Damages != 1 {
 				t.Errorf("%d restores after %d losses of stores: %v, %v", outcome.Recoveries, outcome.Damages, outcome.Violation, err)
 			}
@@ -241,13 +240,25 @@ func TestEmptiedStoresGetAFullBackupAtOnce(t *testing.T) {
 	}
 }
 
-// TestALedgerThatIsLostBetweenASitesStoresAndItsKeepers is expected to fail: see journal/bug-867-backups-lost-with-the-ledger.md.
+// Bugs 810 and 867. Corbel's keepers may have shown results that only its stores had.
 func TestALedgerThatIsLostBetweenASitesStoresAndItsKeepers(t *testing.T) {
-	needs(t, full, "it is expected to fail: use -full")
 	t.Parallel()
 	setup := ledgerLostAfterStores()
 	setup.Faults = append(setup.Faults, Fault{At: 12 * time.Second, For: time.Second, Kind: Kill, Location: Sites[1], Role: cluster.Keeper})
-	measure(t, setup)
+	if f := measure(t, setup); f.RefusedRestores != 1 {
+		t.Error("the restore was not refused")
+	}
+}
+
+// Bug 810. The stores' disks are intact, but nothing shows that.
+func TestARestoreIsRefusedAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	setup := ledgerLostAfterStores()
+	setup.Faults[0].Kind = PowerLoss
+	setup.Faults = append(setup.Faults, Fault{At: 12 * time.Second, For: time.Second, Kind: Kill, Role: cluster.Keeper})
+	if f := measure(t, setup); f.RefusedRestores != 1 {
+		t.Error("the restore was not refused")
+	}
 }
 
 // Bug 867. The store that is lost took half of its site's backups, and no keeper remembers its last one.
@@ -256,7 +267,6 @@ func TestALedgerIsLostWithAStoreAndAllKeepersRestart(t *testing.T) {
 	setup := ledgerLostAfterStores()
 	setup.Stores, setup.Faults[0].Index = 3, []int{0}
 	setup.Faults = append(setup.Faults, Fault{At: 11 * time.Second, For: time.Second, Kind: Kill, Role: cluster.Keeper})
-	// play would take a refusal for what is left of the bug.
 	o, err := simulator.Run(setup)
 	if err != nil || o.Violation != nil || o.Recoveries != 1 || o.Damages != 1 {
 		t.Errorf("%d restores after %d losses of stores: %v, %v", o.Recoveries, o.Damages, o.Violation, err)

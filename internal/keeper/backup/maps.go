@@ -38,7 +38,21 @@ func (rs *Restorer) takeBackedUpMap(ctx context.Context) bool {
 			newest = m
 		}
 	}
-	return newest != held && rs.Maps.Take(newest) == nil
+	return newest != held && rs.Maps.Take(rs.withOwnKeepers(newest)) == nil
+}
+
+// withOwnKeepers is a map, or if that lacks this keeper, its successor with the keepers of this keeper's file.
+// Only a listed keeper is answered, or can change a map, so keepers with new names would be shut out for good.
+func (rs *Restorer) withOwnKeepers(m *clustermap.Map) *clustermap.Map {
+	if listed, err := rs.Maps.Own.ParseBeside(m.File); err != nil || listed.Lists(rs.Self) {
+		return m
+	}
+	file, err := rs.Maps.Own.WithOwnKeepers(m.File)
+	if err != nil {
+		rs.Log.Warn("cannot list this keeper in the map of the backups", "error", err)
+		return m
+	}
+	return m.Next(file, nil, clock.Now())
 }
 
 func (rs *Restorer) unheard(n *cluster.Node) bool {

@@ -24,6 +24,9 @@ func quorum(config *cluster.Live) int {
 	return 2
 }
 
+// Quorum is how many stores have each backup.
+func (a Archive) Quorum() int { return quorum(a.Config) }
+
 // PutBackup deals the stores into two lists, this site's first, and has one store of each list take the backup.
 // It needs no time limit: a call fails by itself once its store is silent, or that store's disks make no progress.
 func (a Archive) PutBackup(ctx context.Context, b *results.Backup) error {

@@ -44,7 +44,7 @@ func (rs *Restorer) RestoreLedger(w http.ResponseWriter, r *http.Request, _ requ
 	gather := func() (results.Evidence, error) {
 		e := results.Evidence{
 			Enlisted: map[string]results.Marks{}, Stored: map[string]results.Marks{},
-			AcceptLoss: r.URL.Query().Get("accept_loss") == "true", Noted: map[string]results.Marks{},
+			AcceptLoss: r.URL.Query().Get("accept_loss") == "true",
 		}
 		rs.followBackedUpMaps(r.Context())
 		err := rs.askKeepers(r.Context(), &e)
@@ -90,9 +90,6 @@ func (rs *Restorer) askKeepers(ctx context.Context, e *results.Evidence) error {
 				peer.Name)
 		}
 		e.Seen, e.Stored[peer.Name] = append(e.Seen, standing.Seen), standing.Stored
-		if standing.Stored == nil {
-			e.Noted[peer.Name] = standing.Noted
-		}
 	}
 	return nil
 }

@@ -37,11 +37,10 @@ func (rs *Restorer) eachHolder(show func(frame.Series, catalog.Holder)) {
 }
 
 func (rs *Restorer) listOutputs(e *results.Evidence) {
-	e.Decided, e.Undecided = map[frame.Series]frame.Set{}, map[frame.Series]frame.Set{}
+	e.Decided = map[frame.Series]frame.Set{}
 	rs.eachHolder(func(name frame.Series, h catalog.Holder) {
 		if name.Stream != frame.PackStream {
 			e.Decided[name] = e.Decided[name].Union(h.Good())
-			e.Undecided[name] = e.Undecided[name].Union(h.Marked[frame.Pending])
 		}
 	})
 }

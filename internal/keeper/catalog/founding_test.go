@@ -32,7 +32,11 @@ var foundingStories = []struct{ name, hears, want string }{
 	{"empty disks do not join an old ledger", "buffer=0 r0=0 r1=0 c0=0 c1=0 ledger=5", "new"},
 	{"an old disk that was alone gives way", "r0=5 r1- c0- c1- buffer- r1=7", "not r1, mistaken"},
 	{"a machine with two is never believed", "r0=1 r1=1 c0=7 c1- buffer-", "7, not r0, not r1"},
-	{"bug 4126: a machine that has yet to be stamped is not foreign", "buffer=0 r0=5 r1=0 c0=0 c1=0 ledger=5", "5, certain"},
+	{
+		"bug 4126: a machine that has yet to be stamped is not foreign",
+		"buffer=0 r0=5 r1=0 c0=0 c1=0 ledger=5",
+		"5, certain",
+	},
 	{"bug 1263: an old buffer does not vouch for itself", "buffer=5 r0- r1- c0- c1-", "5"},
 }
 
@@ -47,7 +51,10 @@ func TestAKeeperNeverGuessesTheIncarnation(t *testing.T) {
 			case name == "ledger":
 				f.HearLedger(inventory.Incarnation(said[0] - '0'))
 			case said == "x":
-				f.Hear(config.Node(name), inventory.Update{Gauges: inventory.Gauges{Disks: 2, DisksOut: make([]inventory.DiskProblem, 1)}})
+				f.Hear(
+					config.Node(name),
+					inventory.Update{Gauges: inventory.Gauges{Disks: 2, DisksOut: make([]inventory.DiskProblem, 1)}},
+				)
 			default:
 				f.Hear(config.Node(name), inventory.Update{Incarnation: inventory.Incarnation(said[0] - '0')})
 			}

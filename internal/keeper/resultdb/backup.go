@@ -28,8 +28,6 @@ const backupGap, idleBackupGap = 25 * time.Millisecond, 500 * time.Millisecond
 // backUp puts each change of the mirror in the stores, until ctx ends. Readers wait for that, so every result
 // that has been shown, be it a failure, outlives the loss of the ledger and of every keeper, as an output does.
 func (db *DB) backUp(ctx context.Context) {
-	defer db.stored.saving.Lock() // so that no note is written after the keeper has stopped
-
 	kept, keptOf := map[frame.Key]bool{}, "" // the unarchived packs that the stores have, and their ledger's identity
 	for stored := (time.Time{}); db.awaitBackupTurn(ctx, stored); {
 		db.mu.Lock()
@@ -42,9 +40,6 @@ func (db *DB) backUp(ctx context.Context) {
 			continue
 		}
 		err := db.storeBackup(ctx, b, unarchived, kept)
-		if err == nil {
-			db.noteStored(ctx, b.Marks)
-		}
 		if ctx.Err() != nil {
 			return
 		}
@@ -68,7 +63,7 @@ func (db *DB) backUpInFull(ctx context.Context) {
 	}
 }
 
-// enlist tells each new or emptied store how far the backups have come, until ctx ends. Any backup that such a store
+// enlist tells each store that has started how far the backups have come, until ctx ends. Any backup that such a store
 // has lost is then no newer than that, so a restore notices if it is missing.
 func (db *DB) enlist(ctx context.Context) {
 	for clock.Tick(ctx, results.RetryGap) {
@@ -249,8 +244,6 @@ type Standing struct {
 	Seen results.Marks
 	// Stored is the marks of its last backup, if it has made one since it started.
 	Stored results.Marks
-	// Noted is those of a backup that it made before it started. Its disk may be old, so that need not be the last.
-	Noted results.Marks
 	// Working says that the keeper follows a ledger, so that its ledger is not lost.
 	Working bool
 }
@@ -263,5 +256,5 @@ func (db *DB) PrepareRestore() Standing {
 	if !working {
 		db.core.Seal()
 	}
-	return Standing{Seen: db.core.Seen(), Stored: db.core.Stored(), Noted: db.noted, Working: working}
+	return Standing{Seen: db.core.Seen(), Stored: db.core.Stored(), Working: working}
 }

@@ -4,7 +4,7 @@
 // A few loops (run.go) follow the ledger into the results.Core's mirror, keep the keeper's session
 // alive, make the writes that the Core asks for, and move packs to the stores. A commit or a claim waits
 // until the mirror shows its outcome (inbox.go). Reads are answered from the mirror, so they go on while
-// the ledger is out of reach (read.go). Two small files remember how far the ledger had come (memory.go).
+// the ledger is out of reach (read.go). A small file remembers how far the ledger had come (memory.go).
 // Each change goes to the stores before it is shown (backup.go), so that a lost ledger can be restored (restore.go).
 package resultdb
 
@@ -41,8 +41,6 @@ type DB struct {
 	log        *slog.Logger
 	metrics    *metrics
 	memory     memory
-	stored     memory
-	noted      results.Marks // what stored had as the keeper started
 	wake       chan struct{} // there may be something to write
 	hurry      chan struct{} // somebody waits for the next backup
 	inbox      chan *request
@@ -74,7 +72,7 @@ func Open(n *node.Node, archive results.Archive, changed func(frame.Series)) (*D
 	if err != nil {
 		return nil, err
 	}
-	db, err := New(n, newEtcd(client, n.Config.Name), archive, changed, results.ProductionLimits)
+	db, err := New(n, members{newEtcd(client, n.Config.Name), n}, archive, changed, results.ProductionLimits)
 	if err != nil {
 		return nil, errors.Join(err, client.Close())
 	}
@@ -86,8 +84,8 @@ func Open(n *node.Node, archive results.Archive, changed func(frame.Series)) (*D
 func New(n *node.Node, l results.Ledger, archive results.Archive, changed func(frame.Series), limits results.Limits) (*DB, error) {
 	db := &DB{
 		ledger: l, hangUp: func() error { return nil }, archive: archive, packLoader: results.NewPackLoader(l, archive), changed: changed,
-		memory: memory{dir: n.Self.Dir, file: memoryFile}, stored: memory{dir: n.Self.Dir, file: storedFile},
-		log: n.Log, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), news: make(chan struct{}),
+		memory: memory{dir: n.Self.Dir},
+		log:    n.Log, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), news: make(chan struct{}),
 		inbox: make(chan *request, inboxSize), stopped: make(chan struct{}),
 		lost: results.ErrNotLoaded, unrenewed: errors.New("none has been granted yet"),
 	}
@@ -97,9 +95,6 @@ func New(n *node.Node, l results.Ledger, archive results.Archive, changed func(f
 	}
 	if err != nil {
 		db.log.Warn("cannot recall how far the ledger had come, and will take it as it is", "error", err)
-	}
-	if db.noted, err = db.stored.recall(); err != nil {
-		db.log.Warn("cannot recall the last backup of the ledger", "error", err)
 	}
 	db.core = results.NewCore(n.Self.Name, nonce(), seen, limits)
 	db.MapChanged(n.Config.Now(), n.Self.Location)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +17,10 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/ledger"
+	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
@@ -38,6 +43,16 @@ type etcd struct {
 
 func newEtcd(client *clientv3.Client, cluster string) *etcd {
 	return &etcd{client: client, prefix: cluster + "/", patience: maxSilence}
+}
+
+// members adds what the ledger's members know beside etcd.
+type members struct {
+	*etcd
+	keeper *node.Node
+}
+
+func (m members) Unchecked(ctx context.Context) (vouch func(context.Context) error) {
+	return ledger.Unchecked(ctx, m.keeper.Client, m.keeper.Config.Select("", cluster.Ledger))
 }
 
 func (e *etcd) Write(ctx context.Context, t results.Txn) (bool, int64, error) {
@@ -148,7 +163,9 @@ func (e *etcd) follow(ctx context.Context, f results.Follower, watchdog *time.Ti
 	if err != nil {
 		return err
 	}
-	loaded, records, err := e.snapshot(ctx, func() { watchdog.Reset(e.patience) })
+	now := make(chan struct{}, 1)
+	go requestProgress(ctx, stream, now)
+	loaded, records, err := e.snapshot(ctx, stream, now, func() { watchdog.Reset(e.patience) })
 	if err != nil {
 		return err
 	}
@@ -160,14 +177,10 @@ func (e *etcd) follow(ctx context.Context, f results.Follower, watchdog *time.Ti
 		return err
 	}
 	watchdog.Reset(e.patience)
-	go requestProgress(ctx, stream)
 	for {
-		resp, err := stream.Recv()
+		resp, err := receive(stream)
 		if err != nil {
 			return err
-		}
-		if resp.Canceled {
-			return fmt.Errorf("the ledger ended the watch (compacted to %d): %s", resp.CompactRevision, resp.CancelReason)
 		}
 		if len(resp.Events) == 0 && f.Behind() {
 			continue // a member that answers but does not keep up is as good as silent
@@ -199,30 +212,66 @@ func (e *etcd) watch(ctx context.Context) (pb.Watch_WatchClient, int64, error) {
 	return stream, resp.Header.Revision, nil
 }
 
-func requestProgress(ctx context.Context, stream pb.Watch_WatchClient) {
+func receive(stream pb.Watch_WatchClient) (*pb.WatchResponse, error) {
+	resp, err := stream.Recv()
+	if err == nil && resp.Canceled {
+		err = fmt.Errorf("the ledger ended the watch (compacted to %d): %s", resp.CompactRevision, resp.CancelReason)
+	}
+	return resp, err
+}
+
+// requestProgress has the member say how far the watch has come, every progressGap and whenever now is woken.
+func requestProgress(ctx context.Context, stream pb.Watch_WatchClient, now <-chan struct{}) {
 	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
-	for clock.Tick(ctx, progressGap) && stream.Send(request) == nil {
+	for clock.SleepUntil(ctx, now, clock.UntilTick(progressGap)) && stream.Send(request) == nil {
 	}
 }
 
-// snapshot reads through a majority, so it has every write that anybody has seen.
-func (e *etcd) snapshot(ctx context.Context, progress func()) (revision int64, records []results.Record, err error) {
-	for from := e.prefix + results.Mirrored; ; {
+// snapshot reads through a majority, so it has every write that anybody has seen. etcd forgets a revision within
+// minutes, so each page is read at the newest, and the watch then brings all pages so far up to one revision.
+func (e *etcd) snapshot(
+	ctx context.Context, stream pb.Watch_WatchClient, requestNow chan struct{}, progress func(),
+) (revision int64, _ []results.Record, _ error) {
+	keys, end := map[string]results.Record{}, e.prefix+clientv3.GetPrefixRangeEnd(results.Mirrored)
+	for from, more := e.prefix+results.Mirrored, true; more; {
 		progress()
-		resp, err := e.client.Get(ctx, from, clientv3.WithRange(e.prefix+clientv3.GetPrefixRangeEnd(results.Mirrored)), clientv3.WithLimit(pageKeys), clientv3.WithRev(revision))
+		page, err := e.client.Get(ctx, from, clientv3.WithRange(end), clientv3.WithLimit(pageKeys))
 		if err != nil {
 			return 0, nil, err
 		}
-		if revision == 0 {
-			revision = resp.Header.Revision
+		for _, kv := range page.Kvs {
+			r := e.record(kv)
+			keys[r.Key], from = r, string(kv.Key)+"\x00"
 		}
-		for _, kv := range resp.Kvs {
-			records, from = append(records, e.record(kv)), string(kv.Key)+"\x00"
+		if more = page.More; !more && revision == 0 { // the only page
+			revision = page.Header.Revision
 		}
-		if !resp.More {
-			return revision, records, nil
+		for revision < page.Header.Revision {
+			clock.Wake(requestNow)
+			if revision, err = e.catchUp(stream, keys, revision); err != nil {
+				return 0, nil, err
+			}
 		}
 	}
+	byKey := func(a, b results.Record) int { return strings.Compare(a.Key, b.Key) }
+	return revision, slices.SortedFunc(maps.Values(keys), byKey), nil
+}
+
+// catchUp applies the watch's next answer to some keys, and returns the revision that the watch has then reached.
+func (e *etcd) catchUp(stream pb.Watch_WatchClient, keys map[string]results.Record, revision int64) (int64, error) {
+	resp, err := receive(stream)
+	if err != nil {
+		return 0, err
+	}
+	if len(resp.Events) == 0 {
+		return max(revision, resp.Header.Revision), nil
+	}
+	for _, r := range e.changes(resp.Events, 0) {
+		if keys[r.Key], revision = r, r.Revision; r.Deleted {
+			delete(keys, r.Key)
+		}
+	}
+	return revision, nil
 }
 
 func (e *etcd) changes(events []*mvccpb.Event, after int64) []results.Record {

@@ -3,13 +3,20 @@ package resultdb
 import (
 	"context"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
-var (
-	NewEtcd = newEtcd
-)
+// A bareEtcd has no members to ask, and is taken never to have restarted.
+type bareEtcd struct{ *etcd }
+
+func (bareEtcd) Unchecked(context.Context) func(context.Context) error { return nil }
+
+func NewEtcd(client *clientv3.Client, cluster string) results.Ledger {
+	return bareEtcd{newEtcd(client, cluster)}
+}
 
 const MemoryFile = memoryFile
 

@@ -30,7 +30,7 @@ func TestMarksSurviveAPowerCut(t *testing.T) {
 	must(err)
 	defer disk.Close()
 
-	m, last := memory{dir: mounts.Path(at), file: memoryFile}, results.Marks{"keeper": 2}
+	m, last := memory{dir: mounts.Path(at)}, results.Marks{"keeper": 2}
 	if err := errors.Join(m.save(results.Marks{"keeper": 1}), m.save(last), disk.CutPower()); err != nil {
 		t.Fatal(err)
 	}

@@ -40,6 +40,12 @@ func (db *DB) Restore(ctx context.Context, gather func() (results.Evidence, erro
 	if err != nil {
 		return none, err
 	}
+	// The stores that are silent now have been accounted for, so keepers must not wait for them.
+	if vouch := db.ledger.Unchecked(ctx); vouch != nil {
+		if err := vouch(ctx); err != nil {
+			return none, err
+		}
+	}
 	for _, t := range plan.Txns(began, nonce()) {
 		if _, err := db.restoreStep(ctx, t, errOvertaken); err != nil {
 			return none, err

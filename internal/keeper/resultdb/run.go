@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,6 +103,7 @@ func (f follower) Load(revision int64, records []results.Record) error {
 	if err != nil {
 		return err
 	}
+	vouch := f.ledger.Unchecked(f.ctx)
 	shown, silent := f.archive.Shown(f.ctx)
 	if empty {
 		// In the cluster's first ledger, one store cannot hide results: an output is on two before it is committed.
@@ -116,6 +118,15 @@ func (f follower) Load(revision int64, records []results.Record) error {
 	check, rolledBack := results.CheckShown(records, shown)
 	if intact, _, err := f.write(f.ctx, check, writeTimeout); !intact {
 		return cmp.Or(err, error(rolledBack))
+	}
+	if vouch != nil {
+		if !empty && len(silent) >= f.archive.Quorum() {
+			return fmt.Errorf("most of its members have restarted, and may have old disks. Only the backups in the "+
+				"stores can show that, and results wait for these stores: %s", strings.Join(silent, ", "))
+		}
+		if err := vouch(f.ctx); err != nil {
+			return err
+		}
 	}
 	return f.update(func() ([]frame.Series, error) {
 		f.core.Incarnation = incarnation

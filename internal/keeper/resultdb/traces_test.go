@@ -20,20 +20,17 @@ func TestARestoreMissesTheResultOfAnOutput(t *testing.T) {
 	shown, _ := k.list(t, "")
 	b.lose()
 	outputs := func(frames frame.Set) map[frame.Series]frame.Set { return map[frame.Series]frame.Set{series: frames} }
-	emptied := map[string]results.Marks{"emptied": nil}
-	for what, e := range map[string]results.Evidence{
-		"decided": {Decided: outputs(frame.Span(0, 4))},
-		"undecided, beside an emptied keeper and store": {
-			Undecided: outputs(frame.SetOf(3)), Quorum: 2, Stored: emptied, Enlisted: emptied,
-		},
-	} {
-		if _, err := b.restore(t, k, e); !errors.Is(err, results.ErrRefused) {
-			t.Fatalf("the output is %s, and the restore says: %v", what, err)
-		}
+	if _, err := b.restore(
+		t,
+		k,
+		results.Evidence{Decided: outputs(frame.Span(0, 4))},
+	); !errors.Is(
+		err,
+		results.ErrRefused,
+	) {
+		t.Fatalf("an output has no result, and the restore says: %v", err)
 	}
-	_, err := b.restore(t, k, results.Evidence{
-		Decided: outputs(frame.Span(0, 3)), Undecided: outputs(frame.SetOf(3)), Quorum: 2, Stored: emptied,
-	})
+	_, err := b.restore(t, k, results.Evidence{Decided: outputs(frame.Span(0, 3))})
 	check(t, err)
 	k.holds(t, shown)
 }

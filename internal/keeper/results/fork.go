@@ -11,7 +11,8 @@ import (
 // forkRuns plans to mark every run as Forked if history may have been lost, and to take its queued requests.
 // So no keeper ever reads a restored result without the stall that those requests lead to.
 func (p *RestorePlan) forkRuns(m *mirror, e Evidence) {
-	joining := func(r inventory.RunRecord) bool { return r.Awaits(inventory.Join) } // left on disks by an earlier release
+	// Left on disks by an earlier release.
+	joining := func(r inventory.RunRecord) bool { return r.Awaits(inventory.Join) }
 	if len(p.Doubts) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(e.Runs)), joining) {
 		return
 	}

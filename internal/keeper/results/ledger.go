@@ -20,6 +20,9 @@ type Ledger interface {
 	Follow(ctx context.Context, f Follower) error
 	// Latest is the ledger's revision. It asks a majority, so no keeper had seen a later one before the call.
 	Latest(ctx context.Context) (revision int64, err error)
+	// Unchecked returns nil if most members have run ever since the ledger was last known to be whole. Otherwise they
+	// may all have old disks. The caller must then compare the ledger with its backups, and call vouch if it is whole.
+	Unchecked(ctx context.Context) (vouch func(context.Context) error)
 	Reader
 
 	// Grant opens a session. Its keys are deleted when it is revoked, or goes

@@ -22,16 +22,15 @@ type Evidence struct {
 	Backups [][]byte
 	// Quorum is how many stores had each backup before what is in it was shown.
 	Quorum int
-	// Enlisted has, by store, the marks beyond which it has lost no backup. They are nil if it may have lost any.
+	// Enlisted has, by store, the marks beyond which it has lost no backup. They are nil if it has restarted since a
+	// keeper last told it, and may so have lost any.
 	Enlisted map[string]Marks
 	// Seen has the marks of the keepers that answered. They take the restored ledger for the one that they remember.
 	Seen []Marks
 	// Stored has, by keeper, the marks of the last backup that it has stored since it started, or nil.
 	Stored map[string]Marks
-	// Noted has, for those with nil, the marks of an earlier backup that their own disks know of.
-	Noted map[string]Marks
-	// Decided is the outputs that stores were told to keep, and Undecided their others.
-	Decided, Undecided map[frame.Series]frame.Set
+	// Decided is the outputs that stores were told to keep.
+	Decided map[frame.Series]frame.Set
 	// LostPacks, if set, finds those of a pass's packs and indexes that the stores cannot give.
 	LostPacks func(PackSet) frame.Set
 	// Doubts are sentences. Each says why a result may have been shown that the restored ledger will not have.
@@ -74,9 +73,7 @@ func PlanRestore(e Evidence, incarnation uint64) (*RestorePlan, error) {
 		p.doubtPacks(m, e.LostPacks)
 	}
 	// A store is told to keep an output only once its result is in a backup.
-	if p.doubtOutputs(m, e, e.Decided); e.restsOnOneDisk() {
-		p.doubtOutputs(m, e, e.Undecided)
-	}
+	p.doubtOutputs(m, e)
 	if len(p.Doubts) > 0 && !e.AcceptLoss {
 		return nil, fmt.Errorf("%w, because results may be missing, or frames may get a second result: %s. Mend that, or accept the loss", ErrRefused, strings.Join(p.Doubts, "; "))
 	}
@@ -105,11 +102,11 @@ func (p *RestorePlan) doubtPacks(m *mirror, lostPacks func(PackSet) frame.Set) {
 }
 
 // doubtOutputs notes the outputs of which the backups have no result. A run that is forked has such outputs anyway.
-func (p *RestorePlan) doubtOutputs(m *mirror, e Evidence, outputs map[frame.Series]frame.Set) {
+func (p *RestorePlan) doubtOutputs(m *mirror, e Evidence) {
 	var first frame.Series
 	var count uint64
-	for _, name := range slices.SortedFunc(maps.Keys(outputs), frame.Series.Compare) {
-		if orphans := outputs[name].Minus(m.outcomes(name).Done); !orphans.Empty() && !e.Runs[name.Run].Forked {
+	for _, name := range slices.SortedFunc(maps.Keys(e.Decided), frame.Series.Compare) {
+		if orphans := e.Decided[name].Minus(m.outcomes(name).Done); !orphans.Empty() && !e.Runs[name.Run].Forked {
 			first, count = cmp.Or(first, name), count+uint64(orphans.Len())
 		}
 	}
@@ -117,12 +114,6 @@ func (p *RestorePlan) doubtOutputs(m *mirror, e Evidence, outputs map[frame.Seri
 		p.Doubts = append(p.Doubts, fmt.Sprintf("the stores have %d outputs whose results may have been shown and "+
 			"are in no backup, the first being in %s", count, first))
 	}
-}
-
-// restsOnOneDisk reports whether one store with an old disk would be enough for backups to be gone without a trace.
-func (e Evidence) restsOnOneDisk() bool {
-	emptied := func(keeper string) bool { return e.Noted[keeper] == nil }
-	return len(without(e.Enlisted)) > 0 && slices.ContainsFunc(without(e.Stored), emptied)
 }
 
 // without names those that have no marks.
@@ -144,7 +135,7 @@ func (e Evidence) beyondTheChain(backups []*Backup, newest *Backup) (doubts []st
 		}
 	}
 	for keeper, stored := range e.Stored {
-		if beyond(stored) || beyond(e.Noted[keeper]) {
+		if beyond(stored) {
 			doubts = append(doubts, "no store has the last backup that "+keeper+" made")
 		}
 	}
@@ -157,15 +148,16 @@ func (e Evidence) beyondTheChain(backups []*Backup, newest *Backup) (doubts []st
 	return slices.Compact(doubts)
 }
 
-// untraceable says so if the newest backups may be gone without a trace. That takes a quorum of stores that may have
-// lost theirs, and a keeper that has forgotten its last one.
+// untraceable says so if the newest backups may be gone without a trace. That takes a quorum of stores, and a keeper,
+// that have restarted since the ledger last worked. Only memory cannot be old, so what is on their disks proves
+// nothing.
 func (e Evidence) untraceable() (doubts []string) {
 	stores, keepers := without(e.Enlisted), without(e.Stored)
 	if len(stores) < e.Quorum || len(keepers) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("the newest backups may have been on stores that are new or were emptied (%s), and "+
-		"keepers have restarted (%s)", strings.Join(stores, ", "), strings.Join(keepers, ", "))}
+	return []string{fmt.Sprintf("the newest backups may have been on stores that have restarted, are new or were "+
+		"emptied (%s), and keepers have restarted (%s)", strings.Join(stores, ", "), strings.Join(keepers, ", "))}
 }
 
 // neverBackedUp doubts a ledger that was restored, and lost again before its first backup. Keepers may have shown all
@@ -178,7 +170,7 @@ func (e Evidence) neverBackedUp(newest *Backup) (doubts []string) {
 		return nil
 	}
 	return []string{"the ledger was not backed up after its last restore, whose backups may have been on stores " +
-		"that are new or were emptied (" + strings.Join(stores, ", ") + ")"}
+		"that have restarted, are new or were emptied (" + strings.Join(stores, ", ") + ")"}
 }
 
 // read returns the backups but for those of ledgers that were replaced, by a wipe or an earlier restore.

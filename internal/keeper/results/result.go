@@ -151,6 +151,8 @@ type Archive interface {
 	// Shown is the marks of the keepers' last backups, at the stores that answer promptly.
 	// It names the other stores.
 	Shown(ctx context.Context) (_ []Marks, silent []string)
+	// Quorum is how many stores have each backup before what is in it is shown.
+	Quorum() int
 	// Get returns only bytes that have the sum.
 	Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte, error)
 	// Incarnation is that of the cluster to which the stores belong, once the keeper knows it.

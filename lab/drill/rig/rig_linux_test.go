@@ -76,7 +76,11 @@ func playNode(clusterFile, name string) error {
 			leads.Set(1)
 		}
 		n.Metrics.MustRegister(leads)
-		n.Server.Public("POST /v1/cluster/create", auth.Admin, func(http.ResponseWriter, *http.Request) error { return nil })
+		n.Server.Public(
+			"POST /v1/cluster/create",
+			auth.Admin,
+			func(http.ResponseWriter, *http.Request) error { return nil },
+		)
 		return n.Serve(ctx, nil)
 	})
 }

@@ -75,7 +75,9 @@ func commitWithoutBackup(s *stage, _, _ string) {
 	slog.Info("without stores", "frames", len(frames), "counted_as_done", done, "shown", len(shown))
 	s.hold(0, s.wipe(s.all("ledger", "keeper")), revive)
 	s.wait(10)
-	s.requireCommand(check, "ledger", "recover")
+	output, err := s.command("ledger", "recover")
+	s.require(check, err != nil, "a restore is refused once the keepers and the stores have all restarted: %s", output)
+	s.requireCommand(check, "ledger", "recover", "--accept-loss")
 	s.requireOK(check, "prompt", frames)
 	for _, keeper := range s.Client.Keepers() {
 		s.require(check, includes(s.results(keeper, "prompt"), shown), "%s has the %d results that were shown", keeper, len(shown))

@@ -135,7 +135,14 @@ func (l *Lab) writeClusterFile() error {
 		return err
 	}
 	var b strings.Builder
-	fmt.Fprintf(&b, "name: %s\nsites: [%s, %s]\nmount_check: false\nrehearsal: true\n%s\n", l.name, ridgeway, corbel, l.settings)
+	fmt.Fprintf(
+		&b,
+		"name: %s\nsites: [%s, %s]\nmount_check: false\nrehearsal: true\n%s\n",
+		l.name,
+		ridgeway,
+		corbel,
+		l.settings,
+	)
 	fmt.Fprintf(&b, "limits: {token:physicist: {requests: %d, bytes: %dB%s}}\n",
 		physicistRequests, physicistBytes, l.physicistQuota)
 	fmt.Fprintf(&b, "programs:\n  prompt: {command: [%q, program], resident: true}\n  once: {command: [%[1]q, once]}\n", self)

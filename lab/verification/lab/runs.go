@@ -271,7 +271,8 @@ func wipeUnderNewName(s *stage, a, _ string) {
 
 	output, err := s.command("cluster", "create", s.ClusterFile(), "--patience", "5s")
 	s.require(check, err != nil, "no cluster is founded without %s: %s", missed.Name, output)
-	s.require(check, maps.Equal(missed.volume.dataSums(), before), "the %d data files that missed the wipe are as they were", len(before))
+	s.require(check, maps.Equal(missed.volume.dataSums(), before),
+		"the %d data files that missed the wipe are as they were", len(before))
 	s.hold(0, s.wipe([]*node{missed}))
 	s.try(s.found(s.ctx))
 	s.awaitReady()
