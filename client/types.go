@@ -251,6 +251,9 @@ type Pass struct {
 	Failed      int `json:"failed"`
 	Lost        int `json:"lost"`
 	OutputsLost int `json:"outputs_lost"`
+	// Unknown counts the frames that only a silent buffer could account for. It is 0 until the pass has done all that
+	// it can without them. The pass is not Complete then, and goes on by itself if they come.
+	Unknown int `json:"unknown,omitempty"`
 	// Suspect counts the results that are Result.Suspect, and Recovered those that were until a redo succeeded.
 	// Both are among the Done, and neither is among the Failed.
 	Suspect   int `json:"suspect,omitempty"`

@@ -1,5 +1,7 @@
 # Bug 1480: frames were called lost, and then turned up (open)
 
+**See [the later entry](going-on-without-a-dead-buffer.md),** which ends 705 and 1364, and the part of 1480 that follows a 201.
+
 **How it showed.** In [a starved drill](small-frames.md), the detector gave up on 23,072 frames. The judge said of 57 frames that they had been called lost, and were at a site in the end. That play's history was not kept, so we cannot look at those 57.
 
 **Verdict.** We found no fault. The same thing happens whenever a buffer reads a request after its sender has given up, and the promises allow it: a verified copy supersedes a loss record.

@@ -1,5 +1,7 @@
 # Bug 2201: a stream that joined a run lost frames in silence (mended)
 
+**Ended by [extents](extents.md).** What follows is the history.
+
 **Who found it.** An independent reading of the limits that the journal admits.
 
 **How it showed.** A cut-off buffer acknowledged the first five frames of an added stream, and lost its disk. They were `not_in_run`, and `gaps` and `wait` exited 0. So it went for the last frames of a stream that `--streams` had left out.

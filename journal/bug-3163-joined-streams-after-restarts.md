@@ -1,4 +1,6 @@
-# Bug 3163: a joined stream lost its edges in silence, after an old disk or new keepers (open in part)
+# Bug 3163: a joined stream lost its edges in silence, after an old disk or new keepers (ended)
+
+**Ended by [extents](extents.md).** What follows is the history.
 
 The developer who mended [bug 2201](bug-2201-joined-streams-edges.md) found it.
 

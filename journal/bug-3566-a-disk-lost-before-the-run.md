@@ -1,5 +1,7 @@
 # Bug 3566: a buffer's disk that was replaced before a run gave that run loss records
 
+**Ended by [extents](extents.md).** What follows is the history.
+
 An independent test of [bug 3163](bug-3163-joined-streams-after-restarts.md)'s mend found it.
 
 **How it showed.** The disk was replaced while the ledger had no majority, and a run began. Once the ledger was back, a stream that had joined got loss records for seven numbers that it never had.

@@ -1,5 +1,7 @@
 # Bug 3568: bug 3566's false loss records came back if a keeper restarted
 
+**Ended by [extents](extents.md).** What follows is the history.
+
 An independent test of [that mend](bug-3566-a-disk-lost-before-the-run.md) found it.
 
 **Cause.** A keeper that restarted within the ledger's outage first heard the buffer after the run had begun.

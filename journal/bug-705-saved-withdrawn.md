@@ -1,5 +1,7 @@
 # Bug 705: `saved` could be withdrawn (open in part)
 
+**See [the later entry](going-on-without-a-dead-buffer.md),** which ends 705 and 1364, and the part of 1480 that follows a 201.
+
 **How it showed.** An independent review found it. Two keepers of a site could not reach each other, and a store's news was slow. A client that changed keepers saw a saved frame become unsaved.
 The simulation's test allowed three seconds for that. Without the allowance it failed after ten seconds of virtual time.
 

@@ -1,4 +1,6 @@
-# Bug 802: a near stray and a pause had frames called lost before they were sent (open in part)
+# Bug 802: a near stray and a pause had frames called lost before they were sent (ended)
+
+**Ended by [extents](extents.md).** What follows is the history.
 
 **Who found it.** The developer who mended [bug 211](bug-211-a-stray-number-spoils-its-run.md).
 

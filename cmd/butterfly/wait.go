@@ -15,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const waitPoll = 500 * time.Millisecond
@@ -26,7 +27,8 @@ func init() {
 		Long: `Wait until a pass is complete: the run has ended, every frame has a result or a
 loss record, and every output or its replacement can be read. Then exit 0, even if
 some of those results are failures. If the pass is cancelled or in doubt, or has a
-suspect failure or an incomplete result that has not been redone, exit 3.`,
+suspect failure or an incomplete result that has not been redone, exit 3. Also exit 3
+once all that is left is frames that only a silent buffer could account for.`,
 		Args: cobra.ExactArgs(1),
 	}
 	name := cmd.Flags().String("pass", client.Prompt, "the pass")
@@ -74,6 +76,7 @@ func (s *session) waitFor(ctx context.Context, run uint64, name string, all ...u
 	others, recount := client.Pass{}, rate.Sometimes{Interval: 4 * waitPoll}
 	progress := cli.NewBar(s.notes, "results", 0, cli.Counting())
 	defer func() { progress.Close() }()
+	var strandedSince time.Time
 	for {
 		pass, err := s.client.Pass(ctx, run, name)
 		switch {
@@ -86,7 +89,12 @@ func (s *session) waitFor(ctx context.Context, run uint64, name string, all ...u
 			return last, err
 		case pass.Over():
 			return pass, pass.Check()
-		case passNote(pass) != "" && pass.State != last.State:
+		case pass.Unknown == 0 || last.Unknown == 0:
+			strandedSince = time.Now()
+		case time.Since(strandedSince) > timing.PeerSilence: // by when a buffer that had just started has been heard
+			return pass, pass.Check()
+		}
+		if err == nil && passNote(pass) != "" && pass.State != last.State {
 			progress.Close()
 			fmt.Fprintln(s.notes, passNote(pass))
 			progress = cli.NewBar(s.notes, "results", 0, cli.Counting())

@@ -176,16 +176,30 @@ func (c Contents) IndexSender() Sender { return senderOf(c.Lay().Parts[0].Text) 
 
 // Of is the contents with only some of their copies. Every other expected frame is listed as LeftOut, or as lost.
 func (c Contents) Of(copies []frame.Copy, expected frame.Set) Contents {
-	c.Copies, c.Lost = copies, slices.Clone(c.Lost)
-	rest := expected.Minus(c.Frames())
+	c.Copies = copies
+	return c.listing(expected, LeftOut)
+}
+
+// listing gives a reason for those of some frames that are neither among the copies nor listed already.
+func (c Contents) listing(frames frame.Set, reason string) Contents {
+	c.Lost = slices.Clone(c.Lost)
+	rest := frames.Minus(c.Frames())
 	for _, l := range c.Lost {
 		rest = rest.Minus(frame.Span(l.From, l.To))
 	}
 	for _, r := range rest {
-		c.Lost = append(c.Lost, Loss{r, LeftOut})
+		c.Lost = append(c.Lost, Loss{r, reason})
 	}
 	slices.SortFunc(c.Lost, func(a, b Loss) int { return cmp.Compare(a.From, b.From) })
 	return c
+}
+
+// Unknown is the reason that a bundle gives for frames which only a silent buffer could account for when it was made.
+const Unknown = "unknown"
+
+// WithUnknown lists as Unknown those of some frames that are in the contents' range, and that they do not account for.
+func (c Contents) WithUnknown(frames frame.Set) Contents {
+	return c.listing(frames.Intersect(frame.Span(c.From, c.To)), Unknown)
 }
 
 func manifestPath(stream frame.Series, sum frame.Sum) string {

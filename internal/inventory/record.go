@@ -37,6 +37,9 @@ const (
 	// made the frame so, and does not keep the frame saved if the others are gone.
 	Retaken Reason = "retaken"
 
+	// Overdue records that tasks may have gone on without a frame that was out of reach. Nothing need be lost.
+	Overdue Reason = "overdue"
+
 	// Forgotten is only in runs of earlier releases. It records that a buffer lost its disk while a stream that the run
 	// did not begin with had come up to this number.
 	Forgotten Reason = "forgotten"

@@ -112,7 +112,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 	})
 	monitoring.FileRefusal = members.Refusal
 	monitoring.Archives, locator.Archived = archiver.Status, archiver.Copies
-	board.TooLargeChanged, tracker.WhyNotBack = tracker.Outdate, archiver.WhyNotBack
+	board.ProgressChanged, tracker.WhyNotBack = tracker.Outdate, archiver.WhyNotBack
 
 	watcher.ServePeers()
 	locator.ServePeers()

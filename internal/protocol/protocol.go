@@ -56,6 +56,7 @@ var (
 	Found   = method[inventory.Incarnation, Done]("found", cluster.Keeper)
 	ReadRun = method[RunRequest, inventory.RunRecord]("read-run", cluster.Keeper)
 	Saved   = method[SavedRequest, map[string]frame.Set]("saved", cluster.Keeper)
+	Had     = method[SavedRequest, map[string]frame.Set]("had", cluster.Keeper)
 	Survey  = method[uint64, []inventory.Extent]("survey", cluster.Keeper)
 	Stat    = method[StatRequest, Stated]("stat", cluster.Keeper)
 	List    = method[Selection, []frame.Copy]("list", cluster.Keeper, cluster.Store)
@@ -151,7 +152,8 @@ type RunRequest struct {
 	Incarnation inventory.Incarnation `cbor:"2,keyasint,omitempty"`
 }
 
-// A SavedRequest asks which frames of a run's streams are on record as saved. The answer is by stream.
+// A SavedRequest asks which frames of a run's streams are on record as saved, or, for Had, which the machine has had.
+// The answer is by stream.
 type SavedRequest struct {
 	RunRequest
 	Streams []string `cbor:"3,keyasint,omitempty"`

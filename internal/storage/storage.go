@@ -180,20 +180,30 @@ func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 		}
 		return record, nil
 	})
-	protocol.Saved.Serve(s, func(_ context.Context, _ wire.Peer, req protocol.SavedRequest) (map[string]frame.Set, error) {
-		saved := map[string]frame.Set{}
+	protocol.Saved.Serve(s, h.byStream(func(e inventory.Entry) frame.Set { return e.Record.Saved }))
+	protocol.Had.Serve(s, h.byStream(func(e inventory.Entry) frame.Set {
+		return e.Record.Seen.Union(e.Holding.Good()).Union(e.Holding.Marked[frame.Released])
+	}))
+}
+
+// byStream answers with some frames of each of a run's streams.
+func (h *Host) byStream(
+	pick func(inventory.Entry) frame.Set,
+) func(context.Context, wire.Peer, protocol.SavedRequest) (map[string]frame.Set, error) {
+	return func(_ context.Context, _ wire.Peer, req protocol.SavedRequest) (map[string]frame.Set, error) {
+		picked := map[string]frame.Set{}
 		h.mu.Lock()
 		for _, stream := range req.Streams {
-			if frames := h.inventory.Entry(frame.Series{Run: req.Run, Stream: stream}).Record.Saved; !frames.Empty() {
-				saved[stream] = frames
+			if frames := pick(h.inventory.Entry(frame.Series{Run: req.Run, Stream: stream})); !frames.Empty() {
+				picked[stream] = frames
 			}
 		}
 		h.mu.Unlock()
 		if own := h.Incarnation(); own != inventory.NoIncarnation && own != req.Incarnation {
 			return nil, ErrForeign
 		}
-		return saved, nil
-	})
+		return picked, nil
+	}
 }
 
 func (h *Host) unreadable() (list []inventory.SeriesFrames) {

@@ -66,6 +66,17 @@ func (p Plan) Group(group string, owed Owed, supply func(frame.Series) Supply) G
 	return g
 }
 
+// Stranded is the tasks of a group that have an unknown input, and no other that could be read. They are never Ready.
+func (p Plan) Stranded(group string, owed Owed, supply func(frame.Series) Supply) frame.Set {
+	var unknown, others frame.Set
+	for _, source := range p.Sources(group) {
+		expected, s := p.expected(source, owed), supply(source)
+		unknown = unknown.Union(touching(expected.Intersect(s.Unknown), p.width))
+		others = others.Union(touching(expected.Minus(s.Unknown).Minus(s.Missing), p.width))
+	}
+	return p.Select(group, unknown.Minus(others))
+}
+
 // Scope fixes the inputs of an attempt at a task that is ready.
 func (g Group) Scope(task uint32) (scope work.Scope) {
 	from := task * g.width

@@ -53,7 +53,8 @@ type Pass struct {
 	Instead map[string]map[string]frame.Set `cbor:",omitempty"`
 	// Owner is the identity that began the pass, or the pass that it redoes. Those that every run gets have none.
 	Owner string `cbor:",omitempty"`
-	// Retry marks a redo that a keeper began for suspect failures, or for tasks that did without them.
+	// Retry marks a redo that a keeper began for suspect failures, or for tasks that did without them or without
+	// overdue frames.
 	Retry bool `cbor:",omitempty"`
 	// Optional marks a redo that its owner began for more than the tasks that awaited one.
 	Optional bool `cbor:",omitempty"`

@@ -46,36 +46,18 @@ func TestWaitSaysThatAResultRestsOnAConflict(t *testing.T) {
 	s.expect(0, "wait 2")
 }
 
-// The dead buffer is the standby of s000, which has a gap in run 2, and the own buffer of s001, which has one in run 3.
-func TestOneDeadBufferHoldsNothingUp(t *testing.T) {
+// Bug 1366. The dead buffer is the standby of s000.
+func TestAFrameThatWasNeverSentIsDeniedBesideADeadBuffer(t *testing.T) {
 	s := newOperator(t, standbyShape())
 	const beyondEnd = "runs/1/streams/s000/frames/1"
 	o := s.outsider()
 	s.takeShortRuns(1)
 	o.awaitAtCorbel(http.StatusNotFound, beyondEnd)
-	s.take(2, 1)
-	s.send(2, "s001", 1, 1)
-	s.take(3, 1)
-	s.send(3, "s000", 1, 1)
-	s.expect(0, "reprocess 3 cal --group all=* --span 0")
 	_, dead := s.takers()
 	s.kill(dead)
-	s.eventually(0, "run end 2 --frames 2 --force")
-	s.eventually(0, "run end 3 --frames 2 --force")
-	waited := s.pipe(nil, "wait 2 --timeout 12s") // twice what a loss record takes
-
-	t.Run("bug 1364", func(t *testing.T) {
-		if waited.code == exitUnfinished {
-			t.Skipf("expected to fail: %s; see journal/one-rule-for-denials.md", waited.err)
-		} else if waited.code != 0 {
-			t.Error(waited)
-		}
-	})
-	t.Run("bug 1366", func(t *testing.T) {
-		if status, answer := o.atCorbel(beyondEnd); status == http.StatusServiceUnavailable {
-			t.Skipf("expected to fail: %s; see journal/one-rule-for-denials.md", answer)
-		} else if status != http.StatusNotFound {
-			t.Errorf("%d: %s", status, answer)
-		}
-	})
+	if status, answer := o.atCorbel(beyondEnd); status == http.StatusServiceUnavailable {
+		t.Skipf("expected to fail: %s; see journal/one-rule-for-denials.md", answer)
+	} else if status != http.StatusNotFound {
+		t.Errorf("%d: %s", status, answer)
+	}
 }

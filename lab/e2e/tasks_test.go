@@ -126,13 +126,9 @@ func TestAPromptTaskDoesNotWaitForeverForADeadBuffer(t *testing.T) {
 
 	must(0, u.StartNode(dead))
 	u.sendNamed(1, "a0 a1", 0)
-	const redo = "reprocess 1 NEW-PASS --redoes prompt --streams all --frames 0"
-	u.eventually(0, "results 1", "incomplete", redo)
+	u.eventually(0, "results 1", "replaced in pass prompt-redo-1")
+	u.expect(0, "get 1 all 0 --pass prompt-redo-1", "a0/0=(a0.0)", "b0/0=(b0.0)")
 	u.eventually(0, "run end 1 --frames 1")
-	u.eventually(exitUnfinished, "verify 1", redo)
-	u.expect(0, strings.Replace(redo, "NEW-PASS", "again", 1))
-	u.eventually(0, "results 1", "replaced in pass again")
-	u.expect(0, "get 1 all 0 --pass again", "a0/0=(a0.0) a1/0=(a1.0) b0/0=(b0.0)")
 	u.eventually(0, "verify 1")
 }
 

@@ -75,7 +75,7 @@ func (w *world) checkInputs(f program.Frame) (given []givenInput) {
 		switch {
 		case in.Missing == "" && from == "" && !w.isFrame(key, key.SumOf(in.Data)):
 			w.broken(4, "the program is given other bytes than %s", key)
-		case in.Missing == client.Unknown && (f.Pass != frame.Prompt || w.now() < closeOf(in.Frame)+w.Deadline/3):
+		case in.Missing == client.Unknown && w.now() < closeOf(in.Frame)+w.Deadline/3:
 			w.broken(4, "a task of pass %s has not waited for %s", f.Pass, key)
 		case in.Missing == client.Lost && w.figures.Damages == 0 && w.acknowledged(key.InPass("")):
 			w.broken(4, "the program is told that %s is lost", key)

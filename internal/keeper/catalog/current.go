@@ -48,14 +48,31 @@ func (v *View) Vouches(id uint64) bool {
 	return true
 }
 
-// Informed reports whether the view has heard from machines that cannot all have forgotten what the site has shown.
+// Informed reports whether the view has heard from machines that cannot all have forgotten what the site has shown:
+// those of remembersAll, or the other site's stores. Only one location is assumed to be destroyed at a time.
 func (v *View) Informed() bool { return v.informed }
 
-// heardEnough is the rule for Informed. A store that has restarted may have an empty or an old disk, and looks no different.
-// So the keeper needs its own site's records from stores that have caught up since. Failing that, it needs another
-// location's, because only one location is assumed to be destroyed at a time: those of the other site, or of all the buffers.
-func (v *View) heardEnough() bool {
-	return v.coversRecords(v.site, func(s *Source) bool { return s.CaughtUp }) || v.heardOtherSite() || !v.Heard().IsZero()
+// remembersAll reports whether the view has every record of what its site has shown as saved. A store that has
+// restarted may have an empty or an old disk, and looks no different. So that takes the site's own records, from stores
+// that have caught up since, or else those of all the buffers. The other site's are not enough, since it may have been
+// dark.
+func (v *View) remembersAll() bool {
+	return v.coversRecords(v.site, func(s *Source) bool { return s.CaughtUp }) || !v.Heard().IsZero()
+}
+
+// MayHaveForgotten names a buffer that may be the only machine to know that the site has shown frames of a run as
+// saved, or is empty. That cannot be so of a run that has settled, or that was opened after the keeper had started.
+func (v *View) MayHaveForgotten(id uint64) (buffer string) {
+	run, _ := v.Run(id)
+	if v.remembers || run.Settled || run.Deleted() || run.Opened > v.started.UnixMilli() {
+		return ""
+	}
+	for _, s := range v.sources {
+		if s.Role == cluster.Buffer && s.askedInFull.IsZero() {
+			return s.Name
+		}
+	}
+	return ""
 }
 
 // heardOtherSite reports whether the other site's records have been heard. Stores that have no incarnation may just have been
@@ -89,7 +106,7 @@ func (v *View) coversRecords(site string, test func(*Source) bool) bool {
 
 // catchUp is the boot in which one of the site's stores should now be told that it has caught up, or 0.
 func (v *View) catchUp(s *Source) uint64 {
-	if !v.informed || !v.recorded || !v.isOwnStore(s) || s.CaughtUp {
+	if !v.remembers || !v.recorded || !v.isOwnStore(s) || s.CaughtUp {
 		return 0
 	}
 	return s.boot

@@ -47,6 +47,7 @@ func TestBesideASilentStoreOnlyWitnessesCanDenyAFrame(t *testing.T) {
 			s.hear()
 			s.boots["c0"] = 0
 			s.has("buffer", frame.Pinned, 1)
+			s.end(2)
 			test.change(s)
 			s.after(300, test.want)
 		})

@@ -81,11 +81,13 @@ func TestAFrameThatIsFirstHeardOfOnADeadDiskIsKnown(t *testing.T) {
 
 func TestASecondGapDoesNotWaitForTheFirst(t *testing.T) {
 	s := newScene(t)
+	s.records("buffer", inventory.BufferFailed, 0)
 	s.has("buffer", frame.Pinned, 1)
 	s.after(3, "known 2, 0 unknown, 1 buffered")
+	s.records("buffer", inventory.BufferFailed, 2)
 	s.has("buffer", frame.Pinned, 1, 3)
-	s.after(19, "known 4, 0 lost never_received, 1 buffered, 2 unknown, 3 buffered")
-	s.after(3, "known 4, 0 lost never_received, 1 buffered, 2 lost never_received, 3 buffered")
+	s.after(19, "known 4, 0 lost buffer_failed, 1 buffered, 2 unknown, 3 buffered")
+	s.after(3, "known 4, 0 lost buffer_failed, 1 buffered, 2 lost buffer_failed, 3 buffered")
 }
 
 // The detector is told to send such a frame again, so it is lost only once it has failed to turn up.
@@ -95,7 +97,7 @@ func TestAFrameThatItsBufferFailedToKeepIsKnown(t *testing.T) {
 	s.nodes["buffer"].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: failed}}})
 	s.after(5, "known 3, 0-2 unknown")
 	s.has("buffer", frame.Pinned, 1)
-	s.after(20, "known 3, 0 lost never_received, 1 buffered, 2 lost buffer_failed")
+	s.after(20, "known 3, 0 unknown, 1 buffered, 2 lost buffer_failed")
 }
 
 func TestAFullStoreIsNotReliedOnForRecords(t *testing.T) {

@@ -51,6 +51,7 @@ func TestTheOthersSpeakForASilentStandbyOnlyIfItCanHaveTakenNothing(t *testing.T
 			test.after(s)
 			s.has("buffer", frame.Pinned, 1)
 			s.has("standby", frame.Pinned, 1)
+			s.end(2)
 			s.after(300, test.want)
 		})
 	}

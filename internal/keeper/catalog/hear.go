@@ -105,7 +105,8 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 		from.askedInformed = asked
 	}
 	from.CaughtUp, from.joined = u.CaughtUp == u.Boot, u.Incarnation != inventory.NoIncarnation
-	v.informed = v.informed || v.heardEnough()
+	v.remembers = v.remembers || v.remembersAll()
+	v.informed = v.informed || v.remembers || v.heardOtherSite()
 }
 
 func (v *View) hearUnreadable(from *Source, list []inventory.SeriesFrames) {

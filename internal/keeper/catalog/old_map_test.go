@@ -24,6 +24,7 @@ func TestWitnessesDenyNothingUnderAMapThatMayBeOld(t *testing.T) {
 			s.hear()
 			s.boots["c0"] = 0
 			s.has("buffer", frame.Pinned, 1)
+			s.end(2)
 			set(s, true)
 			s.after(300, "known 2, 0 unknown, 1 buffered")
 			set(s, false)

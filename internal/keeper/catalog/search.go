@@ -97,29 +97,20 @@ func (v *View) advance(now, wall time.Time, s *series, q *search) (over bool) {
 	}
 	unseen, wait := q.frames.Minus(s.record.Seen), timing.Loss
 	if !run.Ended && !unseen.Empty() && !q.refused {
-		wait = v.unseenWait(s.record.Offered(), unseen)
+		wait = timing.UnseenLoss
 	}
 	if !q.finished(now, heard, lastWord, wait) {
 		return false
 	}
 
 	at := wall.Add(lastWord.Sub(now))
-	closed := frame.Span(0, v.summary(s.name, s).overtaken).Union(s.record.Refused())
+	closed := v.summary(s.name, s).closed
 	v.merge(s.name, inventory.Record{Losses: slices.Concat(
 		inventory.Losses(unseen.Intersect(closed), inventory.NeverReceived, at),
 		inventory.Losses(unseen.Minus(closed), run.NeverReceivedByEnd(), at),
 		s.record.Destroying(q.frames.Minus(unseen), at),
 	)})
 	return true
-}
-
-// unseenWait is how long the frames of an open run that nobody has offered must be lacking. If only one frame has
-// jumped over several, it may be a stray before a pause, so they get all the time that their tasks can give them.
-func (v *View) unseenWait(offered, unseen frame.Set) time.Duration {
-	if end := offered.End(); end >= 3 && unseen.Has(end-2) && unseen.Has(end-3) {
-		return max(timing.UnseenLoss, timing.UnknownWait(v.config.Deadline))
-	}
-	return timing.UnseenLoss
 }
 
 // narrow leaves out the frames of which the answers so far say nothing.

@@ -10,17 +10,12 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // A Summary is the state of every frame of one series, as this site sees it.
 type Summary struct {
 	// Known is how many frames should exist.
 	Known uint32
-	// Closed is how many must have closed by now. It is less than Known while an open run's highest numbers may be strays.
-	Closed uint32
-	// InStep is how many numbers can be taken for the detector's own count, so that the other streams owe those frames too.
-	InStep uint32
 	// Each frame is in at most one of these four. The rest below Known are unknown.
 	Saved, Held, Buffered, Lost frame.Set
 	// Absent is the numbers below Known that the stream does not owe its run. They are in no other set.
@@ -49,7 +44,7 @@ type Summary struct {
 	records     []inventory.Loss
 	keptUnread  frame.Set
 	inArchive   frame.Set
-	overtaken   uint32    // what Closed would be if the run had no end
+	closed      frame.Set // should exist even if the run had no end
 	unexplained frame.Set // should exist, is nowhere, and has no loss record; or was saved, and has only a Retaken copy
 }
 
@@ -101,26 +96,18 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	}
 
 	// Then, which frames should exist.
-	seen := s.record.Seen
+	seen, offered := s.record.Seen, s.offered()
 	should := seen.Union(s.record.Refused())
-	offered := s.record.Offered()
-	sum.Known = max(offered.End(), s.record.Saved.End())
+	sum.Known = offered.End()
 	record, _ := v.Run(name.Run)
 	if name.Raw() {
-		r, had, period := cmp.Or(v.runs[name.Run], &run{}), s.offered(), cmp.Or(record.Period, time.Second)
+		r := cmp.Or(v.runs[name.Run], &run{})
 		owed := r.owed(s)
-		if record.Ended {
-			sum.Known, sum.BeyondEnd = owed.End(), had.Minus(owed)
+		sum.closed = offered.Union(owed.Intersect(frame.Span(0, closedBy(r.counted(s)))))
+		if should = sum.closed; record.Ended {
+			sum.Known, sum.BeyondEnd, should = owed.End(), offered.Minus(owed), offered.Union(owed)
 		}
 		sum.Absent = frame.Span(0, sum.Known).Minus(owed).Minus(sum.BeyondEnd)
-		had = had.Union(sum.Absent.Intersect(frame.Span(0, had.End()))) // they are no gap
-		sum.overtaken = closedBy(had, period)
-		sum.Closed = sum.overtaken
-		sum.InStep = inStep(had.Union(s.record.Lost(inventory.NeverReceived).Intersect(frame.Span(0, sum.Closed))), period, v.config.Deadline)
-		if record.Ended {
-			sum.Closed, sum.InStep = sum.Known, sum.Known
-		}
-		should = should.Union(frame.Span(0, sum.Closed).Minus(sum.Absent)).Union(sum.BeyondEnd)
 	}
 
 	// Last, their states. A verified copy supersedes a loss record, so no frame is both lost and saved. So does
@@ -158,38 +145,6 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	}
 	return sum
 }
-
-// closedBy is how many frames a stream has closed, going by the numbers that it has offered. A wrong number must not
-// condemn the frames below it, so each frame vouches only for as many missing ones as close while a search for them lasts.
-// The count ends at the first gap that is longer than all the frames beyond it can vouch for.
-func closedBy(offered frame.Set, period time.Duration) uint32 {
-	each := framesIn(timing.UnseenLoss, period)
-	return upToGap(offered, func(gap, beyond uint64) bool { return gap > each*beyond })
-}
-
-// inStep is how far a stream's numbers may start the wait of prompt tasks for other frames. A short gap does not end the count,
-// since the frames of a stray so near will close well within that wait. Nor does a gap of any length behind which the stream has
-// gone on for half of it, since the deadline leaves no time for more proof.
-func inStep(accountedFor frame.Set, period, deadline time.Duration) uint32 {
-	half := timing.UnknownWait(deadline) / 2
-	short, proof := framesIn(min(half, timing.UnseenLoss), period), framesIn(half, period)
-	return upToGap(accountedFor, func(gap, beyond uint64) bool { return gap > short && beyond < proof })
-}
-
-// upToGap is the end of some frames before their first gap that is too long, given the number of frames beyond it.
-func upToGap(frames frame.Set, tooLong func(gap, beyond uint64) bool) (end uint32) {
-	beyond := uint64(frames.Len())
-	for _, r := range frames {
-		if tooLong(uint64(r.From-end), beyond) {
-			break
-		}
-		end, beyond = r.To, beyond-uint64(r.To-r.From)
-	}
-	return end
-}
-
-// framesIn is how many frames of a stream close in some time, and at least one.
-func framesIn(d, period time.Duration) uint64 { return uint64(min(max(d/period, 1), frame.MaxN)) }
 
 // Unreadable is those of some outputs that no store which is answering has.
 func (v *View) Unreadable(name frame.Series, outputs frame.Set) frame.Set {

@@ -48,6 +48,8 @@ type View struct {
 	firstMiss time.Time
 	// informed is set for good once heardEnough is true.
 	informed bool
+	// remembers is set for good once remembersAll is true.
+	remembers bool
 	// recorded says that a store was catching up at the last Conclude, and that the site's stores had recorded all that is shown.
 	recorded bool
 	// outdated is what MayLackMachines said when the last Conclude began.
@@ -154,6 +156,8 @@ type run struct {
 	undated time.Time
 	// filled is when a frame that had a loss record was last heard of for the first time, after the run's end.
 	filled time.Time
+	// hadOverdue says that one of its series has a record of Overdue frames.
+	hadOverdue bool
 	// owedByStream is what Owed worked out at the version owedAt. It is replaced, and never changed.
 	owedByStream map[string]frame.Set
 	owedAt       uint64
@@ -304,6 +308,9 @@ func (v *View) mergeRecord(s *series, record inventory.Record) {
 }
 
 func (v *View) noteLosses(name frame.Series, s *series) {
+	if r := v.runs[name.Run]; !r.hadOverdue {
+		r.hadOverdue = !s.record.Lost(inventory.Overdue).Empty()
+	}
 	if !name.Raw() && len(s.record.Losses) > 0 && !slices.Contains(v.outputLosses, name.Run) {
 		v.outputLosses = append(v.outputLosses, name.Run)
 	}

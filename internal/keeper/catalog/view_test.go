@@ -337,19 +337,12 @@ func TestAnOldLossDoesNotReturnToAFrameThatWasSavedSince(t *testing.T) {
 	s.after(9, "known 1, 0 lost destroyed")
 }
 
-// In halcyon.yaml some PUTs once took 7 s to get through, and their frames were called lost meanwhile.
-func TestAnOvertakenFrameIsWaitedForWhileItsRunIsOpen(t *testing.T) {
-	s := newScene(t)
-	s.has("buffer", frame.Pinned, 1)
-	s.after(16, "known 2, 0 unknown, 1 buffered")
-	s.after(9, "known 2, 0 lost never_received, 1 buffered")
-}
-
 // A late frame can pass through its buffer between two answers, and so be seen and yet nowhere.
 func TestAFrameThatTurnsUpDuringAConfirmationIsNotCalledDestroyed(t *testing.T) {
 	for turnsUp := range 25 {
 		s := newScene(t)
 		s.has("buffer", frame.Pinned, 1)
+		s.end(2)
 		for range turnsUp {
 			s.hear()
 		}
@@ -399,21 +392,4 @@ func TestNothingIsLostAheadOfAStreamThatGoesOnInOrder(t *testing.T) {
 		s.has("buffer", frame.Pinned, sent...)
 		s.after(3, fmt.Sprintf("known 33, %s buffered, %d-29 unknown, 30-32 buffered", frame.Span(0, n+1), n+1))
 	}
-}
-
-func TestALongGapIsLostOnceItsStreamHasGoneOnBehindIt(t *testing.T) {
-	s := newScene(t)
-	s.has("buffer", frame.Pinned, 0, 100, 101, 102, 103, 104)
-	s.after(24, "known 105, 0 buffered, 1-99 lost never_received, 100-104 buffered")
-}
-
-func TestNothingIsLostBetweenStraysWhileTheirStreamComesOn(t *testing.T) {
-	s := newScene(t)
-	sent := []uint32{30, 32}
-	for n := range uint32(28) {
-		sent = append(sent, n)
-		s.has("buffer", frame.Pinned, sent...)
-		s.after(1, fmt.Sprintf("known 33, %s buffered, %d-29 unknown, 30 buffered, 31 unknown, 32 buffered", frame.Span(0, n+1), n+1))
-	}
-	s.after(24, "known 33, 0-27 buffered, 28-29 lost never_received, 30 buffered, 31 lost never_received, 32 buffered")
 }

@@ -51,6 +51,7 @@ func TestNothingIsLostWhileAMachineMayHaveANewerMap(t *testing.T) {
 		s.after(5, "known 0")
 		s.maps[c.node] = c.its
 		s.has("buffer", frame.Released, 1)
+		s.end(2)
 		s.Expect(stream.InPass(frame.Prompt), frame.SetOf(0))
 		s.after(60, c.want)
 		if lost := s.Summary(stream.InPass(frame.Prompt)).Lost; lost.Len() != 1-c.whole {
@@ -108,13 +109,13 @@ func TestLossesThatRestedOnAWithdrawnEndDoNotComeBack(t *testing.T) {
 		t.Errorf("the corrected runs are %s", got)
 	}
 	s.has("buffer", frame.Pinned, 1, 3)
-	s.after(9, "known 4, 0 lost never_received, 1 buffered, 2 unknown, 3 buffered")
+	s.after(9, "known 4, 0 unknown, 1 buffered, 2 unknown, 3 buffered")
 
 	s.has("buffer", frame.Pinned, 1, 2, 3)
 	s.hear()
 	s.boots["buffer"] = 0
 	s.end(9)
-	s.after(60, "known 9, 0 lost never_received, 1-3 buffered, 4-8 unknown")
+	s.after(60, "known 9, 0 unknown, 1-3 buffered, 4-8 unknown")
 	s.boots["buffer"] = 1
 	s.after(9, "known 9, 0 lost never_received, 1-3 buffered, 4-8 lost never_received")
 }

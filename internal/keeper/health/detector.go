@@ -18,7 +18,7 @@ func (m *Monitor) findSilentStreams(now time.Time, s Sample) (silence client.Sil
 	}
 	heard := 0
 	for _, stream := range s.Streams {
-		if stream.Series.Run != s.Status.Runs[live].Run {
+		if stream.Series.Run != s.Status.Runs[live].Run || stream.Finished {
 			continue
 		}
 		memory := m.streams[stream.Series]

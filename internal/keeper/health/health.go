@@ -66,6 +66,8 @@ type Stream struct {
 	Known  uint32
 	// Ahead is how many of those numbers are known only from frames that may be strays.
 	Ahead uint32
+	// Finished says that it has reached the end of its own extent, and so may be silent.
+	Finished bool
 	// Period, and the Age of the run, are zero for a run that was never opened.
 	Period, Age time.Duration
 	// Unsaved frames are neither saved nor lost. Exposed ones are not on two stores either.

@@ -37,6 +37,15 @@ func (a *API) checkSummary(r *http.Request, t request.Target) error {
 // checkCatalog asks nobody unless the reader wants it to. A catalog has its as_of, and monitors ask for it many times a
 // second.
 func (a *API) checkCatalog(r *http.Request, t request.Target) error {
+	a.watch.Lock()
+	buffer := a.watch.View.MayHaveForgotten(t.Run)
+	a.watch.Unlock()
+	if buffer != "" {
+		return fmt.Errorf(
+			"its site's stores have restarted, and %s, which knows what was saved, has not answered",
+			buffer,
+		)
+	}
 	if r.Header.Get("Cache-Control") == "no-cache" {
 		return a.watch.UpToDate(r.Context(), watch.Confirmed(watch.OnFrames, t.Run))
 	}

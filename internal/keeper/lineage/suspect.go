@@ -12,26 +12,30 @@ func (q *Inquiry) suspect(r results.Result) bool {
 	return r.Suspect && q.is(stillSuspect, r.Key)
 }
 
-// belowRecovered is the tasks of a series that have, anywhere up their chain, a suspect failure that was recovered.
+// belowRecovered is the tasks of a series that have, anywhere up their chain, a suspect failure that was recovered,
+// or a frame that came after it was overdue.
 func (q *Inquiry) belowRecovered(outputs frame.Series) (tasks frame.Set) {
 	plan := q.planNow(outputs.Pass)
-	if plan.Input == "" {
-		return nil
-	}
 	for _, source := range plan.Sources(outputs.Stream) {
+		if source.Raw() {
+			q.watch.Lock()
+			tasks = tasks.Union(plan.TasksOf(q.watch.View.CameLate(source)))
+			q.watch.Unlock()
+			continue
+		}
 		inputs := q.db.Suspects(source).Recovered.Union(q.belowRecovered(source))
 		tasks = tasks.Union(plan.TasksOf(plan.InputPlan().Spans(inputs)))
 	}
 	return tasks
 }
 
-// Exposed is the tasks of a series whose results may have done without a suspect failure that was recovered.
+// Exposed is the tasks of a series whose results may have done without such an input.
 func (q *Inquiry) Exposed(outputs frame.Series) frame.Set {
 	done, _ := q.db.Done(outputs)
 	return q.belowRecovered(outputs).Intersect(done)
 }
 
-// DidWithout is the Exposed tasks whose results lack what a retry has since made, and that a redo would now make
+// DidWithout is the Exposed tasks whose results lack what has since come or been made, and that a redo would now make
 // whole. It leaves out those that a redo has taken up.
 func (q *Inquiry) DidWithout(ctx context.Context, outputs frame.Series) (due frame.Set, _ error) {
 	tasks := q.Exposed(outputs)

@@ -112,10 +112,12 @@ func (mo *Monitor) sampleRun(run uint64, onStandby map[string]string) (streams [
 	for _, name := range mo.watch.View.Series(run, "") {
 		summary, record := mo.watch.View.Summary(name), mo.watch.View.Record(name)
 		s := health.Stream{
-			Series: name, Known: summary.Known, Ahead: summary.Known - summary.InStep, Period: opening.Period,
+			Series: name, Known: summary.Known, Period: opening.Period,
 			Unsaved:   summary.Expected().Minus(summary.Saved).Minus(summary.Lost),
 			Throttled: record.Refused().Len(),
 		}
+		s.Ahead = summary.Known - mo.watch.View.InStep(name)
+		s.Finished = mo.watch.View.Owed(run)(name.Stream).End() <= summary.Known
 		s.Unheard = onStandby[name.Stream] == "" && slices.ContainsFunc(silentBuffers, func(b *catalog.Source) bool {
 			return slices.Contains(b.Now().Streams, name.Stream)
 		})

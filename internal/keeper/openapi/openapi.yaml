@@ -351,6 +351,7 @@ components:
         suspect: {$ref: "#/components/schemas/Count", description: "The results that are suspect. With any, the pass is not whole"}
         recovered: {$ref: "#/components/schemas/Count", description: The failures that were suspect until a redo succeeded}
         lost: {$ref: "#/components/schemas/Count", description: "Lost frames, which get no result, or which its tasks do without"}
+        unknown: {type: integer, description: "The frames that only a silent buffer could account for, once the pass has done all that it can without them. It is not complete then, and goes on by itself if they come"}
         outputs_lost: {$ref: "#/components/schemas/Count"}
         outputs_unreadable: {$ref: "#/components/schemas/Count", description: "Outputs that no store can serve now, and that have no replacement"}
         complete: {type: boolean, description: "The run has ended, every frame has a result or is lost, and no output is unreadable. The pass is whole if, besides, no result has `redo`"}

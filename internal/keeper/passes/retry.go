@@ -18,7 +18,7 @@ import (
 const maxRetries = 8
 
 // RetrySuspects begins retries: redos of suspect failures once their program works, and then of the tasks that did
-// without them, from the top of the chain down.
+// without them, or without frames that have come since, from the top of the chain down.
 func (m *Manager) RetrySuspects(ctx context.Context) {
 	searched := map[dispatch.PassID]searchMark{}
 	for clock.Tick(ctx, watch.ChoreEvery) {
@@ -28,11 +28,14 @@ func (m *Manager) RetrySuspects(ctx context.Context) {
 		mended := m.tasks.Dispatcher.Mended()
 		for _, run := range m.progress.Summaries() {
 			recovered := slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return p.Recovered > 0 })
+			m.watch.Lock()
+			late := m.watch.View.HasLateFrames(run.Run)
+			m.watch.Unlock()
 			for _, pass := range run.Passes {
 				var err error
 				if pass.Suspect > 0 && slices.Contains(mended, dispatch.PassID{Run: pass.Run, Name: pass.Name}) {
 					err = m.retrySuspects(ctx, run, pass)
-				} else if recovered && pass.Input != "" && pass.Redoes == "" {
+				} else if (recovered && pass.Input != "" || late && pass.Gathers()) && pass.Redoes == "" {
 					err = m.retryReaders(ctx, run, pass, searched)
 				}
 				if err != nil {
@@ -96,7 +99,7 @@ func (m *Manager) mayRetry(run client.Run, pass client.Pass, known []results.Pas
 			continue
 		}
 		if !slices.ContainsFunc(run.Passes, func(counted client.Pass) bool {
-			return counted.Name == p.Name && (counted.Done >= counted.Due || counted.Over())
+			return counted.Name == p.Name && (counted.Done >= counted.Due || counted.Over() || counted.Unknown > 0)
 		}) {
 			return false
 		}
@@ -131,7 +134,7 @@ func (m *Manager) retry(
 	}
 	begun, fresh, err := m.begin(ctx, redo)
 	if fresh {
-		m.Log.Warn("began a retry because of suspect failures", "run", of.Run, "pass", redo.Name)
+		m.Log.Warn("began a retry because of suspect failures or late frames", "run", of.Run, "pass", redo.Name)
 	} else if err == nil && !begun.Retry {
 		err = errors.New("another redo has taken the name " + redo.Name)
 	}

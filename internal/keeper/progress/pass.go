@@ -59,6 +59,7 @@ func (tr *Tracker) Count(p results.Pass) client.Pass {
 	pass.Conflict = pass.Stalled != "" && !control.Cancelled
 	pass.Stalled = cmp.Or(pass.Stalled, tr.conflictAbove(p, record))
 	pass.Incomplete = whyIncomplete(pass, control, record, unaccounted)
+	tr.noteUnknown(&pass, plan, record)
 	switch {
 	case pass.Incomplete == "":
 		pass.State, pass.Complete = client.Complete, true
@@ -79,6 +80,24 @@ func (tr *Tracker) Count(p results.Pass) client.Pass {
 		pass.State, pass.Waiting = client.Running, waiting
 	}
 	return pass
+}
+
+// noteUnknown says so if a pass has done all that it can without the frames of a silent buffer.
+func (tr *Tracker) noteUnknown(pass *client.Pass, plan task.Plan, record inventory.RunRecord) {
+	if !record.Ended || pass.Stalled != "" || tr.db.Control(pass.Run, pass.Name).Cancelled {
+		return
+	}
+	unknown := 0
+	for _, raw := range tr.watch.RawSeries(pass.Run) {
+		read, _ := plan.Reads(raw.Stream, tr.watch.View.Overdue(raw))
+		unknown += read.Len()
+	}
+	if unknown > 0 && pass.OutputsUnreadable == 0 && pass.Done+tr.tasks.Stranded(plan) >= pass.Due {
+		pass.Unknown = unknown
+		pass.Incomplete = fmt.Sprintf("%d frames are neither stored nor recorded as lost, since a buffer is silent. "+
+			"The pass has gone on without them, and takes them up by itself if they come; `butterfly gaps %d` "+
+			"lists them", unknown, pass.Run)
+	}
 }
 
 // countResults fills in a pass's counts. It returns the command that redoes outputs whose redo was given up, if any.

@@ -34,7 +34,10 @@ func (m *Manager) BundledRun(ctx context.Context, id uint64) (bundle.Run, error)
 	if err != nil {
 		return bundle.Run{}, err
 	}
-	if !summary.Settled || summary.Purged {
+	m.watch.Lock()
+	settled := summary.Settled || m.watch.View.SettledButForOverdue(id)
+	m.watch.Unlock()
+	if !settled || summary.Purged {
 		return bundle.Run{}, wire.Errorf(http.StatusConflict,
 			"run %d has no bundles yet: it is open, or has frames that are neither saved nor lost", id)
 	}
@@ -86,8 +89,8 @@ type Gathered struct {
 }
 
 // Gather lists a range of a settled stream. It asks both sites' stores, so that it does not matter which site was
-// asked, and it fails rather than leave out a frame that has no loss record. Others may be waiting for `use` to return,
-// so that must not wait for a client.
+// asked, and it fails rather than leave out a frame that is neither lost nor overdue. Others may be waiting for `use`
+// to return, so that must not wait for a client.
 func (m *Manager) Gather(ctx context.Context, name frame.Series, r frame.Range, use func(Gathered) error) error {
 	if !name.Raw() {
 		return m.gatherOutputs(ctx, name, r, use)
@@ -97,14 +100,20 @@ func (m *Manager) Gather(ctx context.Context, name frame.Series, r frame.Range, 
 		return err
 	}
 	m.watch.Lock()
-	s := m.watch.View.Summary(name)
+	s, overdue := m.watch.View.Summary(name), m.watch.View.Overdue(name)
 	m.watch.Unlock()
 	if !s.ArchivedHere.Union(s.ArchivedThere).Minus(s.Here).Minus(s.There).Empty() {
 		return cmp.Or(m.watch.ConfirmArchived(ctx, name.Run), wire.Errorf(http.StatusConflict,
 			"%s is archived, and in no store: `butterfly run recall %d` brings it back", name, name.Run))
 	}
-	notLost := func(s *catalog.Summary) frame.Set { return s.Expected().Union(s.BeyondEnd).Minus(s.Lost) }
-	return m.gather(ctx, run, name, r, []string{m.Self.Location, m.Config.OtherSite(m.Self.Location)}, notLost, use)
+	notLost := func(s *catalog.Summary) frame.Set {
+		return s.Expected().Union(s.BeyondEnd).Minus(s.Lost).Minus(overdue.Minus(s.Here).Minus(s.There))
+	}
+	sites := []string{m.Self.Location, m.Config.OtherSite(m.Self.Location)}
+	return m.gather(ctx, run, name, r, sites, notLost, func(g Gathered) error {
+		g.Contents = g.WithUnknown(overdue)
+		return use(g)
+	})
 }
 
 // GatherHere is Gather for some frames that this site's stores have. Their run need not have settled.

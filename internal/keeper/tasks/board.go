@@ -26,8 +26,8 @@ type Board struct {
 
 	// Dispatcher leases the tasks to workers.
 	Dispatcher *leasing.Dispatcher
-	// TooLargeChanged is told, under the view's lock, of a run for which TooLarge has a new answer.
-	TooLargeChanged func(run uint64)
+	// ProgressChanged is told, under the view's lock, of a run for which TooLarge or Stranded has a new answer.
+	ProgressChanged func(run uint64)
 
 	mailbox *mailbox
 	urgent  atomic.Pointer[[]uint64]                 // runs; see dispatch.Urgent
@@ -40,7 +40,8 @@ type Board struct {
 	unposted     map[frame.Series]struct{} // see post
 	postAfter    time.Time
 	changedRuns  map[uint64]struct{}        // see PostTasks
-	unknown      map[frame.Series]task.Wait // see overdue
+	unknown      map[frame.Series]task.Wait // see waitFor
+	overdueIn    map[uint64]int             // see awaitBuffers
 	deciding     map[frame.Series]bool      // see decide
 	ledgerMissed time.Time                  // when the ledger was last seen to be out of reach
 
@@ -54,7 +55,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB, judge *lineage.Judge) (*Board,
 		Node: watcher.Node, watch: watcher, db: db,
 		lineage: judge,
 		mailbox: newMailbox(), unposted: map[frame.Series]struct{}{}, deciding: map[frame.Series]bool{},
-		changedRuns: map[uint64]struct{}{}, unknown: map[frame.Series]task.Wait{},
+		changedRuns: map[uint64]struct{}{}, unknown: map[frame.Series]task.Wait{}, overdueIn: map[uint64]int{},
 	}
 	b.SetUrgent(nil)
 	b.SetReports(nil)

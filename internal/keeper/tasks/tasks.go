@@ -51,7 +51,7 @@ func (b *Board) PostTasks() {
 		}
 		for outputs, group := range groups {
 			if (group.TooLarge == nil) != (before[outputs].TooLarge == nil) {
-				b.TooLargeChanged(run)
+				b.ProgressChanged(run)
 			}
 			// Which inputs are missing may have changed even if the same tasks are ready.
 			if done, _ := b.db.Done(outputs); !group.Ready.Union(before[outputs].Ready).Minus(done).Empty() {
@@ -65,6 +65,9 @@ func (b *Board) PostTasks() {
 func (b *Board) findTasks(run uint64) map[frame.Series]task.Group {
 	groups := map[frame.Series]task.Group{}
 	record, _ := b.watch.View.Run(run)
+	if record.Ended {
+		b.awaitBuffers(run)
+	}
 	for _, pass := range b.db.Passes(run) {
 		if pass.Rolls() && !record.Deleted() {
 			b.postRolling(pass)
@@ -101,36 +104,39 @@ func (b *Board) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 		return // its frames come a stream at a time, for as long as the restore takes, so none is overdue
 	}
 	var due, rest frame.Set // the frames that may be given up on, and those that may if the detector has stopped
-	if plan.Name == frame.Prompt && !b.db.Control(plan.Run, plan.Name).Cancelled {
+	if !b.db.Control(plan.Run, plan.Name).Cancelled {
 		due = b.reached(plan)
 		rest = restOfSpan(plan, record, due.End(), b.Config.Now().Deadline)
 	}
 	wait := b.unknownWait()
-	// A keeper that was cut off may find the ledger again before it hears of the frames that came meanwhile.
-	behind := time.Since(b.ledgerMissed) < timing.PeerSilence
 	for _, group := range plan.GroupNames(streams) {
 		outputs := frame.Series{Run: plan.Run, Pass: plan.Name, Stream: group}
 		done, _ := b.db.Done(outputs)
 		awaited, toCome := due.Minus(plan.Spans(done)), rest.Minus(plan.Spans(done))
+		overdue := func(raw frame.Series) frame.Set {
+			own := owed(raw.Stream)
+			if plan.Name != frame.Prompt {
+				return b.overdueForLater(plan.Name, raw, awaited.Intersect(own), wait)
+			}
+			return b.overdueForPrompt(raw, awaited.Intersect(own), toCome.Intersect(own), wait)
+		}
 		groups[outputs] = plan.Group(group, owed, func(s frame.Series) task.Supply {
-			_, failed := b.db.Done(s)
-			supply := task.Supply{Missing: b.lineage.LostForGood(s).Union(failed)}
-			own := frame.Span(0, math.MaxUint32)
-			for redo, redone := range plan.Instead[s.Stream] {
-				b.supplyFrom(&supply, s.InPass(redo), redone)
-				_, failedAgain := b.db.Done(s.InPass(redo))
-				supply.Missing = supply.Missing.Minus(redone).Union(failedAgain.Intersect(redone))
-				own = own.Minus(redone)
-			}
-			b.supplyFrom(&supply, s, own)
-			if plan.Name == frame.Prompt { // no other pass has a deadline
-				if overdue := b.overdue(s, awaited.Intersect(owed(s.Stream)).Minus(supply.Missing), toCome.Intersect(owed(s.Stream)), wait); !behind {
-					supply.Unknown = overdue
-				}
-			}
-			return supply
+			return b.supply(plan, s, b.absences(plan, s, overdue))
 		})
 	}
+}
+
+// supply adds to a source's absences what this site can read of it. The caller holds the view's lock.
+func (b *Board) supply(plan task.Plan, s frame.Series, supply task.Supply) task.Supply {
+	own := frame.Span(0, math.MaxUint32)
+	for redo, redone := range plan.Instead[s.Stream] {
+		b.supplyFrom(&supply, s.InPass(redo), redone)
+		_, failedAgain := b.db.Done(s.InPass(redo))
+		supply.Missing = supply.Missing.Minus(redone).Union(failedAgain.Intersect(redone))
+		own = own.Minus(redone)
+	}
+	b.supplyFrom(&supply, s, own)
+	return supply
 }
 
 // supplyFrom adds to a supply those of some frames or committed outputs that this site can read,
@@ -166,9 +172,7 @@ func (b *Board) reached(plan task.Plan) frame.Set {
 	}
 	var numbers frame.Set
 	for _, s := range b.watch.View.Series(plan.Run, "") {
-		numbers = numbers.Union(
-			b.watch.View.Record(s).Offered().Intersect(frame.Span(0, b.watch.View.Summary(s).InStep)),
-		)
+		numbers = numbers.Union(b.watch.View.Offered(s).Intersect(frame.Span(0, b.watch.View.InStep(s))))
 	}
 	return plan.Spans(plan.TasksOf(numbers)).Intersect(frame.Span(0, numbers.End()))
 }
@@ -187,7 +191,7 @@ func restOfSpan(plan task.Plan, run inventory.RunRecord, sent uint32, deadline t
 	return span.Minus(frame.Span(0, sent))
 }
 
-// unknownWait is how long a prompt task now waits for a frame. If the sites are apart, the other
+// unknownWait is how long a task now waits for a frame. If the sites are apart, the other
 // may well have the frame, so it gets most of the deadline to take the task up. The caller holds the view's lock.
 func (b *Board) unknownWait() time.Duration {
 	if b.watch.Apart() {
@@ -196,11 +200,11 @@ func (b *Board) unknownWait() time.Duration {
 	return timing.UnknownWait(b.Config.Now().Deadline)
 }
 
-// overdue is the frames that no answering machine has had, for as long as a prompt task may wait. Those that are
-// awaited should have closed. Those to come have not, so their wait begins again whenever the detector gets one frame
-// further. The caller holds the view's lock.
-func (b *Board) overdue(raw frame.Series, awaited, toCome frame.Set, wait time.Duration) frame.Set {
-	overdue := b.waitFor(raw, b.watch.View.Unreadable(raw, awaited), wait)
+// overdueForPrompt is the frames that no answering machine has had, for as long as a prompt task may wait. Those that
+// are awaited should have closed. Those to come have not, so their wait begins again whenever the detector gets one
+// frame further. The caller holds the view's lock.
+func (b *Board) overdueForPrompt(raw frame.Series, awaited, toCome frame.Set, wait time.Duration) frame.Set {
+	overdue := b.waitFor(raw, b.watch.View.Unreadable(raw, awaited.Minus(b.watch.View.Summary(raw).Lost)), wait)
 	var next frame.Set
 	if !toCome.Empty() {
 		next = frame.SetOf(toCome[0].From)
@@ -208,7 +212,7 @@ func (b *Board) overdue(raw frame.Series, awaited, toCome frame.Set, wait time.D
 	if stopped := !b.waitFor(raw.InPass(frame.Prompt), next, wait).Empty(); stopped {
 		overdue = overdue.Union(b.watch.View.Unreadable(raw, toCome))
 	}
-	return overdue
+	return b.giveUpOn(raw, overdue)
 }
 
 // waitFor returns those of some frames that it has been given, under this name, at every call for so long. The caller
@@ -288,7 +292,7 @@ func (b *Board) source(name frame.Series) source {
 	b.watch.Lock()
 	defer b.watch.Unlock()
 	summary := b.watch.View.Summary(name)
-	s.lost, s.conflicts = summary.Lost, summary.Conflicts
+	s.lost, s.conflicts = summary.Lost.Union(b.lineage.LostForGood(name)), summary.Conflicts
 	s.stores = slices.DeleteFunc(slices.Clone(b.watch.View.Holders(name)), func(h catalog.Holder) bool {
 		return h.Location != b.Self.Location || !h.Up
 	})
@@ -308,7 +312,7 @@ func (s source) whyMissing(n uint32) string {
 	switch {
 	case s.failed.Has(n):
 		return client.Failed
-	case s.Raw() && !s.lost.Has(n):
+	case !s.lost.Has(n):
 		return client.Unknown
 	}
 	return client.Lost

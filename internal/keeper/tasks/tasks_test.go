@@ -62,7 +62,12 @@ func TestTheRestOfASpanIsOverdueOnlyOnceTheDetectorHasStopped(t *testing.T) {
 			t.Helper()
 			plan := task.NewPlan(results.Pass{Run: 1, Name: frame.Prompt, PassSpec: client.PassSpec{Span: &span}}, nil)
 			look := func() frame.Set {
-				return b.overdue(frame.Series{Run: 1, Stream: "s"}, nil, restOfSpan(plan, run, sent, deadline), wait)
+				return b.overdueForPrompt(
+					frame.Series{Run: 1, Stream: "s"},
+					nil,
+					restOfSpan(plan, run, sent, deadline),
+					wait,
+				)
 			}
 			look()
 			time.Sleep(after)

@@ -86,7 +86,7 @@ func (w *Watcher) UpToDate(ctx context.Context, need Need) error {
 	if need.proof == allConfirmed {
 		return w.readNewRuns(ctx)
 	}
-	return nil
+	return w.hearLateFrames(ctx, need.run)
 }
 
 func (w *Watcher) checkHeard(b Basis) error {

@@ -29,6 +29,9 @@ func (w *Watcher) shown(_ context.Context, _ wire.Peer, theirs catalog.Shown) (o
 // It asks those that are up. What a silent one has shown came from the site's stores, so then it waits for those.
 // If they are silent too, it is most likely this keeper that is cut off.
 func (w *Watcher) CatchUpWithPeers(ctx context.Context, run uint64) error {
+	if err := w.hearLateFrames(ctx, run); err != nil {
+		return err
+	}
 	asked := time.Now()
 	asking, cancel := context.WithTimeout(ctx, Promptly)
 	defer cancel()

@@ -106,7 +106,10 @@ func endWithoutBuffer(s *stage, a, _ string) {
 	revive()
 	s.awaitReady()
 	s.awaitSaved(check, frames)
-	s.requireExit(check, wait, exitNotWhole)
+	s.everywhere(check, "the task is redone unasked", func(keeper string) bool {
+		r := s.results(keeper, "prompt")[wholeRow(1)]
+		return r.Incomplete && r.ReplacedIn != ""
+	})
 }
 
 // misbehave sends sound frames too, so that the program is not taken for a broken one. That it can read the cluster file shows that it can read at all.

@@ -92,7 +92,7 @@ func fileInTheDark(s *stage, a, b string) {
 }
 
 // strandInputs has a buffer acknowledge frames, and die before any site has heard of them. The prompt pass must do without
-// them in time, and say so. Any other pass must wait, since they are not lost.
+// them in time, and say so. So must any other pass, and both must be redone unasked once the frames are back.
 func strandInputs(s *stage, a, _ string) {
 	const check = "stranded-inputs"
 	defer s.newRun()()
@@ -115,9 +115,7 @@ func strandInputs(s *stage, a, _ string) {
 	waited := r.Committed.Sub(closed)
 	s.require(check, waited >= shortDeadline/3, "the prompt pass waited %v for its inputs, which should be nearly half of %v", waited, shortDeadline)
 	s.probeInTime(closed, check, waited <= shortDeadline, "the prompt task had its result after %v", waited)
-	s.throughout(check, 2, "another pass goes on waiting", func(keeper string) bool {
-		return s.results(keeper, "patient")[wholeRow(1)].Status == ""
-	})
+	s.requireTask(check, s.keeper(a), "patient", wholeRow(1), without, nil)
 	revive()
 
 	s.everywhere(check, "the prompt result is the same, and is marked as incomplete", func(keeper string) bool {
@@ -126,7 +124,15 @@ func strandInputs(s *stage, a, _ string) {
 	})
 	for _, keeper := range s.Client.Keepers() {
 		s.requireTask(check, keeper, "prompt", wholeRow(1), without, nil)
-		s.requireTask(check, keeper, "patient", wholeRow(1), given(frames), nil)
+		s.requireTask(check, keeper, "patient", wholeRow(1), without, nil)
+	}
+	for _, pass := range []string{"prompt", "patient"} {
+		var redo string
+		s.everywhere(check, "pass "+pass+" is redone unasked", func(keeper string) bool {
+			redo = s.results(keeper, pass)[wholeRow(1)].ReplacedIn
+			return redo != ""
+		})
+		s.requireTask(check, s.keeper(a), redo, wholeRow(1), given(frames), nil)
 	}
 	s.expect(check, s.keeper(a), http.MethodGet, "/bundles", "", http.StatusConflict)
 	s.end(check)

@@ -191,6 +191,7 @@ class Pass(Struct, frozen=True):
     redoes: str | None = None
     owner: str | None = None
     discarded: bool = False
+    unknown: int = 0
     incomplete: str | None = None
     suspect: int = 0
     recovered: int = 0

@@ -1,0 +1,82 @@
+package tasks
+
+import (
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+)
+
+// A task does not wait for ever for a frame of which nobody can say whether it exists. It goes on without, the view
+// records the frame as overdue, and package passes has the task redone if the frame comes.
+
+// waitName is the name under which something waits for a raw series' frames. No pass has a slash in its name.
+func waitName(raw frame.Series, waiter string) frame.Series { return raw.InPass("/" + waiter) }
+
+// giveUpOn records frames as overdue, and returns them. It gives up on none just after the ledger was out of reach: a
+// keeper that was cut off may find the ledger again before it hears of the frames that came meanwhile. The caller holds
+// the view's lock.
+func (b *Board) giveUpOn(raw frame.Series, frames frame.Set) frame.Set {
+	if !frames.Empty() && time.Since(b.ledgerMissed) < timing.PeerSilence {
+		b.changedRuns[raw.Run] = struct{}{} // to look again
+		return nil
+	}
+	b.watch.View.RecordOverdue(raw, frames, clock.Now())
+	return frames
+}
+
+// awaitBuffers times the frames of an ended run that wait for a silent buffer. The caller holds the view's lock.
+func (b *Board) awaitBuffers(run uint64) {
+	overdue, wait := 0, b.unknownWait()
+	for _, raw := range b.watch.View.Series(run, "") {
+		awaited := b.watch.View.AwaitsBuffer(raw).Minus(b.watch.View.Overdue(raw))
+		b.giveUpOn(raw, b.waitFor(waitName(raw, ""), awaited, wait))
+		overdue += b.watch.View.Overdue(raw).Len()
+	}
+	if overdue != b.overdueIn[run] { // as when the buffer answers again, which changes no version of the view's
+		b.overdueIn[run] = overdue
+		b.ProgressChanged(run)
+	}
+}
+
+// overdueForLater is the frames that a later pass does without. Of those that it awaits, it always waits for the ones
+// that are known to be safe somewhere. The caller holds the view's lock.
+func (b *Board) overdueForLater(pass string, raw frame.Series, awaited frame.Set, wait time.Duration) frame.Set {
+	if run, _ := b.watch.View.Run(raw.Run); run.Ended {
+		delete(b.unknown, waitName(raw, pass))
+		return b.watch.View.Overdue(raw)
+	}
+	return b.giveUpOn(raw, b.waitFor(waitName(raw, pass), b.watch.View.Unaccounted(raw, awaited), wait))
+}
+
+// absences is the inputs from one of a plan's sources that will not come, and those that wait for overdue frames. The
+// caller holds the view's lock.
+func (b *Board) absences(plan task.Plan, source frame.Series, overdue func(raw frame.Series) frame.Set) task.Supply {
+	_, failed := b.db.Done(source)
+	supply := task.Supply{Missing: b.lineage.LostForGood(source).Union(failed)}
+	if source.Raw() {
+		supply.Unknown = overdue(source)
+	} else {
+		supply.Unknown = b.stranded(plan.InputPlan(), source.Stream, overdue)
+	}
+	return supply
+}
+
+// stranded is a group's tasks that have no result, and nothing to read until an overdue frame comes.
+func (b *Board) stranded(plan task.Plan, group string, overdue func(raw frame.Series) frame.Set) frame.Set {
+	done, _ := b.db.Done(frame.Series{Run: plan.Run, Pass: plan.Name, Stream: group})
+	return plan.Stranded(group, b.watch.View.Owed(plan.Run), func(source frame.Series) task.Supply {
+		return b.absences(plan, source, overdue)
+	}).Minus(done)
+}
+
+// Stranded counts the tasks of an ended run's pass that cannot run before a silent buffer answers. The caller holds the
+// view's lock.
+func (b *Board) Stranded(plan task.Plan) (tasks int) {
+	for _, group := range plan.GroupNames(b.watch.Streams(plan.Run)) {
+		tasks += b.stranded(plan, group, b.watch.View.Overdue).Len()
+	}
+	return tasks
+}
