@@ -57,6 +57,7 @@ func (v *View) Conclude(now, wall time.Time) {
 	v.passTime(now)
 	v.dateNotices(now)
 	answered := v.upStoresAnswered(now)
+	v.ageCommits(now, answered)
 	catchingUp := slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.Up && !s.CaughtUp })
 	v.recorded = catchingUp && len(v.queue) == 0
 	v.toConfirm = slices.DeleteFunc(v.toConfirm, func(s *series) bool {

@@ -73,7 +73,8 @@ type View struct {
 	epoch        uint64
 	outputLosses []uint64 // see OutputLosses
 
-	groups groups
+	groups  groups
+	commits commits
 
 	left     map[siteSeries]frame.Set   // see noteLeft
 	passedOn map[frame.Series]frame.Set // see passed_on.go
@@ -289,7 +290,8 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 
 // Expect says that these outputs are committed, and so should exist.
 func (v *View) Expect(name frame.Series, outputs frame.Set) {
-	if !outputs.Minus(v.series(name).record.Seen).Empty() {
+	if news := outputs.Minus(v.series(name).record.Seen); !news.Empty() {
+		v.commits.add(name, news)
 		v.merge(name, inventory.Record{Seen: outputs})
 	}
 }

@@ -102,7 +102,7 @@ func (tr *Tracker) noteUnknown(pass *client.Pass, plan task.Plan, record invento
 
 // countResults fills in a pass's counts. It returns the command that redoes outputs whose redo was given up, if any.
 func (tr *Tracker) countResults(pass *client.Pass, plan task.Plan, record inventory.RunRecord) (cure string) {
-	p := plan.Pass
+	p, unheardOf := plan.Pass, 0
 	redos := lineage.RedosOf(p.Name, tr.db.Passes(p.Run))
 	known := func(stream string) uint32 {
 		return tr.watch.View.Summary(frame.Series{Run: p.Run, Stream: stream}).Known
@@ -130,6 +130,7 @@ func (tr *Tracker) countResults(pass *client.Pass, plan task.Plan, record invent
 		pass.Lost += lost.Len()
 		pass.OutputsLost += tr.watch.View.Summary(outputs).Lost.Minus(failed).Len() // a failure has only a log
 		pass.OutputsUnreadable += unreadable.Len()
+		unheardOf += unreadable.Intersect(tr.watch.View.JustCommitted(outputs)).Len()
 		if unreadable.Empty() {
 			continue
 		}
@@ -138,6 +139,9 @@ func (tr *Tracker) countResults(pass *client.Pass, plan task.Plan, record invent
 				cure = lineage.RedoCommand(p.Run, p.Name, group, plan.Spans(givenUp[:1]))
 			}
 		}
+	}
+	if !record.Ended || pass.Done < pass.Due { // otherwise they must keep the pass from being complete
+		pass.OutputsUnreadable -= unheardOf
 	}
 	return cure
 }

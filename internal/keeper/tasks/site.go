@@ -81,18 +81,36 @@ func (s site) Halts(run uint64, pass string) string {
 
 // Closed is only for people and for figures, so a result does not wait long for it.
 func (s site) Closed(ctx context.Context, key frame.Key) int64 {
-	ctx, cancel := context.WithTimeout(ctx, watch.Promptly)
-	defer cancel()
 	if key.Pass != "" {
+		ctx, cancel := context.WithTimeout(ctx, watch.Promptly)
+		defer cancel()
 		input, _, _ := s.db.Lookup(ctx, key)
 		return input.Closed
 	}
-	for _, store := range s.Holders(key) {
-		copies, _ := protocol.List.Unhurried().Call(ctx, s.Client, store, protocol.Selection{
-			Series: key.Series(), Frames: frame.SetOf(key.N),
-		})
-		if len(copies) > 0 {
-			return slices.MinFunc(copies, frame.Copy.Compare).Closed
+	if closed := s.closedAt(ctx, key, s.Holders(key)); closed != 0 {
+		return closed
+	}
+	var holders []*cluster.Node // the store that the frame was read from may have stopped since
+	s.watch.Lock()
+	for _, h := range s.watch.View.Holders(key.Series()) {
+		if h.Up && h.All().Has(key.N) {
+			holders = append(holders, h.Node)
+		}
+	}
+	s.watch.Unlock()
+	return s.closedAt(ctx, key, holders)
+}
+
+// closedAt is when a frame closed, by the first of some machines to say, or 0.
+func (s site) closedAt(ctx context.Context, key frame.Key, holders []*cluster.Node) int64 {
+	ctx, cancel := context.WithTimeout(ctx, watch.Promptly)
+	defer cancel()
+	wanted := protocol.Selection{Series: key.Series(), Frames: frame.SetOf(key.N)}
+	for answer := range watch.Ask(holders, func(n *cluster.Node) ([]frame.Copy, error) {
+		return protocol.List.Unhurried().Call(ctx, s.Client, n, wanted)
+	}) {
+		if len(answer.Value) > 0 {
+			return slices.MinFunc(answer.Value, frame.Copy.Compare).Closed
 		}
 	}
 	return 0
