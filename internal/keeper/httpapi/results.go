@@ -70,7 +70,7 @@ type listing struct {
 	inputs bool // each result is to list them
 	over   bool
 	end    uint32 // the run's, when it was last looked up
-	// owed is set if the run has ended and some of its streams have extents. The plan then says which tasks it has.
+	// owed is set if the run has ended and its streams may have extents. The plan then says which tasks it has.
 	owed task.Owed
 	plan task.Plan
 	// beyondEnd has the run listed as if it had no end. That lets `butterfly redo` find the results which a corrected
@@ -210,7 +210,7 @@ func (l *listing) explain(err error) error {
 func (l *listing) checkEnd() error {
 	l.end, l.owed = noEnd, nil
 	if run := l.watch.RunRecord(l.target.Run); run.Ended && !l.beyondEnd {
-		if l.end = run.Frames; len(run.Bounds) > 0 {
+		if l.end = run.Frames; len(run.Bounds) > 0 || !run.JoinersOweAll {
 			l.owed = l.Lineage.OwedTo(l.target.Run)
 			l.plan = l.db.Plan(l.target.Run, l.target.Pass).WithStreams(l.watch.StreamsOf(l.target.Run))
 		}
