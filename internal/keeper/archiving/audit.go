@@ -21,6 +21,17 @@ const (
 	exhaustive              // all of them
 )
 
+func (d depth) readsAll(a inventory.Archived) bool {
+	return d >= unproven && !a.Read || d == exhaustive
+}
+
+// renewIfReplaced has the tape give back bundles that are in another archive now, or that have turned up again.
+func (v *visit) renewIfReplaced(next *inventory.Archived, was inventory.Archived, lost loss) {
+	if v.moved(was) || !was.Lacks.Minus(lost.frames).Empty() {
+		next.Renew()
+	}
+}
+
 // noteIn adds a loss to a stream's record. An archive that has lost one of its files must show the others again, and
 // the stream is planned again, since the file may have had no frames.
 func (l loss) noteIn(a inventory.Archived) inventory.Archived {
@@ -60,7 +71,7 @@ func (v *visit) audit(ctx context.Context, name frame.Series, d depth) (loss, er
 	was := v.watch.RunRecord(name.Run).Retention.Archived[v.Self.Location][name.Stream]
 	next := was
 	next.Read = was.Read && !v.moved(was)
-	readsAll := d >= unproven && !next.Read || d == exhaustive
+	readsAll := d.readsAll(next)
 	var lost loss
 	manifest, err := v.archive.Manifest(ctx, name, was.Manifest)
 	if bundle.IsLost(err) {
@@ -75,9 +86,7 @@ func (v *visit) audit(ctx context.Context, name frame.Series, d depth) (loss, er
 		}
 	}
 	if next = lost.noteIn(next); err == nil && v.identity != 0 {
-		if v.moved(was) || !was.Lacks.Minus(lost.frames).Empty() {
-			next.Renew()
-		}
+		v.renewIfReplaced(&next, was, lost)
 		next.Lacks, next.Place, next.Read = lost.frames, v.archive.Place(), next.Read || readsAll
 		next.Identity = v.identity
 	}

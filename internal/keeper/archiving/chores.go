@@ -191,7 +191,7 @@ func (s *Service) noteOutcome(c chore, err error) {
 			!errors.Is(err, errNoRoom) {
 			s.Log.Warn("cannot yet finish "+c.verb+" a run", "run", c.run, "error", err)
 		}
-	case progressed:
+	case progressed, errors.Is(err, errAwaitsTape): // the latter has no request out that could fail
 		j.failures = 0
 	}
 	if passing(err) != passing(j.err) && j.failures < stuckAfter {
@@ -230,10 +230,10 @@ func passing(err error) bool {
 	return errors.Is(err, bundle.ErrStaging) || errors.Is(err, errOvertaken) || errors.Is(err, errAwaitsTape)
 }
 
-// gravest is the first failure, or else a passing error, or nil.
+// gravest is the first failure, or else a passing error, of which errAwaitsTape is the least, or nil.
 func gravest(errs ...error) (found error) {
 	for _, err := range errs {
-		if err != nil && (found == nil || passing(found)) {
+		if err != nil && (found == nil || passing(found) && !errors.Is(err, errAwaitsTape)) {
 			found = err
 		}
 	}

@@ -64,3 +64,17 @@ func TestFailuresBetweenWaitsAreReportedUntilAFileMoves(t *testing.T) {
 		t.Errorf("the tape works again, and the problem is %q", problem)
 	}
 }
+
+func TestAnOutageIsForgottenOnceTheJobOnlyAwaitsTheArchivesDisk(t *testing.T) {
+	c := chore{proving, 1}
+	s := &Service{Node: &node.Node{Log: slog.New(slog.DiscardHandler)}, jobs: map[chore]*job{c: {}}}
+	for range stuckAfter {
+		s.noteOutcome(c, errors.New("403"))
+	}
+	for _, stages := range []error{bundle.ErrStaging, nil} {
+		s.noteOutcome(c, gravest(stages, errAwaitsTape))
+		if problem, _ := s.problems(site{}); (problem != "") != (stages != nil) {
+			t.Errorf("while another stream gives %v, the problem is %q", stages, problem)
+		}
+	}
+}

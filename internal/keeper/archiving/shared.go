@@ -2,6 +2,7 @@ package archiving
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -62,7 +63,8 @@ func (s *Service) trySharedTape(ctx context.Context, archive *bundle.Archive, ru
 		return
 	}
 	err := s.visitTo(archive, &r.notes).readSharedTape(ctx, run, r)
-	if progressed := r.notes.progressed.Swap(false); !passing(err) || r.err == nil || passing(r.err) || progressed {
+	if progressed := r.notes.progressed.Swap(false); progressed || r.err == nil || passing(r.err) ||
+		!errors.Is(err, bundle.ErrStaging) {
 		r.err = err // a mere wait does not hide a failure
 	}
 	r.pause = min(max(2*r.pause, time.Second), longestPause)

@@ -101,9 +101,7 @@ func (s *Service) surveyRun(id uint64) run {
 		for _, name := range names {
 			st, sum := s.surveyStream(name, record), s.watch.View.Summary(name)
 			st.described = checksum(record.Frames, record.Corrections, len(names), begun, sum.Known, sum.Lost)
-			st.awaitsTape = proves && st.archived.AwaitsTape()
-			// What an earlier release has evicted needs no proof, until another copy is to go.
-			if st.awaitsTape && !st.moved && (!st.archived.Evicted || !st.stored.Empty() || record.Deleted()) {
+			if st.awaitsTape = proves && st.archived.AwaitsTape(); st.needsProof(record.Deleted()) {
 				unproven = append(unproven, st)
 			}
 			streams = append(streams, st)

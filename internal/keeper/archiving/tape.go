@@ -24,6 +24,11 @@ func (s *Service) provesTape() bool {
 	return s.Config.Now().Retention.Archives[s.Self.Location].ProvesTape()
 }
 
+// needsProof leaves out what an earlier release has evicted, until another copy of it is to go.
+func (st stream) needsProof(deleted bool) bool {
+	return st.awaitsTape && !st.moved && (!st.archived.Evicted || !st.stored.Empty() || deleted)
+}
+
 // toProve lists the runs that the tape is to give back, the oldest first.
 func (s site) toProve() (due []run) {
 	for _, r := range s.runs {
