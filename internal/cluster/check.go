@@ -144,6 +144,7 @@ func (c checker) node(key string, n *Node) {
 		return
 	}
 	c.keys(key, n)
+	c.local(key+".dir", n.Dir)
 	locations := c.config.Sites[:]
 	switch n.Role {
 	case Buffer:
@@ -166,11 +167,17 @@ func (c checker) node(key string, n *Node) {
 	}
 }
 
+// local refuses an address where a directory is wanted. It has been taken for a relative path, and cleaned.
+func (c checker) local(key, dir string) {
+	c.must(!strings.Contains(dir, ":/"), key, "must be a local directory; name a bucket under retention.archives")
+}
+
 func (c checker) disks(key string, n *Node) {
 	c.must(len(n.DataDirs()) > 0, key+".dir", "missing; a store needs it, or disks")
 	for i, disk := range n.Disks {
 		key := index(key+".disks", i)
 		c.must(disk != "", key, "must not be empty")
+		c.local(key, disk)
 		c.must(n.Dir == "" || within(n.Dir, disk), key, "%s is outside the store's dir; leave dir out, and list it among the disks if it holds data", disk)
 		for _, other := range n.Disks[:i] {
 			c.must(!within(other, disk) && !within(disk, other), key, "%s overlaps the disk %s", disk, other)

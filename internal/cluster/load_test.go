@@ -84,6 +84,8 @@ func TestMistakesNameLineAndKey(t *testing.T) {
 		{"nodes:", "standbys: {s0: [a-store]}\nnodes:", "line 4: standbys.s0[0]: there is no buffer named"},
 		{"nodes:", "standbys: {s0: [buffer]}\nnodes:", "line 4: standbys.s0[0]: buffer is the stream's own buffer"},
 		{", dir: /d", "", "line 6: nodes[1].dir: missing"},
+		{"dir: /d", `dir: "s3://bucket/x"`, "line 6: nodes[1].dir: must be a local directory"},
+		{"[one, two]", `[one, "s3://bucket/x"]`, "line 7: nodes[2].disks[1]: must be a local directory"},
 		{"[one, two]", "[one, ./one]", "line 7: nodes[2].disks[1]: "},
 		{"[one, two]", "[one, one/two]", "line 7: nodes[2].disks[1]: "},
 		{"[one, two]", "[one, /two]", "line 7: nodes[2].disks[1]: /two is outside the store's dir"},

@@ -170,3 +170,13 @@ func TestARunWithUnknownFramesIsNotPurged(t *testing.T) {
 	s.start(buffer)
 	s.eventually(0, "run delete 1 --now", "for good")
 }
+
+// Every machine answers, so nothing more can be learnt of the frames that one stream never sent.
+func TestAnAbandonedRunIsPurged(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.expect(0, "run start 1")
+	s.send(1, "s000", 0, 5)
+	s.send(1, "s001", 0, 2)
+	s.eventually(0, "run delete 1 --force")
+	s.eventually(0, "run delete 1 --now", "for good")
+}
