@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -80,7 +81,7 @@ func revokeWorker(s *stage, a, b string) {
 // revoke revokes the stolen key. The judge expects one such revocation in a record.
 func (s *stage) revoke(name, site string) {
 	from := time.Now()
-	s.requireCommand("revocation", "revoke", name, "--site", site, "--yes")
+	s.revokeNewest("revocation", name, site)
 	s.record.Add(record.Event{Span: record.Since(from), Fault: &record.Fault{Kind: record.Revoke}})
 }
 
@@ -135,7 +136,7 @@ func replaceToken(s *stage, a, _ string) {
 	}
 	leaked := reader()
 	require(leaked, http.StatusOK)
-	s.requireCommand(check, "revoke", "token:reader", "--site", a, "--yes")
+	s.revokeNewest(check, "token:reader", a)
 	s.requireCommand(check, "init", "--cluster", s.ClusterFile(), "--renew", "token:reader")
 	s.wait(5)
 	require(leaked, http.StatusUnauthorized)
@@ -192,4 +193,14 @@ func (s *stage) requireFloodRefused(check string, reader *api.Client, url string
 	s.wait(longest)
 	answer := reader.Get(s.ctx, url)
 	s.require(check, answer.OK(), "a reader is served after the %d s that it was told to wait: %v", longest, answer)
+}
+
+// revokeNewest revokes a name's present credential. If an earlier act revoked that name, the command asks for a serial.
+func (s *stage) revokeNewest(check, name, site string) {
+	args := []string{"revoke", name, "--site", site, "--yes"}
+	output, err := s.command(args...)
+	if _, serial, asked := strings.Cut(output, "add --serial "); err != nil && asked {
+		output, err = s.command(append(args, "--serial", strings.Fields(serial)[0])...)
+	}
+	s.require(check, err == nil, "butterfly %v: %v: %s", args, err, output)
 }

@@ -153,7 +153,7 @@ func revokeFalsely(s *stage, a, b string) {
 	s.throughout(check, 5, "two machines are not believed", func(keeper string) bool {
 		return readerGets(keeper) == http.StatusOK
 	})
-	s.requireCommand(check, "revoke", token, "--site", a, "--yes")
+	s.revokeNewest(check, token, a)
 	s.everywhere(check, "an admin is believed", func(keeper string) bool {
 		return readerGets(keeper) == http.StatusUnauthorized
 	})
