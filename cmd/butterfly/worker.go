@@ -15,15 +15,24 @@ import (
 
 func init() {
 	var slots uint16
+	var idleExit time.Duration
 	cmd := addRole(cluster.Worker, "Run a worker, which processes leased frames", func(ctx context.Context, n *node.Node) error {
 		if slots > 0 {
 			n.Self.Slots = int(slots)
 		}
-		if n.Env.JobCredential != "" {
-			return runJob(ctx, n)
+		if n.Env.IdleExit = idleExit; idleExit < 0 {
+			return errors.New("--idle-exit must not be negative")
 		}
-		return worker.Run(ctx, n)
+		run := worker.Run
+		if n.Env.JobCredential != "" {
+			run = runJob
+		}
+		if err := run(ctx, n); !errors.Is(err, worker.ErrIdle) {
+			return err
+		}
+		return nil
 	})
+	cmd.Flags().DurationVar(&idleExit, "idle-exit", 0, "exit with status 0 after `TIME` without a task, such as 10m")
 	cmd.Flags().Uint16Var(&slots, "slots", 0, "process `N` frames at once, as far as the cluster file allows")
 }
 

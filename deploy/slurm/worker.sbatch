@@ -7,6 +7,8 @@
 # When the job is cancelled, preempted or out of time, the worker hears SIGTERM and hands
 # its leases back. If it is killed unwarned, they expire within seconds.
 #
+# To give the allocation back when there is no work, add --idle-exit 10m to the command below.
+#
 #SBATCH --ntasks=1
 #SBATCH --cpus-per-task=8
 #SBATCH --time=24:00:00

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"os"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -22,6 +23,8 @@ type Env struct {
 	Machine string
 	// JobCredential, if set, is the file with a batch job's own credential, which stands in for its node's secrets.
 	JobCredential string
+	// IdleExit, if set, stops a worker that has had no task for so long.
+	IdleExit time.Duration
 }
 
 func (e Env) identity(config *cluster.Config, self *cluster.Node) (*auth.Identity, error) {

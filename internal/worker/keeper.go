@@ -39,7 +39,7 @@ func (w *worker) keepers() []*cluster.Node {
 	return w.node.Config.Select(w.node.Self.Location, cluster.Keeper)
 }
 
-// talk keeps the worker with one keeper of its site until ctx ends.
+// talk keeps the worker with one keeper of its site until ctx ends, or the worker has been idle for long enough.
 func (w *worker) talk(ctx context.Context) error {
 	self, config := w.node.Self, w.node.Config
 	keepers := w.keepers()
@@ -52,7 +52,7 @@ func (w *worker) talk(ctx context.Context) error {
 	next := keepers[max(place, 0)%len(keepers)]
 	var last *cluster.Node // the keeper that believes it has this worker
 	var untried []*cluster.Node
-	for ctx.Err() == nil {
+	for busy := time.Now(); ctx.Err() == nil && !w.hasIdled(&busy); {
 		if keepers = w.keepers(); !slices.Contains(keepers, next) { // it was removed, and may still answer
 			next = keepers[rand.N(len(keepers))]
 		}
@@ -76,7 +76,7 @@ func (w *worker) talk(ctx context.Context) error {
 		}
 	}
 	w.leave(context.WithoutCancel(ctx), last, w.keepers())
-	return nil
+	return w.whyLeft(ctx)
 }
 
 func (w *worker) gatherFor() time.Duration {
