@@ -171,20 +171,30 @@ func takeStandardOutput() (out *os.File, announce func() error, _ error) {
 // outputFDVariable names a descriptor that a wrapper has opened for the outputs alone.
 const outputFDVariable = "BUTTERFLY_OUTPUT_FD"
 
-// BannerRefusal fails a task if it is in the log or in the file of UnfinishedVariable, whatever a wrapper makes of the exit status.
-const BannerRefusal = "butterfly: the program wrote something before it began to serve, which a wrapper may have taken for output: " +
-	"start it as `" + outputFDVariable + "=3 PROGRAM 3>&1 >&2`"
+// BannerRefusal fails a task if it is in the log or in the file of UnfinishedVariable, whatever a wrapper makes of the
+// exit status.
+const BannerRefusal = "butterfly: the program wrote something before it began to serve, " +
+	"which a wrapper may have taken for output: start it as `" + outputFDVariable + "=3 PROGRAM 3>&1 >&2`"
 
 // checkNothingPrinted fails a program for one task if a banner may already be in the standard output that is to carry
-// its output. A pipe does not say what it has carried, so this goes by Linux's count of all that the process has written.
-// If a shell had written before it became this program, the worker has noted how much in a link beside the file of UnfinishedVariable.
+// its output. A pipe does not say what it has carried, so this goes by Linux's count of all that the process has
+// written. If a shell had written before it became this program, the worker has noted how much in a link beside the
+// file of UnfinishedVariable.
 func checkNothingPrinted(stdout *os.File) error {
-	if info, err := stdout.Stat(); os.Getenv("BUTTERFLY_ATTEMPT") == "" || err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+	if info, err := stdout.Stat(); os.Getenv("BUTTERFLY_ATTEMPT") == "" ||
+		err == nil && info.Mode().IsRegular() && info.Size() == 0 {
 		return nil
 	}
 	var ignored, written, writes, writtenBefore, writesBefore int64
 	counts, _ := os.ReadFile("/proc/self/io") // without it, nothing is known
-	_, _ = fmt.Sscanf(string(counts), "rchar: %d\nwchar: %d\nsyscr: %d\nsyscw: %d", &ignored, &written, &ignored, &writes)
+	_, _ = fmt.Sscanf(
+		string(counts),
+		"rchar: %d\nwchar: %d\nsyscr: %d\nsyscw: %d",
+		&ignored,
+		&written,
+		&ignored,
+		&writes,
+	)
 	before, _ := os.Readlink(fmt.Sprint(os.Getenv(UnfinishedVariable), "-", os.Getpid())) // mostly there is none
 	_, _ = fmt.Sscan(before, &writtenBefore, &writesBefore)
 	if written-writtenBefore == 8*(writes-writesBefore) { // Go's runtime wakes its own poller with eight bytes

@@ -27,7 +27,8 @@ func (s Settings) File(name string) string { return Frame{Files: s.files}.File(n
 
 // ServeWith is Serve for a program that must load something for each pass, such as a calibration.
 // A process calls setup once, and gives the outcome to all its tasks, which must not change it.
-// The worker starts another process for other Settings. If setup fails, so does the task, and the next gets a new process.
+// The worker starts another process for other Settings. If setup fails, so does the task, and the next gets a new
+// process.
 func ServeWith[T any](setup func(Settings) (T, error), process func(Frame, T) ([]byte, error)) {
 	l := &loader[T]{setup: setup}
 	serve(func(f Frame) ([]byte, error) {
@@ -56,7 +57,10 @@ func (l *loader[T]) loadFirst() error {
 		return nil
 	}
 	var first Settings
-	if err := errors.Join(json.Unmarshal([]byte(parameters), &first.Parameters), json.Unmarshal([]byte(files), &first.files)); err != nil {
+	if err := errors.Join(
+		json.Unmarshal([]byte(parameters), &first.Parameters),
+		json.Unmarshal([]byte(files), &first.files),
+	); err != nil {
 		return fmt.Errorf("reading $%s and $%s: %w", SetupVariable, SetupFilesVariable, err)
 	}
 	_, err := l.get(first)

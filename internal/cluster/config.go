@@ -157,7 +157,8 @@ type Program struct {
 	Link Paths `yaml:"link,flow,omitempty"`
 	// Stdin is StdinFile or StdinPipe. Empty means a file.
 	Stdin string `yaml:"stdin,omitempty"`
-	// Build, if set, lists all the files, directories and digests that identify the program's build, in place of Command and the copies.
+	// Build, if set, lists all the files, directories and digests that identify the program's build, in place of
+	// Command and the copies.
 	Build []string `yaml:"build,flow,omitempty"`
 	// ID, if set, is the program_id of the build that new passes take, in place of the one that most workers have.
 	ID string `yaml:"id,omitempty"`

@@ -205,7 +205,15 @@ func TestEveryForgottenJobIsNoticed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			inEachConvention(t, c.spec, func(t *testing.T, spec cluster.Program) {
-				if h := newBench(t, spec, t.TempDir()).harvest(t, c.line); h.State != work.Failed || !strings.Contains(h.Error, "still running") {
+				if h := newBench(
+					t,
+					spec,
+					t.TempDir(),
+				).harvest(
+					t,
+					c.line,
+				); h.State != work.Failed ||
+					!strings.Contains(h.Error, "still running") {
 					t.Errorf("%s with %q: %s", h.State, h.files, h.Error)
 				}
 			})

@@ -35,7 +35,10 @@ func installed(spec cluster.Program, dir string) *installation {
 	}
 	spec.Command = replace(spec.Command)
 	nothing := func() func(string) bool { return func(string) bool { return false } }
-	return &installation{spec: spec, source: &workdir.Source{Dir: spec.Dir, Copy: spec.Copy, Link: spec.Link, Hidden: nothing}}
+	return &installation{
+		spec:   spec,
+		source: &workdir.Source{Dir: spec.Dir, Copy: spec.Copy, Link: spec.Link, Hidden: nothing},
+	}
 }
 
 func TestWhichFilesMakeABuild(t *testing.T) {
@@ -101,7 +104,10 @@ func TestAModulesNameAndAnImagesDigestArePartOfABuild(t *testing.T) {
 	for _, c := range [][2]string{{"a.py", "sha256:aa"}, {"b.py", "sha256:aa"}, {"a.py", "sha256:bb"}} {
 		dir := t.TempDir()
 		write(t, filepath.Join(dir, c[0]), "the same", 0o600)
-		b, err := installed(cluster.Program{Command: []string{"cat", "reco@" + c[1]}, Build: []string{dir, c[1]}}, dir).look()
+		b, err := installed(
+			cluster.Program{Command: []string{"cat", "reco@" + c[1]}, Build: []string{dir, c[1]}},
+			dir,
+		).look()
 		if err != nil || b.refusal != nil || ids[b.id] {
 			t.Fatalf("%v gave %v, %v, after %v", c, b, err, ids)
 		}
@@ -125,7 +131,8 @@ func TestAProgramWhoseCodeCouldChangeUnseenIsRefused(t *testing.T) {
 	} {
 		c.spec.Command, c.spec.Dir = []string{"cat"}, dir
 		_, _, err := allowing(t, c.spec).runBuild(t.Context(), "p", "", frameOf(""))
-		if (err == nil) != (c.says == "") || err != nil && (!errors.Is(err, errEnvironment) || !strings.Contains(err.Error(), c.says)) {
+		if (err == nil) != (c.says == "") ||
+			err != nil && (!errors.Is(err, errEnvironment) || !strings.Contains(err.Error(), c.says)) {
 			t.Errorf("%+v gave %v", c.spec, err)
 		}
 	}
@@ -152,7 +159,10 @@ func TestStaleBytecodeDoesNotRunUnderANewID(t *testing.T) {
 	for _, linked := range []bool{false, true} {
 		spec := cluster.Program{Command: commandFor(t, "python3", "import fit"), Dir: t.TempDir()}
 		if linked {
-			spec.Command[2], spec.Build = "import os, sys; sys.path[0] = os.environ['BUTTERFLY_DIR']; import fit", []string{"."}
+			spec.Command[2] = "import os, sys; sys.path[0] = os.environ['BUTTERFLY_DIR']; import fit"
+			spec.Build = []string{
+				".",
+			}
 		}
 		install := func(version string) {
 			write(t, spec.Dir+"/fit.py", "print(end='"+version+"')", 0o600)
@@ -220,7 +230,11 @@ func TestAFileCountsWhateverItsNamesEncoding(t *testing.T) {
 	if err := errors.Join(os.Symlink(dir, link), os.WriteFile(filepath.Join(dir, "Ma\xdfe.txt"), nil, 0o600)); err != nil {
 		t.Skipf("this filesystem takes only UTF-8: %v", err)
 	}
-	if b := assert.Must(installed(cluster.Program{Command: []string{"cat"}, Build: []string{link}}, dir).look()); len(b.stamps) != 1 {
+	if b := assert.Must(
+		installed(cluster.Program{Command: []string{"cat"}, Build: []string{link}}, dir).look(),
+	); len(
+		b.stamps,
+	) != 1 {
 		t.Errorf("the build has the files %v", b.stamps)
 	}
 }

@@ -18,7 +18,9 @@ import (
 
 var (
 	// interpreter matches the commands that belong to the machine, like the C library, and may differ between sites.
-	interpreter = regexp.MustCompile(`^((ba|da|z|k|c|tc)?sh|python|pypy|perl|ruby|node|julia|lua|Rscript|root|java|awk)[0-9.]*$`)
+	interpreter = regexp.MustCompile(
+		`^((ba|da|z|k|c|tc)?sh|python|pypy|perl|ruby|node|julia|lua|Rscript|root|java|awk)[0-9.]*$`,
+	)
 	// inlineCode matches the options that give an interpreter its code in place of a script.
 	inlineCode = regexp.MustCompile(`^-[a-zA-Z]*[cm]$`)
 	codeSuffix = regexp.MustCompile(`\.(sh|py|pl|rb|js|jl|lua|R|C|cxx|jar|sif|so)$`)
@@ -103,11 +105,13 @@ func (c *coverage) addDir(root, dir string, outer []os.FileInfo) error {
 	entries, err := os.ReadDir(filepath.Join(root, dir))
 	for i := 0; i < len(entries) && err == nil; i++ {
 		name := filepath.Join(dir, entries[i].Name())
-		switch info, broken := os.Stat(filepath.Join(root, name)); {
+		info, broken := os.Stat(filepath.Join(root, name))
+		isSame := func(other os.FileInfo) bool { return os.SameFile(other, info) }
+		switch {
 		case broken != nil || differsByMachine(entries[i].Name()):
 		case info.Mode().IsRegular():
 			c.text, err = append(c.text, name), c.addFiles(filepath.Join(root, name))
-		case info.IsDir() && !slices.ContainsFunc(outer, func(above os.FileInfo) bool { return os.SameFile(above, info) }):
+		case info.IsDir() && !slices.ContainsFunc(outer, isSame):
 			err = c.addDir(root, name, append(outer, info))
 		}
 	}
@@ -154,7 +158,8 @@ func isFile(path string) bool {
 // isCode reports whether a file is executable, or is named like a script or a library.
 func isCode(path string) bool {
 	info, err := os.Stat(path)
-	return err == nil && info.Mode().IsRegular() && !isInterpreter(path) && (info.Mode()&0o111 != 0 || codeSuffix.MatchString(path))
+	return err == nil && info.Mode().IsRegular() && !isInterpreter(path) &&
+		(info.Mode()&0o111 != 0 || codeSuffix.MatchString(path))
 }
 
 // within finds a file as a program does that runs in dir.
@@ -165,7 +170,8 @@ func within(dir, path string) string {
 	return filepath.Join(dir, path)
 }
 
-// checkDigests refuses a digest in `build` by which the command does not run its image. Nothing would tie the two together.
+// checkDigests refuses a digest in `build` by which the command does not run its image. Nothing would tie the two
+// together.
 func checkDigests(spec cluster.Program) error {
 	for _, entry := range spec.Build {
 		if isDigest(entry) && !strings.Contains(strings.Join(spec.Command, " "), entry) {
@@ -179,7 +185,8 @@ func checkDigests(spec cluster.Program) error {
 // maxLinkedEntries bounds the search for code in one linked directory, which may be a whole software stack.
 const maxLinkedEntries = 10_000
 
-// checkLinks refuses a program that links to a directory with code, and has no `build` to say how much of that is its own.
+// checkLinks refuses a program that links to a directory with code, and has no `build` to say how much of that is its
+// own.
 func checkLinks(spec cluster.Program) (refusal error) {
 	for i := 0; i < len(spec.Link) && len(spec.Build) == 0 && refusal == nil; i++ {
 		seen := 0
@@ -190,8 +197,11 @@ func checkLinks(spec cluster.Program) (refusal error) {
 			} else if !isCode(path) {
 				return nil
 			}
-			return fmt.Errorf("it links to a directory with code, such as %s: list all of its own code, as in `build: [%s]`",
-				path, strings.Join(slices.Concat(spec.Copy, spec.Link[i:i+1]), ", "))
+			return fmt.Errorf(
+				"it links to a directory with code, such as %s: list all of its own code, as in `build: [%s]`",
+				path,
+				strings.Join(slices.Concat(spec.Copy, spec.Link[i:i+1]), ", "),
+			)
 		})
 	}
 	return refusal

@@ -10,7 +10,8 @@ import (
 
 // taskVariable matches those that describe a task. To leave one unset says something too.
 var taskVariable = regexp.MustCompile(`^BUTTERFLY_(PARAM_|FILE_|(RUN|STREAM|FRAME|PASS|ATTEMPT|PARAMETERS|` +
-	`DIR|INPUT|INPUTS|INPUT_LIST|OUTPUT|OUTPUT_DIR|UNFINISHED|PIPES|SETUP|SETUP_FILES|OUTPUT_FD|RESIDENT|SHARED|SITE|WORKER)=)`)
+	`DIR|INPUT|INPUTS|INPUT_LIST|OUTPUT|OUTPUT_DIR|UNFINISHED|PIPES|` +
+	`SETUP|SETUP_FILES|OUTPUT_FD|RESIDENT|SHARED|SITE|WORKER)=)`)
 
 // commonEnvironment is what all of a worker's programs get.
 func commonEnvironment(self *cluster.Node) []string {

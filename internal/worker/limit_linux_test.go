@@ -52,7 +52,9 @@ def reconstruct(task):
 				p := allowing(t, spec)
 				for _, how := range []string{"fills", "reserves", "forks", "shares"} {
 					_, err := p.run(t.Context(), "p", frameOf(how))
-					if fits := how == "reserves" || how == "shares"; fits && err != nil || !fits && !errors.Is(err, errMemory) {
+					if fits := how == "reserves" ||
+						how == "shares"; fits && err != nil ||
+						!fits && !errors.Is(err, errMemory) {
 						t.Errorf("a task that %s gave %v", how, err)
 					}
 				}

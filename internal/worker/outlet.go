@@ -53,7 +53,14 @@ func (p *process) noteEarlierWrites(pid int) {
 	}
 	var ignored, written, writes int64
 	counts, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid)) // it may have been killed
-	_, _ = fmt.Sscanf(string(counts), "rchar: %d\nwchar: %d\nsyscr: %d\nsyscw: %d", &ignored, &written, &ignored, &writes)
+	_, _ = fmt.Sscanf(
+		string(counts),
+		"rchar: %d\nwchar: %d\nsyscr: %d\nsyscw: %d",
+		&ignored,
+		&written,
+		&ignored,
+		&writes,
+	)
 	if written == 0 {
 		return
 	}

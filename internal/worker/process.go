@@ -32,7 +32,9 @@ const stderrTimeout = time.Second
 // errSignalled is an errEnvironment as far as one worker can tell. Its keeper sees whether it keeps befalling one frame.
 var errSignalled = &handBack{work.Signalled, "a signal ended the program, as in preemption"}
 
-var errMemory = errors.New("the task's processes were killed, since together they used more than the program's `memory`")
+var errMemory = errors.New(
+	"the task's processes were killed, since together they used more than the program's `memory`",
+)
 
 // A process is a program and whatever it starts, in a process group of their own.
 type process struct {

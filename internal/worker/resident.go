@@ -47,7 +47,12 @@ func (r refusal) Error() string { return summarize(string(r)) }
 // startResident starts a process, whose first task must be this one.
 func (p *programs) startResident(in *installation, t *task) (*resident, error) {
 	settings := t.settings()
-	proc, err := p.startServer(in, p.command(in.spec.Command, "BUTTERFLY_RESIDENT=1", settings[0], settings[1]), 1, func() {})
+	proc, err := p.startServer(
+		in,
+		p.command(in.spec.Command, "BUTTERFLY_RESIDENT=1", settings[0], settings[1]),
+		1,
+		func() {},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +176,10 @@ func readLine(from *bufio.Reader) (line []byte, _ error) {
 type noAnswer []byte
 
 func (line noAnswer) Error() string {
-	return fmt.Sprintf(`the answer %.80q is neither {"attempt":"…","size":N} nor {"attempt":"…","error":"why"}`, []byte(line))
+	return fmt.Sprintf(
+		`the answer %.80q is neither {"attempt":"…","size":N} nor {"attempt":"…","error":"why"}`,
+		[]byte(line),
+	)
 }
 
 var (
@@ -186,7 +194,8 @@ func readAnswerTo(attempt string, from *bufio.Reader, maxOutput int64) (output [
 	switch {
 	case err != nil:
 		return nil, answer, fmt.Errorf("reading the answer: %w", err)
-	case !bytes.HasSuffix(line, []byte("\n")) || json.Unmarshal(line, &answer) != nil || answer.Error == "" && answer.Size == nil:
+	case !bytes.HasSuffix(line, []byte("\n")) || json.Unmarshal(line, &answer) != nil,
+		answer.Error == "" && answer.Size == nil:
 		return nil, answer, noAnswer(line)
 	case answer.Attempt == "":
 		return nil, answer, errUnnamedAnswer
@@ -195,7 +204,11 @@ func readAnswerTo(attempt string, from *bufio.Reader, maxOutput int64) (output [
 	case answer.Error != "":
 		return nil, answer, refusal(answer.Error)
 	case *answer.Size < 0 || *answer.Size > maxOutput:
-		return nil, answer, fmt.Errorf("the output's size, %d, is not from 0 to %d, which max_output or max_frame allows", *answer.Size, maxOutput)
+		return nil, answer, fmt.Errorf(
+			"the output's size, %d, is not from 0 to %d, which max_output or max_frame allows",
+			*answer.Size,
+			maxOutput,
+		)
 	}
 	output = make([]byte, *answer.Size)
 	if _, err := io.ReadFull(from, output); err != nil {

@@ -20,7 +20,8 @@ def echo(line):
     answers.flush()
 `
 
-const shellEcho = `size=${line#*'"size":'}; size=${size%%[,\}]*}; printf '{"attempt":"a-1","size":%s}\n' $size; head -c $size`
+const shellEcho = `size=${line#*'"size":'}; size=${size%%[,\}]*}
+printf '{"attempt":"a-1","size":%s}\n' $size; head -c $size`
 
 const cEcho = `
 #include <stdio.h>
@@ -107,7 +108,9 @@ func TestWhatAResidentProgramDoesAfterItsAnswerDoesNotFailTheFrame(t *testing.T)
 }
 
 func TestASecondAnswerThatComesVeryLateIsNotTheNextFrames(t *testing.T) {
-	text := pythonEcho + `for line in frames: echo(line); time.sleep(1.5); answers.write(b'{"attempt":"first","size":4}\nlate'); answers.flush(); time.sleep(1.5)`
+	text := pythonEcho + `for line in frames:
+ echo(line); time.sleep(1.5)
+ answers.write(b'{"attempt":"first","size":4}\nlate'); answers.flush(); time.sleep(1.5)`
 	p := allowing(t, cluster.Program{Command: commandFor(t, "python3", text), Resident: true})
 	for _, data := range []string{"first", "next"} {
 		task := frameOf(data)
@@ -121,7 +124,13 @@ func TestASecondAnswerThatComesVeryLateIsNotTheNextFrames(t *testing.T) {
 func TestAResidentProgramBehindARelayLeavesNoJob(t *testing.T) {
 	t.Parallel()
 	text := pythonEcho + "for line in frames: echo(line)"
-	p := allowing(t, cluster.Program{Command: []string{"sh", "-c", `cat | { sleep 0.3; python3 -c "$0"; true; }`, text}, Resident: true})
+	p := allowing(
+		t,
+		cluster.Program{
+			Command:  []string{"sh", "-c", `cat | { sleep 0.3; python3 -c "$0"; true; }`, text},
+			Resident: true,
+		},
+	)
 	for _, data := range []string{"first", "next"} {
 		if output, err := p.run(t.Context(), "p", frameOf(data)); err != nil || string(output) != data {
 			t.Errorf("%q gave %q, %v", data, output, err)

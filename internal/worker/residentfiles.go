@@ -58,8 +58,11 @@ func (r *resident) awaitThreads(ctx context.Context, dir outputDir) {
 	}
 }
 
-var errLeftJob = fmt.Errorf("a process that the task has started is still running %s after its answer, so its files may "+
-	`not be whole: wait for it, start it before the first task, or answer with "pool": true`, lingerLimit)
+var errLeftJob = fmt.Errorf(
+	"a process that the task has started is still running %s after its answer, so its files may "+
+		`not be whole: wait for it, start it before the first task, or answer with "pool": true`,
+	lingerLimit,
+)
 
 // awaitLeftJobs is for a task that has been answered. It fails unless the processes that the task has started end soon.
 func awaitLeftJobs(ctx context.Context, isLeft func() bool) error {

@@ -17,7 +17,13 @@ import (
 
 // unpackGains is a setup that has a tool write a file of a fixed name. It then runs the parameter "then".
 func unpackGains(s program.Settings) (string, error) {
-	return "gains", exec.Command("sh", "-c", `printf $0 >gains; eval "$1"`, s.Parameters["gains"], s.Parameters["then"]).Run()
+	return "gains", exec.Command(
+		"sh",
+		"-c",
+		`printf $0 >gains; eval "$1"`,
+		s.Parameters["gains"],
+		s.Parameters["then"],
+	).Run()
 }
 
 // withEachSetup tests unpackGains and its like in Python, as a resident and as a shared program.
@@ -25,7 +31,8 @@ func withEachSetup(t *testing.T, test func(*testing.T, cluster.Program)) {
 	inGo := goProgram(t, false)
 	inGo.Command[1] = "as-program-with-setup"
 	inPython := served(t, `def load(settings):
-    subprocess.check_call(["sh", "-c", 'printf $0 >gains; eval "$1"', settings.parameters["gains"], settings.parameters["then"]])
+    given = settings.parameters
+    subprocess.check_call(["sh", "-c", 'printf $0 >gains; eval "$1"', given["gains"], given["then"]])
     return "gains"`, "lambda task: open(task.loaded, 'rb').read(), setup=load")
 	for language, spec := range map[string]cluster.Program{"go": inGo, "python": inPython} {
 		for _, shared := range []bool{false, true} {
@@ -72,7 +79,14 @@ func TestASetupThatFailsIsTriedAgainAndOnlyAFewProcessesAreKept(t *testing.T) {
 	t.Parallel()
 	withEachSetup(t, func(t *testing.T, spec cluster.Program) {
 		p, gate := allowing(t, spec), filepath.Join(t.TempDir(), "gate")
-		if _, err := p.run(t.Context(), "p", withGains("A", "test -e "+gate)); !strings.Contains(fmt.Sprint(err), "status 1") {
+		if _, err := p.run(
+			t.Context(),
+			"p",
+			withGains("A", "test -e "+gate),
+		); !strings.Contains(
+			fmt.Sprint(err),
+			"status 1",
+		) {
 			t.Errorf("a setup that fails gave %v", err)
 		}
 		write(t, gate, "", 0o600)
@@ -101,7 +115,14 @@ func TestTheTimeoutDoesNotCountLoading(t *testing.T) {
 		var tasks sync.WaitGroup
 		for range 2 {
 			tasks.Go(func() {
-				if output, _, err := p.runBuild(t.Context(), "p", "", withGains("A", "sleep 3")); string(output) != "A" {
+				if output, _, err := p.runBuild(
+					t.Context(),
+					"p",
+					"",
+					withGains("A", "sleep 3"),
+				); string(
+					output,
+				) != "A" {
 					t.Errorf("got %q, %v", output, err)
 				}
 			})
@@ -134,7 +155,8 @@ func TestABannerIsNoPartOfAnOutputBehindAWrapper(t *testing.T) {
 			wrapped := cluster.Program{Command: append([]string{"sh", "-c", line, "sh"}, spec.Command...)}
 			task := frameOf("library")
 			output, err := allowing(t, wrapped).run(t.Context(), "p", task)
-			if isSound && string(output) != "library" || !isSound && (err == nil || !strings.Contains(string(task.log), "3>&1 >&2")) {
+			if isSound && string(output) != "library" ||
+				!isSound && (err == nil || !strings.Contains(string(task.log), "3>&1 >&2")) {
 				t.Errorf("%s, as %s: got %q, %v", language, line, output, err)
 			}
 		}

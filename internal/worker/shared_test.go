@@ -155,7 +155,9 @@ func TestASharedProgramThatKeepsAStoppedTaskIsReplaced(t *testing.T) {
 func TestASharedProgramIsNotReplacedForATaskThatWasStoppedWhileItLoaded(t *testing.T) {
 	t.Parallel()
 	gate, spec := filepath.Join(t.TempDir(), "gate"), goProgram(t, false)
-	spec.Command = append([]string{"sh", "-c", `until [ -e "$0" ]; do sleep 0.01; done; exec "$@"`, gate}, spec.Command...)
+	spec.Command = append(
+		[]string{"sh", "-c", `until [ -e "$0" ]; do sleep 0.01; done; exec "$@"`, gate},
+		spec.Command...)
 	spec.Shared, spec.Timeout = true, time.Millisecond
 	p, stopped := allowing(t, spec), frameOf("pid")
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)

@@ -40,7 +40,8 @@ func TestAResidentProgramsAnswersCannotShift(t *testing.T) {
 	const loop = `
 import json, sys, time
 frames, answers = sys.stdin.buffer, sys.stdout.buffer
-def answer(data, **more): answers.write(json.dumps(dict(attempt=frame["attempt"], size=len(data)) | more).encode() + b"\n" + data)
+def answer(data, **more):
+    answers.write(json.dumps(dict(attempt=frame["attempt"], size=len(data)) | more).encode() + b"\n" + data)
 for line in frames:
     frame = json.loads(line)
     data = frames.read(frame["size"])

@@ -13,8 +13,10 @@ import (
 func TestAProgramDoesNotGetItsWorkersKey(t *testing.T) {
 	const steal = `{ cat "$SECRETS/nodes/$BUTTERFLY_WORKER/node.pem" /proc/$PPID/environ 2>/dev/null; echo "$BEARER_TOKEN"; } | wc -c`
 	for name, spec := range map[string]cluster.Program{
-		"once":     {Command: []string{"sh", "-c", steal}},
-		"resident": {Command: []string{"sh", "-c", `read frame; head -c 1 >/dev/null; n=$(` + steal + `); a=${frame#*'"attempt":'}; echo "{\"attempt\":${a%%,*},\"size\":$((${#n}+1))}"; echo $n; cat >/dev/null`}, Resident: true},
+		"once": {Command: []string{"sh", "-c", steal}},
+		"resident": {Command: []string{"sh", "-c", `read frame; head -c 1 >/dev/null; n=$(` + steal + `)
+			a=${frame#*'"attempt":'}; echo "{\"attempt\":${a%%,*},\"size\":$((${#n}+1))}"
+			echo $n; cat >/dev/null`}, Resident: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			shape := leanShape()

@@ -62,7 +62,8 @@ type Vote struct {
 	Build string
 	// Firm says that it did not merely come first, and so a pass may take it at once.
 	Firm bool
-	// Replaced says that most workers have once moved on from it and it has not been rolled back to, and so no pass takes it unless it is named.
+	// Replaced says that most workers have once moved on from it and it has not been rolled back to, and so
+	// no pass takes it unless it is named.
 	Replaced bool
 	since    time.Time
 	asOf     int64 // see Census.Map
@@ -140,7 +141,8 @@ func (c Census) Vote(now time.Time, program string, last Vote, workers []string)
 	}
 	// A worker that was up to date at the last win is not stale, whatever it has been given since.
 	current := slices.ContainsFunc(backers, v.History.backedBy)
-	// An earlier winner never comes back by its numbers. It takes a rollback: such a worker has it, and none has the last winner.
+	// An earlier winner never comes back by its numbers. It takes a rollback:
+	// such a worker has it, and none has the last winner.
 	if i := slices.Index(v.History.Winners, v.Build); i >= 0 && i < len(v.History.Winners)-1 {
 		if v.Replaced = !current || slices.Contains(ranked, v.History.Winners[len(v.History.Winners)-1]); v.Replaced {
 			return v
@@ -202,7 +204,8 @@ func (t *Table) Census() (c Census) {
 func (t *Table) whyUndecided(p *pass, v Vote) string {
 	if v.Replaced {
 		return fmt.Sprintf("most workers that are up have build %s of program %q, which has been replaced before; "+
-			"give all of them one build, name one in programs.%[2]s.id, or run `butterfly pass switch-build`", v.Build, p.program)
+			"give all of them one build, name one in programs.%[2]s.id, or run `butterfly pass switch-build`",
+			v.Build, p.program)
 	}
 	return fmt.Sprintf("too few workers agree on a build of program %q, so it will wait up to %s for more, "+
 		"or for `butterfly pass switch-build`; the commonest is %s",

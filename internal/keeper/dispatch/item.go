@@ -333,7 +333,8 @@ func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
 	}
 	a.copyFailures++
 	if c.State == work.Failed {
-		if a.copyFailures >= maxCopyFailures { // the store with its log may be gone for good, so the third attempt is made again
+		if a.copyFailures >= maxCopyFailures {
+			// The store with its log may be gone for good, so the third attempt is made again.
 			it.provenFailure, it.strikes, it.sentenced = nil, strikesToFail-1, false
 			it.wake()
 		}

@@ -151,7 +151,8 @@ func hasObject(c dispatch.Commit) bool {
 	return c.State != work.Failed || c.Store != "" && c.Annex != nil
 }
 
-// copyObject has a second store read what an attempt has stored, and describe it, since the worker's word is not enough.
+// copyObject has a second store read what an attempt has stored, and describe it, since the worker's word is not
+// enough.
 func (d *Dispatcher) copyObject(ctx context.Context, c dispatch.Commit) (frame.Copy, error) {
 	if !hasObject(c) {
 		return frame.Copy{}, nil

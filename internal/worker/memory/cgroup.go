@@ -90,7 +90,13 @@ func (g *cgroup) removeAbandoned() {
 	entries, _ := os.ReadDir(g.dir) // newCgroup fails too, then
 	for _, entry := range entries {
 		var pid, serial int
-		if _, err := fmt.Sscanf(entry.Name(), groupName, &pid, &serial); err == nil && errors.Is(syscall.Kill(pid, 0), syscall.ESRCH) {
+		if _, err := fmt.Sscanf(
+			entry.Name(),
+			groupName,
+			&pid,
+			&serial,
+		); err == nil &&
+			errors.Is(syscall.Kill(pid, 0), syscall.ESRCH) {
 			_ = syscall.Rmdir(filepath.Join(g.dir, entry.Name()))
 		}
 	}

@@ -88,7 +88,12 @@ func usesMore(pids []int, each, together int64) bool {
 		}
 	}
 	for i := 0; i < len(pids) && resident > together; i++ {
-		proportional += 1024 * sumOf(fmt.Sprintf("/proc/%d/smaps_rollup", pids[i]), "Pss_Anon:", "Pss_Shmem:", "SwapPss:")
+		proportional += 1024 * sumOf(
+			fmt.Sprintf("/proc/%d/smaps_rollup", pids[i]),
+			"Pss_Anon:",
+			"Pss_Shmem:",
+			"SwapPss:",
+		)
 	}
 	return proportional > together
 }
