@@ -45,6 +45,8 @@ func (w *worker) talk(ctx context.Context) error {
 	keepers := w.keepers()
 	var background sync.WaitGroup
 	defer background.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	better := make(chan *cluster.Node, 1)
 	background.Go(func() { w.compare(ctx, better) })
 
