@@ -208,6 +208,43 @@ func TestATaskKeepsItsVersionWhileItsDirIsSwapped(t *testing.T) {
 	}
 }
 
+// Bug 3972.
+func TestATaskIsRepeatedIfWhatItLinksToIsSwapped(t *testing.T) {
+	t.Parallel()
+	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
+		spec.Dir, spec.Link = t.TempDir(), cluster.Paths{"release/calib"}
+		write(t, spec.Dir+"/release/calib/a", "old", 0o600)
+		write(t, spec.Dir+"/next/calib/a", "new", 0o600)
+		const swap = `(cd $BUTTERFLY_DIR; [ -e last ] || { mv release last; mv next release; }); `
+		if got := outputOf(t, allowing(t, spec), "cat release/calib/a; "+swap+"cat release/calib/a"); got != "newnew" {
+			t.Errorf("it read %q", got)
+		}
+	})
+}
+
+// The manual's example, with an image that has only a shell and cat.
+func TestAProgramRunsInAnUnpackedImage(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("apptainer"); err != nil {
+		t.Skip("this machine has no apptainer")
+	}
+	image, dir := t.TempDir(), t.TempDir()
+	const unpack = `cd $0; mkdir -p bin etc tmp proc dev sys var/tmp; printf image >etc/name; touch etc/passwd etc/group
+		for tool in /bin/sh /bin/cat; do cp -L --parents $tool $(ldd $tool | grep -o '/[^ ]*') .; done`
+	assert.Must(0, exec.Command("sh", "-ec", unpack, image).Run())
+	write(t, dir+"/reco", "#!/bin/sh\ncat - reco.cfg geometry/barrel /etc/name; : >$BUTTERFLY_OUTPUT_DIR/a", 0o700)
+	write(t, dir+"/reco.cfg", "cuts ", 0o600)
+	write(t, dir+"/geometry/barrel", "barrel ", 0o600)
+	p := allowing(t, cluster.Program{
+		Script: `apptainer exec --bind "${PWD%/*},$BUTTERFLY_DIR" ` + image + " ./reco",
+		Dir:    dir, Copy: cluster.Paths{"reco", "reco.cfg"}, Link: cluster.Paths{"geometry"},
+	})
+	task := frameOf("hits ")
+	if output, err := p.run(t.Context(), "p", task); string(output) != "hits cuts barrel image" || len(task.made) != 1 {
+		t.Errorf("it gave %q and %d files: %v", output, len(task.made), err)
+	}
+}
+
 // Bugs 3346 and 4162.
 func TestStandardInputIsWhatTheProgramDeclares(t *testing.T) {
 	t.Parallel()

@@ -23,7 +23,7 @@ type habits struct {
 }
 
 // errDisturbed has a task run again at once, up to maxTries times.
-var errDisturbed = &handBack{work.LargeDir, "the worker has disturbed the program"}
+var errDisturbed = &handBack{work.LargeDir, "the program was disturbed"}
 
 func disturbed(why string) error { return fmt.Errorf("%w: %s", errDisturbed, why) }
 

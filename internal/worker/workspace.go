@@ -74,6 +74,9 @@ func (p *process) outdatedFor(in *installation, t *task) bool {
 
 // judge takes what a process's task ended with, and what its workspace shows. It returns the task's error.
 func (p *programs) judge(proc *process, t *task, err error) error {
+	if path := proc.listing.Swapped(); path != "" {
+		proc.void(disturbed(path + " was replaced while the program ran"))
+	}
 	if why := proc.abandoned.Load(); why != nil {
 		return *why
 	}

@@ -35,6 +35,13 @@ func stampOfOpen(file *os.File) stamp {
 	return stampOf(&s)
 }
 
+// inodeOf is zero for a path that leads nowhere.
+func inodeOf(path string) uint64 {
+	var s unix.Stat_t
+	_ = unix.Stat(path, &s)
+	return s.Ino
+}
+
 // A lister makes a Listing.
 type lister struct {
 	Listing
@@ -84,7 +91,7 @@ func (l *lister) list() (err error) {
 		}
 		l.addParents(name)
 		if i < len(l.source.Link) {
-			l.add(entry{name: name, kind: sharedLink, from: path})
+			l.add(entry{name, sharedLink, path, stamp{inode: inodeOf(path)}})
 		} else if err := l.addCopy(name, path, path); err != nil {
 			return err
 		}

@@ -86,6 +86,17 @@ func (l *Listing) Copied(yield func(name, path string) bool) {
 	}
 }
 
+// Swapped names a declared link whose file or directory has been replaced since it was listed, or is empty.
+// A task that has read through it meanwhile may have seen a mix of two versions.
+func (l *Listing) Swapped() string {
+	for _, e := range l.entries {
+		if e.kind == sharedLink && inodeOf(e.from) != e.inode {
+			return e.from
+		}
+	}
+	return ""
+}
+
 // LastChange is when a copied file was last written.
 func (l *Listing) LastChange() (last time.Time) {
 	for _, e := range l.entries {
