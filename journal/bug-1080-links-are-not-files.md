@@ -1,5 +1,7 @@
 # Bugs 1080 and 1081: two mends broke sound programs (open in part)
 
+**Bug 1080 has ended:** see [declared directories](declared-directories.md).
+
 An independent tester found both, within half an hour of the mends of [942](bug-942-tasks-shared-a-directory.md) and [864](bug-864-a-second-process-was-cut-off.md).
 
 **1080.** We had assumed that a link reads like its file. It does for `open`, but `find calib`, `grep -r` and `tar` gave empty or wrong outputs, all `ok`.

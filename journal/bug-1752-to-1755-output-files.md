@@ -2,6 +2,8 @@
 
 **Superseded:** see [the later entry](one-process-for-each-setup.md).
 
+**Bug 1755 has ended for a process that has one task:** see [declared directories](declared-directories.md).
+
 ## 1755: half a file was committed (partly mended)
 
 A background job wrote half a file, closed it and slept, and the program exited. The worker waited only for open files,

@@ -1,5 +1,7 @@
 # Bug 204: one pass's program changed a calibration file for another (open in part)
 
+**Other nodes' data is now protected, or the sandbox is refused:** see [declared directories](declared-directories.md).
+
 **How it showed.** A study ran `sed -i` on its file. The prompt pass had the same file, and 23 of 40 of its outputs were made from the edited bytes.
 
 **Cause.** All tasks share a worker's copy, which was checked only before each task, and only by times that a tool can set back.

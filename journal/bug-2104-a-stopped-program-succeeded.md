@@ -1,5 +1,7 @@
 # Bug 2104: a program that was told to stop had half an output committed (3182 is open)
 
+**No program now runs untraced unless it says so, and the rest of bug 3182 is a limit:** see [declared directories](declared-directories.md).
+
 **How it showed.** An independent test of the limits that the journal admits found it. A program caught SIGTERM, and exited 0 with half its output. Its worker got the signal 2 s later, and 2 of 2 short outputs were `ok`.
 
 **Cause.** The tracer saw the signal, but not who sent it. So it only held the result for 1.1 s, to see whether the worker was signalled too.

@@ -1,5 +1,7 @@
 # Bug 213: sound tasks were committed as failed (213 and 3401 are open)
 
+**Bug 3401 is mended:** see [declared directories](declared-directories.md).
+
 An independent review found these.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # Bug 2502: a sandboxed program read other workers' keys from Slurm (3402 is open)
 
+**Bug 3402 has ended:** see [declared directories](declared-directories.md).
+
 **Who found it.** An independent test of the limits that the documents admit.
 
 **How it showed.** A program ran `scontrol write batch_script`, and read the private keys of 2 of 2 jobs, one of them still queued.

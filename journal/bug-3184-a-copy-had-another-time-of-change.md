@@ -1,5 +1,7 @@
 # Bug 3184: a copy had another time of change (3403 is open)
 
+**Bug 3403 has ended:** see [declared directories](declared-directories.md).
+
 **Who found it.** A review of [the program's view](the-programs-view.md), before that was released.
 
 **How it showed.** Without an overlay, each file seemed to have been changed when the program first looked at it. So `max(files, key=os.path.getctime)` chose wrongly.

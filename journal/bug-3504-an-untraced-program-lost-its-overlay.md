@@ -1,5 +1,7 @@
 # Bug 3504: an untraced program with a large dir got no result (3405 is open)
 
+**Bug 3405 has ended:** see [declared directories](declared-directories.md).
+
 **Who found it.** An independent test of [the program's view](the-programs-view.md).
 
 **How it showed.** A build with `-fsanitize=address` was handed back for ever, since its `dir` was too large to copy.

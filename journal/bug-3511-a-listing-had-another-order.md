@@ -1,5 +1,7 @@
 # Bug 3511: a copy was listed in another order (partly mended)
 
+**Bug 3511 has ended:** see [declared directories](declared-directories.md).
+
 **Who found it.** An independent test of [the program's view](the-programs-view.md).
 
 **How it showed.** Without an overlay, `glob.glob(...)[0]` gave another file in each task, and later another than by hand.

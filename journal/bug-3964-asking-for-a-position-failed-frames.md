@@ -1,5 +1,7 @@
 # Bug 3964: a program that kept asking for its position had sound frames failed
 
+**The rest of 3964 has ended:** see [declared directories](declared-directories.md).
+
 **Who found it.** An independent test of the mend of [bug 3404](bug-3404-another-descriptor-had-no-position.md).
 
 **How it showed.** A loop with `tell()` took one second by hand, and outlasted a `timeout` of five on each fresh worker. Two of four equal frames were committed as `failed`.

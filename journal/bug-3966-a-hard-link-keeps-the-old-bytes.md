@@ -1,5 +1,7 @@
 # Bug 3966: two names of one file in `dir` came apart at a write (partly mended)
 
+**Bug 3966 has ended:** see [declared directories](declared-directories.md).
+
 **Who found it.** An independent test of the program's view. Earlier releases have it too.
 
 **How it showed.** `cards` and `fort.10` were one file. `echo new >cards; cat fort.10` printed the old bytes, and the result was `ok`.

@@ -1,5 +1,7 @@
 # Bug 3972: a task whose directory was renamed under it read nothing, or two versions (partly mended)
 
+**Bug 3972 has ended:** see [declared directories](declared-directories.md).
+
 **Who found it.** An independent test of the program's view.
 
 **How it showed.** A program with a copy worked in `calib/tpc`, while somebody renamed `calib` and put another in its place. By hand it stays in the old one. Under a worker it read from both, or found nothing, and was `ok`.

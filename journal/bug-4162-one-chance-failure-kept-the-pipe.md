@@ -1,5 +1,7 @@
 # Bug 4162: after one chance failure a program kept a pipe, which misled it (partly mended)
 
+**Bug 4162 has ended:** see [declared directories](declared-directories.md).
+
 **Who found it.** An independent test of the mends of bugs 3961 and 3973, which have the same root in bug 3346's mend.
 
 **How it showed.** One attempt failed by chance before it read its frame. From then on that worker gave the program a pipe. A script that read a header from `/dev/stdin` and then counted standard input got 99,984 bytes of 100,000, and was `ok`. Programs that test for a regular file took their other branch.

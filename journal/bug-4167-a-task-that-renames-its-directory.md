@@ -1,5 +1,7 @@
 # Bug 4167: a task that renames the real directory in which it works then finds it empty (open)
 
+**Bug 4167 has ended:** see [declared directories](declared-directories.md).
+
 **Who found it.** An independent test of [bug 4163](bug-4163-a-task-that-tidied-up-never-ended.md)'s mend. 74b17363 has it too.
 
 **How it shows.** A script with a copy of `dir` works in a job directory, renames that by its full path, and runs `cat hits | wc -l`. By hand it stays in the directory and counts 3. Under a worker it commits 0.

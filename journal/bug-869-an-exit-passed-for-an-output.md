@@ -1,5 +1,7 @@
 # Bug 869: a function that exited had an empty output committed as ok (open in part)
 
+**A failed stage now fails its task:** see [declared directories](declared-directories.md).
+
 **How it showed.** An independent tester found it. A function under `butterfly.serve` gave a frame up with `sys.exit()`. With one process a frame the result was `ok`, with no bytes. As a resident program, the same script failed the frame.
 
 **Cause.** Status 0 means success, and an output may be empty. `os._exit(0)`, a library's `exit(0)` or Fortran `STOP`, and `os.Exit(0)` under Go's `program.Serve` did the same.

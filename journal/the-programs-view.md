@@ -1,5 +1,7 @@
 # The program's view of its directory
 
+**This design is gone:** see [declared directories](declared-directories.md).
+
 It replaces [the mirror](bug-1080-links-are-not-files.md).
 
 ## The problem
