@@ -67,7 +67,9 @@ To wait helps only if the stop also reaches the worker, and results are held for
 
 ## The watch's own time (bug 3964)
 
-@@TIMEOUT@@
+Stops at paths, closes and positions are gone, but a program can still stop often: 100,000 seeks to a file's start took 2.8 s, or 28 µs each.
+So the watch adds up the time in which it handles each stop, and 50 µs for the switches, and a task's `timeout` is extended by that. A program that loops on such calls would never meet it. At ten times its `timeout` it is handed back, with the line that turns the watch off, and does not count as failed.
+Only to repeat a slowed task, as before, would not help now that the second run has the same stops. `TestTheWatchsOwnTimeDoesNotCountTowardsTheTimeout` failed first.
 
 ## Weak sandboxes (bugs 204 and 3402)
 

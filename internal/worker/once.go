@@ -54,6 +54,7 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 		return nil, err
 	}
 	t.process = proc
+	t.discountWatch(proc)
 	defer proc.stop()
 	defer context.AfterFunc(ctx, proc.stop)()
 

@@ -68,6 +68,7 @@ func (p *programs) runResident(ctx context.Context, in *installation, t *task) (
 
 // feed gives a task to a resident process, which is idle afterwards if it is still alive.
 func (p *programs) feed(ctx context.Context, name string, r *resident, t *task) ([]byte, error) {
+	t.discountWatch(r.process)
 	output, err := r.feed(ctx, t, p.maxOutput(name))
 	err = r.checkWear(r.checkEnd(t, r.family.Losses(), err))
 	t.process, t.log, err = r.process, r.stderr.take(), p.judge(r.process, t, err)

@@ -58,6 +58,7 @@ type process struct {
 
 	// How it was started, and whether that has turned out to be wrong. See watched.go.
 	watched, unconfined bool
+	held                watch.Stopwatch
 	watchesReads        bool
 	pipesOutput         bool        // its standard output is that of one task
 	hasPrinted          atomic.Bool // set before the first byte is taken from that
@@ -142,7 +143,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 	go proc.startAgainAt(hang)
 	if proc.watched {
 		proc.watchesReads = proc.build.readsSignals.Load()
-		go watch.Serve(cmd.Process.Pid, proc.watcher, proc.watchesReads, proc.note)
+		go watch.Serve(cmd.Process.Pid, proc.watcher, proc.watchesReads, &proc.held, proc.note)
 	}
 	return proc, nil
 }

@@ -93,6 +93,7 @@ func (p *programs) tryShared(
 // feedShared names a task's directory and its log, feeds it, and then reads those. The program makes them if it has
 // any use for them. Without a log of its own, the task gets all that the process printed meanwhile.
 func (p *programs) feedShared(ctx context.Context, h *sharedProcess, t *task, seeOff func(*os.File)) ([]byte, error) {
+	t.discountWatch(h.process)
 	name := t.installation.name
 	base := filepath.Join(p.scratch.inputsDir(name), filepath.Base(p.scratch.newPath()))
 	dir, logFile := base+".out", base+".log"

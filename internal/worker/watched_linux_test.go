@@ -1,12 +1,14 @@
 package worker
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -58,6 +60,20 @@ func TestAProgramWorksAsIfItWereNotWatched(t *testing.T) {
 				t.Errorf("the output is %q: %v", output, err)
 			}
 		})
+	}
+}
+
+// Bug 3964. The first program outlasts its timeout, and spends most of that time in the watch.
+func TestTheWatchsOwnTimeDoesNotCountTowardsTheTimeout(t *testing.T) {
+	const seeks = `perl -MTime::HiRes=time -e 'open F, "/etc/passwd"; $end = time + 2;
+		sysseek F, 0, 0 while time < $end'`
+	for line, sound := range map[string]bool{seeks: true, "sleep 999": false, "while sleep 0.1; do :; done": false} {
+		spec := script(line)
+		spec.Timeout = 1500 * time.Millisecond
+		_, _, err := allowing(t, spec).runBuild(t.Context(), "p", "", frameOf(""))
+		if sound && err != nil || !sound && !errors.Is(err, errTimeout) {
+			t.Errorf("%s gave %v", line, err)
+		}
 	}
 }
 

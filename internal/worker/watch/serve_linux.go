@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -24,7 +25,7 @@ const (
 // With reads, signals that are read from a descriptor are told too, for which every read must stop.
 //
 // Any thread's wait could take one of their stops from Serve. So nobody else may wait for one until it has ended.
-func Serve(child int, gate *os.File, reads bool, note func(Event)) {
+func Serve(child int, gate *os.File, reads bool, held *Stopwatch, note func(Event)) {
 	runtime.LockOSThread() // a tracer is a thread
 	defer runtime.UnlockOSThread()
 	err := ptrace(unix.PTRACE_SEIZE, child, 0, options)
@@ -35,7 +36,7 @@ func Serve(child int, gate *os.File, reads bool, note func(Event)) {
 		note(Event{Kind: Ends, Thread: child})
 		return
 	}
-	t := &tracer{note: note, living: map[int]bool{child: true}, readings: map[int]call{}}
+	t := &tracer{note: note, held: held, living: map[int]bool{child: true}, readings: map[int]call{}}
 	for t.next() {
 	}
 }
@@ -43,6 +44,7 @@ func Serve(child int, gate *os.File, reads bool, note func(Event)) {
 // A tracer follows one program.
 type tracer struct {
 	note   func(Event)
+	held   *Stopwatch
 	living map[int]bool // its threads
 	ended  recent[int]
 	sent   recent[sending]
@@ -76,6 +78,7 @@ func (t *tracer) next() bool {
 	if err := unix.Waitid(unix.P_ALL, 0, &info, unix.WEXITED|unix.WNOWAIT|ownTracees, nil); err != nil {
 		return err == unix.EINTR
 	}
+	defer t.count(time.Now())
 	c := (*change)(unsafe.Pointer(&info))
 	if thread := int(c.thread); c.code == trapped {
 		t.meet(thread)
@@ -95,6 +98,12 @@ func (t *tracer) next() bool {
 		_, _ = unix.Wait4(thread, nil, unix.WNOHANG|ownTracees, nil) // its parent hears of it only now
 	}
 	return true
+}
+
+// count is called when a stop has been handled.
+func (t *tracer) count(began time.Time) {
+	const switches = 50 * time.Microsecond // to the tracer and back; a whole brief stop was measured at 28
+	t.held.total.Add(int64(time.Since(began) + switches))
 }
 
 // stopped tells why a thread has stopped, and returns how it is to go on.

@@ -5,4 +5,4 @@ package watch
 import "os"
 
 // Serve has nothing to tell here.
-func Serve(int, *os.File, bool, func(Event)) {}
+func Serve(int, *os.File, bool, *Stopwatch, func(Event)) {}
