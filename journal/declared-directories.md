@@ -75,7 +75,8 @@ Only to repeat a slowed task, as before, would not help now that the second run 
 
 The plan was to refuse Landlock wherever another node has data on the machine. But a worker also falls back on Landlock to keep a privately mounted disk unmountable, so that would have refused sound machines.
 So Landlock now protects those directories, with the same walk that hides the secrets. Its price is that no file can be made in a directory above them, which is why it protects neither links nor other workers' scratch: those lie below `/tmp` or `$HOME`.
-Three cases are left, and are refused unless the program has `weak_sandbox`. [The manual](../docs/security.md#the-programs-sandbox) lists them.
+Namespaces left out a data directory below a disk's mount point, since a mount on it would keep the disk from being unmounted. I first refused that, and the verification's clusters did not start. Now that whole disk is read-only, which takes no new mount.
+Two cases are left, and are refused unless the program has `weak_sandbox`. [The manual](../docs/security.md#the-programs-sandbox) lists them.
 A program can still change the scratch files of a worker that started later or has another `$TMPDIR`, and whatever else its user can. That part of 204 is open.
 
 ## The upgrade

@@ -29,20 +29,33 @@ func (s *Sandbox) wouldPinData() bool {
 
 // Protect makes other nodes' data read-only to the programs that start from now on, and with Namespaces other workers'
 // scratch too. The paths must lead through no link, since it looks at none of them: they may hang.
-// Namespaces leave out the worker's own scratch, and any directory whose mount would keep a disk from being unmounted.
+//
+// A mount on a directory would keep its disk from being unmounted, unless the worker keeps that in use anyway.
+// So Namespaces make the whole of such a disk read-only for data, and leave such a scratch alone.
 func (s *Sandbox) Protect(data, scratches []string, scratch string) {
 	points, _ := s.readMounts()
 	own := existing([]string{scratch})
 	inUse := append(existing(s.hidden), own...)
-	mounted := slices.DeleteFunc(slices.Concat(data, scratches), func(dir string) bool {
+	cover := func(dir string) string {
 		disk := dir
 		for disk != "/" && !slices.Contains(points, disk) {
 			disk = filepath.Dir(disk)
 		}
-		stays := slices.ContainsFunc(inUse, func(path string) bool { return launcher.Within(disk, path) })
-		return slices.Contains(own, dir) || disk != dir && !stays
-	})
-	s.neighbours.Store(&neighbours{data, mounted})
+		if slices.ContainsFunc(inUse, func(path string) bool { return launcher.Within(disk, path) }) {
+			return dir
+		}
+		return disk
+	}
+	n := &neighbours{data: data}
+	for _, dir := range data {
+		n.mounted = append(n.mounted, cover(dir))
+	}
+	for _, dir := range scratches {
+		if cover(dir) == dir && !slices.Contains(own, dir) {
+			n.mounted = append(n.mounted, dir)
+		}
+	}
+	s.neighbours.Store(n)
 }
 
 // kindNow is the kind that a program gets if it starts now.
@@ -65,13 +78,9 @@ func (s *Sandbox) Weakness() error {
 				"turn on user namespaces",
 		)
 	}
-	for _, dir := range n.data {
-		if kind == Landlock && landlockVersion() < launcher.KnowsTruncation {
-			return fmt.Errorf("this kernel's Landlock cannot keep a program from emptying the files in %s; "+
-				"turn on user namespaces, or run the worker on another machine", dir)
-		} else if kind == Namespaces && !slices.Contains(n.mounted, dir) {
-			return fmt.Errorf("a program could change the data in %s; make that directory a mount point", dir)
-		}
+	if kind == Landlock && len(n.data) > 0 && landlockVersion() < launcher.KnowsTruncation {
+		return fmt.Errorf("this kernel's Landlock cannot keep a program from emptying the files in %s; "+
+			"turn on user namespaces, or run the worker on another machine", n.data[0])
 	}
 	return nil
 }

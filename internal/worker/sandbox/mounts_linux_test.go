@@ -17,12 +17,12 @@ import (
 )
 
 func TestAProgramDoesNotKeepADataDiskMounted(t *testing.T) {
-	unmountUnderAProgram(t, unix.MS_PRIVATE, "touch $0/x && echo written") // bug 204: it gets Landlock
+	unmountUnderAProgram(t, unix.MS_PRIVATE, "touch $0/keeper/x && echo written") // bug 204: it gets Landlock
 }
 
 // Bug 204.
 func TestAProtectedDataDiskCanBeUnmounted(t *testing.T) {
-	unmountUnderAProgram(t, unix.MS_SHARED, "touch $0/x && echo written")
+	unmountUnderAProgram(t, unix.MS_SHARED, "touch $0/x $0/keeper/x; ls $0/x $0/keeper/x")
 }
 
 // unmountUnderAProgram has that run a line first, which must print nothing. $0 is the disk.
@@ -50,7 +50,7 @@ func unmountUnderAProgram(t *testing.T, propagation uintptr, line string) {
 	os.WriteFile(key, []byte("secret\n"), 0o600)
 
 	assert.Must(0, os.Mkdir(data+"/keeper", 0o700))
-	s.Protect([]string{data, data + "/keeper"}, nil, t.TempDir())
+	s.Protect([]string{data + "/keeper"}, []string{data + "/keeper"}, t.TempDir())
 	program := exec.Command("sh", "-c", line+"; cat "+key+"; echo started; read end", data)
 	admit := s.Confine(program, Task{})
 	stdin, _ := program.StdinPipe()
@@ -93,7 +93,7 @@ func TestLandlockProtectsOtherNodesData(t *testing.T) {
 // Bugs 204 and 3402.
 func TestEachWeaknessIsNamed(t *testing.T) {
 	defer func(real func() int) { landlockVersion = real }(landlockVersion)
-	const onAnotherDisk, mountPoint = "/proc/1", "/"
+	some := []string{t.TempDir()}
 	for _, c := range []struct {
 		kind    Kind
 		version int
@@ -105,10 +105,9 @@ func TestEachWeaknessIsNamed(t *testing.T) {
 		{Landlock, 9, true, nil, false},
 		{Namespaces, 8, true, nil, false},
 		{Landlock, 2, false, nil, false},
-		{Landlock, 2, false, []string{mountPoint}, true},
-		{Landlock, 3, false, []string{onAnotherDisk}, false},
-		{Namespaces, 9, false, []string{onAnotherDisk}, true},
-		{Namespaces, 9, false, []string{mountPoint}, false},
+		{Landlock, 2, false, some, true},
+		{Landlock, 3, false, some, false},
+		{Namespaces, 2, false, some, false},
 	} {
 		landlockVersion = func() int { return c.version }
 		s := &Sandbox{Kind: c.kind, GuardsSockets: c.slurm}

@@ -49,7 +49,7 @@ type Sandbox struct {
 // neighbours are other nodes' directories on this machine.
 type neighbours struct {
 	data []string
-	// mounted are those of data, and of other workers' scratch, that Namespaces can make read-only.
+	// mounted are the paths that Namespaces make read-only, for data and for other workers' scratch.
 	mounted []string
 }
 
