@@ -14,9 +14,9 @@ type Extent struct {
 	// From is the stream's first frame, and To is one more than its last.
 	From *uint32 `json:"from,omitempty"`
 	To   *uint32 `json:"to,omitempty"`
-	// Force takes the frames that have been offered outside the extent for misnumbered ones. They are still kept, listed
-	// and processed, but the numbers between them and the extent are no longer owed. It is off because that would hide a
-	// real gap. Only CorrectExtent takes it. See journal/extents.md.
+	// Force takes the frames that have been offered outside the extent for misnumbered ones. They are still kept,
+	// listed and processed, but the numbers between them and the extent are no longer owed. It is off because that
+	// would hide a real gap. Only CorrectExtent takes it. See journal/extents.md.
 	Force bool `json:"force,omitempty"`
 }
 
@@ -26,8 +26,8 @@ func (c *Client) StateExtent(ctx context.Context, run uint64, stream string, ext
 	return c.putExtent(ctx, run, stream, extent, true)
 }
 
-// CorrectExtent is StateExtent for run control, and also changes ends that have been stated. The detector's token cannot
-// do that.
+// CorrectExtent is StateExtent for run control, and also changes ends that have been stated. The detector's token
+// cannot do that.
 func (c *Client) CorrectExtent(ctx context.Context, run uint64, stream string, extent Extent) (Extent, error) {
 	return c.putExtent(ctx, run, stream, extent, false)
 }

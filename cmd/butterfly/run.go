@@ -23,7 +23,8 @@ func init() {
 		Use: "run", Short: "Start, end, tag, list and delete runs", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(runStartCommand(), runEndCommand(), runExtentCommand(), runListCommand(), runDeleteCommand(), runRestoreCommand(),
+	cmd.AddCommand(runStartCommand(), runEndCommand(), runExtentCommand(), runListCommand(),
+		runDeleteCommand(), runRestoreCommand(),
 		runChangeCommand("reopen", "Withdraw the end of a run that was ended by mistake", "open", (*client.Client).ReopenRun),
 		runChangeCommand("undelete", "Bring back a deleted run and its results, while its grace lasts", "kept", (*client.Client).UndeleteRun))
 	cmd.AddCommand(runRecallCommand(),

@@ -46,13 +46,15 @@ The detector's token can state each end once. Changing one takes another token w
 			return err
 		}
 		if asked.From != nil && *now.From != *from || asked.To != nil && *now.To != *to {
-			fmt.Fprintln(s.notes, "Note: frames outside the extent have widened it. If they were misnumbered, add --force.")
+			fmt.Fprintln(s.notes,
+				"Note: frames outside the extent have widened it. If they were misnumbered, add --force.")
 		}
 		return s.print(now, func(w io.Writer) {
 			if now.To == nil {
 				fmt.Fprintf(w, "Stream %s owes run %d its frames from %d on.\n", stream, run, *now.From)
 			} else {
-				fmt.Fprintf(w, "Stream %s owes run %d %d frames, from %d on.\n", stream, run, *now.To-*now.From, *now.From)
+				fmt.Fprintf(w, "Stream %s owes run %d %d frames, from %d on.\n",
+					stream, run, *now.To-*now.From, *now.From)
 			}
 		})
 	})

@@ -43,8 +43,8 @@ type Run struct {
 	Parameters map[string]string `json:"parameters,omitempty"`
 	OtherKeys  json.RawMessage   `json:"other_keys,omitempty"`
 	Streams    []string          `json:"streams"`
-	// Joined has the length of each stream that has an extent of its own, or that the run did not begin with. Its frames
-	// need not begin at 0: it owed those that its bundles have, or list as lost.
+	// Joined has the length of each stream that has an extent of its own, or that the run did not begin with. Its
+	// frames need not begin at 0: it owed those that its bundles have, or list as lost.
 	Joined map[string]uint32 `json:"joined,omitempty"`
 	// Frames is the length of every other stream. A frame from there on was sent beyond the run's end.
 	Frames uint32 `json:"frames"`

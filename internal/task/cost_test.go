@@ -19,10 +19,14 @@ func TestNoReadyTaskHasTooManyInputs(t *testing.T) {
 		"a whole run that has reached the highest frame": {specs: []client.PassSpec{whole}},
 		"a long part of an open run":                     {specs: []client.PassSpec{{Frames: set("0-39999")}, whole}},
 		"a short part, late in it":                       {specs: []client.PassSpec{{Frames: set("500000-500009")}, whole}, ready: true},
-		"a short part that a scope cannot number":        {specs: []client.PassSpec{{Frames: set("0,4000000000")}, whole}},
-		"one frame with a high number":                   {specs: []client.PassSpec{{Frames: set("4000000000")}, whole}, ready: true},
-		"the longest span":                               {specs: []client.PassSpec{{Groups: whole.Groups, Span: span(MaxInputs / 2)}}, ready: true},
-		"the same, once a stream has joined":             {specs: []client.PassSpec{{Groups: whole.Groups, Span: span(MaxInputs / 2)}}, late: []string{"a2"}},
+		"a short part that a scope cannot number": {
+			specs: []client.PassSpec{{Frames: set("0,4000000000")}, whole},
+		},
+		"one frame with a high number": {
+			specs: []client.PassSpec{{Frames: set("4000000000")}, whole}, ready: true,
+		},
+		"the longest span":                   {specs: []client.PassSpec{{Groups: whole.Groups, Span: span(MaxInputs / 2)}}, ready: true},
+		"the same, once a stream has joined": {specs: []client.PassSpec{{Groups: whole.Groups, Span: span(MaxInputs / 2)}}, late: []string{"a2"}},
 	} {
 		plan := last(t, streams, c.specs...).WithStreams(slices.Concat(streams, c.late))
 		g := plan.Group("all", Endless, func(frame.Series) Supply { return Supply{Missing: frame.Span(0, frame.MaxN+1)} })

@@ -133,7 +133,8 @@ func (p Plan) Lacks(task frame.Key, scope work.Scope, owed Owed, exists func(fra
 		if i, given := slices.BinarySearchFunc(had, source, frame.Series.Compare); given {
 			without = without.Minus(p.given(task, scope, i, absent))
 		}
-		if without = without.Intersect(p.expected(source, owed)); !without.Empty() && !without.Intersect(exists(source)).Empty() {
+		without = without.Intersect(p.expected(source, owed))
+		if !without.Empty() && !without.Intersect(exists(source)).Empty() {
 			return true
 		}
 	}
@@ -150,7 +151,8 @@ func (p Plan) FallsShort(task frame.Key, scope work.Scope, owed Owed) bool {
 	}
 	outside := scope.NotOwed()
 	for i, source := range p.sources(task.Stream, strings.Fields(scope.Joined)) {
-		if !p.expected(source, owed).Intersect(spanOf(task.N, p.width)).Minus(p.given(task, scope, i, outside)).Empty() {
+		inputs := p.expected(source, owed).Intersect(spanOf(task.N, p.width))
+		if !inputs.Minus(p.given(task, scope, i, outside)).Empty() {
 			return true
 		}
 	}

@@ -427,7 +427,7 @@ func (p Plan) Tasks(group string, owed Owed) frame.Set {
 	return p.Select(group, touching(inputs, p.width))
 }
 
-// InWholeSpans is the frames that an open run's streams have reached, without those of a last span that is not yet full.
+// InWholeSpans is the frames that an open run's streams have reached, without those of a last span that is not full.
 func (p Plan) InWholeSpans(owed Owed, known func(stream string) uint32) Owed {
 	return func(stream string) frame.Set {
 		return owed(stream).Intersect(frame.Span(0, known(stream)/p.span*p.span))

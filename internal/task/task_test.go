@@ -143,7 +143,8 @@ func TestMistakesInAChainAreNamed(t *testing.T) {
 
 func TestAWholeRunMayTurnOutTooLarge(t *testing.T) {
 	whole := client.PassSpec{Groups: groups{"all": {"*"}}, Span: span(0)}
-	if last(t, streams, whole).TooLarge(streams, ended(36_000)) == nil || last(t, streams, client.PassSpec{Span: span(2)}, whole).TooLarge(streams, ended(36_000)) != nil {
+	if last(t, streams, whole).TooLarge(streams, ended(36_000)) == nil ||
+		last(t, streams, client.PassSpec{Span: span(2)}, whole).TooLarge(streams, ended(36_000)) != nil {
 		t.Error("108,000 inputs are too many, and 54,000 are not")
 	}
 }

@@ -1,15 +1,18 @@
 package e2e
 
 import (
+	"cmp"
 	"net/http"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
 func TestStreamsOfDifferentLengthsAndHighNumbersLoseNothing(t *testing.T) {
@@ -94,7 +97,30 @@ func TestTheDetectorStatesEachEndOnce(t *testing.T) {
 			t.Errorf("step %d gets %v, and should get %d", i, err, step.status)
 		}
 	}
-	if _, err := s.client.StateExtent(t.Context(), 1, "s000", client.Extent{To: n(7)}); client.StatusOf(err) != http.StatusConflict {
+	_, err := s.client.StateExtent(t.Context(), 1, "s000", client.Extent{To: n(7)})
+	if client.StatusOf(err) != http.StatusConflict {
 		t.Errorf("a sender with the admin's token gets %v for a second end", err)
+	}
+}
+
+// The run stays open, and the deadline is a quarter of an hour, so no wait runs out.
+func TestNoTaskWaitsForNumbersOutsideAnExtent(t *testing.T) {
+	u := withTasks(t, func(c *cluster.Config) {
+		all := map[string][]string{"all": {"*"}}
+		c.Passes = map[string]cluster.Pass{
+			client.Prompt: {Program: "list", Groups: all, Files: map[string]string{"gains": "newest:cal"}},
+			"cal":         {Program: "list", Groups: all, Span: new(uint32(2))},
+		}
+	})
+	u.expect(0, "run start 1 --streams a0,b0")
+	u.expect(0, "run extent 1 a0 --from 500000")
+	u.expect(0, "run extent 1 b0 --from 500001 --to 500002")
+	u.send(1, "a0", 500000, 5)
+	u.send(1, "b0", 500001, 1)
+	u.eventually(0, "results 1", "all 500004 ok")
+	results := u.requireResults("1", "all/500000:ok-0 all/500001:ok-0 all/500002:ok-0 all/500003:ok-0 all/500004:ok-0")
+	last := slices.MaxFunc(results, func(a, b client.Result) int { return cmp.Compare(a.Frame, b.Frame) })
+	if path := last.Files["gains"].Path; !strings.HasSuffix(path, "/500002") {
+		t.Errorf("the last task has the calibration %q", path)
 	}
 }

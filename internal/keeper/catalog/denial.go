@@ -107,7 +107,8 @@ func (v *View) RecordFor(role cluster.Role, name frame.Series) inventory.Record 
 // on to that site.
 func (v *View) MayLackFrames(name frame.Series) bool {
 	run, _ := v.Run(name.Run)
-	if sum := v.Summary(name); run.Ended && sum.Expected().Minus(v.Record(name).Seen).Minus(sum.Lost).Empty() || run.Settled {
+	sum := v.Summary(name)
+	if run.Ended && sum.Expected().Minus(v.Record(name).Seen).Minus(sum.Lost).Empty() || run.Settled {
 		return false
 	}
 	silentSince, silent := v.siteSilentSince()

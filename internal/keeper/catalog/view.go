@@ -263,7 +263,8 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	}
 	merged := latest.Expected()
 	forked := merged.Forked != r.record.Forked
-	if was := r.record; was.Ended && (!merged.Ended || merged.Frames != was.Frames || merged.Corrections != was.Corrections) {
+	was := r.record
+	if was.Ended && (!merged.Ended || merged.Frames != was.Frames || merged.Corrections != was.Corrections) {
 		v.corrected = append(v.corrected, id)
 	}
 	v.countUnopened(r.record, merged)

@@ -39,6 +39,14 @@ func (d *detector) sends(seconds int, streams ...int) {
 	}
 }
 
+func TestAStreamThatHasReachedItsOwnEndMayBeSilent(t *testing.T) {
+	d := newDetector(t, time.Second)
+	d.sends(30, 0, 1)
+	d.streams[1].Finished = true
+	d.sends(60, 0)
+	d.troubles()
+}
+
 func TestSilenceInAnOpenRunIsNews(t *testing.T) {
 	d := newDetector(t, time.Second)
 	d.sends(30, 0, 1)

@@ -255,7 +255,7 @@ func (m *Manager) newestIn(ctx context.Context, run placedRun, name string, c ch
 			return "", "", err
 		}
 	}
-	if !pass.Over() && pass.Unknown == 0 && c.mayWait {
+	if !doneForNow(pass) && c.mayWait {
 		return "", "", errUnfinished
 	}
 	if !pass.Complete && (plan.OverWholeRun() || pass.State != client.Running) {

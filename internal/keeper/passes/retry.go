@@ -99,7 +99,7 @@ func (m *Manager) mayRetry(run client.Run, pass client.Pass, known []results.Pas
 			continue
 		}
 		if !slices.ContainsFunc(run.Passes, func(counted client.Pass) bool {
-			return counted.Name == p.Name && (counted.Done >= counted.Due || counted.Over() || counted.Unknown > 0)
+			return counted.Name == p.Name && (counted.Done >= counted.Due || doneForNow(counted))
 		}) {
 			return false
 		}
@@ -109,6 +109,9 @@ func (m *Manager) mayRetry(run client.Run, pass client.Pass, known []results.Pas
 	}
 	return retries < maxRetries && m.db.Control(pass.Run, pass.Name).Halted() == nil && m.db.Problem() == nil
 }
+
+// doneForNow reports whether a pass is over, or has done all that it can without a silent buffer's frames.
+func doneForNow(p client.Pass) bool { return p.Over() || p.Unknown > 0 }
 
 // retry begins a retry of the tasks that pick chooses in each of a pass's series, if there are any.
 func (m *Manager) retry(

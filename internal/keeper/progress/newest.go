@@ -24,7 +24,8 @@ func (tr *Tracker) notes(p results.Pass) (notes []string) {
 		}
 		if r, rolls := rolling[name]; rolls && !r.PassedOver().Intersect(owed).Empty() {
 			notes = append(notes, fmt.Sprintf("it kept an older file %s after the frames %.200s, "+
-				"since pass %s had no whole output of those in time", name, r.PassedOver().Intersect(owed), r.Source.Name))
+				"since pass %s had no whole output of those in time",
+				name, r.PassedOver().Intersect(owed), r.Source.Name))
 		}
 		if r, rolls := rolling[name]; rolls && !r.Withdrawn().Empty() {
 			notes = append(notes, fmt.Sprintf("it went back to an older file %s after the frames %.200s, "+

@@ -30,7 +30,8 @@ func (m *Manager) PutExtent(w http.ResponseWriter, r *http.Request, t request.Ta
 	}
 	corrects := m.mayCorrectExtents(r)
 	if asked.Force && !corrects {
-		return wire.Errorf(http.StatusForbidden, "only run control may force an extent, and not with the detector's token")
+		return wire.Errorf(http.StatusForbidden,
+			"only run control may force an extent, and not with the detector's token")
 	}
 	name := frame.Series{Run: t.Run, Stream: r.PathValue("stream")}
 	if !slices.Contains(m.Config.Streams(), name.Stream) && !slices.Contains(m.watch.StreamsOf(t.Run), name.Stream) {

@@ -72,12 +72,15 @@ func NewMap(run uint64, record inventory.RunRecord, streams []Stream, view frame
 	if m.Losses = losses(streams); len(m.Losses) > maxLosses {
 		m.Losses, m.MoreLosses = m.Losses[:maxLosses], len(m.Losses)-maxLosses
 	}
+	var expected frame.Set
 	for _, s := range streams {
-		m.Known = max(m.Known, s.Known)
+		m.Known, expected = max(m.Known, s.Known), expected.Union(s.Expected())
 	}
 	m.From, m.To = view.From, view.To
 	if m.From >= m.To {
-		m.From, m.To = 0, max(m.Known, 1)
+		if m.From, m.To = 0, max(m.Known, 1); !expected.Empty() {
+			m.From = expected[0].From
+		}
 	}
 	for _, s := range streams {
 		m.Rows = append(m.Rows, Row{s.Name, [3]Layers{m.layers(s.at(0)), m.layers(s.at(1)), m.layers(s.results())}})
