@@ -158,7 +158,8 @@ func taskInputs(h *history, v *Verdict) {
 	})
 }
 
-// taskMissing: a task does without an input only if that has failed or was lost. Its result counts those,
+// taskMissing: a task does without an input only if that has failed, was lost or was overdue.
+// Its result counts those,
 // and in the end is marked as incomplete if, and only if, one of them has turned up, or it read, or did without, a result of which that is true.
 func taskMissing(h *history, v *Verdict) {
 	tasks, first, turnedUp := h.tasks(), h.firstResults(), map[task]bool{}
@@ -179,8 +180,9 @@ func taskMissing(h *history, v *Verdict) {
 			input, f := tasks[t][i], h.frame(got.Key)
 			lost := got.Missing == "lost" && !h.gathers(input.pass) && h.mayHaveBeenLost(f, o.Started)
 			failed := got.Missing == "failed" && f.results[input.pass].Status == "failed"
-			v.require(lost || failed, e.To, "%s was told that %s is %s", t, input, got.Missing)
-			turnedUp[t] = turnedUp[t] || lost && h.survived(f)
+			unknown := got.Missing == "unknown" && h.mayHaveBeenOverdue(got.Frame, o.Started)
+			v.require(lost || failed || unknown, e.To, "%s was told that %s is %s", t, input, got.Missing)
+			turnedUp[t] = turnedUp[t] || lost && h.survived(f) || unknown && h.came(input)
 		}
 		v.require(first[t].Missing == missing, e.To, "%s did without %d inputs, and its result counts %d", t, missing, first[t].Missing)
 	})
@@ -201,6 +203,28 @@ func taskMissing(h *history, v *Verdict) {
 	}
 }
 
+// overdueAfter is a third of the deadline of the part that has tasks. They must wait for nearly half of it.
+const overdueAfter = 20 * time.Second
+
+// mayHaveBeenOverdue says whether some stream had sent a frame of this number long enough before some time.
+func (h *history) mayHaveBeenOverdue(n int, at time.Time) bool {
+	for stream := range h.Streams {
+		if f := h.frame(record.Key{Stream: stream, Frame: n}); len(f.puts) > 0 && at.Sub(f.puts[0].From) >= overdueAfter {
+			return true
+		}
+	}
+	return false
+}
+
+// came says whether an input could be read in the end. Every task of a gathering pass gets an output.
+func (h *history) came(input task) bool {
+	if h.gathers(input.pass) {
+		return true
+	}
+	f := h.frame(input.Key)
+	return h.survived(f) && f.results[input.pass].Status != "failed"
+}
+
 // mayHaveBeenLost says whether a frame could rightly have had a loss record at some time. If it survives, it must have come so late
 // that there was time for one, and not so long before then that the keeper would have heard.
 func (h *history) mayHaveBeenLost(f *frame, at time.Time) bool {
@@ -217,7 +241,7 @@ func (h *history) mayHaveBeenLost(f *frame, at time.Time) bool {
 		}
 	}
 	unheard := put.To.Add(inTransit).After(at) || h.faulty(record.Span{From: put.From, To: at}, anyFault)
-	return put.To.After(due.Add(leastWait)) && unheard
+	return put.To.After(due.Add(overdueAfter)) && unheard
 }
 
 // taskFiles: every task found its pass's files, with their bytes.
