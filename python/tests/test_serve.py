@@ -215,3 +215,13 @@ def test_the_guides_shared_program_sees_a_tool_fail(tmp_path: Path) -> None:
     script = physics + "def serve(frames, answers):\n" + textwrap.indent(loop[loop.index("for line in frames") :], "    ") + shared
     with started("shared", script, tmp_path) as give:
         assert give(tool="echo")() == "\n" and "CalledProcessError" in give(tool="false")()
+
+
+@pytest.mark.parametrize("lasting", ["Manager()", "Pool(1)"])
+def test_a_resident_task_may_start_what_python_would_shut_down_at_its_exit(lasting: str, tmp_path: Path) -> None:
+    script = f"""import multiprocessing, signal
+kept = []
+signal.alarm(30)
+butterfly.serve(lambda _: kept.append(multiprocessing.{lasting}) or b'done')"""
+    with started("resident", script, tmp_path) as give:
+        assert give()() == "done"

@@ -566,9 +566,11 @@ def _await_children() -> None:
 
 
 def _is_of_a_pool(job: Any) -> bool:
-    """An executor's threads and processes last until it is shut down. Its futures say when they are idle."""
+    """An executor's threads and processes last until it is shut down, and so does a manager's process, by its finalizer."""
     if not isinstance(job, threading.Thread):
-        return any(job.pid in getattr(thread, "processes", ()) for thread in threading.enumerate())
+        finalizers = list(sys.modules["multiprocessing.util"]._finalizer_registry.values())
+        is_finalized = any(argument is job for finalizer in finalizers for argument in finalizer._args or ())
+        return is_finalized or any(job.pid in getattr(thread, "processes", ()) for thread in threading.enumerate())
     return hasattr(job, "processes") or job in sys.modules["concurrent.futures.thread"]._threads_queues
 
 
