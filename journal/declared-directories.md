@@ -29,7 +29,6 @@ These are from three cores of a machine with a load above 100, so only CPU time 
 | | 8af883bb | Now |
 |---|---|---|
 | CPU for `true`, with namespaces and the watch, scratch in memory (`BenchmarkStart`, 3 runs of 200) | 7.07, 6.95, 7.12 ms | 5.93, 6.03, 5.95 ms |
-@@BENCH@@
 | Lines of `internal/worker` without tests, after this change alone | 11,016 | 8,158, with `try` |
 
 The aim of 7,000 lines was missed. The watch and `family` still have about 1,600, and the sandbox 950.
@@ -68,7 +67,7 @@ To wait helps only if the stop also reaches the worker, and results are held for
 ## The watch's own time (bug 3964)
 
 Stops at paths, closes and positions are gone, but a program can still stop often: 100,000 seeks to a file's start took 2.8 s, or 28 µs each.
-So the watch adds up the time in which it handles each stop, and 50 µs for the switches, and a task's `timeout` is extended by that. A program that loops on such calls would never meet it. At ten times its `timeout` it is handed back, with the line that turns the watch off, and does not count as failed.
+So the watch adds up the time in which it handles each stop, 50 µs for the switches, and twice its own thread's wait for a processor. Without that last part, the new test failed on a loaded machine. A task's `timeout` is extended by that. A program that loops on such calls would never meet it. At ten times its `timeout` it is handed back, with the line that turns the watch off, and does not count as failed.
 Only to repeat a slowed task, as before, would not help now that the second run has the same stops. `TestTheWatchsOwnTimeDoesNotCountTowardsTheTimeout` failed first.
 
 ## Weak sandboxes (bugs 204 and 3402)

@@ -36,6 +36,9 @@ func Serve(child int, gate *os.File, reads bool, held *Stopwatch, note func(Even
 		note(Event{Kind: Ends, Thread: child})
 		return
 	}
+	held.queuedBefore.Store(queuedTime(int64(unix.Gettid())))
+	held.tracer.Store(int64(unix.Gettid()))
+	defer held.tracer.Store(0)
 	t := &tracer{note: note, held: held, living: map[int]bool{child: true}, readings: map[int]call{}}
 	for t.next() {
 	}
@@ -103,7 +106,7 @@ func (t *tracer) next() bool {
 // count is called when a stop has been handled.
 func (t *tracer) count(began time.Time) {
 	const switches = 50 * time.Microsecond // to the tracer and back; a whole brief stop was measured at 28
-	t.held.total.Add(int64(time.Since(began) + switches))
+	t.held.handling.Add(int64(time.Since(began) + switches))
 }
 
 // stopped tells why a thread has stopped, and returns how it is to go on.

@@ -6,17 +6,7 @@
 // It sees no path, changes no answer, and is no part of the sandbox.
 package watch
 
-import (
-	"sync/atomic"
-	"syscall"
-	"time"
-)
-
-// A Stopwatch adds up the time for which the watch has held a program's threads.
-type Stopwatch struct{ total atomic.Int64 }
-
-// Total may be called while the program runs.
-func (s *Stopwatch) Total() time.Duration { return time.Duration(s.total.Load()) }
+import "syscall"
 
 // A Kind is what a thread does.
 type Kind int
