@@ -18,7 +18,7 @@ import (
 // Bug 1364. The dead buffer takes the streams a0 and a1.
 func TestPassesAndBundlesGoOnWithoutADeadBufferAndAreRedone(t *testing.T) {
 	u := withTasks(t, func(c *cluster.Config) { c.Deadline = 12 * time.Second })
-	u.expect(0, "run start 1 --program list")
+	u.expect(0, "run start 1")
 	u.sendNamed(1, "a0 a1 b0 b1", 0)
 	u.sendNamed(1, "b0 b1", 1)
 	u.eventually(0, "gaps 1", "all 6 frames are saved")
