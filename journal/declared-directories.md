@@ -29,6 +29,7 @@ These are from three cores of a machine with a load above 100, so only CPU time 
 | | 8af883bb | Now |
 |---|---|---|
 | CPU for `true`, with namespaces and the watch, scratch in memory (`BenchmarkStart`, 3 runs of 200) | 7.07, 6.95, 7.12 ms | 5.93, 6.03, 5.95 ms |
+| CPU of the worker and `cksum` for a 10 kB frame in a whole cluster (`bench --process-each`, 2 runs of 300 frames; the new build has other changes too) | 12.6, 11.0 ms | 7.2, 7.1 ms |
 | Lines of `internal/worker` without tests, after this change alone | 11,016 | 8,158, with `try` |
 
 The aim of 7,000 lines was missed. The watch and `family` still have about 1,600, and the sandbox 950.
