@@ -215,12 +215,12 @@ func (s *Sender) hasten(ctx context.Context, h *holder, frames []*keptFrame) {
 			return
 		}
 		taken, err := d.offer(ctx, buffer, connectTimeout)
+		// Only the upload is timed. A store that has begun to fetch the frame from the slow buffer goes on with that.
+		taken.trip.End()
 		s.mu.Lock()
 		if k.hastened = true; err == nil && k.delivery != nil {
 			k.vouched = time.Time{}
 			s.entrust(k, taken)
-		} else if err == nil { // it was forgotten meanwhile, and is listed under its first buffer
-			taken.trip.End()
 		}
 		s.mu.Unlock()
 	}

@@ -32,8 +32,10 @@ Adding the queue's time to the frame's was rejected on paper: the standby that c
 So a frame that has waited 2 s in the queue goes to the buffer with the fewest uploads. That needs no estimate, since each buffer frees connections as fast as it reads. Both cases then passed, but for the Go program that uploads one frame at a time, which cannot use three buffers at once.
 Go's `Sender` has no queue. It measures how long a caller that sends one frame at a time has been held back, and a caller with a pool of goroutines says so in `SendQueued`.
 
-**The catch-up after an outage was excused too, at first.** But a very slow uplink reports a backlog just as an outage does, so its frames were no longer timed, and it kept its stream.
-In the simulation, with one uplink at 0.3, the worst transit was 101 s. The excuse was deleted.
+**A slow uplink kept getting frames.** In the simulation, with one uplink at 0.3, transit was 46.5 s at p99.
+The first guess was that the catch-up after an outage was excused from the timing, since a very slow uplink reports a backlog just as an outage does. That excuse was deleted, but p99 was then 57.5 s.
+The gain came from the frames that were offered twice. By reading, a store that has begun to fetch a frame from the slow buffer goes on with that, so the frame was late at the healthy standby too, and the standby took the blame.
+Now only the second upload is timed, and a buffer whose last frame was late gets no second offers. These two together gave 7.2 s, and were not measured apart.
 
 ## Options that were not built
 
@@ -50,3 +52,20 @@ A stream that its own buffer shares with standbys gives no warning. The warning 
 
 ## Figures
 
+Each is a single play, on busy cores. The simulation's are `TestSweepPoint` with `outage=60,after=40,standby=1`: four buffers of three streams, and 1,440 frames of 50 MB. Three buffers can send three times their rate.
+
+| The fourth's uplink, in the simulation | Frames that a standby saved | Refused | Transit to each site at p99; worst |
+|---|---|---|---|
+| 3 (an earlier form of the rule) | 0 | 0 | 1.5 s; 1.8 s |
+| 0.7 (with second uploads not timed at all) | 299 | 0 | 6.6 s; 12.4 s |
+| 0.3 | 340 | 0 | 7.2 s; 32.9 s |
+
+Real processes, with a network namespace each and the Python sender, sent three frames of 2 MB a second with memory for 14 s. These plays came before the last change above.
+
+| The stream's own buffer | Frames lost | Most memory used | Offers to it; to the standby |
+|---|---|---|---|
+| Card at 0.6, the tester's script | 0 of 300 | | |
+| Card at 0.3 | 0 of 120 | 3.0 s | 7; 119 |
+| Card at 0.05 | 0 of 120 | 2.7 s | 4; 119 |
+KINDS
+**The aim of 3 s at p99 is not reached.** Finding that a buffer is slow takes 2 s, and a store does not give up a fetch from a slow buffer for a quick one. A slow disk and frames of 2 GB were not played.

@@ -275,12 +275,13 @@ class Kept {
     for (const auto& kept : late) {
       std::unique_lock lock(mutex_);
       if (kept->forgotten) continue;
-      const auto buffer = cluster_.route.quicker(slow, kept->frame.data.size());
+      const auto buffer = cluster_.route.quicker(slow);
       if (!buffer) return;
       kept->hastened = true;
       kept->expendable = false;  // the upload reads its bytes
       lock.unlock();
       const Verdict verdict = courier.hasten(*buffer, kept->frame);
+      cluster_.route.end(*buffer, verdict.trip);  // only the upload is timed, since a store may go on fetching the frame from the slow buffer
       lock.lock();
       if (verdict.outcome == Outcome::durable) entrust(*kept, verdict);
     }

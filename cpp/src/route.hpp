@@ -70,12 +70,11 @@ class Route {
     paces_[buffer].end(trip);
   }
 
-  // Names a buffer to which a frame that is late at another should be offered too. An untried one gets one frame at a time.
-  std::optional<std::string> quicker(const std::string& than, std::size_t size) {
+  // Names a buffer to which a frame that is late at another should be offered too.
+  std::optional<std::string> quicker(const std::string& than) {
     const std::lock_guard lock(mutex_);
     for (const std::string& buffer : buffers_) {
-      const Pace& pace = paces_[buffer];
-      if (buffer != than && failed_.count(buffer) == 0 && pace.expect(size, Clock::now()) == 0 && !pace.is_on_trial()) return buffer;
+      if (buffer != than && failed_.count(buffer) == 0 && paces_[buffer].is_quick(Clock::now())) return buffer;
     }
     return std::nullopt;
   }

@@ -120,12 +120,15 @@ func (t *Table) Rank(addresses []string, size int, queued time.Duration, now tim
 }
 
 // IsQuick reports whether a buffer should be offered a frame that is late at another.
-// One that has yet to show its speed gets one frame at a time.
+// Its last frame must have been on time, however long ago that was. If it has had none, none may be on its way.
 func (t *Table) IsQuick(address string, now time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	b := t.at(address)
-	return b.expect(0, now) == 0 && (b.last != nil || b.open.Len() == 0)
+	if b.last == nil {
+		return b.open.Len() == 0
+	}
+	return b.last.took(now) < Late && b.expect(0, now) == 0
 }
 
 // SlowUploads counts a buffer's uploads, unless it keeps up.

@@ -152,7 +152,9 @@ func (d *delivery) check() {
 		isQuicker := func(m *machine) bool { return m != d.holder && d.stream.paces.IsQuick(m.Addr, time.Now()) }
 		if i := slices.IndexFunc(d.stream.takers, isQuicker); i >= 0 {
 			d.hastened = true
-			d.offerTo(d.stream.takers[i], false)
+			if d.offerTo(d.stream.takers[i], false) {
+				d.trip.End() // as a Sender does, it times only the upload
+			}
 		}
 	}
 }

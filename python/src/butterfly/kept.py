@@ -229,15 +229,14 @@ class Kept:
         for frame in late:
             if (delivery := frame.delivery) is None:
                 continue
-            if not (buffer := self._connection.route(self._stream).quicker(slow, len(delivery.data))):
+            if not (buffer := self._connection.route(self._stream).quicker(slow)):
                 return
             frame.hastened = True
             if receipt := delivery.hasten(buffer):
+                receipt.trip.end()  # only the upload is timed, since a store may go on fetching the frame from the slow buffer
                 with self._changed:
-                    if frame.delivery:
+                    if frame.delivery:  # or it was forgotten meanwhile, and is listed under its first buffer
                         self._move(frame, receipt)
-                    else:  # it was forgotten meanwhile, and is listed under its first buffer
-                        receipt.trip.end()
 
     def _rescue(self, stranded: list[_Frame], silent: str | None) -> None:
         """Sends frames again, until one finds no taker. The rest then wait for the next sweep."""

@@ -63,6 +63,10 @@ class Pace:
         oldest = self._oldest()
         return (max(self.offered - oldest.offset, 0) if oldest else 0) + size + 1
 
+    def is_quick(self) -> bool:
+        """Whether its last frame was on time, however long ago, and none is late now. If it has had none, none may be on its way."""
+        return self.last.took < COPIED_SOON and not self.expect(0) if self.last else not self.open
+
     def expect(self, size: int) -> float:
         """The seconds that a new frame would take at the speed of the buffer's late frames, or 0 if it has none."""
         oldest, last = self._oldest(), self.last

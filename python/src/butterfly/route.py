@@ -60,13 +60,9 @@ class Route:
 
         return sorted(buffers, key=rank)
 
-    def quicker(self, than: str, size: int) -> str | None:
-        """Names a buffer to which a frame that is late at another should be offered too. An untried one gets one frame at a time."""
-        for buffer in self.buffers:
-            pace = self.pace(buffer)
-            if buffer != than and buffer not in self._failed and not pace.expect(size) and (pace.last or not pace.open):
-                return buffer
-        return None
+    def quicker(self, than: str) -> str | None:
+        """Names a buffer to which a frame that is late at another should be offered too."""
+        return next((each for each in self.buffers if each != than and each not in self._failed and self.pace(each).is_quick()), None)
 
     def slow_uploads(self) -> int:
         """Counts the uploads at late buffers to which new frames no longer go."""
