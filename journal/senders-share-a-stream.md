@@ -67,5 +67,7 @@ Real processes, with a network namespace each and the Python sender, sent three 
 | Card at 0.6, the tester's script | 0 of 300 | | |
 | Card at 0.3 | 0 of 120 | 3.0 s | 7; 119 |
 | Card at 0.05 | 0 of 120 | 2.7 s | 4; 119 |
-KINDS
+| Running for 20 ms in every 620, as if short of CPU | 0 of 120 | 4.0 s | 12; 120 |
+| Healthy | 0 of 120 | 1.0 s | all; 0 |
+
 **The aim of 3 s at p99 is not reached.** Finding that a buffer is slow takes 2 s, and a store does not give up a fetch from a slow buffer for a quick one. A slow disk and frames of 2 GB were not played.
