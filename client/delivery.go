@@ -30,6 +30,7 @@ type delivery struct {
 	query  url.Values
 	queued time.Duration // how long it waited for its turn
 
+	hastened  bool     // it was late at one buffer, and has been offered to a quicker one
 	declining []string // the buffers that have declined it in this round
 	// revoked are the buffers that have acknowledged the frame with a revoked key.
 	revoked []string
@@ -47,7 +48,7 @@ func (c *Client) newDelivery(name Name, data []byte, wait time.Duration, query u
 		query.Set("wait", wait.String())
 	}
 	query.Set("progress", "true")
-	return &delivery{c, c.route(name.Stream), name, data, frame.SumOf(data).String(), wait, query, 0, nil, nil}
+	return &delivery{c, c.route(name.Stream), name, data, frame.SumOf(data).String(), wait, query, 0, false, nil, nil}
 }
 
 // run goes round the buffers until the frame has a final answer.
@@ -167,7 +168,9 @@ func (d *delivery) askTheWay(ctx context.Context) {
 // offer gives one buffer its chance. With a limit on silence, a full buffer neither waits nor records a loss.
 func (d *delivery) offer(ctx context.Context, buffer string, silence time.Duration) (receipt, error) {
 	timed := d.route.paces.Begin(buffer, len(d.data), time.Now())
-	if silence == 0 { // a wait for room says nothing of the buffer's speed
+	// A wait for room says nothing of the buffer's speed. Nor does a frame that a store may be fetching from a slow
+	// one.
+	if silence == 0 || d.hastened {
 		timed.End()
 	}
 	taken, err := d.put(ctx, d.client, buffer, silence)

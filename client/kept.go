@@ -33,7 +33,6 @@ type keptFrame struct {
 	vouched    time.Time // when its buffer last said that it has it, and no site is taking it
 	stranded   time.Time // since when its buffer has been silent or without it
 	expendable bool      // its bytes may be forgotten
-	hastened   bool      // it has been offered to a quicker buffer
 	done       bool
 }
 
@@ -186,7 +185,7 @@ func (s *Sender) check(ctx context.Context, h *holder, frames []*keptFrame) {
 			}
 			if sites == "" { // an outage is no fault of the buffer's
 				k.trip.End()
-			} else if k.trip.See(asked) && !k.hastened {
+			} else if k.trip.See(asked) {
 				late = append(late, k)
 			}
 		default:
@@ -207,18 +206,17 @@ func (s *Sender) hasten(ctx context.Context, h *holder, frames []*keptFrame) {
 		s.mu.Lock()
 		d := k.delivery
 		s.mu.Unlock()
-		if d == nil {
+		if d == nil || d.hastened {
 			continue
 		}
 		buffer := s.route.quicker(h.url)
 		if buffer == "" {
 			return
 		}
+		d.hastened = true
 		taken, err := d.offer(ctx, buffer, connectTimeout)
-		// Only the upload is timed. A store that has begun to fetch the frame from the slow buffer goes on with that.
-		taken.trip.End()
 		s.mu.Lock()
-		if k.hastened = true; err == nil && k.delivery != nil {
+		if err == nil && k.delivery != nil { // or it was forgotten meanwhile, and is listed under its first buffer
 			k.vouched = time.Time{}
 			s.entrust(k, taken)
 		}

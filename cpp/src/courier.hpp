@@ -109,7 +109,7 @@ class Courier {
   }
 
   // Offers a frame to one more buffer, which neither waits for room nor records a loss.
-  Verdict hasten(const std::string& buffer, const Frame& frame) { return offer(buffer, frame, "&elsewhere=true", connect_timeout); }
+  Verdict hasten(const std::string& buffer, const Frame& frame) { return offer(buffer, frame, "&elsewhere=true", connect_timeout, true); }
 
   // Asks a buffer what has become of frames that it has acknowledged. A revoked key's answer has no body.
   Answer ask_copies(const std::string& buffer, std::uint64_t run, const std::string& frames, Clock::duration silence) {
@@ -147,12 +147,13 @@ class Courier {
   }
 
   // A full buffer neither waits nor records a loss if the terms have `elsewhere`.
-  Verdict offer(const std::string& buffer, const Frame& frame, const char* terms, Clock::duration silence) {
+  Verdict offer(const std::string& buffer, const Frame& frame, const char* terms, Clock::duration silence, bool is_hastened = false) {
     const std::string address = url(buffer, frame.run) + "/frames/" + std::to_string(frame.number) +
                                 "?wait=" + std::to_string(cluster_.options.wait_for_room.count()) +
                                 "s&progress=true&until=copied&async=true" + terms;
     const std::uint64_t trip = cluster_.route.begin(buffer, frame.data.size());
-    if (*terms == '\0') cluster_.route.end(buffer, trip);  // a wait for room says nothing of the buffer's speed
+    // A wait for room says nothing of the buffer's speed. Nor does a frame that a store may be fetching from a slow one.
+    if (*terms == '\0' || is_hastened) cluster_.route.end(buffer, trip);
     Verdict verdict;
     for (const bool on_new_socket : {false, true}) {  // the first may be older than the buffer's new certificate
       const Answer answer = to(buffer).put(address, frame, silence, on_new_socket);

@@ -281,7 +281,6 @@ class Kept {
       kept->expendable = false;  // the upload reads its bytes
       lock.unlock();
       const Verdict verdict = courier.hasten(*buffer, kept->frame);
-      cluster_.route.end(*buffer, verdict.trip);  // only the upload is timed, since a store may go on fetching the frame from the slow buffer
       lock.lock();
       if (verdict.outcome == Outcome::durable) entrust(*kept, verdict);
     }

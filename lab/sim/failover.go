@@ -84,9 +84,10 @@ func (w *world) deliver(s *stream, key frame.Key, data []byte) {
 func (d *delivery) offerTo(buffer *machine, plain bool) (taken bool) {
 	w, s, path := d.world, d.stream, d.key.String()+"?until=copied"
 	trip := s.paces.Begin(buffer.Addr, int(w.size(d.key)), time.Now())
-	if plain {
+	if plain || d.holder != nil { // as a Sender does, it does not time a second offer
 		trip.End()
-	} else {
+	}
+	if !plain {
 		path += "&async=true&elsewhere=true"
 	}
 	status := buffer.whileItRuns(func(p *process) int {
@@ -152,9 +153,7 @@ func (d *delivery) check() {
 		isQuicker := func(m *machine) bool { return m != d.holder && d.stream.paces.IsQuick(m.Addr, time.Now()) }
 		if i := slices.IndexFunc(d.stream.takers, isQuicker); i >= 0 {
 			d.hastened = true
-			if d.offerTo(d.stream.takers[i], false) {
-				d.trip.End() // as a Sender does, it times only the upload
-			}
+			d.offerTo(d.stream.takers[i], false)
 		}
 	}
 }

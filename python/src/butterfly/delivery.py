@@ -48,6 +48,7 @@ class Delivery:
         self.run, self.frame, self.data, self.checksum = run, frame, data, xxhash.xxh3_128_hexdigest(data)
         self._connection, self._stream, self._route, self._wait = connection, stream, connection.route(stream), wait
         self._series, self._query = f"v1/runs/{run:d}/streams/{stream}", f"wait={wait:f}s&progress=true{query}"
+        self.hastened = False  # it was late at one buffer, and has been offered to a quicker one
         self._declining: set[str] = set()  # the buffers that have answered 507
         self._revoked: set[str] = set()  # those that have acknowledged the frame with a revoked key
 
@@ -149,6 +150,7 @@ class Delivery:
 
     def hasten(self, buffer: str) -> Receipt | None:
         """Offers the frame to one more buffer, which neither waits for room nor records a loss."""
+        self.hastened = True
         with suppress(Error):
             return self._offer_to_each(buffer, [buffer], CONNECT_TIMEOUT, hasty=True)
         return None
@@ -157,7 +159,8 @@ class Delivery:
         """Gives one buffer its chance. With a limit on silence, a full buffer neither waits nor records a loss."""
         trip, copied = Trip(self._route.pace(buffer), len(self.data)), True
         try:
-            if silence is None:  # a wait for room says nothing of the buffer's speed
+            # A wait for room says nothing of the buffer's speed. Nor does a frame that a store may be fetching from a slow one.
+            if silence is None or self.hastened:
                 trip.end()
             copied = self._put_unless_revoked(buffer, silence, terms) != 202
             trip.see(time.monotonic())

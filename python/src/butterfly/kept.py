@@ -35,7 +35,6 @@ class _Frame:
     vouched: float = -math.inf  # when its buffer last said that it has it, and no site is taking it
     stranded: float | None = None  # since when its buffer has been silent or without it
     expendable: bool = False  # its bytes may be forgotten
-    hastened: bool = False  # it has been offered to a quicker buffer
     done: bool = False
 
 
@@ -216,7 +215,7 @@ class Kept:
                         frame.vouched = asked
                     if not sites:  # an outage is no fault of the buffer's
                         frame.trip.end()
-                    elif frame.trip.see(asked) and not frame.hastened:
+                    elif frame.trip.see(asked):
                         late.append(frame)
                 else:
                     frame.trip.end()
@@ -227,13 +226,11 @@ class Kept:
     def _hasten(self, late: list[_Frame], slow: str) -> None:
         """Offers frames that are late at one buffer to a quicker one too, each once. If that fails, they stay as they are."""
         for frame in late:
-            if (delivery := frame.delivery) is None:
+            if (delivery := frame.delivery) is None or delivery.hastened:
                 continue
             if not (buffer := self._connection.route(self._stream).quicker(slow)):
                 return
-            frame.hastened = True
             if receipt := delivery.hasten(buffer):
-                receipt.trip.end()  # only the upload is timed, since a store may go on fetching the frame from the slow buffer
                 with self._changed:
                     if frame.delivery:  # or it was forgotten meanwhile, and is listed under its first buffer
                         self._move(frame, receipt)
