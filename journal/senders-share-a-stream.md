@@ -35,7 +35,15 @@ Go's `Sender` has no queue. It measures how long a caller that sends one frame a
 **A slow uplink kept getting frames.** In the simulation, with one uplink at 0.3, transit was 46.5 s at p99.
 The first guess was that the catch-up after an outage was excused from the timing, since a very slow uplink reports a backlog just as an outage does. That excuse was deleted, but p99 was then 57.5 s.
 The gain came from the frames that were offered twice. By reading, a store that has begun to fetch a frame from the slow buffer goes on with that, so the frame was late at the healthy standby too, and the standby took the blame.
-Now only the second upload is timed, and a buffer whose last frame was late gets no second offers. These two together gave 7.2 s, and were not measured apart.
+So a second offer is not timed, and a buffer whose last frame was late gets none. These two together gave 7.3 s, and were not measured apart.
+
+**Second offers then swamped a stream that needs three buffers.** With three stand-ins at 0.45 of its rate, a buffer looked quick after its first frame, and was given all the late ones.
+
+| Second offers | Worst wait | Offers for 200 frames |
+|---|---|---|
+| Their uploads are timed | Up to 15.3 s | |
+| They are not timed | 11.1 to 11.5 s | 302 |
+| They also need a queue that has not grown since the buffer's last frame | 4.5 to 4.6 s | 238 |
 
 ## Options that were not built
 
@@ -57,10 +65,10 @@ Each is a single play, on busy cores. The simulation's are `TestSweepPoint` with
 | The fourth's uplink, in the simulation | Frames that a standby saved | Refused | Transit to each site at p99; worst |
 |---|---|---|---|
 | 3 (an earlier form of the rule) | 0 | 0 | 1.5 s; 1.8 s |
-| 0.7 (with second uploads not timed at all) | 299 | 0 | 6.6 s; 12.4 s |
-| 0.3 | 340 | 0 | 7.2 s; 32.9 s |
+| 0.7 (before the condition on the queue) | 299 | 0 | 6.6 s; 12.4 s |
+| 0.3 | 334 | 0 | 7.8 s; 21.8 s |
 
-Real processes, with a network namespace each and the Python sender, sent three frames of 2 MB a second with memory for 14 s. These plays came before the last change above.
+Real processes, with a network namespace each and the Python sender, sent three frames of 2 MB a second with memory for 14 s. These plays came before the changes to second offers.
 
 | The stream's own buffer | Frames lost | Most memory used | Offers to it; to the standby |
 |---|---|---|---|

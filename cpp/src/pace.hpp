@@ -60,8 +60,10 @@ class Pace {
     return std::max(open_.empty() ? 0 : by(open_.begin()->second), last_ ? by(*last_) : 0);
   }
 
-  // Whether its last frame was on time, however long ago, and none is late now. If it has had none, none may be on its way.
-  bool is_quick(Clock::time_point now) const { return last_ ? last_->took(now) < copied_soon && expect(0, now) == 0 : open_.empty(); }
+  // Whether its last frame was on time, however long ago, and its queue has not grown since. If it has finished none, it is idle.
+  bool is_quick(Clock::time_point now) const {
+    return last_ ? last_->took(now) < copied_soon && expect(0, now) == 0 && load_with(0) <= last_->load : open_.empty();
+  }
 
   // How many frames it has yet to acknowledge, and the seconds that each byte of its last upload took.
   std::size_t uploads() const { return uploads_; }

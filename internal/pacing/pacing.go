@@ -120,7 +120,8 @@ func (t *Table) Rank(addresses []string, size int, queued time.Duration, now tim
 }
 
 // IsQuick reports whether a buffer should be offered a frame that is late at another.
-// Its last frame must have been on time, however long ago that was. If it has had none, none may be on its way.
+// Its last frame must have been on time, however long ago, and its queue must not have grown since.
+// If it has finished none, none may be on its way.
 func (t *Table) IsQuick(address string, now time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -128,7 +129,7 @@ func (t *Table) IsQuick(address string, now time.Time) bool {
 	if b.last == nil {
 		return b.open.Len() == 0
 	}
-	return b.last.took(now) < Late && b.expect(0, now) == 0
+	return b.last.took(now) < Late && b.expect(0, now) == 0 && b.loadWith(0) <= b.last.load
 }
 
 // SlowUploads counts a buffer's uploads, unless it keeps up.

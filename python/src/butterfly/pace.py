@@ -64,8 +64,10 @@ class Pace:
         return (max(self.offered - oldest.offset, 0) if oldest else 0) + size + 1
 
     def is_quick(self) -> bool:
-        """Whether its last frame was on time, however long ago, and none is late now. If it has had none, none may be on its way."""
-        return self.last.took < COPIED_SOON and not self.expect(0) if self.last else not self.open
+        """Whether its last frame was on time, however long ago, and its queue has not grown since. If it has finished none, it is idle."""
+        if not (last := self.last):
+            return not self.open
+        return last.took < COPIED_SOON and not self.expect(0) and self.load_with(0) <= last.load
 
     def expect(self, size: int) -> float:
         """The seconds that a new frame would take at the speed of the buffer's late frames, or 0 if it has none."""
