@@ -227,7 +227,8 @@ func (s *session) send(
 		fmt.Fprintln(s.notes, "Nothing was sent: standard input was empty.")
 	}
 	err = errors.Join(err, undelivered(to, refused, revoked))
-	return errors.Join(err, s.print(sendReport{to.Run, to.Stream, sent.String(), refused.String(), revoked.String(), bytes}, func(w io.Writer) {
+	report := sendReport{to.Run, to.Stream, sent.String(), refused.String(), revoked.String(), bytes}
+	return errors.Join(err, s.print(report, func(w io.Writer) {
 		if !sent.Empty() {
 			fmt.Fprintf(w, "Frames %s of %s (%s) are durable in its buffer.\n", sent, to.Stream, cli.Size(bytes))
 		}
@@ -237,7 +238,8 @@ func (s *session) send(
 // undelivered words the failures after which send has gone on.
 func undelivered(to client.Name, refused, revoked frame.Set) (err error) {
 	if !refused.Empty() {
-		err = errors.Join(err, fmt.Errorf("%w: the buffer had no room for frames %s, and they are recorded as lost", client.ErrRefused, refused))
+		err = fmt.Errorf("%w: the buffer had no room for frames %s, and they are recorded as lost",
+			client.ErrRefused, refused)
 	}
 	if !revoked.Empty() {
 		err = errors.Join(err, fmt.Errorf("frames %s were %w, perhaps by a thief: keep them until `butterfly gaps %d` shows them saved", revoked, client.ErrRevoked, to.Run))

@@ -104,7 +104,7 @@ type Gauges struct {
 	RoomWait time.Duration
 	// DiskFull says that a buffer's disk has under a tenth of the room that is left of its capacity.
 	DiskFull bool
-	// Witness is a buffer's, and StandingIn is the streams of which it has lately taken frames as a standby.
+	// Witness is a buffer's, and StandingIn is the streams of which it has lately taken frames, its own too.
 	Witness    Witness
 	StandingIn []string
 	// Fenced says that a buffer will let in no frame of another's stream until it has given notice of that.

@@ -779,6 +779,7 @@ paths:
             Butterfly-Buffers: {schema: {type: string}, description: "The addresses of the stream's buffer and then of its standbys, with spaces between them"}
             Butterfly-Buffer: {schema: {type: string}, description: The address of the buffer that answers}
             Butterfly-Sites: {schema: {enum: [taking]}, description: Present while any site is taking frames from this buffer}
+            Butterfly-Stores: {schema: {enum: [heard]}, description: Present while a store answers this buffer}
             Butterfly-Backlog: {schema: {enum: [outage]}, description: Present while the sites have yet to take frames that came in an outage}
           content: {application/json: {schema: {type: array, items: {enum: [copied, here, absent]}}}}
 
