@@ -132,14 +132,14 @@ func (old restorable) checkWith(runs []client.Run, acceptLost bool) error {
 			return fmt.Errorf("run %d had %d frames, and these bundles have %d. Those of its late frames are "+
 				"missing: give them too, or give --partial", old.Number, had, old.count)
 		}
-		acceptLost = acceptLost || same && had == old.count
+		acceptLost = acceptLost || same && had == old.count && (r.Settled || r.Purged)
 	}
 	for _, stream := range old.Streams {
 		lost := old.lost[stream].Minus(old.given[stream]).Intersect(frame.Span(0, old.LengthOf(stream)))
 		if !lost.Empty() && !acceptLost {
-			return fmt.Errorf("these bundles list frames %.200s of %s as lost, and this cluster cannot tell whether "+
-				"those came later, in other bundles. If the archive has no others of run %d, give --accept-lost. "+
-				"Otherwise give them too, or give --partial", lost, stream, old.Number)
+			return fmt.Errorf("these bundles list frames %.200s of %s as lost or unknown, and this cluster cannot "+
+				"tell whether those came later, in other bundles. If the archive has no others of run %d, "+
+				"give --accept-lost. Otherwise give them too, or give --partial", lost, stream, old.Number)
 		}
 	}
 	return nil

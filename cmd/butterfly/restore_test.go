@@ -69,14 +69,10 @@ func TestAFrameIsRestoredAsLostOnlyIfTheClusterOrTheUserSaysSo(t *testing.T) {
 	lost := []bundle.Loss{{Range: frame.Range{From: 3, To: 4}, Reason: "never_received"}}
 	early := indexFile(t, runOfFour(), frame.Range{To: 4}, lost, 0, 1, 2)
 	late := indexFile(t, runOfFour(), frame.Range{To: 4}, nil, 3)
-	took, forgot := client.Run{
-		Run:    7,
-		Opened: runOfFour().Opened,
-		Saved:  3,
-	}, client.Run{
-		Run:    7,
-		Opened: runOfFour().Opened,
-	}
+	forgot := client.Run{Run: 7, Opened: runOfFour().Opened, Purged: true}
+	waits := client.Run{Run: 7, Opened: runOfFour().Opened, Saved: 3}
+	took := waits
+	took.Settled = true
 	for name, c := range map[string]struct {
 		files            []string
 		known            client.Run
@@ -84,6 +80,7 @@ func TestAFrameIsRestoredAsLostOnlyIfTheClusterOrTheUserSaysSo(t *testing.T) {
 	}{
 		"another cluster":           {files: []string{early}},
 		"one that kept no count":    {files: []string{early}, known: forgot},
+		"one that waits for it":     {files: []string{early}, known: waits},
 		"the one that took it":      {files: []string{early}, known: took, passes: true},
 		"the user's word":           {files: []string{early}, accepted: true, passes: true},
 		"with the late frame's too": {files: []string{early, late}, passes: true},

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"path"
+	"strings"
 	"testing"
 	"time"
 
@@ -179,4 +180,18 @@ func TestAnAbandonedRunIsPurged(t *testing.T) {
 	s.send(1, "s001", 0, 2)
 	s.eventually(0, "run delete 1 --force")
 	s.eventually(0, "run delete 1 --now", "for good")
+}
+
+// Bugs 1364 and 3121.
+func TestARunIsArchivedBesideADeadBufferAndItsUnknownFramesAreNotRestoredAsLost(t *testing.T) {
+	shape := leanShape()
+	shape.Tune = func(c *cluster.Config) { c.Deadline = 12 * time.Second }
+	c := newCurator(t, shape, false, 0.99)
+	c.take(1, 2)
+	c.awaitRun(1, "saved", func(r client.Run) bool { return r.Saved == 4 })
+	c.kill(c.Config.Select("", cluster.Buffer)[0])
+	c.eventually(0, "run end 1 --frames 4 --force")
+	c.await("the bundles account for every frame", func() bool {
+		return strings.Contains(c.pipe(nil, "run restore 9"+c.fetchArchived()).err, "--accept-lost")
+	})
 }

@@ -136,8 +136,9 @@ func describe(a inventory.Archived, name frame.Series, m bundle.Manifest) invent
 // had. If the stores have the whole stream, its bundles are those that `butterfly bundles` lists.
 func (v *visit) plan(ctx context.Context, sh *shipment) (last, next bundle.Manifest, err error) {
 	v.watch.Lock()
-	expected := v.watch.View.Summary(sh.name).Expected()
+	expected, overdue := v.watch.View.Summary(sh.name).Expected(), v.watch.View.Overdue(sh.name)
 	v.watch.Unlock()
+	sh.Contents = sh.WithUnknown(overdue)
 	cut := func(copies []frame.Copy) bundle.Manifest {
 		return bundle.Manifest{Bundles: sh.Of(copies, expected).Cut(int64(v.Config.Now().BundleSize))}
 	}

@@ -99,8 +99,8 @@ func (s *Service) surveyRun(id uint64) run {
 		var streams, unproven []stream
 		names := s.watch.View.Series(id, "")
 		for _, name := range names {
-			st, sum := s.surveyStream(name, record), s.watch.View.Summary(name)
-			st.described = checksum(record.Frames, record.Corrections, len(names), begun, sum.Known, sum.Lost)
+			st := s.surveyStream(name, record)
+			st.described = s.description(name, record.Frames, record.Corrections, len(names), begun)
 			if st.awaitsTape = proves && st.archived.AwaitsTape(); st.needsProof(record.Deleted()) {
 				unproven = append(unproven, st)
 			}
@@ -114,7 +114,8 @@ func (s *Service) surveyRun(id uint64) run {
 		s.surveyed[id] = surveyed{version, place, gone, proves, slices.DeleteFunc(streams, stream.atRest), unproven}
 	}
 	return run{
-		id: id, begun: begun, sequence: record.Sequence, ended: record.Ended, settled: record.Settled,
+		id: id, begun: begun, sequence: record.Sequence, ended: record.Ended,
+		settled:   record.Settled || s.watch.View.SettledButForOverdue(id),
 		receiving: s.watch.View.Receiving(id, time.Now()), streams: s.surveyed[id].streams,
 		unproven: s.surveyed[id].unproven,
 	}
@@ -131,6 +132,16 @@ func toRepair(streams []stream) (damaged []stream) {
 		}
 	}
 	return damaged
+}
+
+// description is a checksum of what a stream's bundles say besides their frames. It needs the view's lock.
+func (s *Service) description(name frame.Series, ofRun ...any) uint32 {
+	sum := s.watch.View.Summary(name)
+	all := append(ofRun, sum.Known, sum.Lost)
+	if overdue := s.watch.View.Overdue(name); !overdue.Empty() {
+		all = append(all, overdue)
+	}
+	return checksum(all...)
 }
 
 // checksum is never 0.
