@@ -14,7 +14,7 @@ var overlapActs = []act{
 		s.wait(diskFound)
 		defer s.newRun()()
 		s.takeRun(check)
-		s.purge(check, b)
+		s.purgeWith(check, b, "?now=true&force=true") // the stores were silent when the run settled
 		thaw()
 		s.renew(worker)
 	}},

@@ -194,8 +194,10 @@ func deleteRun(s *stage, a, b string) {
 }
 
 // purge deletes the run, ends its grace, and waits until stores may have freed its room.
-func (s *stage) purge(check, site string) {
-	for _, query := range []string{"", "?now=true"} {
+func (s *stage) purge(check, site string) { s.purgeWith(check, site, "?now=true") }
+
+func (s *stage) purgeWith(check, site, now string) {
+	for _, query := range []string{"", now} {
 		s.expect(check, s.keeper(site), http.MethodDelete, query, "", http.StatusOK, http.StatusNoContent)
 	}
 	api.Sleep(s.ctx, deleteGrace/4)
