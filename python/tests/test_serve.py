@@ -219,7 +219,8 @@ def test_the_guides_shared_program_sees_a_tool_fail(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("lasting", ["Manager()", "Pool(1)"])
 def test_a_resident_task_may_start_what_python_would_shut_down_at_its_exit(lasting: str, tmp_path: Path) -> None:
-    script = f"""import multiprocessing, signal
+    script = f"""import multiprocessing, signal, tempfile
+tempfile.tempdir = "/tmp"  # the path of a socket has at most 107 bytes
 kept = []
 signal.alarm(30)
 butterfly.serve(lambda _: kept.append(multiprocessing.{lasting}) or b'done')"""
