@@ -25,8 +25,12 @@ func TestNoReadyTaskHasTooManyInputs(t *testing.T) {
 		"one frame with a high number": {
 			specs: []client.PassSpec{{Frames: set("4000000000")}, whole}, ready: true,
 		},
-		"the longest span":                   {specs: []client.PassSpec{{Groups: whole.Groups, Span: span(MaxInputs / 2)}}, ready: true},
-		"the same, once a stream has joined": {specs: []client.PassSpec{{Groups: whole.Groups, Span: span(MaxInputs / 2)}}, late: []string{"a2"}},
+		"the longest span": {
+			specs: []client.PassSpec{{Groups: whole.Groups, Span: span(MaxInputs / 2)}}, ready: true,
+		},
+		"the same, once a stream has joined": {
+			specs: []client.PassSpec{{Groups: whole.Groups, Span: span(MaxInputs / 2)}}, late: []string{"a2"},
+		},
 	} {
 		plan := last(t, streams, c.specs...).WithStreams(slices.Concat(streams, c.late))
 		g := plan.Group("all", Endless, func(frame.Series) Supply { return Supply{Missing: frame.Span(0, frame.MaxN+1)} })

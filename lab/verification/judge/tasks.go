@@ -209,7 +209,8 @@ const overdueAfter = 20 * time.Second
 // mayHaveBeenOverdue says whether some stream had sent a frame of this number long enough before some time.
 func (h *history) mayHaveBeenOverdue(n int, at time.Time) bool {
 	for stream := range h.Streams {
-		if f := h.frame(record.Key{Stream: stream, Frame: n}); len(f.puts) > 0 && at.Sub(f.puts[0].From) >= overdueAfter {
+		f := h.frame(record.Key{Stream: stream, Frame: n})
+		if len(f.puts) > 0 && at.Sub(f.puts[0].From) >= overdueAfter {
 			return true
 		}
 	}
