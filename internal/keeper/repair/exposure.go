@@ -5,10 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
@@ -51,17 +49,32 @@ func (p *Planner) HoldsTasks() bool {
 
 // mendingRank is the rank of a Double or a Rebuild that is asked for now.
 func (p *Planner) mendingRank(name frame.Series) link.Rank {
-	crowded := func(s *catalog.Source) bool {
-		g := s.Gauges
-		return s.Up && s.Role == cluster.Buffer && custody.Crowded(g.Used-g.Pinned, g.Capacity-g.Pinned)
-	}
 	switch {
 	case !p.exposure.urgent || !name.Raw() && !p.config.TakesData(name.Pass):
 		return link.Backfill
-	case slices.ContainsFunc(p.view.Sources(), crowded):
-		return link.Prompt
+	case p.buffersCanWait():
+		return link.Extra
 	}
-	return link.Extra
+	return link.Prompt
+}
+
+// buffersCanWait reports whether every buffer would keep a quarter of its unpinned room, if new frames waited for all
+// the repairs that already go before them.
+func (p *Planner) buffersCanWait() bool {
+	const mostFill = 0.75
+	var fullest, room, ahead float64
+	for _, s := range p.view.Sources() {
+		if g := s.Gauges; s.Up && s.Role == cluster.Buffer && g.Capacity > g.Pinned {
+			unpinned := float64(g.Capacity - g.Pinned)
+			fullest, room = max(fullest, float64(g.Used-g.Pinned)/unpinned), room+unpinned
+		}
+	}
+	for _, r := range p.mending {
+		if r.mendsAt == link.Extra {
+			ahead += float64(r.Size) * float64(p.keepers)
+		}
+	}
+	return room == 0 || fullest+ahead/room <= mostFill
 }
 
 // leastMendingFirst orders stores by the repairs that they have under way, so that each gets them at its own pace.

@@ -34,7 +34,7 @@ func TestAnExposedFrameComesFirstButOnlyForAShareOfTheDeadline(t *testing.T) {
 func TestAnExposedFrameYieldsToTheFramesOfACrowdedBuffer(t *testing.T) {
 	s := newStory(t)
 	s.config.Deadline, s.late = time.Minute, "buffer"
-	s.source("buffer").Gauges = inventory.Gauges{Used: 70, Pinned: 20, Capacity: 100}
+	s.source("buffer").Gauges = inventory.Gauges{Used: 85, Pinned: 20, Capacity: 100}
 	s.has("r0", raw, frame.Primary, 0)
 	if rank := s.plans(aWhile, "double 0 at r1 as extra")[0].Rank(); rank.Class() == link.FrameClass {
 		t.Errorf("its rank is %d", rank)
