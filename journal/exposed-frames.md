@@ -10,10 +10,14 @@ Repair also made no second copy on a store that was over 90% full (bug 6140), wh
 | As backfill | 279 s | 69 s |
 | With the buffers' extra copies, without limit | 21 s; 75% | 51 s; 62% |
 | Behind new frames, and no task begins | 53 s | 49 s |
-| **With the buffers' extra copies while buffers have room, and no task begins** | **21 s; 70%** | **43 s; 58%** |
-| The same, each to a store with few under way | not played | 42 s; 63% |
+| With the buffers' extra copies until a buffer is half full, and no task begins | 21 s; 70% | 43 s; 58% |
+| The same, each to a store with few under way | **32 s**; 67% | 42 s; 63% |
+| **The same, until a buffer would be three quarters full** | **20 s; 77%.** Another seed: 20 s; 71% | **40 s; 64%** |
 
-No frame was refused. The worst wait for a result was 49 s with copies, and 50 to 54 s with a parity, of a deadline of 15 minutes.
+No frame was refused. The worst wait for a result was 33 to 54 s, of a deadline of 15 minutes. The test cannot show less than 20 s.
+The site has so little to spare that repair is mostly paid for by the buffers' room, so a limit of half left the outcome to chance.
+
+A third seed stayed exposed to its end, with buffers 83% full. One output had a single copy, since the dark site was last heard with a pending output of that name. That was a rival's (bug 6141). A silent store's pending outputs no longer count.
 
 **Why it goes before new frames.** Behind them, repair waits until the buffers' whole backlog has gone, and that site has next to nothing to spare. A frame that only its buffer has is exposed too, so the oldest of either kind goes first.
 The limit on the buffers' room keeps that from costing a frame. They stay fuller until the site has something to spare.

@@ -40,3 +40,14 @@ func TestAnExposedFrameYieldsToTheFramesOfACrowdedBuffer(t *testing.T) {
 		t.Errorf("its rank is %d", rank)
 	}
 }
+
+// Bug 6141. The dark site's pending output may be that of another attempt, which has lost.
+func TestAnOutputGetsASecondCopyThoughTheDarkSiteHadAPendingOne(t *testing.T) {
+	s := newStory(t)
+	s.has("r0", outputs, frame.Primary, 0)
+	s.has("c0", outputs, frame.Pending, 0)
+	s.plans(aWhile)
+	s.source("c0").Up = false
+	s.planner.Changed(outputs)
+	s.plans(aWhile, "double 0 at r1 as extra")
+}

@@ -52,7 +52,7 @@ type siteCopies struct {
 	primaryUp   frame.Set // on a store that stays
 	spare       frame.Set // copies that may be dropped
 	pending     frame.Set
-	// These are on stores that are down, and in their grace period.
+	// These are on stores that are down, and in their grace period. A pending output there may never be kept.
 	down, primaryDown frame.Set
 }
 
@@ -63,7 +63,7 @@ func (t *siteCopies) add(h catalog.Holder) {
 	}
 	good := h.Good()
 	if !h.Up {
-		t.down, t.primaryDown = t.down.Union(good).Union(h.Marked[frame.Pending]), t.primaryDown.Union(primary)
+		t.down, t.primaryDown = t.down.Union(good), t.primaryDown.Union(primary)
 		return
 	}
 	// Mostly all copies are primary, and one union serves for both.
