@@ -141,6 +141,29 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [The suspected bugs](suspicions.md) | No decision: each suspicion's outcome | Seven bugs, of which three are mended |
 | [The last check](the-last-check.md) | No decision: what an independent check of all the mends played | It found no lost data, and played only a part of lab/verification |
 
+## Declaring, and slow machines
+
+| Decision | What won |
+|---|---|
+| [A program declares its directory](declared-directories.md) | No imitation. It supersedes [the program's view](the-programs-view.md) |
+| [Resident and shared tasks](one-process-for-each-setup.md) | A process for each setup, and no guess at seeds |
+| [What a build covers](what-a-build-covers.md) | All that is declared. The vote stays |
+| [The memory of a whole task](memory-of-a-whole-task.md) | A cgroup, or else measuring |
+| [A failure's log](a-failure-waits-for-its-log.md) | A failure is committed only with it |
+| [Founding](an-operator-founds.md) | Only a command founds, and small shapes are refused |
+| [Restarts and restores](a-restart-proves-nothing.md) | Only memory cannot be old |
+| [Revocations](revocations-outlast-slips.md) | They outlast a wipe, and a repeat |
+| [Extents](extents.md) | Only a statement sets one, and a pause confirms no gap |
+| [A dead buffer](going-on-without-a-dead-buffer.md) | Passes and bundles go on, and are redone |
+| [Evicting and purging](a-copy-goes-on-proof.md) | The tape gives each run back first |
+| [Which files are frames](send-takes-a-pattern.md) | The user's pattern |
+| [Late and unheard commands](late-and-unheard-commands.md) | They are refused |
+| [Four verdicts](verdicts-by-the-facts.md) | Each goes by its own fact |
+| [A slow buffer](senders-share-a-stream.md) | Senders share the stream by speed |
+| [Exposed frames](exposed-frames.md) | Repair comes before tasks |
+| [A slow store](slow-stores.md) | Work that waits there moves |
+| [A slow worker](slow-workers.md) | It is the last resort |
+
 ## Bugs
 
 A file for each bug that was worked on: how it showed, who found it, its cause, the fix, the test, the cost, and what is left.
@@ -163,11 +186,11 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [107](bug-107-retired-buffer-takes-its-pins.md): a buffer was retired with its pins
 - [108](bug-108-old-keeper-purges-unarchived-run.md): a keeper with an old cluster file purged a run that the archive lacked
 - [109](bug-109-rotten-bundle-passes-the-check.md): a rotten bundle passed the archive's check
-- [110](bug-110-part-of-a-frame.md): part of a frame was saved as the frame (open in part)
+- [110](bug-110-part-of-a-frame.md): part of a frame was saved as the frame (ended)
 - [111](bug-111-stuck-log-is-not-a-hang.md): one stuck write was never called a hang
 - [112](bug-112-buffer-refuses-beside-idle-sites.md): a buffer with a full disk refused frames, and one with a dead disk could not restart
 - [113](bug-113-restore-crowds-out-live-frames.md): a restore filled the buffers that a live run needed
-- [114](bug-114-acknowledged-frames-set-aside.md): a buffer set aside frames that it had acknowledged (open in part)
+- [114](bug-114-acknowledged-frames-set-aside.md): a buffer set aside frames that it had acknowledged (ended)
 - [115](bug-115-deletion-takes-unseen-bytes.md): a deletion took saved bytes that it never saw
 - [116](bug-116-keeper-without-a-route.md): a keeper with no route to the other site stopped the repair of its share
 - [201](bug-201-disks-from-before-a-restore.md): a disk from before a restore replaced the restored ledger
@@ -176,7 +199,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [204](bug-204-spoiled-file.md): one pass's program changed a calibration file for another (open in part)
 - [205](bug-205-a-partial-calibration-is-called-whole.md): a calibration that rested on part of its run was called whole
 - [206](bug-206-last-run.md): `last:PASS` took the wrong run's output
-- [207](bug-207-keeper-behind.md): a keeper that was behind answered for the cluster (open in part)
+- [207](bug-207-keeper-behind.md): a keeper that was behind answered for the cluster (ended)
 - [208](bug-208-short-listing.md): a listing left out what a silent store had
 - [209](bug-209-incomplete-outputs-pass-for-whole.md): commands and clients passed incomplete outputs as whole
 - [210](bug-210-a-cursor-outlives-its-end.md): a follower that resumed after a corrected end had the wrong results
@@ -225,16 +248,16 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [605](bug-605-checks-blind-to-overload.md): the checks could not see an overload
 - [606](bug-606-lost-cases.md): four tests had each lost a case
 - [607](bug-607-benchmark-year.md): `BenchmarkYear` no longer ran
-- [701](bug-701-lost-history.md): what a lost part of the ledger's history leaves behind (open in part)
+- [701](bug-701-lost-history.md): what a lost part of the ledger's history leaves behind (ended)
 - [702](bug-702-a-ledger-too-large-to-back-up.md): a ledger of over 1 GiB cannot be backed up
-- [703](bug-703-wrong-site-and-unmounted-ledger.md): a store at the wrong site, and a ledger member whose disk is not mounted (open in part)
-- [704](bug-704-survivors-set-aside.md): a disaster is taken for a wipe, or a wipe for a disaster (open in part)
-- [705](bug-705-saved-withdrawn.md): `saved` could be withdrawn (open in part)
+- [703](bug-703-wrong-site-and-unmounted-ledger.md): a store at the wrong site, and a ledger member whose disk is not mounted (ended)
+- [704](bug-704-survivors-set-aside.md): a disaster is taken for a wipe, or a wipe for a disaster (ended)
+- [705](bug-705-saved-withdrawn.md): `saved` could be withdrawn (ended)
 - [706](bug-706-a-revoked-buffers-key.md): a revoked buffer's key can acknowledge frames (mended in part), and the cure for a false revocation
 - [707](bug-707-a-buffer-of-tiny-frames.md): nothing bounds a buffer's number of frames
 - [708](bug-708-four-cases-never-traced.md): four cases that were never traced (one is explained)
 - [801](bug-801-revocation-returns-before-it-cuts.md): a revocation returned before it had closed the open connections
-- [802](bug-802-a-near-stray-and-a-pause.md): a near stray and a pause have frames called lost before they are sent (open in part)
+- [802](bug-802-a-near-stray-and-a-pause.md): a near stray and a pause have frames called lost before they are sent (ended)
 - [803](bug-803-a-file-turns-out-incomplete.md): a pass was not marked when its calibration file turned out incomplete
 - [804](bug-804-a-replacement-is-taken-back.md): `get` gave a redo's bytes for an output that was only out of reach
 - [805](bug-805-up-to-date-before-the-audit.md): "Both sites are up to date" could come before a settled run's checksums were compared
@@ -242,7 +265,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [807](bug-807-an-answer-after-giving-up.md): the Go client could take an answer that its own hanging up had provoked
 - [808](bug-808-a-dead-stores-connection-counts.md): a dead store's quickest connection counted until its keeper restarted
 - [809](bug-809-stream-moved-back.md): a stream that was moved back had frames in its silent buffer called lost
-- [810](bug-810-recover-misses-lost-backups.md): `ledger recover` did not notice that the newest backups were gone (open in part)
+- [810](bug-810-recover-misses-lost-backups.md): `ledger recover` did not notice that the newest backups were gone (ended)
 - [811](bug-811-padded-numbers-were-octal.md): `send --first 000012` saved frame 10
 - [812](bug-812-an-extension-was-a-number.md): `send --follow` took the digits of an extension for the frame's number
 - [813](bug-813-abandoned-end-undoes-a-reopening.md): an end that was abandoned at a paused keeper undid a later reopening
@@ -299,15 +322,15 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [864](bug-864-a-second-process-was-cut-off.md): the worker cut a program's second process off, and committed what it made
 - [865](bug-865-a-keeper-that-never-ran.md): a restore is refused for a keeper that never ran
 - [866](bug-866-wait-passes-over-unknown-frames.md): `wait` passed over frames that nobody had accounted for
-- [867](bug-867-backups-lost-with-the-ledger.md): a restore is refused when a keeper's backups were lost just before the ledger (partly mended)
+- [867](bug-867-backups-lost-with-the-ledger.md): a restore is refused when a keeper's backups were lost just before the ledger (ended)
 - [868](bug-868-sites-redo-each-others-redos.md): two sites redid each other's redos without end
-- [869](bug-869-an-exit-passed-for-an-output.md): a function that exited had an empty output committed as ok (open in part)
+- [869](bug-869-an-exit-passed-for-an-output.md): a function that exited had an empty output committed as ok (ended)
 - [870](bug-870-a-file-that-is-open-for-writing.md): `send FILE...` saved half of a file that was still open for writing
 - [871](bug-871-a-follower-of-a-deleted-run.md): a follower of a deleted run waited for ever
 - [872](bug-872-a-cursor-of-another-listing.md): a cursor from another run or pass skipped results
 - [873](bug-873-a-group-without-results.md): Python's listings said nothing of results that were still to come
 - [874](bug-874-a-second-digest-line.md): a wrong digest in a second `Digest` line was passed over
-- [875](bug-875-a-shared-task-outlived-its-timeout.md): a shared program's task ran on after its timeout (open in part)
+- [875](bug-875-a-shared-task-outlived-its-timeout.md): a shared program's task ran on after its timeout (ended)
 - [876](bug-876-forced-delete-misses-a-reused-number.md): a forced deletion took a run that was being taken under a deleted number
 - [877](bug-877-added-machines-pass-for-a-new-cluster.md): stores and a keeper that were added passed for a new cluster
 - [878](bug-878-a-mark-is-lost-during-a-grace.md): the mark of an incomplete calibration was lost during a grace
@@ -345,7 +368,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [910](bug-910-a-revoked-workers-late-output.md): a revoked worker's outputs were committed after `redo WORKER`
 - [911](bug-911-a-result-waited-out-a-stores-grace.md): a result waits out a dead store's grace, though the other site has the frame
 - [912](bug-912-a-library-printed-into-the-output.md): what a library printed under Go's `Serve` was committed as output
-- [913](bug-913-a-changed-script-kept-its-build.md): a changed script kept its build's ID (open in part)
+- [913](bug-913-a-changed-script-kept-its-build.md): a changed script kept its build's ID (ended)
 - [914](bug-914-follow-hid-refused-frames.md): `send --follow` said nothing of refused frames
 - [915](bug-915-an-added-node-knows-no-revocation.md): an added node knows of no revocation (mended in the procedure only)
 - [916](bug-916-an-outdated-keeper-denied-a-file.md): a keeper that lacked the new stores denied an uploaded file
@@ -355,7 +378,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [920](bug-920-size-was-given-twice.md): a block cache and a pickled file raised TypeError; the block cache is now refused (bug 926)
 - [921](bug-921-get-hid-a-stalled-pass.md): `get --pass` with FRAMES said nothing of a conflict
 - [922](bug-922-the-wrong-stage-held-the-mark.md): a pipeline's stage that stopped with status 0 gave an empty output
-- [923](bug-923-a-line-was-misread.md): two kinds of shell line were misread for their build (open in part)
+- [923](bug-923-a-line-was-misread.md): two kinds of shell line were misread for their build (ended)
 - [924](bug-924-a-fork-lost-its-status.md): in a shared Python program, a fork's `sys.exit(3)` had status 0
 - [925](bug-925-a-moved-stdout-was-ignored.md): Go's `Serve` ignored an `os.Stdout` that the program had moved
 - [926](bug-926-a-block-cache-gave-zeros.md): fsspec's block cache gave zeros for a frame's bytes
@@ -559,7 +582,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3128](bug-3128-order-of-bundles-chooses-a-content.md): the order of its files chose which of two contents a restore sent first
 - [3141](bug-3141-restarts-kept-the-scrubber-in-one-place.md): restarts kept the scrubber in one place
 - [3142](bug-3142-a-listing-vouched-for-a-copy.md): an index vouched for a copy that nobody had read
-- [3145](bug-3145-held-frames-stay-exposed.md): held frames stay exposed on a busy site (open)
+- [3145](bug-3145-held-frames-stay-exposed.md): held frames stay exposed on a busy site (open in part)
 - [3221](bug-3221-restart-undoes-an-apply.md): a restart undid a later `cluster apply` (mended)
 - [3222](bug-3222-overruled-file-comes-back.md): a new disk revived an overruled file (mended)
 - [3223](bug-3223-a-new-store-excused-repair.md): a store that had never run stopped its site's repair
@@ -629,14 +652,14 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [2604](bug-2604-a-discarded-pass-stops-a-copy.md): a discarded pass stopped every recursive copy of its run
 - [2607](bug-2607-a-merge-of-a-sample-was-refused.md): a merge of a sample was refused
 - [2610](bug-2610-the-vote-idled-the-last-worker.md): the vote on a build idled the last worker
-- [2614](bug-2614-a-late-end-through-a-proxy.md): an end that a proxy had held up ended a reopened run (open in part)
+- [2614](bug-2614-a-late-end-through-a-proxy.md): an end that a proxy had held up ended a reopened run (ended)
 - [2616](bug-2616-small-faults-of-the-dashboard.md): small faults of the dashboard
 - [3101](bug-3101-a-threads-sender-is-terminated.md): a terminated child dropped the queue of another thread's sender
 - [3102](bug-3102-a-listing-of-no-run.md): a listing of a run that did not exist was an empty 200
-- [3104](bug-3104-setups-wrote-over-each-other.md): setups that ran at the same time wrote over each other (partly mended)
+- [3104](bug-3104-setups-wrote-over-each-other.md): setups that ran at the same time wrote over each other (ended)
 - [3105](bug-3105-a-go-program-ate-a-piped-list.md): a Go program ate the list that was piped to its wrapper
-- [3121](bug-3121-a-late-frames-bundle-is-forgotten.md): a restore without a late frame's bundle recorded the frame as lost (open in part)
-- [3123](bug-3123-tape-was-only-sampled.md): an eviction read only one bundle of each stream from tape (open in part)
+- [3121](bug-3121-a-late-frames-bundle-is-forgotten.md): a restore without a late frame's bundle recorded the frame as lost (ended)
+- [3123](bug-3123-tape-was-only-sampled.md): an eviction read only one bundle of each stream from tape (ended)
 - [3124](bug-3124-a-restore-forgot-a-joined-streams-losses.md): a restore forgot a joined stream's last losses
 - [3125](bug-3125-verify-skipped-a-failures-log.md): `verify` did not read a failed task's log
 - [3129](bug-3129-overlapping-evictions.md): evictions that overlapped each took the whole excess
@@ -645,12 +668,12 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3144](bug-3144-records-could-not-tell-of-a-lost-copy.md): the records could not say that a site had lost a frame
 - [3161](bug-3161-forged-purge.md): a keeper's key could have any run purged
 - [3162](bug-3162-forged-eviction.md): a keeper's key could have frames evicted to no archive
-- [3163](bug-3163-joined-streams-after-restarts.md): a joined stream lost its edges in silence, after an old disk or new keepers (open in part)
+- [3163](bug-3163-joined-streams-after-restarts.md): a joined stream lost its edges in silence, after an old disk or new keepers (ended)
 - [3164](bug-3164-another-foundings-map.md): a keeper spread the map of another cluster with the same name and secrets
 - [3165](bug-3165-a-keepers-key-revokes.md): one keeper's key could revoke every node for good
 - [3801](bug-3801-a-forged-map-stays.md): a keeper's key can forge a map that no other replaces (open)
 - [3166](bug-3166-a-ticket-outlived-its-token.md): a ticket outlived its token
-- [3167](bug-3167-a-twin-away-until-the-purge.md): a frame that two buffers took came back, if its store was away until after the purge (open in part)
+- [3167](bug-3167-a-twin-away-until-the-purge.md): a frame that two buffers took came back, if its store was away until after the purge (ended)
 - [3181](bug-3181-a-seek-went-unnoticed.md): a seek in the output went unnoticed
 - [3184](bug-3184-a-copy-had-another-time-of-change.md): a copy had another time of change (3403 is open)
 - [3185](bug-3185-an-overlay-lost-a-lasting-write.md): an overlay lost a write that was meant to last
@@ -687,7 +710,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3508](bug-3508-a-rename-left-the-overlay.md): a file could not be renamed out of the working directory
 - [3509](bug-3509-a-program-was-killed-holding-a-lock.md): a program was killed while it held a real lock
 - [3510](bug-3510-a-search-stopped-at-the-overlay.md): a search that keeps to one filesystem stopped at the overlay
-- [3511](bug-3511-a-listing-had-another-order.md): a copy was listed in another order (partly mended)
+- [3511](bug-3511-a-listing-had-another-order.md): a copy was listed in another order (ended)
 - [3512](bug-3512-a-socket-in-dir-was-dead.md): a socket in a large dir was dead
 - [3531](bug-3531-a-cut-withdrew-sound-calibrations.md): a cut withdrew calibrations that were in use
 - [3532](bug-3532-a-withdrawal-outlasted-its-cause.md): a withdrawal outlasted its cause
@@ -728,7 +751,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3722](bug-3722-the-scrub-of-s3-checked-only-sizes.md): the scrub of an S3 archive checked only sizes
 - [3723](bug-3723-a-shared-tasks-unclosed-file-was-ok.md): a shared task's unclosed file was committed empty
 - [3724](bug-3724-a-cold-run-could-not-be-deleted.md): a run whose S3 objects were cold could not be deleted
-- [3725](bug-3725-a-shared-task-lost-its-seed.md): a shared task lost a seed that the script chose (partly mended)
+- [3725](bug-3725-a-shared-task-lost-its-seed.md): a shared task lost a seed that the script chose (ended)
 - [3726](bug-3726-addresses-were-an-output.md): an array of objects had its addresses committed
 - [3727](bug-3727-a-files-name-depended-on-the-convention.md): Go found a pass's file only when started for one frame
 - [3728](bug-3728-a-tool-waited-on-standard-input.md): a tool that read standard input hung its task
@@ -748,7 +771,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3721](bug-3721-a-sender-never-heard-of-a-revocation.md): a sender whose token the keepers refused never heard of a revocation
 - [3922](bug-3922-overdraft-out-of-order.md): frames with a short wait overtook those with a long one
 - [3923](bug-3923-strangers-keep-the-turns.md): strangers could keep all of a lobby's turns at parsing
-- [3703](bug-3703-a-full-site-loses-a-failures-log.md): a failure at a full site is committed without its log (open)
+- [3703](bug-3703-a-full-site-loses-a-failures-log.md): a failure at a full site is committed without its log (ended)
 - [3103](bug-3103-a-quick-worker-makes-most-results.md): one worker's key can make up most of a pass's results (open)
 - [3862](bug-3862-a-pin-leaves-too-late.md): a pinned frame left a crowded buffer too late for its deadline
 - [3921](bug-3921-changed-messages-kept-their-version.md): changed messages kept their version
@@ -761,10 +784,10 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3127](bug-3127-a-slow-start-with-many-streams.md): a keeper would start slowly with 2,400 streams and a year of runs (open)
 - [4081](bug-4081-a-wide-pass-waits-for-the-live-run.md): a wide later pass waits for the live run's end beside an idle worker (open)
 - [3901](bug-3901-advice-that-could-not-help.md): advice that could not help
-- [2615](bug-2615-one-store-cannot-hold-a-frame.md): with two stores at each site, a dark site and one dead store have frames refused (open)
+- [2615](bug-2615-one-store-cannot-hold-a-frame.md): with two stores at each site, a dark site and one dead store have frames refused (ended)
 - [4001](bug-4001-an-eviction-stopped-a-rebuild.md): a lost frame was never rebuilt if another of its group was evicted
 - [4002](bug-4002-a-corrupt-copy-still-counted.md): a buffer still counted on some copies that their store had found corrupt
-- [4003](bug-4003-rot-under-a-stored-checksum.md): the scrub passes an archived file that rots under its stored checksum (open)
+- [4003](bug-4003-rot-under-a-stored-checksum.md): the scrub passes an archived file that rots under its stored checksum (ended)
 - [3961](bug-3961-a-pipe-cut-a-read-short.md): after one chance failure, a program read only the start of each frame
 - [3962](bug-3962-shared-tasks-drew-the-same-numbers.md): with a seed from the clock, all shared tasks drew the same numbers
 - [3747](bug-3747-a-revoked-buffer-took-its-stream.md): a buffer that was revoked while it was down took its whole stream
@@ -780,7 +803,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3963](bug-3963-a-directory-changed-under-tar.md): a directory changed while `tar` only read it
 - [3964](bug-3964-asking-for-a-position-failed-frames.md): a program that kept asking for its position had sound frames failed
 - [3965](bug-3965-a-hung-neighbour-stopped-programs.md): one node's hung directory stopped every program on its machine
-- [3966](bug-3966-a-hard-link-keeps-the-old-bytes.md): two names of one file in `dir` came apart at a write (partly mended)
+- [3966](bug-3966-a-hard-link-keeps-the-old-bytes.md): two names of one file in `dir` came apart at a write (ended)
 - [3967](bug-3967-a-renamed-directory-was-stale.md): a directory was a "stale file handle" once it had been renamed in the real `dir`
 - [4041](bug-4041-a-pipe-was-kept-for-good.md): a program that had failed once by chance could fail for good
 - [4042](bug-4042-an-unjoined-child-lost-its-file.md): a resident or shared task lost the file of a child that it had not joined
@@ -798,22 +821,24 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [4121](bug-4121-one-owners-pass-paused-all.md): one owner's stalled pass slowed every other later pass
 - [4122](bug-4122-a-deletion-restored-in-three-turns.md): a deletion had cold objects restored in three turns
 - [4123](bug-4123-verify-did-not-wait-for-outputs.md): `verify` called outputs that were being restored a difference
-- [4124](bug-4124-a-ledger-lost-in-the-upgrade.md): a ledger that is lost in the upgrade from f8cda1f needs `--accept-loss` (open)
-- [4125](bug-4125-a-first-start-without-a-sites-only-store.md): a new cluster gives no results while a site's only store is down (open)
-- [4126](bug-4126-a-new-cluster-speaks-of-a-wipe.md): a new cluster warns for a second of disks from before a wipe (open)
-- [4127](bug-4127-a-cpp-sender-ends-after-a-lookup.md): the C++ sender's destructor waits for a silent name server (open)
+- [4124](bug-4124-a-ledger-lost-in-the-upgrade.md): a ledger that is lost in the upgrade from f8cda1f needs `--accept-loss` (ended)
+- [4125](bug-4125-a-first-start-without-a-sites-only-store.md): a new cluster gives no results while a site's only store is down (ended)
+- [4126](bug-4126-a-new-cluster-speaks-of-a-wipe.md): a new cluster warns for a second of disks from before a wipe (ended)
+- [4127](bug-4127-a-cpp-sender-ends-after-a-lookup.md): the C++ sender's destructor waits for a silent name server (ended)
 - [3990](bug-3990-a-stopped-graces-cure-is-refused.md): the printed cure for a stopped grace could be refused
 - [3989](bug-3989-a-draft-gave-a-run-false-losses.md): one keeper's draft file gave a run loss records for a stream that the cluster never had
 - [3968](bug-3968-a-bad-frame-unlearned-the-pipe.md): after one bad frame, a program that needs a pipe got a file for good
 - [3969](bug-3969-a-modules-seed-was-lost.md): shared tasks lost a seed that an imported module had named
 - [3970](bug-3970-a-listing-grew-without-end.md): a listing of a copy was fed the files that its loop made
 - [3971](bug-3971-a-directory-renamed-back-was-stale.md): a directory was stale once it had been renamed back
-- [3972](bug-3972-a-swapped-directory.md): a task whose directory was renamed under it read nothing, or two versions (partly mended)
+- [3972](bug-3972-a-swapped-directory.md): a task whose directory was renamed under it read nothing, or two versions (ended)
 - [3973](bug-3973-a-pipe-told-its-own-size.md): a piped frame told a program that 64 KiB were available
 - [3974](bug-3974-a-twin-had-a-link-too-many.md): after `sed -i` on one name of a file, the other had a link too many
-- [4161](bug-4161-a-restore-locks-new-keepers-out.md): a restore locks out keepers that have new names (open)
-- [4162](bug-4162-one-chance-failure-kept-the-pipe.md): after one chance failure a program kept a pipe, which misled it (partly mended)
+- [4161](bug-4161-a-restore-locks-new-keepers-out.md): a restore locks out keepers that have new names (ended)
+- [4162](bug-4162-one-chance-failure-kept-the-pipe.md): after one chance failure a program kept a pipe, which misled it (ended)
 - [4163](bug-4163-a-task-that-tidied-up-never-ended.md): a task that removed its own job directory was repeated without end
 - [4164](bug-4164-a-keeper-crashed-as-its-archive-went.md): a keeper crashed if the map lost its `archive` during a deletion's check
 - [4166](bug-4166-a-tidied-tmpdir-hid-a-swap.md): a task that removed any directory was no longer guarded against a swap
-- [4167](bug-4167-a-task-that-renames-its-directory.md): a task that renames the real directory in which it works then finds it empty (open)
+- [4167](bug-4167-a-task-that-renames-its-directory.md): a task that renames the real directory in which it works then finds it empty (ended)
+- [5006](bug-5006-the-drills-detector-used-a-closing-connection.md): the drill's detector sent a frame on a closing connection
+- [6060](bug-6060-clients-send-tokens-to-a-revoked-keeper.md): clients send tokens to a revoked keeper (open)

@@ -11,7 +11,7 @@ import (
 
 // Protocol is the version of the messages that this build sends and reads. Raise it with any change that the release
 // before could not work beside. Adding a field to a CBOR map is no such change.
-const Protocol = 5
+const Protocol = 6
 
 // release is set by the linker, with -X, when a release is built.
 var release string

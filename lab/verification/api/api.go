@@ -19,7 +19,7 @@ import (
 )
 
 // NodeVersion is the header Butterfly-Version of a message that poses as a node's. Any other protocol gets 426.
-const NodeVersion = "5 verification"
+const NodeVersion = "6 verification"
 
 // A Client is a connection file, and the means to use it.
 type Client struct {
