@@ -112,7 +112,7 @@ Ledgers that were founded by builds without this rule all have the same identity
 ### The first start
 
 To the members, a new ledger with one of them silent looks like an old one of which only the silent member is left. To a keeper, an empty ledger with one store silent may be one whose last backup is on that store.
-So both wait for everybody, unless the cluster is new: no disk has an [incarnation](../docs/operations.md#if-the-directories-are-emptied-and-the-name-is-kept), and all stores but one answer.
+So both wait for everybody, unless the cluster is new: no disk has an [incarnation](../docs/operations.md#a-disk-from-before-a-wipe), and all stores but one answer.
 
 The ledger then draws the incarnation, and may begin with one store silent. After 10 s without a ledger, a keeper tells the members that the cluster is new. One silent member is then *enough* to do without, if all the others are blank.
 If the first two members cannot hear each other, both may found. Each member joins only one founding, so only one can have a majority, and the members of the other start blank.
