@@ -78,40 +78,52 @@ func (r *resident) feed(ctx context.Context, t *task, maxOutput int64) ([]byte, 
 	r.family.TaskBegins(func() bool { return send().Ended() && unread(r.stdin) == 0 })
 	delivery := send()
 
+	output, answer, err := r.readAnswer(t, maxOutput, fresh)
+	if _, refused := errors.AsType[refusal](err); err != nil && !refused {
+		spared()
+		return nil, r.stopUnanswered(ctx, err, fresh)
+	}
+	r.hasSetup = r.hasSetup || answer.Setup
+	failure := delivery.Wait()
+	r.tookFrame(delivery)
+	fit, unread := r.takeFiles(ctx, t, answer.Pool, maxOutput-int64(len(output)))
+	surplus := hasSurplus(r.answers, r.pipe)
+	if !spared() || failure != nil || !fit || surplus {
+		r.stop()
+	}
+	if err = cmp.Or(err, unread); err != nil {
+		return nil, err
+	} else if surplus {
+		return nil, r.explain(errSurplus)
+	}
+	return output, nil
+}
+
+// readAnswer reads a task's answer. A fresh process behind a relay may first announce its outlet.
+func (r *resident) readAnswer(t *task, maxOutput int64, fresh bool) ([]byte, program.Answer, error) {
+	defer r.stderr.catchUp()
 	output, answer, err := readAnswerTo(t.Attempt, r.answers, maxOutput)
-	if first, ok := errors.AsType[noAnswer](err); ok && fresh && r.turnToOutlet(first) { // behind a relay
-		output, answer, err = readAnswerTo(t.Attempt, r.answers, maxOutput)
+	if first, ok := errors.AsType[noAnswer](err); ok && fresh && r.turnToOutlet(first) {
+		return readAnswerTo(t.Attempt, r.answers, maxOutput)
 	}
-	r.stderr.catchUp()
-	if _, refused := errors.AsType[refusal](err); err == nil || refused {
-		r.hasSetup = r.hasSetup || answer.Setup
-		failure := delivery.Wait()
-		r.tookFrame(delivery)
-		fit, unread := r.takeFiles(ctx, t, answer.Pool, maxOutput-int64(len(output)))
-		surplus := hasSurplus(r.answers, r.pipe)
-		if !spared() || failure != nil || !fit || surplus {
-			r.stop()
-		}
-		if err = cmp.Or(err, unread); err != nil {
-			return nil, err
-		} else if surplus {
-			return nil, r.explain(errSurplus)
-		}
-		return output, nil
-	}
-	spared()
+	return output, answer, err
+}
+
+// stopUnanswered stops a process whose answer could not be read, and says why the task has failed.
+// fresh says that this was the process's first task.
+func (r *resident) stopUnanswered(ctx context.Context, err error, fresh bool) error {
 	defer r.stop()
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		if r.exitsSoon() && r.wait() != nil {
-			return nil, r.wait()
+			return r.wait()
 		}
 		err = errNoWholeAnswer
 	}
 	// It may have been about to exit, or still have been answering, when it was given this task.
 	if !fresh && ctx.Err() == nil && (errors.Is(err, errNoWholeAnswer) || errors.Is(err, errOtherAttempt)) {
-		return nil, errSpent
+		return errSpent
 	}
-	return nil, r.explain(err)
+	return r.explain(err)
 }
 
 // awaitLoad gives a fresh process the beginning of its first task, and waits until it has read that. Nothing that it

@@ -299,7 +299,8 @@ func receives(socket syscall.Conn, flags int) bool {
 	return n > 0
 }
 
-// feed has the process work on one frame. If ctx ends first, seeOff is called in the background, before the frame's socket is closed.
+// feed has the process work on one frame. If ctx ends first, seeOff is called in the background,
+// before the frame's socket is closed.
 // After a success the caller closes that, since the program may then kill what the task has left running.
 func (h *sharedProcess) feed(
 	ctx context.Context, t *task, line, theirs *os.File, maxOutput int64, seeOff func(*os.File),

@@ -12,7 +12,8 @@ import (
 // Uneven makes machines unequal, and changes their speeds with time.
 // Each machine draws from a generator of its own, so two builds meet the same speeds and stalls under one seed.
 type Uneven struct {
-	// The first SlowStores of each site's stores have SlowTo of Setup.MachineSpeed, or with SlowDisks of Setup.DiskSpeed.
+	// The first SlowStores of each site's stores have SlowTo of Setup.MachineSpeed, or with SlowDisks of
+	// Setup.DiskSpeed.
 	SlowStores int
 	SlowTo     float64
 	SlowDisks  bool
@@ -20,7 +21,8 @@ type Uneven struct {
 	// The first buffers have ShortUplinks instead, which Noise leaves alone.
 	Uplink       float64
 	ShortUplinks []float64
-	// Noise is the sigma of a log-normal factor on each speed, with a mean of 1. It is drawn anew about every noiseLasts.
+	// Noise is the sigma of a log-normal factor on each speed, with a mean of 1. It is drawn anew about every
+	// noiseLasts.
 	Noise float64
 	// Each buffer, store and keeper stands still for about Stall, once in StallEvery on average.
 	Stall, StallEvery time.Duration
@@ -31,7 +33,8 @@ const noiseLasts = 8 * time.Second
 // slowed reports whether the machine is one of those that Uneven picks out.
 func (m *machine) slowed() bool {
 	u := m.world.Uneven
-	return m.Role == cluster.Store && m.index < u.SlowStores || m.Role == cluster.Buffer && m.index < len(u.ShortUplinks)
+	return m.Role == cluster.Store && m.index < u.SlowStores ||
+		m.Role == cluster.Buffer && m.index < len(u.ShortUplinks)
 }
 
 // share is the machine's own part of the data rate, in bytes a second.

@@ -141,12 +141,8 @@ func (c Census) Vote(now time.Time, program string, last Vote, workers []string)
 	}
 	// A worker that was up to date at the last win is not stale, whatever it has been given since.
 	current := slices.ContainsFunc(backers, v.History.backedBy)
-	// An earlier winner never comes back by its numbers. It takes a rollback:
-	// such a worker has it, and none has the last winner.
-	if i := slices.Index(v.History.Winners, v.Build); i >= 0 && i < len(v.History.Winners)-1 {
-		if v.Replaced = !current || slices.Contains(ranked, v.History.Winners[len(v.History.Winners)-1]); v.Replaced {
-			return v
-		}
+	if v.Replaced = v.History.keepsOut(v.Build, current, ranked); v.Replaced {
+		return v
 	}
 	// A worker that lacks the program may be installing it, and so may yet vote, like one that is absent.
 	if unbeatable := votes > rival+listed-voters.Len(); unbeatable {
@@ -162,6 +158,13 @@ func (c Census) Vote(now time.Time, program string, last Vote, workers []string)
 		votes >= rival+c.Present.Minus(voters).Len()
 	v.Firm = enough && seconded && now.Sub(v.since) >= timing.BuildLead
 	return v
+}
+
+// keepsOut reports whether a build is an earlier winner, which never comes back by its numbers. It takes a rollback:
+// a worker that was current at the last win has it, and none of the offered builds is the last winner.
+func (h BuildHistory) keepsOut(build string, current bool, offered []string) bool {
+	i, last := slices.Index(h.Winners, build), len(h.Winners)-1
+	return i >= 0 && i < last && (!current || slices.Contains(offered, h.Winners[last]))
 }
 
 // dropOldOffers forgets those of programs that have been redefined since the worker read them.

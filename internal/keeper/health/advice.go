@@ -57,7 +57,7 @@ var (
 
 	fillingUp  = advice{"StoresFillingUp", "Make room before then: archive and delete old runs, or add a store."}
 	tapeBehind = advice{
-		"TapeBehind",
+		"ArchiveStuck",
 		"Ask those who look after that site's archive for more drives, before the stores fill.",
 	}
 	archiveStuck = advice{"ArchiveStuck", "Call those who look after that site's archive. It resumes by itself."}

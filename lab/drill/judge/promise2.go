@@ -44,7 +44,8 @@ func (c *Case) savedIsNeverWithdrawn() {
 	var asleep [2]spans // a keeper that wakes answers its first questions before it has heard any news
 	for site := range asleep {
 		asleep[site] = c.while(0, func(f *fault) bool {
-			return (f.stops() || f.Is(scenario.SlowCPU, scenario.SlowLink)) && f.strikes(c.siteName(site), cluster.Keeper) > 0
+			return (f.stops() || f.Is(scenario.SlowCPU, scenario.SlowLink)) &&
+				f.strikes(c.siteName(site), cluster.Keeper) > 0
 		})
 	}
 	for _, s := range c.series {

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// A capped host may send or receive cardBurst's worth at once, and cardQueue's worth more waits. The rest is dropped.
+	// A capped host may send or receive cardBurst's worth at once, and cardQueue's worth more waits. The rest is
+	// dropped.
 	cardBurst, cardQueue = 4 * time.Millisecond, 50 * time.Millisecond
 	// At a low rate those hold too few packets for TCP, so they are at least this many.
 	leastBurst, leastQueue = 2, 8
