@@ -77,8 +77,9 @@ func TestUpDeclaresTheFilesThatItsArgumentsName(t *testing.T) {
 		"cat":                           {},
 		"./reco|.|absent":               {},
 		"cat|../above":                  {},
-		"sh|reco.py|--cuts=calib/gains": {nil, paths{"calib/gains", "reco.py"}},
-		"sh|-c|./reco <calib/gains":     {nil, paths{"calib/gains", "reco"}},
+		"sh|reco.py|--cuts=calib/gains": {paths{"calib/gains"}, paths{"reco.py"}},
+		"sh|-c|./reco <calib/gains":     {paths{"calib/gains"}, paths{"reco"}},
+		"cat|huge/map":                  {nil, paths{"huge/map"}},
 		"sh|-m|fit.main|huge|huge/map":  {paths{"fit"}, paths{"huge"}},
 	} {
 		p := assert.Must(declareCommand(here, strings.Split(line, "|")))
@@ -89,5 +90,21 @@ func TestUpDeclaresTheFilesThatItsArgumentsName(t *testing.T) {
 		if line == "cat|../above" && p.Command[1] != top+"/above" {
 			t.Errorf("a path above became %s", p.Command[1])
 		}
+	}
+}
+
+// Bug 6221. A link would give every task the file that the trial has left, to share or only to read.
+func TestUpSharesNoScratchFileThatATrialByHandHasLeft(t *testing.T) {
+	here := install(t, "printf hits >frame; printf stale >scratch")
+	shape := local.DefaultShape()
+	shape.Programs = map[string]cluster.Program{
+		"prompt": assert.Must(declareCommand(here, []string{"sh", "-c", "cat >scratch; cat scratch"})),
+	}
+	c := assert.Must(local.Prepare(t.TempDir(), shape, "unused"))
+	c.Stop()
+	cmd := exec.Command(localtest.Binary(t), "try", "prompt", here+"/frame", "--cluster", c.ConfigPath())
+	output, err := cmd.Output()
+	if left := assert.Must(os.ReadFile(here + "/scratch")); string(output) != "hits" || string(left) != "stale" {
+		t.Errorf("the task gave %q and %v, and the real file has %q", output, err, left)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/strictyaml"
+	"github.com/halcyon-daq/butterfly/internal/worker"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
@@ -39,8 +40,10 @@ func declareCommand(here string, command []string) (cluster.Program, error) {
 		if slices.ContainsFunc(slices.Concat(p.Copy, p.Link), below) {
 			continue
 		}
-		// Python finds a script's modules beside the real file, so a file is linked. A copy counts towards the build.
-		if p.Dir = here; isSmallDir(filepath.Join(here, name)) {
+		// Python finds a script's modules beside the real file, so code is linked. Any other file may be one that the
+		// program writes, and that a trial by hand has left. A copy counts towards the build.
+		p.Dir = here
+		if file := filepath.Join(here, name); !worker.IsCode(file) && isSmall(file) {
 			p.Copy = append(p.Copy, name)
 		} else {
 			p.Link = append(p.Link, name)
@@ -86,13 +89,11 @@ func namedPaths(here string, command []string) (names []string) {
 	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
-func isSmallDir(path string) bool {
+// isSmall reports whether a file or a directory is one that a worker would copy unasked.
+func isSmall(path string) bool {
 	nothing := func() func(string) bool { return func(string) bool { return false } }
-	info, err := os.Stat(path)
-	if err == nil && info.IsDir() {
-		_, err = (&workdir.Source{Dir: path, Hidden: nothing}).List()
-	}
-	return err == nil && info.IsDir()
+	_, err := (&workdir.Source{Dir: path, Hidden: nothing}).List()
+	return err == nil
 }
 
 // systemTool is the program of a cluster that an earlier `up` has written, if that is a tool such as cksum with no

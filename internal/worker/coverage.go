@@ -54,7 +54,7 @@ func (in *installation) coverage() (*coverage, error) {
 		files = append(files, command)
 	}
 	for _, name := range spec.Link {
-		if path := within(spec.Dir, name); isCode(path) {
+		if path := within(spec.Dir, name); IsCode(path) {
 			files, c.text = append(files, path), append(c.text, filepath.Clean(name))
 		}
 	}
@@ -124,13 +124,13 @@ func (c *coverage) addArguments(spec cluster.Program) (files []string) {
 	awaitsScript := isInterpreter(spec.Command[0])
 	for _, argument := range spec.Command[1:] {
 		awaitsScript = awaitsScript && !inlineCode.MatchString(argument)
-		if path := named(spec, argument); isCode(path) || awaitsScript && isFile(path) {
+		if path := named(spec, argument); IsCode(path) || awaitsScript && isFile(path) {
 			files, awaitsScript = append(files, path), false
 			continue
 		}
 		c.text = append(c.text, argument)
 		for _, name := range word.FindAllString(argument, -1) {
-			if path := named(spec, name); isCode(path) {
+			if path := named(spec, name); IsCode(path) {
 				files = append(files, path)
 			}
 		}
@@ -155,8 +155,8 @@ func isFile(path string) bool {
 	return err == nil && info.Mode().IsRegular()
 }
 
-// isCode reports whether a file is executable, or is named like a script or a library.
-func isCode(path string) bool {
+// IsCode reports whether a file is executable, or is named like a script or a library.
+func IsCode(path string) bool {
 	info, err := os.Stat(path)
 	return err == nil && info.Mode().IsRegular() && !isInterpreter(path) &&
 		(info.Mode()&0o111 != 0 || codeSuffix.MatchString(path))
@@ -194,7 +194,7 @@ func checkLinks(spec cluster.Program) (refusal error) {
 		refusal = filepath.WalkDir(root, func(path string, _ fs.DirEntry, _ error) error {
 			if seen++; seen > maxLinkedEntries {
 				return fs.SkipAll
-			} else if !isCode(path) {
+			} else if !IsCode(path) {
 				return nil
 			}
 			return fmt.Errorf(
