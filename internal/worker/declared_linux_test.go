@@ -289,6 +289,8 @@ func TestASeekInTheOutputFailsTheTask(t *testing.T) {
 	p := evaluating(t, "")
 	for _, line := range []string{
 		`perl -e 'print "????body"; seek STDOUT, 0, 0; print "head"'`,
+		`perl -e 'print "head????body"; seek STDOUT, -8, 1; print "size"'`, // bug 6223
+		`perl -e 'print "head????body"; seek STDOUT, -8, 2; print "size"'`,
 		`perl -e 'open O, ">&STDOUT"; print O "????body"; seek O, 0, 0; print O "head"'`,
 		`perl -e 'open O, ">/dev/stdout"; print O "????body"; seek O, 0, 0; print O "head"'`,
 	} {

@@ -56,6 +56,12 @@ func ifRewind() check {
 	return slices.Concat(check{load(argumentsAt + 8)}, toZero, check{allow})
 }
 
+// ifGoesBack is for lseek to a given position, or by a negative offset.
+func ifGoesBack() check {
+	const upperHalfOfOffset, sign = argumentsAt + 12, 1 << 31
+	return slices.Concat(check{load(upperHalfOfOffset)}, when(unix.BPF_JSET, sign, tell), ifAmong(2, unix.SEEK_SET))
+}
+
 // ifOutput is for a call whose first argument is a descriptor. It gives no verdict on any other than standard output.
 func ifOutput(then check) check {
 	return append(check{load(argumentsAt)}, when(unix.BPF_JEQ, 1, then...)...)
@@ -84,7 +90,7 @@ func filter(reads bool) check {
 	add(ifFlag(0, unix.CLONE_UNTRACED), unix.SYS_CLONE)
 	add(check{tell}, unix.SYS_SPLICE, unix.SYS_TEE, unix.SYS_SENDFILE, unix.SYS_IO_URING_SETUP)
 	add(check{tell}, unix.SYS_EXIT_GROUP)
-	add(append(ifOutput(ifAmong(2, unix.SEEK_SET)), unlessInput(ifRewind())...), unix.SYS_LSEEK)
+	add(append(ifOutput(ifGoesBack()), unlessInput(ifRewind())...), unix.SYS_LSEEK)
 	add(append(ifOutput(check{tell}), allow), unix.SYS_PWRITE64)
 	if reads {
 		add(check{tell}, unix.SYS_READ, unix.SYS_READV)
