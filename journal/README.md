@@ -163,6 +163,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Exposed frames](exposed-frames.md) | Repair comes before tasks |
 | [A slow store](slow-stores.md) | Work that waits there moves |
 | [A slow worker](slow-workers.md) | It is the last resort |
+| [Surveying the hosts](testbed-survey.md) | Pairs in three rounds, and roles by need |
 
 ## Bugs
 

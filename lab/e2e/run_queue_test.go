@@ -4,9 +4,11 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
 
@@ -15,9 +17,20 @@ func TestASiteThatIsAloneQueuesOpeningsAndEnds(t *testing.T) {
 	s := newOperator(t, leanShape())
 	s.take(1, 2)
 	s.eventually(0, "gaps 1", "all 4 frames")
-	others := slices.Concat(s.at(local.Ridgeway), s.at("readout"))
+	others := slices.DeleteFunc(slices.Concat(s.at(local.Ridgeway), s.at("readout")), func(n *cluster.Node) bool {
+		return n.Role == cluster.Ledger
+	})
+	// The members are only paused, since a ledger that has restarted would wait for Corbel's store.
+	signalMembers := func(signal syscall.Signal) {
+		for _, n := range s.members() {
+			if n.Location != local.Corbel {
+				must(0, s.Signal(n.Name, signal))
+			}
+		}
+	}
 
 	s.kill(others...)
+	signalMembers(syscall.SIGSTOP)
 	for range 2 {
 		s.expect(0, "run end 1 --frames 3 --force --site corbel", "the end is queued")
 	}
@@ -37,6 +50,7 @@ func TestASiteThatIsAloneQueuesOpeningsAndEnds(t *testing.T) {
 
 	// The others have the majority, and know nothing of that.
 	s.kill(s.dataNodes(local.Corbel)...)
+	signalMembers(syscall.SIGCONT)
 	s.start(others...)
 	s.eventually(0, "run reopen 1 --site ridgeway")
 	s.expect(0, "run end 1 --frames 2 --site ridgeway")

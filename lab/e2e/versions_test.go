@@ -18,7 +18,7 @@ func TestAnotherBuildWorksBesideThisOneAndShowsInItsMetrics(t *testing.T) {
 	if o := finish(t, exec.Command("go", "build", "-buildvcs=false", "-ldflags=-X "+module+"/internal/version.release=v9.9.9", "-o", next, module+"/cmd/butterfly")); o.code != 0 {
 		t.Fatal(o)
 	}
-	if o := finish(t, exec.Command(next, "version")); !o.says("butterfly v9.9.9 (protocol 5") {
+	if o := finish(t, exec.Command(next, "version")); !o.says("butterfly v9.9.9 (protocol 6") {
 		t.Fatal(o)
 	}
 

@@ -106,10 +106,10 @@ func (s site) closedAt(ctx context.Context, key frame.Key, holders []*cluster.No
 	ctx, cancel := context.WithTimeout(ctx, watch.Promptly)
 	defer cancel()
 	wanted := protocol.Selection{Series: key.Series(), Frames: frame.SetOf(key.N)}
-	for answer := range watch.Ask(holders, func(n *cluster.Node) ([]frame.Copy, error) {
+	for answer, err := range watch.Ask(holders, func(n *cluster.Node) ([]frame.Copy, error) {
 		return protocol.List.Unhurried().Call(ctx, s.Client, n, wanted)
 	}) {
-		if len(answer.Value) > 0 {
+		if err == nil && len(answer.Value) > 0 {
 			return slices.MinFunc(answer.Value, frame.Copy.Compare).Closed
 		}
 	}
