@@ -56,6 +56,7 @@ type buffer struct {
 	saved    chan struct{} // unkept has grown
 	turns    turns
 	refusals leisure.Turnstile
+	sending  leisure.Gate
 
 	// recalled is closed once a keeper has said what became of earlier frames, or has had its chance.
 	recalled chan struct{}
@@ -104,8 +105,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	b := &buffer{
 		Node: n, storage: h, custody: custody.New(n.Config.Now(), n.Self),
 		turns: make(turns, maxTurns), wake: make(chan struct{}, 1), recalled: make(chan struct{}),
-		refusals: leisure.NewTurnstile(refusalBatch),
-		orders:   map[*cluster.Node]*orderConn{}, followed: map[*cluster.Node]context.CancelFunc{},
+		refusals: leisure.NewTurnstile(refusalBatch), sending: leisure.NewGate(),
+		orders: map[*cluster.Node]*orderConn{}, followed: map[*cluster.Node]context.CancelFunc{},
 		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{}, takings: takings{},
 	}
 	b.unsized = newHeadBudget(int64(n.Self.Capacity), b.diskHolds)
@@ -295,6 +296,9 @@ func (b *buffer) release(ctx context.Context, copies []frame.Copy) {
 // read opens a piece of a frame for a store. If the bytes have rotted there is nothing left
 // to have custody of: keepers repair from a site's copy, or record the loss.
 func (b *buffer) read(by wire.Peer, p protocol.Piece) (protocol.PieceSource, error) {
+	if len(b.turns) > 0 { // a large frame is coming in, and the detector cannot wait as a store can
+		b.sending.Pass()
+	}
 	key, sum := p.Key, p.Sum
 	b.mu.Lock()
 	r := b.relaying[key]

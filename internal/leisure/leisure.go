@@ -18,13 +18,19 @@ const (
 
 // Await returns when the processors have done nearly all that is ready to run. Call it between small batches of work.
 func Await() {
-	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	for began := time.Now(); time.Since(began) < patience; {
 		time.Sleep(pause)
-		if metrics.Read(runnable); int(runnable[0].Value.Uint64()) <= fewRunnable*runtime.GOMAXPROCS(0) {
+		if runnable() <= fewRunnable*runtime.GOMAXPROCS(0) {
 			return
 		}
 	}
+}
+
+// runnable counts the goroutines that wait for a processor.
+func runnable() int {
+	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample)
+	return int(sample[0].Value.Uint64())
 }
 
 // A Turnstile lets goroutines pass in their order, with an Await between batches.
