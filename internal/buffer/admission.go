@@ -125,8 +125,8 @@ func (b *buffer) waitOn(ctx context.Context, w *waiter) {
 // lastTry ends a wait. The upload takes whatever room there is, whoever is before it. The caller holds mu.
 func (b *buffer) lastTry(ctx context.Context, queued *list.Element) {
 	if w := queued.Value.(*waiter); !clock.Signalled(w.granted) {
-		if !b.grant(w) && (ctx.Err() != nil || !b.overdraw(w)) {
-			b.custody.NoteRefusal(w.size)
+		if !b.grant(w) && ctx.Err() == nil {
+			b.overdraw(w)
 		}
 		b.admission.queue.Remove(queued)
 		b.offerRoom() // to those that waited behind it
@@ -181,10 +181,10 @@ func (b *buffer) grant(w *waiter) bool {
 
 // overdraw is grant for a frame that would otherwise be refused for good. Those before it get such room first,
 // or it would put off the room that they are waiting for.
-func (b *buffer) overdraw(last *waiter) bool {
+func (b *buffer) overdraw(last *waiter) {
 	mayOverdraw := func(u *upload) bool { return !u.elsewhere && b.owns(u.key.Stream) }
 	if !mayOverdraw(last.upload) {
-		return false
+		return
 	}
 	for next := b.admission.queue.Front(); !clock.Signalled(last.granted); {
 		queued, w := next, next.Value.(*waiter)
@@ -192,13 +192,12 @@ func (b *buffer) overdraw(last *waiter) bool {
 			continue
 		}
 		if !w.upload.placed && !b.fewFrames(1) || !b.custody.Overdraw(time.Now(), last.wait, w.size) {
-			return false
+			return
 		}
 		b.place(w.upload, w.size)
 		close(w.granted)
 		b.admission.queue.Remove(queued)
 	}
-	return true
 }
 
 func (b *buffer) place(u *upload, size int64) {

@@ -18,8 +18,10 @@ func (b *buffer) takeUp(ctx context.Context, config *cluster.Config) {
 	if before := b.streams.Swap(&streams); before != nil && !slices.Equal(*before, streams) {
 		go b.recallFrom(ctx, "", time.Time{}) // which names other buffers have taken
 	}
+	b.tell(func(c *custody.Custody) { c.SetConfig(config, b.Self) })
+	placement := config.Placement().Prepare() // not under the lock, which uploads need
 	b.tell(func(c *custody.Custody) {
-		c.SetConfig(config, b.Self)
+		c.SetPlacement(placement)
 		b.followContacts(ctx)
 	})
 }

@@ -87,7 +87,7 @@ func (b *buffer) readReceipts(ctx context.Context, store *cluster.Node, conn *or
 			return
 		}
 		b.tell(func(c *custody.Custody) {
-			c.StoreSays(time.Now(), store, receipt.Busy)
+			c.StoreSays(time.Now(), store, receipt.Busy, receipt.Full)
 			switch o := conn.open[receipt.Number]; {
 			case o == nil:
 			case receipt.Status == http.StatusOK:

@@ -78,6 +78,17 @@ func (c *Config) Placement() *Placement {
 	return p
 }
 
+// Prepare does the slow part of the work now, which the first use would otherwise do. It takes seconds for hundreds of
+// stores.
+func (p *Placement) Prepare() *Placement {
+	for _, s := range p.sites {
+		if len(s.stores) > 0 {
+			s.rota()
+		}
+	}
+	return p
+}
+
 // compareNames puts s9 before s10.
 func compareNames(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
 

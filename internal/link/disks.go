@@ -19,8 +19,8 @@ const (
 	// Copies from a neighbour need no credit and are there at once, so they would always get in first. They wait
 	// until a disk is down to one part in nearbyShare of that, which it is not while better copies keep it busy.
 	nearbyShare = 2
-	// busyUse is the share of the time from which a store's disks or its network count as busy.
-	busyUse = 2.0 / 3
+	// These are the shares of the time from which a store's disks or its network count as busy, and as full.
+	busyUse, fullUse = 2.0 / 3, 0.8
 )
 
 // A Disk is what the Queue knows of one of the store's.
@@ -106,9 +106,14 @@ func (q *Queue[T]) measureUse(took time.Duration, arrived map[string]int64) {
 }
 
 // Busy reports whether the store's disks or its own network have little time to spare.
-func (q *Queue[T]) Busy() bool {
+func (q *Queue[T]) Busy() bool { return q.usesOver(busyUse) }
+
+// Full reports whether they have so little that copies wait for the store.
+func (q *Queue[T]) Full() bool { return q.usesOver(fullUse) }
+
+func (q *Queue[T]) usesOver(share float64) bool {
 	used := q.intake + q.Network.Nearby
-	return q.diskUse > busyUse || used > busyUse*(used+q.Network.Spare)
+	return q.diskUse > share || used > share*(used+q.Network.Spare)
 }
 
 // A Nearby is a copy from a store of the same site. It crosses no link, and waits only for the disks.

@@ -31,7 +31,7 @@ const (
 	First                  // a frame from its buffer, at the site that is likely to have it first
 	Live                   // the same at the other site
 	Extra                  // a neighbour's copy of a frame that the other site skips
-	Stranded               // a frame that nobody has processed, for a site with free workers
+	Stranded               // a frame from the other site, that free workers or its late buffer wait for
 	Late                   // a frame that the site has only just skipped, or that its buffer still has
 	Prompt                 // an output of a pass that every run gets, or a file
 	Backfill               // a frame or such an output, owed from earlier

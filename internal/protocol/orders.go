@@ -35,6 +35,8 @@ type Receipt struct {
 	Boot   uint64
 	// Busy says that the store's disks or its own network have little time to spare.
 	Busy bool
+	// Full says that they have next to none, so that it is the store which keeps copies waiting.
+	Full bool
 }
 
 // An Exchange is one end of such a connection. Each write carries all the messages that are waiting.

@@ -42,7 +42,7 @@ func (s *store) serveOrders(ctx context.Context, buffer wire.Peer, receipts *pro
 	defer stop()
 	open := newOpenOrders()
 	// The buffer would give up on a store that owes it a receipt and is silent.
-	tasks.Go(func() { open.beat(ctx, func() { receipts.Send(protocol.Receipt{Busy: s.receiver.busy()}) }) })
+	tasks.Go(func() { open.beat(ctx, func() { receipts.Send(s.receiver.receipt()) }) })
 	for {
 		order, err := receipts.Receive()
 		switch {
@@ -71,14 +71,16 @@ func (s *store) carryOut(ctx context.Context, buffer wire.Peer, order protocol.O
 	if err != nil {
 		status = cmp.Or(wire.Status(err), http.StatusInternalServerError)
 	}
-	return protocol.Receipt{Number: order.Number, Status: status, Boot: taken.Boot, Busy: s.receiver.busy()}
+	receipt := s.receiver.receipt()
+	receipt.Number, receipt.Status, receipt.Boot = order.Number, status, taken.Boot
+	return receipt
 }
 
-// busy reports whether the store's disks or its own network have little time to spare.
-func (r *receiver) busy() bool {
+// receipt says only how loaded the store is.
+func (r *receiver) receipt() protocol.Receipt {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.queue.Busy()
+	return protocol.Receipt{Busy: r.queue.Busy(), Full: r.queue.Full()}
 }
 
 // beat calls send once a second, while there are open orders.

@@ -61,7 +61,7 @@ type Custody struct {
 	// bytesAt counts the frames' bytes by which sites have them.
 	// pooledAt is the part of that which has waited for a group.
 	bytesAt, pooledAt [bothSites + 1]int64
-	split             split
+	uplink            uplink
 	gaps              map[string]gap // by stream
 
 	moved time.Time // when a store last read a piece of a frame or acknowledged a copy, or a site came back
@@ -81,6 +81,7 @@ type entry struct {
 	sites          siteSet // under which bytesAt counts it
 	saved          bool    // already announced
 	relayed        bool
+	once           bool  // it leaves the buffer for one site, and the other fetches it from there
 	cleared        int64 // its part of Custody's
 
 	groups   [2]*Group // its latest at each site
@@ -115,8 +116,11 @@ func Crossing(size int64) time.Duration { return time.Duration(size) * time.Seco
 // New makes the custody of an empty buffer.
 func New(config *cluster.Config, self *cluster.Node) *Custody {
 	c := &Custody{
-		sites: config.Sites, capacity: int64(self.Capacity), disk: math.MaxInt64,
+		sites: config.Sites, placement: config.Placement(), capacity: int64(self.Capacity), disk: math.MaxInt64,
 		stores: map[*cluster.Node]*store{}, byKey: map[frame.Key]*entry{}, gaps: map[string]gap{},
+	}
+	for site := range c.routes {
+		c.routes[site].detours = map[string]detour{}
 	}
 	c.SetConfig(config, self)
 	return c
@@ -124,7 +128,7 @@ func New(config *cluster.Config, self *cluster.Node) *Custody {
 
 // SetConfig takes up a new map of the cluster. The word of a store that has left it no longer holds.
 func (c *Custody) SetConfig(config *cluster.Config, self *cluster.Node) {
-	c.streams, c.placement, c.pinShare = config.Entry(self).Streams, config.Placement(), config.PinShare
+	c.streams, c.pinShare = config.Entry(self).Streams, config.PinShare
 	c.deadline, c.hold = config.Deadline, config.Hold
 	for n, known := range c.stores {
 		if config.Node(n.Name) != n {
@@ -132,6 +136,9 @@ func (c *Custody) SetConfig(config *cluster.Config, self *cluster.Node) {
 		}
 	}
 }
+
+// SetPlacement follows SetConfig, once the new map's placement is ready. Until then frames go to their old homes.
+func (c *Custody) SetPlacement(p *cluster.Placement) { c.placement = p }
 
 // Usage is the bytes in the buffer, and those of them that are pinned.
 func (c *Custody) Usage() (used, pinned int64) { return c.used, c.pinned }
@@ -172,9 +179,6 @@ func (c *Custody) Grant(size int64, guest bool) bool {
 func (c *Custody) fitsBesidePins(size int64) bool {
 	return c.used == c.pinned && max(size, c.pinned) <= c.capacity && c.bytesAt[noSite] == 0
 }
-
-// NoteRefusal is told of each frame for which no room was found.
-func (c *Custody) NoteRefusal(size int64) { c.split.refused += size }
 
 // DiskHas says how many bytes the disk has free. On one that is smaller than it should be,
 // or that something else is filling, pins must still leave room for frames to pass through.
@@ -225,6 +229,7 @@ func (c *Custody) add(e *entry) {
 	}
 	c.bytesAt[noSite] += e.Size
 	c.guests += e.guestSize()
+	c.uplink.add(e)
 	c.touch(e)
 }
 
@@ -304,7 +309,7 @@ type Actions struct {
 // Step decides what to do next. It is called after every event, and a few times a second.
 func (c *Custody) Step(now time.Time) Actions {
 	var actions Actions
-	changes := []bool{c.countStores(now), c.decideSplit(now), c.decidePinsDue(now), c.decideParity(now)}
+	changes := []bool{c.countStores(now), c.measureUplink(now), c.decidePinsDue(now), c.decideParity(now)}
 	if slices.Contains(changes, true) {
 		for e := range c.all() {
 			c.touch(e)
@@ -337,6 +342,7 @@ func (c *Custody) Step(now time.Time) Actions {
 // step decides for one frame.
 func (c *Custody) step(now time.Time, e *entry, actions *Actions) {
 	c.recount(e)
+	c.decideOnce(now, e)
 	if !e.saved && c.saved(e) {
 		e.saved = true
 		actions.Saved = append(actions.Saved, e.Key)
@@ -347,7 +353,6 @@ func (c *Custody) step(now time.Time, e *entry, actions *Actions) {
 		actions.Release = append(actions.Release, e.Copy)
 		return
 	}
-	c.split.noteLateness(now, e)
 	c.noteSkip(now, &e.primary[0], &e.primary[1])
 	c.noteSkip(now, &e.primary[1], &e.primary[0])
 	for site := range c.sites {

@@ -81,7 +81,7 @@ func (s *story) order(n uint32, site string, mark frame.Mark) *Order {
 func (s *story) lands(n uint32, site string, mark frame.Mark) {
 	s.Helper()
 	o := s.order(n, site, mark)
-	s.StoreSays(s.now, o.To, s.busy)
+	s.StoreSays(s.now, o.To, s.busy, false)
 	s.Taken(s.now, o, s.stores[o.To].boot)
 	s.wait(0)
 }
@@ -342,6 +342,7 @@ func TestACopyThatBrokeGoesBackToItsStoreOnce(t *testing.T) {
 func TestACopyGoesBackToItsStoreWheneverOnlyTheConnectionBroke(t *testing.T) {
 	s := newStory(t)
 	s.frame(0, 10)
+	s.lands(0, "corbel", frame.Primary) // or the frame would turn late, and be left to Corbel
 	o := s.order(0, "ridgeway", frame.Primary)
 	begun := o.To
 	for breaks := range 3 {

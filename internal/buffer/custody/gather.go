@@ -16,8 +16,8 @@ const (
 	groupRatio, leastRows = 8, 4
 	// A frame waits for others for gatherFor, or until they fill one part in gatherShare of the buffer.
 	gatherFor, gatherShare = 5 * time.Second, 3
-	// A parity is only in the buffer's memory. So few groups are under way, and it is no longer than rowFrames frames
-	// or rowBytes.
+	// A parity is only in the buffer's memory. So it is no longer than rowFrames frames or rowBytes, few groups are
+	// under way, and no further group is begun while their parities have rowBytes in all.
 	maxGroups, rowFrames, rowBytes = 4, 4, 256 * frame.MiB
 	// A keeper knows of each frame of a group. That is not worth its memory for one of under leastForParity.
 	leastForParity = 128 * frame.KiB
@@ -42,7 +42,8 @@ func (c *Custody) decideParity(now time.Time) (changed bool) {
 	for site := range c.routes {
 		r := &c.routes[site]
 		behind := c.used-c.pinned > c.room()/behindShare
-		if r.strained() && !c.split.on && r.holding(now) && (r.parity || behind) { // in a split, links are short
+		// A parity leaves by the uplink.
+		if r.strained() && !c.uplink.scarce() && r.holding(now) && (r.parity || behind) {
 			r.overloaded = now
 		}
 		wanted := c.hold == cluster.HoldByParity || c.hold == cluster.HoldByTwoParities ||
@@ -65,7 +66,7 @@ func (c *Custody) wantsParity(e *entry, site int) bool {
 // gather forms groups of the frames that wait for one at a site.
 func (c *Custody) gather(now time.Time, site int, actions *Actions) {
 	r := &c.routes[site]
-	for len(r.lanes[parityCopy].waiting) > 0 && len(r.groups) < maxGroups {
+	for len(r.lanes[parityCopy].waiting) > 0 && len(r.groups) < maxGroups && r.parityBytes() < rowBytes {
 		pool := poolOf(r.lanes[parityCopy].waiting)
 		best := pool.bestRows(c.rows(r))
 		full := best.ratio() >= min(groupRatio, 0.8*float64(c.rows(r))) || pool.overflows
@@ -78,6 +79,14 @@ func (c *Custody) gather(now time.Time, site int, actions *Actions) {
 			r.groups, actions.Encode = append(r.groups, g), append(actions.Encode, g)
 		}
 	}
+}
+
+// parityBytes is the memory that the groups under way take.
+func (r *route) parityBytes() (bytes int64) {
+	for _, g := range r.groups {
+		bytes += g.Length() * int64(g.Parities)
+	}
+	return bytes
 }
 
 // mayGather reports whether the buffer can afford to wait for more frames. If it is full and idle, none can come.

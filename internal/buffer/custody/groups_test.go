@@ -19,7 +19,7 @@ func darkStory(t *testing.T, stores int, hold cluster.Hold, busy bool) *story {
 	s.siteIs("corbel", 0)
 	s.routes[0].leftAlone = s.now
 	for _, store := range s.config.Select("ridgeway", cluster.Store) {
-		s.StoreSays(s.now, store, busy)
+		s.StoreSays(s.now, store, busy, false)
 	}
 	for n := range uint32(6) {
 		s.frame(n, frame.MiB)
@@ -128,5 +128,20 @@ func TestParitiesAreASmallShareOfTheirFrames(t *testing.T) {
 		if t.Logf("%+v: %.3f", c, share); share > c.most {
 			t.Fail()
 		}
+	}
+}
+
+func TestTheParitiesOfLargeFramesTakeLittleMemory(t *testing.T) {
+	const size, frames = rowBytes * 3 / 4, 32
+	s := storyOf(t, 10, 2*frames*size, &cluster.Config{Hold: cluster.HoldByParity})
+	s.siteIs("corbel", 0)
+	for n := range uint32(frames) {
+		s.frame(n, size)
+		s.lands(n, "ridgeway", frame.Primary)
+	}
+	s.wait(gatherFor)
+	s.wait(gatherFor)
+	if groups := len(s.routes[0].groups); groups != 2 {
+		t.Errorf("%d groups are under way", groups)
 	}
 }

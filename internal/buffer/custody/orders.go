@@ -3,6 +3,7 @@ package custody
 import (
 	"container/heap"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -50,6 +51,7 @@ type slot struct {
 	index     int   // in that
 	order     *Order
 	read      time.Time // when the site last read a piece of the frame
+	readTo    int64     // the furthest that it has read
 	readToEnd bool
 	skipped   bool // the buffer no longer waits for it
 
@@ -83,6 +85,7 @@ type Order struct {
 
 	kind  kind
 	slot  *slot
+	giver *store // From, if the other site fetches from it
 	sent  time.Time
 	moved bool // to another store
 }
@@ -97,7 +100,8 @@ type lane struct {
 	// finished counts the orders that were carried out, as of finishedAt. Each fades in about a second.
 	finished   float64
 	finishedAt time.Time
-	front      time.Time // when the latest of them had been sent, or the lane was last empty
+	latestDone time.Time // when the latest of them had been sent
+	front      time.Time // the same, or when the lane was last empty
 }
 
 func (l *lane) lately(now time.Time) float64 {
@@ -115,7 +119,11 @@ func (l *lane) lag(now time.Time) time.Duration {
 func (c *Custody) full(now time.Time, r *route, why kind) bool {
 	l := &r.lanes[why]
 	// When a site comes back, the first of its stores to answer must not be given all of these.
-	enough := max(ordersForAStream*max(len(c.streams), 2)*r.answering/r.tried, 1) + int(l.lately(now))
+	each := ordersForAStream
+	if why == liveCopy {
+		each = c.liveOrders(now)
+	}
+	enough := max(each*max(len(c.streams), 2)*r.answering/r.tried, 1) + int(l.lately(now))
 	return l.ordered >= maxOrders || why != spareCopy && l.ordered >= enough
 }
 
@@ -131,7 +139,9 @@ func (c *Custody) want(now time.Time, s *slot, why kind, actions *Actions) {
 		c.cancel(s, actions)
 	case !s.moved && !s.crossing(now) && c.waitsForItsStore(now, o):
 		c.cancel(s, actions)
-		c.avoid(now, o.To)
+		if c.avoid(now, o.To); o.kind == liveCopy {
+			c.timeOrder(now, o, false)
+		}
 		s.asked, s.moved, o.moved = nil, true, true
 	}
 	switch {
@@ -151,6 +161,9 @@ func (c *Custody) waitsForItsStore(now time.Time, o *Order) bool {
 	waited := now.Sub(o.sent)
 	switch o.kind {
 	case spareCopy: // any other copy may overtake it
+		if o.From != nil { // the buffer cannot see whether it has begun
+			return waited > timing.FrameLate && c.slowness(now, o.To) > worthAMove && !o.slot.frame.overdue(now)
+		}
 		return waited > timing.FrameLate && c.busy(now, o.To) && !o.slot.frame.overdue(now)
 	case extraCopy: // it may have begun, and would be written twice unless its store has fallen silent
 		return min(waited, now.Sub(c.stores[o.To].said)) > timing.FrameLate
@@ -174,7 +187,7 @@ func (c *Custody) fill(now time.Time, site int, actions *Actions) {
 	if r.answering > 0 && !c.full(now, r, extraCopy) {
 		fill(liveCopy)
 	}
-	if r.answering > 0 && len(r.lanes[liveCopy].waiting) == 0 {
+	if r.answering > 0 && (len(r.lanes[liveCopy].waiting) == 0 || c.uplink.scarce()) {
 		fill(spareCopy)
 	}
 }
@@ -189,14 +202,19 @@ func (c *Custody) order(now time.Time, s *slot, why kind, actions *Actions) {
 	case why == extraCopy:
 		o.Rank, o.Copy.Mark, o.From = link.Extra, frame.Extra, e.primary[s.site].store
 	case why == spareCopy:
-		o.Rank, o.From = link.Late, c.spareSource(s)
+		if o.Rank, o.From = link.Late, c.spareSource(s); o.From == nil && c.uplink.late {
+			return // the uplink is needed for frames that no site has
+		}
+		if e.once && o.From != nil {
+			o.Rank = link.Stranded
+		}
 	case s.site == c.quickerSite(now, e):
 		o.Rank = link.First
 	}
 	if o.To, o.Insist = c.pick(now, o); o.To == nil {
 		return
 	}
-	if c.split.on && why == liveCopy {
+	if e.once && why == liveCopy {
 		e.primary[1-s.site].leaveLine()
 	}
 	c.issue(now, o, actions)
@@ -213,6 +231,13 @@ func (c *Custody) issue(now time.Time, o *Order, actions *Actions) {
 		l.front = now
 	}
 	c.stores[o.To].ordered[o.kind] += o.Copy.Size
+	if s := &c.stores[o.To].speed; o.kind == liveCopy {
+		s.open = append(s.open, o)
+	}
+	if o.kind == spareCopy && o.From != nil {
+		o.giver = c.stores[o.From]
+		o.giver.giving += o.Copy.Size
+	}
 	actions.Order = append(actions.Order, o)
 }
 
@@ -230,7 +255,12 @@ func (c *Custody) end(o *Order) bool {
 	}
 	o.slot.order = nil
 	c.laneOf(o).ordered--
-	c.stores[o.To].ordered[o.kind] -= o.Copy.Size
+	if o.giver != nil {
+		o.giver.giving -= o.Copy.Size
+	}
+	known := c.stores[o.To]
+	known.ordered[o.kind] -= o.Copy.Size
+	known.speed.open = slices.DeleteFunc(known.speed.open, func(other *Order) bool { return other == o })
 	return true
 }
 
@@ -238,7 +268,7 @@ func (c *Custody) end(o *Order) bool {
 func (c *Custody) Read(now time.Time, key frame.Key, end int64, by *cluster.Node) {
 	if e := c.byKey[key]; e != nil && by != nil {
 		s := &e.primary[c.siteOf(by)]
-		s.read, s.readToEnd = now, s.readToEnd || end >= e.Size
+		s.read, s.readTo, s.readToEnd = now, max(s.readTo, end), s.readToEnd || end >= e.Size
 	}
 	c.move(now)
 }
@@ -250,6 +280,12 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 		return
 	}
 	s, l := o.slot, c.laneOf(o)
+	if o.From != nil {
+		c.uplink.timeCopy(now, o)
+	}
+	if o.kind == liveCopy {
+		c.timeOrder(now, o, true)
+	}
 	*s = slot{frame: s.frame, site: s.site, retry: now.Add(retryAfter)}
 	c.acknowledge(now, o, boot)
 	if o.kind == liveCopy && s.frame.Mark != frame.Pinned {
@@ -258,6 +294,9 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 	l.finished, l.finishedAt = l.lately(now)+1, now
 	if o.sent.After(l.front) {
 		l.front = o.sent
+	}
+	if o.sent.After(l.latestDone) {
+		l.latestDone = o.sent
 	}
 }
 
@@ -291,7 +330,10 @@ func (c *Custody) Refused(now time.Time, o *Order) {
 		return
 	}
 	s := o.slot
-	s.retry, s.asked, s.read, s.readToEnd = now.Add(retryAfter), nil, time.Time{}, false
+	s.retry, s.asked, s.read, s.readTo, s.readToEnd = now.Add(retryAfter), nil, time.Time{}, 0, false
+	if !s.broke { // the store has declined it
+		c.stores[o.To].full = true
+	}
 	if c.avoid(now, o.To); o.Insist {
 		s.insisted++
 	}

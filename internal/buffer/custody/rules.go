@@ -21,7 +21,7 @@ type gap struct {
 
 func (c *Custody) inGap(s *slot) bool {
 	g := c.gaps[s.frame.Key.Stream]
-	return g.site == s.site && s.frame.since.Before(g.until) && !c.split.on && !c.routes[1-s.site].down()
+	return g.site == s.site && s.frame.since.Before(g.until) && !s.frame.once && !c.routes[1-s.site].down()
 }
 
 // primaryWanted is how a site is to take a frame. Both sites take every frame, oldest first. A copy that
@@ -31,13 +31,11 @@ func (c *Custody) primaryWanted(now time.Time, e *entry, site int) kind {
 	switch {
 	case c.has(mine):
 		return noCopy
-	case mine.skipped, c.inGap(mine), c.split.on && c.has(other):
+	case mine.skipped, c.inGap(mine), e.once && c.has(other):
 		return spareCopy
-	case c.split.on && c.leftToOther(now, mine, other):
-		if c.watch(e); now.Sub(e.since) < timing.FrameLate {
-			return noCopy
-		}
-		return spareCopy
+	case e.once && c.leftToOther(now, mine, other):
+		c.watch(e)
+		return noCopy
 	case c.givesWay(e, site):
 		return spareCopy
 	}
@@ -47,7 +45,7 @@ func (c *Custody) primaryWanted(now time.Time, e *entry, site int) kind {
 // givesWay reports whether a frame is pinned in a crowded buffer, whose other frames one site alone can free.
 func (c *Custody) givesWay(e *entry, site int) bool {
 	due := c.pinsDue && e.sites == noSite
-	return e.Mark == frame.Pinned && !due && c.crowded() && (c.split.on || c.routes[1-site].down())
+	return e.Mark == frame.Pinned && !due && c.crowded() && c.routes[1-site].down()
 }
 
 // decidePinsDue ends that after two thirds of the deadline, since no worker can read a frame that no site has.
@@ -80,7 +78,8 @@ func (c *Custody) noteSkip(now time.Time, mine, other *slot) {
 // linkIsShort reports whether a site that skips frames is likely to go on doing so.
 func (c *Custody) linkIsShort(now time.Time, site int) bool {
 	r := &c.routes[site]
-	return !r.down() && now.Sub(r.returned) > gapLength && !c.split.on && !c.storesSetThePace()
+	otherCause := c.uplink.scarce() || c.routes[0].strained() || c.routes[1].strained()
+	return !r.down() && now.Sub(r.returned) > gapLength && !otherCause
 }
 
 // longLead is for how long a site is waited for, if holding the frame at the other would gain little.
@@ -95,9 +94,11 @@ func (c *Custody) tooFarBehind(now time.Time, mine, other *slot) bool {
 		return false
 	case mine.beingWritten() && !mine.frame.relayed: // an extra copy would begin later, and mostly end later
 		return now.Sub(other.taken) > longLead
-	case c.split.on:
-		return c.crowded() || now.Sub(mine.frame.since) > timing.SecondSite
-	case c.bothStrained(): // the other site has little time to spare either, so only a long lead is worth it
+	case mine.frame.once: // the buffer cannot see whether the site has begun to fetch it
+		waited := now.Sub(other.taken)
+		return waited > 2*timing.SecondSite || waited > timing.FrameLate && (c.crowded() || mine.frame.relayed)
+	case c.routes[0].strained() && c.routes[1].strained():
+		// The other site has little time to spare either, so only a long lead is worth it.
 		return now.Sub(other.taken) > longLead || lead > c.room()/2 && !mine.crossing(now)
 	default:
 		return now.Sub(other.taken) > timing.SecondSite || lead > c.room()/2
@@ -113,10 +114,11 @@ func (c *Custody) awaits(now time.Time, s *slot) bool {
 	return s.crossing(now) && !c.has(s) && !c.crowded() && !s.frame.relayed
 }
 
-// spareSource is where a spare copy comes from, or nil for the buffer. In a split, the short link may be the readout's
-// own, so it is the other site's store. After a failure, the sites may be cut off from each other.
+// spareSource is where a spare copy comes from, or nil for the buffer. To spare a scarce uplink it is the other
+// site's store, except after a failure, since the sites may be cut off from each other.
 func (c *Custody) spareSource(s *slot) *cluster.Node {
-	if other := &s.frame.primary[1-s.site]; c.split.on && c.has(other) && s.tries == 0 && !s.broke {
+	spares := s.frame.once || c.uplink.scarce()
+	if other := &s.frame.primary[1-s.site]; spares && c.has(other) && s.tries == 0 && !s.broke {
 		return other.store
 	}
 	return nil

@@ -30,6 +30,7 @@ func (s *story) hasOnOrder(n uint32, want string) {
 	s.Helper()
 	var got []string
 	names := map[link.Rank]string{link.First: "live", link.Live: "live", link.Extra: "extra", link.Late: "spare"}
+	names[link.Stranded] = "second"
 	for _, o := range s.open {
 		if o.Copy.Key.N == n {
 			got = append(got, fmt.Sprint(o.To.Location, " ", names[o.Rank]))
@@ -38,13 +39,6 @@ func (s *story) hasOnOrder(n uint32, want string) {
 	if slices.Sort(got); strings.Join(got, ", ") != want {
 		s.Fatalf("frame %d has %q on order; want %q", n, got, want)
 	}
-}
-
-// bothLate makes frame 0 late at both sites.
-func (s *story) bothLate() {
-	s.frame(0, 1)
-	s.wait(timing.FrameLate + moment)
-	s.wait(moment)
 }
 
 func TestOnlyASiteThatIsWellAheadHoldsFrames(t *testing.T) {
@@ -93,46 +87,6 @@ func TestAPinnedFrameGetsNoExtraCopy(t *testing.T) {
 	if from := s.order(0, "corbel", frame.Primary).From; from != nil {
 		t.Errorf("the buffer leaves the copy that frees its pin to %s", from.Name)
 	}
-}
-
-func TestSitesWhoseLinksAreBothShortTakeDifferentFrames(t *testing.T) {
-	s := withoutPins(t)
-	s.bothLate()
-	s.hasOnOrder(0, "corbel spare, ridgeway live")
-	s.frame(1, 1)
-	s.hasOnOrder(1, "corbel live") // Ridgeway lags
-}
-
-func TestInASplitAFrameLeavesTheReadoutOnce(t *testing.T) {
-	s := withoutPins(t)
-	s.bothLate()
-	s.frame(1, 1)
-	s.lands(1, "corbel", frame.Primary)
-	second := s.order(1, "ridgeway", frame.Primary)
-	if second.From == nil || second.From.Location != "corbel" {
-		t.Fatalf("the second copy comes from %v", second.From)
-	}
-	s.Broke(s.now, second)
-	if s.wait(retryAfter); s.order(1, "ridgeway", frame.Primary).From != nil {
-		t.Fatal("the other site was tried again, though the two may be cut off from each other")
-	}
-}
-
-func TestBusyStoresEndASplitUntilTheBacklogHasGrown(t *testing.T) {
-	s := withoutPins(t)
-	s.bothLate()
-	s.busy = true
-	for n := uint32(1); n < 5; n++ {
-		s.frame(n, 1)
-		s.lands(n, "corbel", frame.Primary)
-	}
-	s.hasOnOrder(0, "corbel live, ridgeway live")
-	s.wait(0)
-	s.frame(5, s.capacity/marginShare+1)
-	s.hasOnOrder(0, "corbel live, ridgeway spare")
-	s.split.changed = s.now.Add(-splitHold)
-	s.frame(6, s.capacity/marginShare+1) // this split loses ground too, when it is well under way
-	s.hasOnOrder(0, "corbel live, ridgeway live")
 }
 
 func TestInACrowdedBufferPinnedFramesGiveWayToThoseThatOneSiteCanFree(t *testing.T) {
@@ -213,7 +167,7 @@ func TestAnExtraCopyStaysWithItsStoreUntilThatFallsSilent(t *testing.T) {
 	s.lands(0, "ridgeway", frame.Primary)
 	extra := s.open[slices.IndexFunc(s.open, func(o *Order) bool { return o.Copy.Mark == frame.Extra })]
 	for range 10 {
-		s.StoreSays(s.now, extra.To, false)
+		s.StoreSays(s.now, extra.To, false, false)
 		if s.wait(time.Second); !slices.Contains(s.open, extra) {
 			t.Fatal("a slow store was taken for a dead one")
 		}
@@ -245,6 +199,7 @@ func TestAStoreThatLeavesTheClusterIsReplacedByOneThatJoins(t *testing.T) {
 	joined := &cluster.Node{Name: "joined", Location: "ridgeway", Role: cluster.Store}
 	s.config.Nodes = append(s.config.Select("corbel", cluster.Store), s.config.Node("buffer"), joined)
 	s.SetConfig(s.config, s.config.Node("buffer"))
+	s.SetPlacement(s.config.Placement())
 	s.lands(0, "corbel", frame.Primary)
 	s.expect("", "")
 	if !s.Contacts(s.now)[joined] {
@@ -258,7 +213,7 @@ func TestAStoreThatLeavesTheClusterIsReplacedByOneThatJoins(t *testing.T) {
 }
 
 // Bug 1522. All of a small buffer's frames were on order at the slow site, so the other had only spare copies to take.
-func TestInASplitAnIdleSiteTakesOverFramesThatHaveNotBegun(t *testing.T) {
+func TestAnIdleSiteTakesOverFramesThatHaveNotBegun(t *testing.T) {
 	s := newStory(t)
 	s.siteIs("corbel", 0)
 	s.frame(0, 30)
@@ -289,9 +244,8 @@ func TestAPinnedFrameStopsGivingWayBeforeItsResultIsDue(t *testing.T) {
 }
 
 // Bug 3862.
-func TestAPinThatIsDueLeavesASiteThatDoesNotBeginIt(t *testing.T) {
+func TestAPinLeavesASiteThatDoesNotBeginIt(t *testing.T) {
 	s := newStory(t)
-	s.deadline = time.Minute
 	s.frame(0, 10)
 	s.frame(1, 60)
 	wait := func(seconds int) { // Corbel is never idle
@@ -300,9 +254,9 @@ func TestAPinThatIsDueLeavesASiteThatDoesNotBeginIt(t *testing.T) {
 			s.wait(time.Second)
 		}
 	}
-	wait(50)
-	s.hasOnOrder(0, "corbel spare, ridgeway live")
-	s.routes[1].lanes[liveCopy].front = s.now // it finishes an order that was given later
-	wait(2)
-	s.hasOnOrder(0, "corbel live, ridgeway spare")
+	wait(5)
+	s.hasOnOrder(0, "ridgeway live")
+	s.routes[1].lanes[liveCopy].latestDone = s.now // it finishes an order that was given later
+	wait(1)
+	s.hasOnOrder(0, "corbel live")
 }

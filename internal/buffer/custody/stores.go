@@ -20,15 +20,17 @@ const (
 
 // A store is what the buffer knows of one.
 type store struct {
-	boot    uint64    // 0 while it does not answer
-	stepped uint64    // its boot at the last Step
-	heard   time.Time // when it was last known to answer
-	avoid   time.Time // until when it is left alone
-	busy    bool
-	said    time.Time // when it last said whether it is
+	boot       uint64    // 0 while it does not answer
+	stepped    uint64    // its boot at the last Step
+	heard      time.Time // when it was last known to answer
+	avoid      time.Time // until when it is left alone
+	busy, full bool      // as in its last protocol.Receipt
+	said       time.Time // when it last said whether it is
 	// ordered is the bytes of this buffer's that it has yet to take.
 	ordered   [kinds]int64
+	giving    int64 // those that the other site has yet to fetch from it
 	ungrouped int64 // see joinRow
+	speed     speed
 	// withdrawn has, for each copy that it has found corrupt in this boot, the last order before that news.
 	withdrawn map[frame.Key]uint64
 }
@@ -39,6 +41,8 @@ type route struct {
 	returned         time.Time
 	strain           float64 // the share of its stores that have lately been busy
 	lanes            [kinds]lane
+	usual            [sizeClasses]float64 // the seconds that its live orders have lately taken for a byte
+	detours          map[string]detour    // by stream
 
 	parity bool     // it holds frames with parities, and not with extra copies
 	groups []*Group // those under way
@@ -58,13 +62,22 @@ func (c *Custody) StoreIs(n *cluster.Node, boot uint64) {
 	}
 }
 
-// StoreSays records whether a store calls itself busy.
-func (c *Custody) StoreSays(now time.Time, n *cluster.Node, busy bool) {
-	if known := c.stores[n]; known != nil {
-		known.busy, known.said = busy, now
-		c.routes[c.siteOf(n)].noteStrain(busy)
+// StoreSays records whether a store calls itself busy, or even full.
+func (c *Custody) StoreSays(now time.Time, n *cluster.Node, busy, full bool) {
+	const kept = 7.0 / 8
+	known := c.stores[n]
+	if known == nil {
+		return
+	}
+	known.busy, known.full, known.said = busy, full, now
+	r := &c.routes[c.siteOf(n)]
+	if r.strain *= kept; known.busy {
+		r.strain += 1 - kept
 	}
 }
+
+// strained reports whether a third of the site's stores have lately been busy.
+func (r *route) strained() bool { return r.strain > 1.0/3 }
 
 func (c *Custody) busy(now time.Time, n *cluster.Node) bool {
 	return c.stores[n].busy && now.Sub(c.stores[n].said) < busyFor
@@ -129,17 +142,14 @@ func (c *Custody) pick(now time.Time, o *Order) (to *cluster.Node, insist bool) 
 
 func (c *Custody) answers(n *cluster.Node) bool { return c.stores[n] != nil && c.stores[n].boot != 0 }
 
-// choose takes the first home that has not just refused a copy. If all have, it insists on each in turn.
+// choose takes the quickest of the first homes that have not just refused a copy.
+// If all have, it insists on each in turn.
 // Where stores set the pace it takes the one with the least on order, since a few streams have only a few first homes.
 func (c *Custody) choose(now time.Time, o *Order, homes []*cluster.Node) (to *cluster.Node, insist bool) {
 	willing := slices.DeleteFunc(slices.Clone(homes), func(n *cluster.Node) bool {
 		return now.Before(c.stores[n].avoid)
 	})
 	byLoad := func(a, b *cluster.Node) int { return cmp.Compare(c.load(now, o, a), c.load(now, o, b)) }
-	spreads := len(willing) > 0 && c.busy(now, willing[0])
-	if o.slot.frame.overdue(now) {
-		spreads = o.kind != spareCopy
-	}
 	switch {
 	case len(homes) == 0:
 		return nil, false
@@ -148,10 +158,13 @@ func (c *Custody) choose(now time.Time, o *Order, homes []*cluster.Node) (to *cl
 		return homes[o.slot.insisted%len(homes)], true
 	case c.makesRows(now, o): // where all are slow, declining would only heap the frames on a few rows
 		return slices.MinFunc(willing, byLoad), true
-	case spreads:
-		return slices.MinFunc(willing, byLoad), false
+	case o.slot.frame.overdue(now) && o.kind == spareCopy:
+		return willing[0], false
 	}
-	return willing[0], false
+	if to = c.quickest(now, o, willing); c.busy(now, to) || o.slot.frame.overdue(now) {
+		to = slices.MinFunc(willing, byLoad)
+	}
+	return to, false
 }
 
 // makesRows reports whether an order's frame is likely to join a group, whose frames must lie on different stores.
@@ -160,15 +173,15 @@ func (c *Custody) makesRows(now time.Time, o *Order) bool {
 	return o.kind == liveCopy && r.parity && (r.holding(now) || c.routes[1-o.slot.site].down())
 }
 
-// load is how many bytes speak against giving an order to a store.
-func (c *Custody) load(now time.Time, o *Order, n *cluster.Node) int64 {
+// load is how long a store would take to finish an order, in the bytes that a usual one takes in that time.
+func (c *Custody) load(now time.Time, o *Order, n *cluster.Node) float64 {
 	known := c.stores[n]
-	bytes := known.ordered[liveCopy] + known.ordered[extraCopy] + known.ordered[parityCopy]
+	bytes := known.ordered[liveCopy] + known.ordered[extraCopy] + known.ordered[parityCopy] + known.giving
 	if c.busy(now, n) { // with other buffers' copies
 		bytes += o.Copy.Size
 	}
 	if c.makesRows(now, o) {
 		bytes += known.ungrouped
 	}
-	return bytes
+	return float64(bytes+o.Copy.Size) * c.slowness(now, n)
 }
