@@ -396,18 +396,19 @@ func (w *world) noteAbility() {
 			m.hampered = w.now()
 		}
 	}
-	var stores [2]int
+	var stores [2][]*machine
 	for site := range Sites {
 		for _, m := range w.stores[site] {
 			if m.running() && m.isolated == 0 && !m.unwell() {
-				stores[site]++
+				stores[site] = append(stores[site], m)
 			}
 		}
 	}
 	for _, b := range w.machines[:w.Buffers] {
 		var offered [3]float64
+		sends := b.running() && b.isolated == 0 && !b.unwell() && b.speed() >= ableLink*b.share()
 		for site := range Sites {
-			if stores[site] >= 2 && w.cut[readout][site] == 0 && b.running() && b.isolated == 0 && !b.unwell() {
+			if len(stores[site]) >= 2 && w.cut[readout][site] == 0 && sends {
 				offered[site] = min(w.capacity(site), w.holdingRate(site, stores[site], movesAlone))
 				offered[2] += min(w.capacity(site), w.holdingRate(site, stores[site], movesTogether))
 			}

@@ -55,6 +55,36 @@ func SlowDisks(seed uint64) Setup {
 	return s
 }
 
+// SlowMachines is Random on unequal machines. Some stores are slow and some uplinks short throughout, speeds vary,
+// and machines stall. A few buffers, stores or workers also have a slow link for a while, in the place of some other
+// faults.
+func SlowMachines(seed uint64) Setup {
+	s, rng := Random(seed), rand.New(rand.NewPCG(seed, 13))
+	s.Stores, s.Faults = s.Stores+1, s.Faults[:rng.IntN(min(len(s.Faults), 4)+1)]
+	s.MachineSpeed = pick(rng, []float64{6, 10, 20})
+	s.Uneven = Uneven{
+		SlowStores: rng.IntN(2), SlowTo: pick(rng, []float64{0.1, 0.25, 0.5}), Uplink: pick(rng, []float64{0, 3, 5}),
+		Noise: pick(rng, []float64{0, 0.3}), Stall: pick(rng, []time.Duration{0, time.Second}), StallEvery: time.Minute,
+	}
+	for range rng.IntN(s.Buffers + 1) {
+		s.Uneven.ShortUplinks = append(s.Uneven.ShortUplinks, pick(rng, []float64{1.1, 1.3, 1.5, 1.9}))
+	}
+	for range 1 + rng.IntN(3) {
+		f := Fault{Kind: SlowLink, At: seconds(rng, 1, closeOf(s.Frames).Seconds())}
+		f.For = seconds(rng, 1, pick(rng, []float64{8, 20}))
+		f.Location, f.Role, f.Index = pick(rng, Sites[:]), cluster.Store, []int{rng.IntN(s.Stores)}
+		f.To = pick(rng, []float64{0.05, 0.3, 0.8, 1.2})
+		switch rng.IntN(3) {
+		case 0:
+			f.Location, f.Role, f.Index = cluster.Readout, cluster.Buffer, []int{rng.IntN(s.Buffers)}
+		case 1:
+			f.Role, f.Index = cluster.Worker, []int{rng.IntN(s.Workers)}
+		}
+		s.Faults = append(s.Faults, f)
+	}
+	return s
+}
+
 // LostLedger is Random with the ledger lost once, half the time in a power cut. No store loses
 // its disk as well, since the restore could then be refused until the operator accepts a loss.
 func LostLedger(seed uint64) Setup {

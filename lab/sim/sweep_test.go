@@ -52,7 +52,7 @@ func (p point) setup() Setup {
 	s.Uplink, s.Hold = p.number("uplink", 0), cluster.Hold(p.text("hold"))
 	s.Keepers, s.Slots = int(p.number("keepers", 1)), int(p.number("slots", 25))
 	s.Frames, s.Learning, s.Drops = uint32(p.number("frames", float64(s.Frames))), p.text("learning") != "", p.text("drops") != ""
-	s.Standby = p.text("standby") != ""
+	s.Standby, s.Connection = p.text("standby") != "", p.number("connection", 0)
 	s.Uneven = Uneven{
 		SlowStores: int(p.number("slowstores", 0)), SlowTo: p.number("slowto", 0.25), SlowDisks: p.text("slowdisks") != "",
 		Uplink: p.number("bufferlink", 0), Noise: p.number("noise", 0),

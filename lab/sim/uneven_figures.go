@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // UnevenFigures set the frames of slow machines apart from the rest.
@@ -11,6 +13,8 @@ type UnevenFigures struct {
 	// for frames of a short uplink, frames whose home there is a slow store, and the rest.
 	// A frame that has not arrived when the play ends counts with its age.
 	First, ShortUplink, SlowHome, Rest Spread
+	// Ranges counts the ranges of frames that the stores have, each of which costs every keeper memory.
+	Ranges int
 	// Buffers and Stores have a line for each machine.
 	Buffers, Stores []MachineFigures
 }
@@ -79,6 +83,9 @@ func (w *world) sumUpUneven() (f UnevenFigures) {
 	}
 	for _, m := range slices.Concat(w.stores[:]...) {
 		m.figures.Moved /= max(w.MachineSpeed, 1) * w.rate / float64(w.Stores) * w.now().Seconds()
+		for _, s := range w.streams {
+			f.Ranges += len(m.disks.marked(s.raw(), frame.Primary))
+		}
 		f.Stores = append(f.Stores, m.figures)
 	}
 	return f

@@ -1,11 +1,15 @@
 package sim
 
 import (
+	"cmp"
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 )
 
 // The models must bite, or the plays on unequal machines prove nothing.
-func TestSlowMachinesMoveNoMoreThanTheirSpeed(t *testing.T) {
+func TestNoMachineMovesMoreThanItsSpeed(t *testing.T) {
 	t.Parallel()
 	u := play(t, point("streams=6,stores=3,machine=6,slowstores=1,slowto=0.1,short=0.5,outage=0,after=0").setup()).Uneven
 	if short, other := u.Buffers[0].Moved, u.Buffers[1].Moved; short > 0.6 || other < 1.5 {
@@ -13,5 +17,44 @@ func TestSlowMachinesMoveNoMoreThanTheirSpeed(t *testing.T) {
 	}
 	if slow, other := u.Stores[0].Moved, u.Stores[1].Moved; slow > 0.1 || other < 0.1 {
 		t.Errorf("the slow store has moved %.2f of a usual one's speed, and the other %.2f", slow, other)
+	}
+}
+
+// A few results are expected to be late, which is bug 3061, and a few frames to be refused late, which is bug 3063.
+// Those schedules must keep every promise with a longer deadline, and with a minute for the buffer to drain.
+func TestSlowMachines(t *testing.T) {
+	t.Parallel()
+	count := uint64(sample)
+	if *full {
+		count = 60
+	}
+	for i := range cmp.Or(*seeds, count) {
+		t.Run(fmt.Sprint("seed/", *from+i), func(t *testing.T) {
+			t.Parallel()
+			s := SlowMachines(*from + i)
+			s.Trace = *trace
+			switch v := value(simulator.Run(s)).Violation; {
+			case v == nil:
+			case v.Promise == 4 && strings.Contains(v.What, "after its close"):
+				s.Deadline *= 3
+				playOn(t, s, v, "bug-3061-late-results-on-slow-machines.md")
+			case strings.Contains(v.What, "is refused though"):
+				s.SlowDrain, s.Deadline = time.Minute, 3*s.Deadline
+				playOn(t, s, v, "bug-3063-refusals-on-slow-machines.md")
+			default:
+				t.Fatalf("%v\n%s\nreplay: %s", v, describe(s), replay(t, s))
+			}
+		})
+	}
+}
+
+// Neither uplink can carry each frame twice.
+func TestShortUplinksKeepUp(t *testing.T) {
+	t.Parallel()
+	o := play(t, point("streams=6,stores=3,size=10e6,buffer=15,short=1.2+1.5,outage=0,after=40").setup())
+	transit := o.Uneven.ShortUplink
+	t.Logf("their frames reach each site in %+v; the fullest buffer %.0f%%", transit, 100*o.PeakFill)
+	if o.Refused > 0 || transit.P99 > 12 {
+		t.Errorf("%d frames were refused, and one in a hundred took %.0f s", o.Refused, transit.P99)
 	}
 }
