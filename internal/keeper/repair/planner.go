@@ -163,11 +163,11 @@ type backoff struct {
 // work is the planner's state for one series.
 type work struct {
 	needs
-	underWay                                                int // requests; several may be about the same frames
-	alone, unclaimed, orphaned, overdue, outOfReach, missed lasting
-	inFlight                                                [kinds]frame.Set
-	paused                                                  [kinds]frame.Set
-	pausedUntil                                             time.Time
+	underWay                                                        int // requests; several may be about the same frames
+	alone, unclaimed, orphaned, overdue, unsent, outOfReach, missed lasting
+	inFlight                                                        [kinds]frame.Set
+	paused                                                          [kinds]frame.Set
+	pausedUntil                                                     time.Time
 
 	// wasSilent is the frames that were silent when later passes were last asked, and forLater those that they wanted.
 	wasSilent, forLater frame.Set
@@ -307,9 +307,11 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 	due[Rebuild], due[DropParity] = w.missed.of(now, now, patience, w.rebuild), w.dropParity
 	// An extra copy may be heard of before its primary.
 	due[Restore] = w.orphaned.of(now, heard, patience, w.restore)
-	overdue := w.overdue.of(now, now, deliveryTime, w.undelivered)
-	if p.leavesToBuffer(now, name, w) {
-		overdue = overdue.Minus(w.unplaced)
+	// A frame's time begins anew when the other site gets it. Its buffer is then about to bring it here too, perhaps
+	// to another store than a fetch would.
+	overdue := w.overdue.of(now, now, deliveryTime, w.undelivered.Minus(w.unplaced))
+	if stuck := w.unsent.of(now, now, deliveryTime, w.unplaced); !p.leavesToBuffer(now, name, w) {
+		overdue = overdue.Union(stuck)
 	}
 	fetch := w.fetch.Union(overdue)
 	if name.Raw() {
