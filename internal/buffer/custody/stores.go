@@ -183,5 +183,9 @@ func (c *Custody) load(now time.Time, o *Order, n *cluster.Node) float64 {
 	if c.makesRows(now, o) {
 		bytes += known.ungrouped
 	}
-	return float64(bytes+o.Copy.Size) * c.slowness(now, n)
+	// A small difference in time is mostly the queue, which the bytes have counted already.
+	if slowness := c.slowness(now, n); slowness > worthAMove {
+		return float64(bytes+o.Copy.Size) * slowness
+	}
+	return float64(bytes + o.Copy.Size)
 }
