@@ -1,5 +1,7 @@
 # Bug 1440: busy sites keep a slow buffer from splitting its frames
 
+The split has since been replaced: see [slow machines](slow-machines.md).
+
 **How it shows.** A buffer's own uplink can carry each of its frames once, but not twice. The stores of both sites are busy, but not full. The buffer fills, and frames wait or are refused, on record.
 Four buffers in [the play at 12 GB/s](twelve-gigabytes.md#the-play-at-12-gbs) fit that.
 

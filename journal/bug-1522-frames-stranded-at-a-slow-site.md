@@ -1,5 +1,7 @@
 # Bug 1522: a full buffer waited for the slow site
 
+The split has since been replaced: see [slow machines](slow-machines.md).
+
 **How it showed.** After a change of timing, `full-buffers-613.json` refused frames for 19 s after Corbel had come back, beside a link to Ridgeway at a tenth of its speed.
 
 **Cause.** In a split, a frame stayed with the site that had its order. One buffer had only six unpinned frames, and all were on order at Ridgeway. Corbel had only spare copies of them to take,

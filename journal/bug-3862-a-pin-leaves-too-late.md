@@ -1,5 +1,7 @@
 # Bug 3862: a pinned frame left a crowded buffer too late for its deadline
 
+The split has since been replaced: see [slow machines](slow-machines.md).
+
 **Who found it.** Seed 79 of `TestFullBuffersOnShortLinks`, one of 450.
 
 **How it showed.** The readout was cut off for 26 s, beside two sagging links. A frame that was pinned at 6 s reached no site until 95 s, and its result was 1.7 s late.
