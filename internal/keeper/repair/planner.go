@@ -163,7 +163,7 @@ type backoff struct {
 // work is the planner's state for one series.
 type work struct {
 	needs
-	underWay                                                        int // requests; several may be about the same frames
+	underWay                                                        int // requests; several may be for the same frames
 	alone, unclaimed, orphaned, overdue, unsent, outOfReach, missed lasting
 	inFlight                                                        [kinds]frame.Set
 	paused                                                          [kinds]frame.Set
