@@ -86,12 +86,16 @@ func (f *Family) LeftChild() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for thread := range f.present {
-		if s := statusOf(thread); s.process == thread && !s.dead && (f.given > 1 || !waitsForChild(s.parent)) {
+		if s := statusOf(thread); isProcess(thread) && !s.dead && (f.given > 1 || !waitsForChild(s.parent)) {
 			return true
 		}
 	}
 	return false
 }
+
+// isProcess reports whether a thread is the first of its process. It asks the kernel, since /proc may be that of
+// another PID namespace, where the number means something else.
+func isProcess(thread int) bool { return syscall.Tgkill(thread, thread, 0) == nil }
 
 func waitsForChild(pid int) bool {
 	call := -1
