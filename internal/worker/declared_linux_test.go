@@ -305,6 +305,24 @@ func TestASeekInTheOutputFailsTheTask(t *testing.T) {
 	}
 }
 
+// Bug 6224.
+func TestEveryFailedSeekInTheOutputIsNoticed(t *testing.T) {
+	t.Parallel()
+	const line = `perl -e 'open O, ">/dev/stdout"; print O "head????body"; seek O, 4, 0; print O "size"'`
+	if output, err := runLine(t, evaluating(t, ""), line, 0); err == nil && string(output) != "headsizebody" {
+		t.Skipf("expected to fail: the task is ok with %q", output)
+	}
+}
+
+// Bug 6222.
+func TestAFailedProcessSubstitutionFailsItsTask(t *testing.T) {
+	t.Parallel()
+	const line = `bash -euo pipefail -c 'while read hit; do echo $hit; done < <(echo half; exit 3); sleep 1; true'`
+	if output, err := runLine(t, evaluating(t, ""), line, 0); err == nil {
+		t.Skipf("expected to fail: the task is ok with %q", output)
+	}
+}
+
 // Bug 869.
 func TestAHiddenFailureFailsItsTask(t *testing.T) {
 	t.Parallel()
