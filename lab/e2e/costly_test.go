@@ -132,7 +132,11 @@ func TestATaskThatIsTooLargeIsNotLeasedInAnOpenRun(t *testing.T) {
 	u := newUser(t, leanShape())
 	u.expect(0, "run start 1 --period 1ms")
 	u.send(1, "s000", 0, 1)
-	u.send(1, "s000", 70_000, 30) // which vouch that the frames between are lost, so that no task waits for those
+	u.expect(0, "pass pause 1 prompt")
+	// These confirm that the frames between are lost, so that no task waits for those.
+	if o := u.pipe(make([]byte, 70_000/20), "send 1 s000 --first 70000 --frame-size 1B"); o.code != 0 {
+		t.Fatal(o)
+	}
 	u.eventually(0, "reprocess 1 start --streams s000 --frames 0-69999")
 	u.expect(0, "reprocess 1 fit --input start --span 0")
 	u.expect(0, "reprocess 1 after --input fit")

@@ -30,6 +30,8 @@ func PremiseOf(w http.ResponseWriter, r *http.Request, heard *watch.Watcher, sub
 	p, err := ParsePremise(r)
 	if p.Implied {
 		p.version = heard.VersionAt(subject, wire.SentAfter(r))
+	}
+	if !p.Asks {
 		w.Header().Set("Connection", "close") // so the client's next command is dated by a handshake of its own
 	}
 	return p, err
