@@ -45,6 +45,9 @@ type Catalog struct {
 	// Settled says that the run has ended and every frame is saved or lost.
 	Settled bool            `json:"settled"`
 	Streams []StreamCatalog `json:"streams"`
+	// Awaited names a machine that has yet to say if it has more frames of the ended run: of a stream that the run
+	// left out, or outside a stream's extent.
+	Awaited string `json:"awaited,omitempty"`
 }
 
 // A StreamCatalog is one stream's part of a Catalog.
@@ -254,6 +257,8 @@ type Pass struct {
 	// Unknown counts the frames that only a silent buffer could account for. It is 0 until the pass has done all that
 	// it can without them. The pass is not Complete then, and goes on by itself if they come.
 	Unknown int `json:"unknown,omitempty"`
+	// Awaited is as Catalog.Awaited, once the machine has long been silent and the pass lacks nothing else.
+	Awaited string `json:"awaited,omitempty"`
 	// Suspect counts the results that are Result.Suspect, and Recovered those that were until a redo succeeded.
 	// Both are among the Done, and neither is among the Failed.
 	Suspect   int `json:"suspect,omitempty"`
@@ -307,6 +312,9 @@ func (p Pass) Check() error {
 
 // Over reports whether the pass is complete or cancelled, and so is waiting for nothing.
 func (p Pass) Over() bool { return p.Complete || p.State == Cancelled }
+
+// Stranded reports whether the pass has done all that it can until a silent machine is back, or is given up.
+func (p Pass) Stranded() bool { return p.Unknown > 0 || p.Awaited != "" }
 
 // A BuildSwitch names the build that is to process the rest of a pass.
 type BuildSwitch struct {

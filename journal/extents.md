@@ -10,7 +10,7 @@ Each mend tried to tell when a buffer might have forgotten ([3566](bug-3566-a-di
 ## The decision
 
 The run's record has what was stated of each stream: `from`, `to`, or both. The extent is that, widened by every frame that was offered. It is worked out from the two, and never stored, so the order of a statement and a frame does not matter, and no frame waits for the ledger.
-A stream with no statement owes the whole run, even if it joined. So the roll call, the memo of buffers' lives and the buffers' list of queued runs are gone.
+A stream with no statement owes the whole run, even if it joined. So the memo of buffers' lives and the buffers' list of queued runs are gone.
 
 | Question | Options | Chosen, and why |
 |---|---|---|
@@ -24,7 +24,8 @@ A stream with no statement owes the whole run, even if it joined. So the roll ca
 
 **Measured.** `TestStreamsOfDifferentLengthsAndHighNumbersLoseNothing` has a counter that begins at 3,000,000,000. Its passes of slices, spans and the whole run have 6, 4 and 1 tasks, and nothing is lost.
 
-**What it costs.** A run can settle while a silent buffer has frames of a stream that the run left out, and that nobody has heard of. The stream joins when the buffer is back, and the run is then unsettled again.
+**The roll call stays.** We deleted it at first, which brought [bug 1384](bug-953-streams-that-took-no-part.md) back: a run settled while a silent buffer had frames of a stream that the run left out. Extents added a second way, since a frame outside one widens it.
+A second reader restored it for both kinds of stream. It asks only their buffers, and the others answer for a fenced standby. Tasks never wait for it, and bundles and `wait` go on after 45% of `deadline`, as they do without overdue frames.
 
 ## Gaps in an open run (802)
 

@@ -45,7 +45,7 @@ With --json it prints each site's catalog on a line.`,
 		found := false
 		for i, catalog := range catalogs {
 			gaps := gapsOf(catalog)
-			found = found || len(gaps) > 0
+			found = found || len(gaps) > 0 || catalog.Awaited != ""
 			errs[i] = s.printAnswer(catalog, errs[i], func(w io.Writer) { printGaps(w, catalog, gaps) })
 		}
 		if err := errors.Join(errs...); err != nil || !found {
@@ -140,6 +140,9 @@ func printGaps(w io.Writer, catalog client.Catalog, gaps []gap) {
 	asOf := "as of " + catalog.AsOf.Local().Format(time.TimeOnly)
 	if catalog.AsOf.Unix() == 0 {
 		asOf = "which has not heard from every machine"
+	}
+	if catalog.Awaited != "" {
+		fmt.Fprintf(w, "%s has not answered since the run's end, and may have more of its frames.\n", catalog.Awaited)
 	}
 	fmt.Fprintf(w, "Run %d at %s, %s: ", catalog.Run, catalog.Site, asOf)
 	if len(gaps) == 0 {

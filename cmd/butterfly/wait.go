@@ -89,7 +89,7 @@ func (s *session) waitFor(ctx context.Context, run uint64, name string, all ...u
 			return last, err
 		case pass.Over():
 			return pass, pass.Check()
-		case pass.Unknown == 0 || last.Unknown == 0:
+		case !pass.Stranded() || !last.Stranded():
 			strandedSince = time.Now()
 		case time.Since(strandedSince) > timing.PeerSilence: // by when a buffer that had just started has been heard
 			return pass, pass.Check()

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -94,4 +95,45 @@ func TestARunHasOnlyTheStreamsThatItNames(t *testing.T) {
 	s.send(4, "s001", 1, 1)
 	s.expect(0, "run end 4 --frames 2")
 	s.expect(0, "wait 4 --timeout 1m", "2 results")
+}
+
+// Bug 1384.
+func TestARunIsNotWholeWhileTheBufferOfAStreamThatItLeftOutIsSilent(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.expect(0, "run start 1 --streams s000")
+	s.send(1, "s000", 0, 1)
+	s.atBothSites(0, "run list", "prompt 1/1")
+	s.eventually(0, "gaps 1", "all 1 frames")
+	buffer := s.Config.Select("", cluster.Buffer)[0].Name
+	must(0, s.Kill(buffer))
+	s.expect(0, "run end 1 --frames 1")
+	s.expect(exitUnfinished, "gaps 1", buffer)
+	s.expect(exitUnfinished, "wait 1 --timeout 3s", buffer)
+	must(0, s.StartNode(buffer))
+	s.expect(0, "wait 1")
+	s.eventually(0, "gaps 1")
+}
+
+func TestABufferThatMayWidenAnExtentHoldsUpOnlyTheRunsSettling(t *testing.T) {
+	u := withTasks(t, func(c *cluster.Config) { c.Deadline = 12 * time.Second })
+	u.expect(0, "run start 1")
+	u.sendNamed(1, "a0 a1 b0 b1", 0)
+	u.expect(0, "run extent 1 a0 --to 1")
+	u.eventually(0, "gaps 1", "all 4 frames are saved")
+	dead := u.Config.Select("", cluster.Buffer)[0].Name
+	must(0, u.Kill(dead))
+	u.eventually(0, "run end 1 --frames 1")
+	u.expect(0, "reprocess 1 sum --program list --input prompt --group all=* --span 0")
+	for _, pass := range []string{"prompt", "sum"} {
+		u.expect(exitUnfinished, "wait 1 --pass "+pass, dead, "--give-up")
+	}
+	u.requireResults("1 --pass sum", "all/0:ok-0")
+	o := u.outsider()
+	if status, list := o.ask(http.MethodGet, o.keepers()[0]+"/v1/runs/1/bundles", nil); status != http.StatusOK {
+		t.Errorf("the bundles get %d: %s", status, list)
+	}
+	u.expect(exitRefused, "run delete 1")
+	must(0, u.StartNode(dead))
+	u.eventually(0, "wait 1 --timeout 1m --pass sum")
+	u.eventually(0, "run list", "1 settled")
 }

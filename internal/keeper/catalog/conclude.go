@@ -56,6 +56,7 @@ func (v *View) Conclude(now, wall time.Time) {
 	v.review()
 	v.passTime(now)
 	v.dateNotices(now)
+	v.continueRollCalls(now)
 	answered := v.upStoresAnswered(now)
 	v.ageCommits(now, answered)
 	catchingUp := slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.Up && !s.CaughtUp })

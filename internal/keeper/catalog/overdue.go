@@ -48,6 +48,9 @@ func (v *View) Overdue(name frame.Series) frame.Set {
 
 // SettledButForOverdue reports whether a run has ended, with every frame saved, lost or Overdue.
 func (v *View) SettledButForOverdue(id uint64) bool {
+	if awaited, overdue := v.Awaited(id); awaited != "" && !overdue {
+		return false
+	}
 	record, _ := v.Run(id)
 	return record.Ended && !slices.ContainsFunc(v.Series(id, ""), func(name frame.Series) bool {
 		sum := v.Summary(name)

@@ -163,11 +163,12 @@ func (s *Summary) Settled() bool { return s.settledPrefix() >= s.Known }
 
 func (s *Summary) settledPrefix() uint32 { return s.Saved.Union(s.Lost).Union(s.Absent).Prefix() }
 
-// Settled reports whether a run has ended, with every frame saved or lost.
+// Settled reports whether a run has ended, with every frame saved or lost, and no machine Awaited.
 func (v *View) Settled(run uint64) bool {
 	record, _ := v.Run(run)
 	unsettled := func(s frame.Series) bool { return !v.Summary(s).Settled() }
-	return record.Ended && !slices.ContainsFunc(v.Series(run, ""), unsettled)
+	awaited, _ := v.Awaited(run)
+	return record.Ended && awaited == "" && !slices.ContainsFunc(v.Series(run, ""), unsettled)
 }
 
 // Heard is when the buffer that has been silent longest was last asked and

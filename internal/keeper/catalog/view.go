@@ -159,6 +159,7 @@ type run struct {
 	filled time.Time
 	// hadOverdue says that one of its series has a record of Overdue frames.
 	hadOverdue bool
+	rollCall   rollCall
 	// owedByStream is what Owed worked out at the version owedAt. It is replaced, and never changed.
 	owedByStream map[string]frame.Set
 	owedAt       uint64
@@ -272,6 +273,7 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	r.recordVersion++
 	r.version++
 	v.touched[id] = struct{}{}
+	v.beginRollCall(id, r, was)
 	if merged.Settled {
 		v.enqueue(r)
 	}

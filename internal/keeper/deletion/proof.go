@@ -103,6 +103,10 @@ func (p *Purger) hindrance(run uint64, d inventory.Deletion, force bool) error {
 		return fmt.Errorf("%s has been silent since before the run settled, and may have copies that the deletion "+
 			"has not seen: bring it back, apply a cluster file without it, or give --now and --force", store)
 	}
+	if machine, _ := p.watch.View.Awaited(run); machine != "" && !force {
+		return fmt.Errorf("%s has not answered since the run's end, and may have frames that the deletion has not "+
+			"seen: bring it back, apply a cluster file without it, or give --now and --force", machine)
+	}
 	if !p.restsOnArchives(d) {
 		return nil
 	}

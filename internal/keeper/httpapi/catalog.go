@@ -121,6 +121,7 @@ func (a *API) encodeCatalog(run uint64, last encodedCatalog) (e encodedCatalog, 
 		Site: a.Self.Location, Run: run, AsOf: wallTime(a.watch.View.AsOf(run)), Ended: record.Ended,
 		Settled: a.watch.View.Settled(run),
 	}
+	c.Awaited, _ = a.watch.View.Awaited(run)
 	names := a.watch.RawSeries(run)
 	summaries := make([]*catalog.Summary, len(names))
 	for i, name := range names {

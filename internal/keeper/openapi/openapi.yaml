@@ -261,6 +261,7 @@ components:
         ended: {type: boolean}
         settled: {type: boolean}
         streams: {type: array, items: {$ref: "#/components/schemas/StreamCatalog"}}
+        awaited: {type: string, description: "A machine that has yet to say if it has more frames of the ended run: of a stream that the run left out, or outside a stream's extent"}
 
     StreamCatalog:
       type: object
@@ -352,6 +353,7 @@ components:
         recovered: {$ref: "#/components/schemas/Count", description: The failures that were suspect until a redo succeeded}
         lost: {$ref: "#/components/schemas/Count", description: "Lost frames, which get no result, or which its tasks do without"}
         unknown: {type: integer, description: "The frames that only a silent buffer could account for, once the pass has done all that it can without them. It is not complete then, and goes on by itself if they come"}
+        awaited: {type: string, description: "As the catalog's, once that machine has long been silent and the pass lacks nothing else"}
         outputs_lost: {$ref: "#/components/schemas/Count"}
         outputs_unreadable: {$ref: "#/components/schemas/Count", description: "Outputs that no store can serve now, and that have no replacement"}
         complete: {type: boolean, description: "The run has ended, every frame has a result or is lost, and no output is unreadable. The pass is whole if, besides, no result has `redo`"}

@@ -111,7 +111,7 @@ func (m *Manager) mayRetry(run client.Run, pass client.Pass, known []results.Pas
 }
 
 // doneForNow reports whether a pass is over, or has done all that it can without a silent buffer's frames.
-func doneForNow(p client.Pass) bool { return p.Over() || p.Unknown > 0 }
+func doneForNow(p client.Pass) bool { return p.Over() || p.Stranded() }
 
 // retry begins a retry of the tasks that pick chooses in each of a pass's series, if there are any.
 func (m *Manager) retry(

@@ -60,6 +60,7 @@ func (tr *Tracker) Count(p results.Pass) client.Pass {
 	pass.Stalled = cmp.Or(pass.Stalled, tr.conflictAbove(p, record))
 	pass.Incomplete = whyIncomplete(pass, control, record, unaccounted)
 	tr.noteUnknown(&pass, plan, record)
+	tr.noteAwaited(&pass)
 	switch {
 	case pass.Incomplete == "":
 		pass.State, pass.Complete = client.Complete, true
@@ -97,6 +98,20 @@ func (tr *Tracker) noteUnknown(pass *client.Pass, plan task.Plan, record invento
 		pass.Incomplete = fmt.Sprintf("%d frames are neither stored nor recorded as lost, since a buffer is silent. "+
 			"The pass has gone on without them, and takes them up by itself if they come; `butterfly gaps %d` "+
 			"lists them", unknown, pass.Run)
+	}
+}
+
+// noteAwaited keeps a pass from being complete while a machine may have frames that would add to its run.
+func (tr *Tracker) noteAwaited(pass *client.Pass) {
+	machine, overdue := tr.watch.View.Awaited(pass.Run)
+	if machine == "" || pass.Incomplete != "" {
+		return
+	}
+	pass.Incomplete = fmt.Sprintf("%s has yet to say if it has frames of a stream that the run left out, or outside "+
+		"a stream's extent. If it is down, start it, or give it up with `butterfly cluster apply FILE --give-up %[1]s`",
+		machine)
+	if overdue {
+		pass.Awaited = machine
 	}
 }
 

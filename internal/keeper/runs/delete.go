@@ -230,8 +230,8 @@ func checkFinished(run client.Run) error {
 	incomplete := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return !p.Over() })
 	switch {
 	case !run.Settled:
-		return wire.Errorf(http.StatusConflict, "run %d is open, or has frames that are neither saved nor lost",
-			run.Run)
+		return wire.Errorf(http.StatusConflict,
+			"run %d is open, or has frames that are neither saved nor lost, or a silent buffer may have some", run.Run)
 	case run.Late > 0:
 		return wire.Errorf(http.StatusConflict, "run %d has %d late frames, which its deletion did not see: "+
 			"`butterfly run undelete %[1]d` makes them a part of it", run.Run, run.Late)

@@ -61,6 +61,7 @@ class Catalog(Struct, frozen=True):
     ended: bool
     settled: bool
     streams: list[StreamCatalog]
+    awaited: str = ""
 
 
 class Frame(Struct, frozen=True):
@@ -192,6 +193,7 @@ class Pass(Struct, frozen=True):
     owner: str | None = None
     discarded: bool = False
     unknown: int = 0
+    awaited: str = ""
     incomplete: str | None = None
     suspect: int = 0
     recovered: int = 0
