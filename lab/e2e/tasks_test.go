@@ -128,6 +128,7 @@ func TestAPromptTaskDoesNotWaitForeverForADeadBuffer(t *testing.T) {
 	u.sendNamed(1, "a0 a1", 0)
 	u.eventually(0, "results 1", "replaced in pass prompt-redo-1")
 	u.expect(0, "get 1 all 0 --pass prompt-redo-1", "a0/0=(a0.0)", "b0/0=(b0.0)")
+	u.eventually(0, "get 1 all 0 --pass prompt", "a0/0=(a0.0) a1/0=(a1.0) b0/0=(b0.0)")
 	u.eventually(0, "run end 1 --frames 1")
 	u.eventually(0, "verify 1")
 }
