@@ -61,7 +61,7 @@ their buffer has lost them or is silent, and none takes them again within 30 sec
 Sending the same bytes again is harmless, so after an interruption run the same command again.`,
 		Args: cobra.MinimumNArgs(2),
 	}
-	first := cmd.Flags().Uint32("first", 0, "the first frame's number")
+	first := cmd.Flags().Uint32("first", 0, "the first frame's number (default 0, or --extent-from)")
 	frameSize := cmd.Flags().String("frame-size", "50MB", "the `size` to cut standard input into")
 	wait := cmd.Flags().Duration("wait", 30*time.Second, "how long a frame may wait for room before it is recorded as lost")
 	// This sends frames of any size through a pipe, and never a part of one; there is no gain to measure. It is off because the writer must put a
@@ -96,6 +96,9 @@ Sending the same bytes again is harmless, so after an interruption run the same 
 		extent, err := extentIn(cmd)
 		if err != nil {
 			return err
+		}
+		if extent.From != nil && !cmd.Flags().Changed("first") {
+			*first = *extent.From
 		}
 		var following *follower
 		if *follow != "" {
@@ -342,7 +345,8 @@ func (s *session) adviseOnRun(ctx context.Context, number uint64, sent frame.Set
 	once.Patience = 0
 	switch run, err := once.RunWithoutPasses(ctx, number); {
 	case err == nil && run.Ended && sent.End() > run.Frames:
-		fmt.Fprintf(s.notes, "Note: run %d has ended with %d frames a stream. Those beyond its end are kept, but not processed: `butterfly gaps %[1]d`\n", number, run.Frames)
+		fmt.Fprintf(s.notes, "Note: run %d has ended with %d frames a stream. Unless this stream has an end of its "+
+			"own, those beyond are kept, but not processed: `butterfly gaps %[1]d`\n", number, run.Frames)
 	case err == nil && !run.Ended && run.Opened.IsZero(), client.StatusOf(err) == http.StatusNotFound:
 		fmt.Fprintf(s.notes, "Note: nobody has opened run %d. If the number is right: `butterfly run start %[1]d`\n", number)
 	}

@@ -44,6 +44,9 @@ func (r RunRecord) Extent(stream string, offered frame.Set) frame.Range {
 	}
 	offered = offered.Minus(b.Strays)
 	if b.From != nil {
+		if *b.From > extent.To { // the run's end is by another counter, and must not make the stream owe nothing
+			extent.To = *b.From + 1
+		}
 		if extent.From = *b.From; !offered.Empty() {
 			extent.From = min(extent.From, offered[0].From)
 		}

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"os"
 	"path"
@@ -123,4 +124,28 @@ func TestNoTaskWaitsForNumbersOutsideAnExtent(t *testing.T) {
 	if path := last.Files["gains"].Path; !strings.HasSuffix(path, "/500002") {
 		t.Errorf("the last task has the calibration %q", path)
 	}
+}
+
+// Bug 6240.
+func TestAStreamThatBeginsBeyondItsRunsEndOwesItsFirstFrame(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.expect(0, "run start 1")
+	s.expect(0, "run extent 1 s000 --from 500000")
+	s.send(1, "s001", 0, 3)
+	s.eventually(0, "run end 1 --frames 3")
+	s.eventually(exitUnfinished, "gaps 1", "s000 lost: never_received no: lost 1 500000")
+	s.expect(0, "run extent 1 s000 --to 500000")
+	s.eventually(0, "gaps 1", "all 3 frames are saved")
+}
+
+// Bugs 6241 and 6242.
+func TestSendNumbersFramesFromTheStartOfTheExtent(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.expect(0, "run start 1")
+	o := s.pipe(noise(2*frameSize), fmt.Sprintf("send 1 s000 --extent-from 500000 --frame-size %dB", frameSize))
+	if o.code != 0 || !o.says("Frames 500000-500001 of s000") {
+		t.Error(o)
+	}
+	s.eventually(0, "where 1 s000 500001", "is saved")
+	s.eventually(0, "where 1 s000 3", "is not_in_run")
 }

@@ -103,6 +103,8 @@ func (a *API) state(key frame.Key) (state, why string) {
 			"saved once it reaches " + owed
 	case s.Buffered.Has(key.N):
 		return client.Buffered, "in its buffer, and not yet known to be safe anywhere else"
+	case s.Absent.Has(key.N):
+		return client.NotInRun, "it is outside its stream's extent, so no such frame should exist"
 	case key.N >= s.Known && !s.BeyondEnd.Has(key.N):
 		return client.Unknown, fmt.Sprintf("the stream is known to have only %d frames", s.Known)
 	}
