@@ -121,7 +121,7 @@ To delete those too, delete the run again with --force.`,
 		&options.Force,
 		"force",
 		false,
-		"delete a run that is unfinished, unless it is receiving frames; with --now, wait for no silent store",
+		"delete a run that is unfinished, unless it is receiving frames; with --now, wait for no silent machine",
 	)
 	// This frees the room at once, and not after delete_grace, which is a day by default. It is off because nothing can then be undeleted. Turn it
 	// on when the stores are full and the deletion is certain. See journal/deletion.md.

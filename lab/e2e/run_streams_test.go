@@ -137,3 +137,30 @@ func TestABufferThatMayWidenAnExtentHoldsUpOnlyTheRunsSettling(t *testing.T) {
 	u.eventually(0, "wait 1 --timeout 1m --pass sum")
 	u.eventually(0, "run list", "1 settled")
 }
+
+func TestADeadStandbyThatIsFencedCannotWidenAnExtent(t *testing.T) {
+	s, standby := withThirdBuffer(t)
+	s.kill(standby)
+	s.eventually(0, "run start 2")
+	s.expect(0, "run extent 2 s000 --from 5 --to 6")
+	s.send(2, "s000", 5, 1)
+	s.send(2, "s001", 0, 1)
+	s.eventually(0, "run end 2 --frames 1")
+	s.atBothSites(0, "wait 2 --timeout 30s", "2 results")
+}
+
+func TestARunIsNotPurgedWhileABufferMayWidenAnExtent(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.expect(0, "run start 1")
+	s.expect(0, "run extent 1 s000 --to 1")
+	s.send(1, "s000", 0, 1)
+	s.send(1, "s001", 0, 1)
+	s.eventually(0, "gaps 1", "all 2 frames are saved")
+	buffer := s.Config.Select("", cluster.Buffer)[0].Name
+	must(0, s.Kill(buffer))
+	s.expect(0, "run end 1 --frames 1")
+	s.eventually(0, "run delete 1 --force")
+	s.expect(exitRefused, "run delete 1 --now", buffer, "has not answered since the run's end")
+	must(0, s.StartNode(buffer))
+	s.eventually(0, "run delete 1 --now")
+}

@@ -62,7 +62,7 @@ func (p *Purger) restsOnArchives(d inventory.Deletion) bool {
 }
 
 // Prove returns nil if a run in its grace may be purged now. It repeats the archives' check, which may take hours.
-// If it is forced, it waits for no silent store.
+// If it is forced, it waits for no silent machine.
 func (p *Purger) Prove(ctx context.Context, run uint64, d inventory.Deletion, force bool) error {
 	unhindered := func() error {
 		p.watch.Lock()
