@@ -28,10 +28,10 @@ const accessTable = "testdata/access.txt"
 
 // tokenScopes repeats docs/security.md.
 var tokenScopes = map[string][]string{
-	auth.AdminToken:     {"read", "process", "write", "control", "admin"},
+	auth.AdminToken:     {"read", "process", "write", "control", "declare", "admin"},
 	auth.PhysicistToken: {"read", "process"},
 	auth.ReaderToken:    {"read"},
-	auth.DetectorToken:  {"write", "control"},
+	auth.DetectorToken:  {"write", "control", "declare"},
 }
 
 // rowsOf gives, for each route of a role, the scope or the roles that the table admits.

@@ -579,7 +579,7 @@ components:
       properties:
         name: {type: string, minLength: 1, description: "NODE, NODE/JOB or token:NAME. Its present credential and all earlier ones are revoked"}
         keep: {type: string, description: "A newer token, or a newer certificate in PEM. Only those that were issued before it are revoked"}
-        serial: {type: integer, minimum: 1, description: "The newest credential to revoke. It is needed once an earlier one of that name is revoked"}
+        serial: {type: integer, minimum: 0, description: "The newest credential to revoke, or 0 for none in particular. It is needed once an earlier one of that name is revoked"}
         dry_run: {type: boolean}
 
     Revoked:
