@@ -45,18 +45,34 @@ func (p point) setup() Setup {
 	outage, disk := p.seconds("outage", 240), p.number("disk", 10)
 	s := Halcyon(p.number("link", 1.5), begins+outage+p.seconds("after", 150))
 	s.Seed, s.Streams, s.Stores = uint64(p.number("seed", 1)), int(p.number("streams", 12)), int(p.number("stores", 4))
-	s.Buffers, s.Workers = int(p.number("buffers", float64(s.Streams/3))), int(p.number("workers", float64(s.Streams/2)))
+	s.Buffers, s.Workers = int(
+		p.number("buffers", float64(s.Streams/3)),
+	), int(
+		p.number("workers", float64(s.Streams/2)),
+	)
 	s.Skew, s.FrameSize, s.Buffer = p.number("skew", 0), int64(p.number("size", 50e6)), p.seconds("buffer", 90)
 	s.DiskSpeed, s.PacedReads, s.MachineSpeed = [2]float64{disk, disk}, p.text("reads") != "", p.number("machine", 0)
 	s.Stops, s.SlowDrain, s.Poll, s.RecoversIn = true, time.Hour, 5*time.Second, p.seconds("recovers", 0)
 	s.Uplink, s.Hold = p.number("uplink", 0), cluster.Hold(p.text("hold"))
 	s.Keepers, s.Slots = int(p.number("keepers", 1)), int(p.number("slots", 25))
-	s.Frames, s.Learning, s.Drops = uint32(p.number("frames", float64(s.Frames))), p.text("learning") != "", p.text("drops") != ""
+	s.Frames, s.Learning, s.Drops = uint32(
+		p.number("frames", float64(s.Frames)),
+	), p.text(
+		"learning",
+	) != "", p.text(
+		"drops",
+	) != ""
 	s.Standby, s.Connection = p.text("standby") != "", p.number("connection", 0)
 	s.Uneven = Uneven{
-		SlowStores: int(p.number("slowstores", 0)), SlowTo: p.number("slowto", 0.25), SlowDisks: p.text("slowdisks") != "",
-		Uplink: p.number("bufferlink", 0), Noise: p.number("noise", 0),
-		Stall: time.Duration(p.number("stall", 0) * float64(time.Second)), StallEvery: p.seconds("stallevery", 60),
+		SlowStores: int(
+			p.number("slowstores", 0),
+		),
+		SlowTo:     p.number("slowto", 0.25),
+		SlowDisks:  p.text("slowdisks") != "",
+		Uplink:     p.number("bufferlink", 0),
+		Noise:      p.number("noise", 0),
+		Stall:      time.Duration(p.number("stall", 0) * float64(time.Second)),
+		StallEvery: p.seconds("stallevery", 60),
 	}
 	for short := range strings.FieldsFuncSeq(p.text("short"), func(r rune) bool { return r == '+' }) {
 		s.Uneven.ShortUplinks = append(s.Uneven.ShortUplinks, value(strconv.ParseFloat(short, 64)))

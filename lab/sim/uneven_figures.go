@@ -9,8 +9,8 @@ import (
 
 // UnevenFigures set the frames of slow machines apart from the rest.
 type UnevenFigures struct {
-	// First is the transit to whichever site had a frame first. The others are to each site that no fault then hindered,
-	// for frames of a short uplink, frames whose home there is a slow store, and the rest.
+	// First is the transit to whichever site had a frame first. The others are to each site that no fault then
+	// hindered, for frames of a short uplink, frames whose home there is a slow store, and the rest.
 	// A frame that has not arrived when the play ends counts with its age.
 	First, ShortUplink, SlowHome, Rest Spread
 	// Ranges counts the ranges of frames that the stores have, each of which costs every keeper memory.
@@ -33,7 +33,12 @@ type MachineFigures struct {
 }
 
 func spreadOf(times []time.Duration) Spread {
-	return Spread{len(times), percentile(times, 50).Seconds(), percentile(times, 99).Seconds(), percentile(times, 100).Seconds()}
+	return Spread{
+		len(times),
+		percentile(times, 50).Seconds(),
+		percentile(times, 99).Seconds(),
+		percentile(times, 100).Seconds(),
+	}
 }
 
 func (w *world) sumUpUneven() (f UnevenFigures) {

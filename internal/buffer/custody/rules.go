@@ -87,16 +87,17 @@ const longLead = 4 * timing.SecondSite
 
 // tooFarBehind goes by how long the other site has had the frame, or in a small buffer by how much more it has.
 func (c *Custody) tooFarBehind(now time.Time, mine, other *slot) bool {
+	pressed := c.crowded() || mine.frame.relayed
 	switch lead := c.ahead(other.site) - c.ahead(mine.site); {
 	case c.routes[mine.site].down():
-		return c.crowded() || mine.frame.relayed || now.Sub(mine.frame.since) > timing.FrameLate
+		return pressed || now.Sub(mine.frame.since) > timing.FrameLate
 	case c.awaits(now, mine):
 		return false
 	case mine.beingWritten() && !mine.frame.relayed: // an extra copy would begin later, and mostly end later
 		return now.Sub(other.taken) > longLead
 	case mine.frame.once: // the buffer cannot see whether the site has begun to fetch it
 		waited := now.Sub(other.taken)
-		return waited > 2*timing.SecondSite || waited > timing.FrameLate && (c.crowded() || mine.frame.relayed)
+		return waited > 2*timing.SecondSite || waited > timing.FrameLate && pressed
 	case c.routes[0].strained() && c.routes[1].strained():
 		// The other site has little time to spare either, so only a long lead is worth it.
 		return now.Sub(other.taken) > longLead || lead > c.room()/2 && !mine.crossing(now)
