@@ -172,7 +172,7 @@ func (c *Client) call(ctx context.Context, method, path string, in, out any) err
 // callAs is call for a request that may be one of several for the same command.
 func (c *Client) callAs(ctx context.Context, cmd *command, method, path string, in, out any) error {
 	req := request{method: method}
-	if method == http.MethodPost || method == http.MethodDelete { // no command is undone by a PUT
+	if method != http.MethodGet {
 		req.command = cmd
 	}
 	if in != nil {

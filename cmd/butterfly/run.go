@@ -151,6 +151,12 @@ To delete those too, delete the run again with --force.`,
 			if grace > time.Hour {
 				grace = grace.Round(time.Minute)
 			}
+			if deleted.PurgeWaits != "" {
+				fmt.Fprintf(w, "Run %d is deleted. Its grace ends in about %s, and until it is purged `butterfly run "+
+					"undelete %[1]d` brings it back.\nIt cannot be purged yet: %[3]s.\n",
+					run, grace, deleted.PurgeWaits)
+				return
+			}
 			fmt.Fprintf(w, "Run %d is deleted. Its room is freed in about %s, and until then `butterfly run undelete %[1]d` brings it back.\n", run, grace)
 		})
 	})

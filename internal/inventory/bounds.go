@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"maps"
+	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -17,11 +18,22 @@ type Bounds struct {
 	// Strays are frames that run control has declared to be misnumbered. They stay in the run, but do not widen the
 	// extent.
 	Strays frame.Set `cbor:"3,keyasint,omitempty"`
+	// Former has the ends that stood before each correction. Its length is the version that the next must name.
+	Former []Bounds `cbor:"4,keyasint,omitempty"`
 }
 
 // Or takes from other bounds the ends that these leave unstated.
 func (b Bounds) Or(o Bounds) Bounds {
-	return Bounds{From: cmp.Or(b.From, o.From), To: cmp.Or(b.To, o.To), Strays: b.Strays.Union(o.Strays)}
+	b.From, b.To, b.Strays = cmp.Or(b.From, o.From), cmp.Or(b.To, o.To), b.Strays.Union(o.Strays)
+	if len(o.Former) > len(b.Former) {
+		b.Former = o.Former
+	}
+	return b
+}
+
+// Had reports whether some ends stood before one of the corrections.
+func (b Bounds) Had(ends Bounds) bool {
+	return slices.ContainsFunc(b.Former, func(f Bounds) bool { return f.states(ends) && !f.Contradicts(ends) })
 }
 
 // Contradicts reports whether both state the same end, and differently.
@@ -102,7 +114,7 @@ func compareBounds(a, b map[string]Bounds) int {
 
 func sizeOfBounds(all map[string]Bounds) (size int) {
 	for stream, b := range all {
-		size += 4*numberBytes + len(stream) + rangeBytes*len(b.Strays)
+		size += (5+3*len(b.Former))*numberBytes + len(stream) + rangeBytes*len(b.Strays)
 	}
 	return size
 }

@@ -43,3 +43,55 @@ func TestARequestThatAProxyHeldUpUndoesNoLaterCommand(t *testing.T) {
 		}
 	}
 }
+
+// Bug 6201. The purge was meant for a deletion that has since been undone.
+func TestAPurgeThatAProxyHeldUpSparesALaterDeletion(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.takeAndEnd(1, 2)
+	s.eventually(0, "run delete 1")
+	s.expect(0, "run undelete 1")
+	s.expect(0, "run delete 1")
+	for _, keeper := range s.outsider().keepers() {
+		until(t, func() error {
+			status, _ := s.outsider().versioned(keeper, http.MethodDelete, "?now=true", "", "")
+			if status == http.StatusOK {
+				t.Fatal("a late request has purged the run")
+			}
+			return check(status == http.StatusPreconditionRequired, http.StatusText(status))
+		})
+	}
+	s.expect(0, "run undelete 1")
+	s.expect(0, "run delete 1")
+	s.expect(0, "run delete 1 --now", "for good")
+}
+
+// Bug 6202. The extent that was corrected would hide the stream's lost frames.
+func TestAnExtentThatAProxyHeldUpUndoesNoCorrection(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.take(1, 2)
+	s.expect(0, "run extent 1 s000 --to 2")
+	s.expect(0, "run extent 1 s000 --to 9")
+	put := func(body, version string, want int) {
+		t.Helper()
+		for _, keeper := range s.outsider().keepers() {
+			got, _ := s.outsider().versioned(keeper, http.MethodPut, "streams/s000/extent", body, version)
+			if got != want {
+				t.Fatalf("%s with the version %q got %d, and should get %d", body, version, got, want)
+			}
+		}
+	}
+	put(`{"to": 2}`, "", http.StatusPreconditionRequired)
+	put(`{"to": 2}`, client.AskVersion, http.StatusConflict)
+	put(`{"to": 2}`, "0", http.StatusConflict)
+	s.expect(0, "run extent 1 s000 --from 0", "9 frames")
+
+	put(`{"to": 5}`, "", http.StatusOK) // an end that was never given is no copy
+	s.expect(0, "run extent 1 s000 --to 2", "2 frames")
+}
+
+// Bug 6200.
+func TestADeletionSaysWhatItsPurgeWaitsFor(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.send(1, "s000", 50, 1)
+	s.eventually(0, "run delete 1 --force", "cannot be purged yet", "are unknown")
+}

@@ -694,6 +694,7 @@ paths:
       security: [{token: [declare]}]
       parameters:
         - {$ref: "#/components/parameters/connected"}
+        - {$ref: "#/components/parameters/version"}
         - {name: once, in: query, schema: {type: boolean}, description: "Change no end that has been stated, whatever the token allows. Senders set it"}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Extent"}, example: {from: 0}}}}
       responses:

@@ -318,7 +318,9 @@ func (m *Manager) commandDeletion(
 		was, wasDeleted := record.Deletion, record.Deleted()
 		err := step(record, guardians)
 		holds := p.HoldsAt(uint64(was.Step))
-		twin = holds && p.MayBeLate(uint64(was.Step)) && record.Deleted() != wasDeleted
+		// A purge may have been meant for a grace that has since been withdrawn.
+		purges := was.InGrace && !record.Deletion.InGrace && len(was.Withdrawn) > 0
+		twin = holds && p.MayBeLate(uint64(was.Step)) && (record.Deleted() != wasDeleted || purges)
 		if overtaken = false; !holds || twin {
 			overtaken = record.Deletion.InGrace != was.InGrace || record.Deletion.Met != was.Met
 			record.Deletion = was

@@ -41,7 +41,7 @@ func (m *Manager) PutExtent(w http.ResponseWriter, r *http.Request, t request.Ta
 		if r.Context().Err() != nil {
 			return record, wire.Errorf(http.StatusServiceUnavailable, "the client has hung up")
 		}
-		return m.withExtent(record, name, asked, corrects)
+		return m.withExtent(w, r, record, name, asked, corrects)
 	})
 	if errors.Is(err, watch.ErrUndecided) {
 		return unconfirmed("the extent of "+name.Stream+" in", t.Run, err)
@@ -61,34 +61,65 @@ func (m *Manager) mayCorrectExtents(r *http.Request) bool {
 		m.Server.Allows(r, auth.Control, r.URL.Path) == nil
 }
 
-// withExtent is a run's record after a statement of a stream's extent. A repeat changes nothing.
+// withExtent is a run's record after a request that states a stream's extent.
 func (m *Manager) withExtent(
-	record inventory.RunRecord, name frame.Series, asked client.Extent, corrects bool,
+	w http.ResponseWriter, r *http.Request, record inventory.RunRecord, name frame.Series, asked client.Extent,
+	corrects bool,
 ) (inventory.RunRecord, error) {
+	stated := record.Bounds[name.Stream]
+	next, err := m.nextBounds(record, name, asked, corrects)
+	if err == nil && (next.Contradicts(stated) || !next.Strays.Equal(stated.Strays)) {
+		next.Former = append(slices.Clip(stated.Former), inventory.Bounds{From: stated.From, To: stated.To})
+		err = checkNotLate(w, r, stated, asked)
+	}
+	if err != nil {
+		return record, err
+	}
+	return m.watch.Begin(record).WithBounds(name.Stream, next), nil
+}
+
+// checkNotLate refuses a correction that may be older than another, which it would undo.
+func checkNotLate(w http.ResponseWriter, r *http.Request, stated inventory.Bounds, asked client.Extent) error {
+	p, err := request.ParsePremise(r)
+	switch version := uint64(len(stated.Former)); {
+	case err != nil:
+		return err
+	case p.Implied && stated.Had(inventory.Bounds{From: asked.From, To: asked.To}):
+		return request.DemandVersion(w, version)
+	case !p.Implied && !p.HoldsAt(version):
+		return p.Refuse(w, version)
+	}
+	return nil
+}
+
+// nextBounds is a stream's bounds after a statement of its extent. A repeat changes nothing.
+func (m *Manager) nextBounds(
+	record inventory.RunRecord, name frame.Series, asked client.Extent, corrects bool,
+) (none inventory.Bounds, _ error) {
 	m.watch.Lock()
 	defer m.watch.Unlock()
 	if err := m.watch.View.CheckRoomToBegin(); record.Sequence == 0 && err != nil {
-		return record, wire.Errorf(http.StatusConflict, "run %d was not begun, since %w", name.Run, err)
+		return none, wire.Errorf(http.StatusConflict, "run %d was not begun, since %w", name.Run, err)
 	}
 	stated := record.Bounds[name.Stream]
 	next := inventory.Bounds{From: asked.From, To: asked.To}.Or(stated)
 	switch {
 	case next.Contradicts(stated) && !corrects:
-		return record, wire.Errorf(http.StatusConflict, "%s has the extent %s, which only run control can change, "+
+		return none, wire.Errorf(http.StatusConflict, "%s has the extent %s, which only run control can change, "+
 			"with `butterfly run extent` and another token than the detector's", name, describeBounds(stated))
 	case next.From != nil && next.To != nil && *next.From > *next.To:
-		return record, wire.Errorf(http.StatusConflict, "%s has the extent %s, so it would end before it begins",
+		return none, wire.Errorf(http.StatusConflict, "%s has the extent %s, so it would end before it begins",
 			name, describeBounds(stated))
 	}
 	if asked.Force {
 		bare := inventory.RunRecord{Bounds: map[string]inventory.Bounds{name.Stream: next}}.Extent(name.Stream, nil)
 		next.Strays = m.watch.View.Offered(name).Minus(frame.Span(bare.From, bare.To))
 		if len(next.Strays) > client.MaxRanges {
-			return record, wire.Errorf(http.StatusConflict, "%s has over %d ranges of frames outside that extent",
+			return none, wire.Errorf(http.StatusConflict, "%s has over %d ranges of frames outside that extent",
 				name, client.MaxRanges)
 		}
 	}
-	return m.watch.View.Begin(record).WithBounds(name.Stream, next), nil
+	return next, nil
 }
 
 func describeBounds(b inventory.Bounds) string {

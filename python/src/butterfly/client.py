@@ -138,7 +138,7 @@ class Client:
                 headers = {"Content-Type": "application/json", "Accept-Encoding": "gzip", **version}
                 return b"".join(chunks(self._connection.request(method, f"{keeper}/v1/{path}", encoded, headers, even_behind=even_behind)))
 
-            return attempts.attempt(send) if method in ("POST", "DELETE") else send({})  # no command is undone by a PUT
+            return send({}) if method == "GET" else attempts.attempt(send)
 
         return read
 
