@@ -291,6 +291,8 @@ func TestAnOldRunsResultsDoNotPassForTodaysAfterADisaster(t *testing.T) {
 		w.expect(exitUnfinished, "wait 2 --timeout 1s --site "+site)
 	}
 	w.atBothSites(exitUnfinished, "wait 2 --timeout 1s", "different bytes")
+	w.eventually(0, "pass accept-doubt 2 prompt")
+	w.eventually(0, "wait 2 --timeout 1s", "10 results")
 }
 
 // The wipe of docs/operations.md. The site that misses it keeps its disks, and at first its cluster file and secrets too.
