@@ -109,6 +109,16 @@ func TestAPurgeWaitsForTheSharedTapeToGiveTheRunBack(t *testing.T) {
 	c.expect(0, "run undelete 1")
 	c.ridgeway.Do(func() { shared.Do(func() { shared.Files[name].Data = c.ridgeway.Files[name].Data }) })
 	c.eventually(0, "run delete 1")
+
+	// Bug 6204. A bundle is lost once the tape has given it back, and its replacement has yet to come from tape.
+	c.awaitRun(1, "given back", func(r client.Run) bool { return !r.Deleted.IsZero() && r.PurgeWaits == "" })
+	var replacement *archivetest.File
+	shared.Do(func() { replacement = shared.Files[name]; delete(shared.Files, name) })
+	c.expect(exitRefused, "run delete 1 --now", name)
+	shared.Do(func() { shared.Files[name] = replacement })
+	c.expect(exitRefused, "run delete 1 --now", "Undelete the run")
+	c.expect(0, "run undelete 1")
+	c.eventually(0, "run delete 1")
 	c.eventually(0, "run delete 1 --now", "for good")
 }
 

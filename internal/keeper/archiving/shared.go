@@ -75,9 +75,7 @@ func (s *Service) trySharedTape(ctx context.Context, archive *bundle.Archive, ru
 	}
 	// Nothing shows when an operator replaces a bundle, so a reading that goes on could take a copy on disk for the
 	// tape's.
-	if found.Lost = bundle.IsLost(err); found.Lost {
-		found.Problem += ". Undelete the run, copy that bundle again, and then delete the run again"
-	}
+	found.Lost = bundle.IsLost(err)
 	_ = deletion.NoteSharedTape(ctx, s.db, run, found) // the next try repeats it
 }
 

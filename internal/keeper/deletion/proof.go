@@ -39,7 +39,7 @@ func findingOf(db *resultdb.DB, memo string, deleted int64) Finding {
 
 func noteFinding(ctx context.Context, db *resultdb.DB, memo string, f Finding) error {
 	f.Problem = fmt.Sprintf("%.1000s", f.Problem)
-	if was := findingOf(db, memo, f.Deleted); was == f || was.Final() {
+	if was := findingOf(db, memo, f.Deleted); was == f || was.Lost || was.Done && !f.Lost {
 		return nil
 	}
 	return db.SetMemo(ctx, memo, f)
@@ -129,6 +129,9 @@ func unknownTo(d inventory.Deletion, stream string, s *catalog.Summary) frame.Se
 func (p *Purger) awaitedTape(run uint64, d inventory.Deletion) error {
 	config := p.Config.Now()
 	if f := SharedTapeOf(p.db, run, d); config.Archive.ProvesTape() && !f.Done {
+		if f.Lost {
+			return fmt.Errorf("%s. Undelete the run, copy that bundle again, and then delete the run again", f.Problem)
+		}
 		return fmt.Errorf("the tape at %s has yet to give back its bundles: %s", config.Archive.URL,
 			cmp.Or(f.Problem, "it is about to be asked"))
 	}

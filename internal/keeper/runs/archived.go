@@ -13,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/deletion"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -46,6 +47,11 @@ func (m *Manager) checkArchives(
 		return m.checkSiteArchives(ctx, config, run, purges)
 	}
 	frames, err := m.archivedFrames(ctx, *config.Archive, run)
+	if purges && config.Archive.ProvesTape() && bundle.IsLost(err) {
+		// What the tape has given back says nothing of the bundle that an operator puts in that one's place.
+		err = errors.Join(err, deletion.NoteSharedTape(ctx, m.db, run,
+			deletion.Finding{Deleted: m.db.StoredRun(run).Deletion.At, Lost: true, Problem: err.Error()}))
+	}
 	if err == nil && len(config.Retention.Archives) > 0 {
 		_, err = m.checkSiteArchives(ctx, config, run, purges)
 	}

@@ -276,7 +276,7 @@ func (m *Manager) archivedFrames(ctx context.Context, at cluster.Archive, id uin
 		err = archive.Check(ctx, files, m.ReadBack)
 	}
 	if err != nil {
-		return nil, wire.Errorf(http.StatusConflict, "run %d is not safe in the archive at %s: %v", id, at.URL, err)
+		return nil, wire.Errorf(http.StatusConflict, "run %d is not safe in the archive at %s: %w", id, at.URL, err)
 	}
 	return frames, nil
 }
@@ -288,5 +288,8 @@ func (m *Manager) ReadBack(ctx context.Context, req bundle.ReadBack) error {
 		return fmt.Errorf("no store of %s answers, to read it back", m.Self.Location)
 	}
 	_, err := protocol.ReadBack.Call(ctx, m.Client, stores[rand.N(len(stores))], req)
+	if wire.Status(err) == http.StatusGone {
+		return fmt.Errorf("%w: %w", bundle.ErrDiffers, err)
+	}
 	return err
 }
