@@ -38,7 +38,7 @@ components:
       description: >-
         Send `ask` first. Unless there is nothing to change, the answer is 409 with a number in the same header. Send that number with every attempt at the command.
         An attempt that comes after a later command then changes nothing, and is 409 if it would have. Without the header, a request gets 503 if a command came since its connection was last answered. Otherwise it is carried out.
-        But it gets 428 if it may be the late copy of a command that was overruled: a pause, resumption, reopening, deletion, undeletion, pin or tag after two such commands, an end with a length that was withdrawn, or revoking the successor of a revoked credential.
+        But it gets 428 if it may be the late copy of a command that was overruled: a pause, resumption, reopening, deletion, undeletion, pin or tag after two such commands, a purge after an earlier deletion was undone or replaced, an extent that was corrected, an end with a length that was withdrawn, or revoking the successor of a revoked credential.
     range: {name: Range, in: header, schema: {type: string}, example: bytes=0-3, description: One byte range or several}
 
   headers:
