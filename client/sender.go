@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/pacing"
 )
 
 const (
@@ -53,26 +54,29 @@ type caller struct {
 	mu       sync.Mutex
 	calls    int
 	heldBack time.Duration
-	// resumed is the latest that the next call may begin, if the readout already has its frame.
-	resumed time.Time
+	ended    time.Time // of the last call
 }
+
+// idleWeight is how much of a readout's wait each moment between its calls makes up for. To fetch a frame that is
+// ready takes far less time than a slow upload.
+const idleWeight = 8
 
 func (c *caller) begin(now time.Time) (heldBack time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.calls++; c.calls > 1 || now.After(c.resumed) {
+	if c.calls++; c.calls > 1 {
 		c.heldBack = 0
 	}
+	c.heldBack = max(0, c.heldBack-idleWeight*min(now.Sub(c.ended), c.heldBack))
 	return c.heldBack
 }
 
 func (c *caller) end(began time.Time) {
-	const fetchShare = 8 // to fetch a frame that is ready takes far less time than a slow upload
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.calls--; c.calls == 0 {
-		took := time.Since(began)
-		c.heldBack, c.resumed = c.heldBack+took, time.Now().Add(took/fetchShare)
+		// The bound keeps one long wait from spreading the stream for as long.
+		c.heldBack, c.ended = min(c.heldBack+time.Since(began), 2*pacing.Late), time.Now()
 	}
 }
 
