@@ -290,6 +290,9 @@ func TestAnOldRunsResultsDoNotPassForTodaysAfterADisaster(t *testing.T) {
 	for _, site := range w.Config.Sites {
 		w.expect(exitUnfinished, "wait 2 --timeout 1s --site "+site)
 	}
+	w.atBothSites(exitUnfinished, "wait 2 --timeout 1s", "an older run")
+	w.eventually(0, "run end 2 --frames 5")
+	w.eventually(0, "pass accept-parameters 2 prompt")
 	w.atBothSites(exitUnfinished, "wait 2 --timeout 1s", "different bytes")
 	w.eventually(0, "pass accept-doubt 2 prompt")
 	w.eventually(0, "wait 2 --timeout 1s", "10 results")
