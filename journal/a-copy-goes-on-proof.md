@@ -45,6 +45,8 @@ A purge also waits while the run has `unknown` frames that its deletion did not 
 
 For 3167 it waits for each store that did not answer when the run settled, or for any silent store if the run never settled. The buffers' word for such a store went, since a buffer may have forgotten. Waiting for every silent store would need no memo, but among hundreds one is always silent. `--now --force` does not wait, because a site that is alone must be able to free its room.
 
+The first version had a gap (6280), which a loaded machine found. A keeper writes that memo up to half a second after the run settles, and in between it waited for nobody. That was so too when another keeper had heard a returning store first, and had settled the run. A keeper now waits for every store until it has noted the run's twins itself. It also reads `Unheard` in the run's record, which outlasts its restart. The first guess had been a survey that failed. That was possible too, so a store that the purge waits for must now answer the survey itself, and a failed listing puts the purge off.
+
 ## The scrub
 
 It reads runs back, the longest unread first, until it has read in one `scrub_period` as much as the site's stores hold. That needs no new setting, and bounds the cost however large the archive grows. So an archive a hundred times the stores' size is read once in a hundred periods.

@@ -3,10 +3,12 @@ package e2e
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 )
 
 // Bug 3167. Each site has the frame from another buffer, and Corbel's store is away from before the run's end.
@@ -39,4 +41,24 @@ func TestAPurgeWaitsForAStoreWhoseTwinsWereNeverCompared(t *testing.T) {
 	s.start(away)
 	s.eventually(0, "run delete 1 --now", "for good")
 	until(t, func() error { return s.onDisk(data[5000:5032]) })
+}
+
+// Bug 6280. The run settles while the purge is asked for again and again, and its twins are noted only a turn later.
+func TestAPurgeWaitsForASilentStoreWhileTheRunSettles(t *testing.T) {
+	s := newOperator(t, leanShape())
+	away := s.Config.Select(local.Corbel, cluster.Store)[0]
+	s.expect(0, "run start 1 --streams s000")
+	s.send(1, "s000", 0, 1)
+	s.awaitRelease(0)
+	s.atBothSites(0, "gaps 1")
+
+	s.kill(away)
+	s.eventually(0, "status --site ridgeway", away.Name)
+	s.eventually(0, "run end 1 --frames 1 --site ridgeway")
+	s.eventually(0, "run delete 1 --force --site ridgeway")
+	for began := time.Now(); time.Since(began) < 4*watch.ChoreEvery; {
+		s.expect(exitRefused, "run delete 1 --now --site ridgeway", away.Name)
+	}
+	s.start(away)
+	s.eventually(0, "run delete 1 --now", "for good")
 }

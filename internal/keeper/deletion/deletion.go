@@ -145,7 +145,11 @@ func (p *Purger) Follow(ctx context.Context) {
 
 // purge ends a deletion's grace, unless the deletion has taken another step, or late frames have come meanwhile.
 func (p *Purger) purge(ctx context.Context, run uint64, d inventory.Deletion) {
-	twins := p.Twins(ctx, run, d)
+	twins, err := p.Twins(ctx, run, d)
+	if err != nil {
+		p.Log.Warn("cannot yet purge a run", "run", run, "error", err)
+		return
+	}
 	p.watch.Lock()
 	late := len(p.watch.View.Late(run)) > 0
 	p.watch.Unlock()

@@ -149,14 +149,26 @@ func (p *Purger) awaitedTape(run uint64, d inventory.Deletion) error {
 // awaitedStore is a silent store whose copies of a run were never compared with the others. A purge could not name any
 // Twins among them, and they would come back as late frames. It needs the view's lock.
 func (p *Purger) awaitedStore(run uint64) string {
-	unheard, _ := resultdb.Memo[[]string](p.db, unheardMemo(run))
-	settled := p.watch.View.RunCopy(run).Settled
-	for _, s := range p.watch.View.Sources() {
-		if s.Role == cluster.Store && !s.Up && (!settled || slices.Contains(unheard, s.Name)) {
+	for _, s := range p.uncompared(run) {
+		if !s.Up {
 			return s.Name
 		}
 	}
 	return ""
+}
+
+// uncompared is all the stores until a run has settled and its twins are noted, and then those that were silent
+// at either time. It needs the view's lock.
+func (p *Purger) uncompared(run uint64) (stores []*catalog.Source) {
+	record := p.watch.View.RunCopy(run)
+	unheard, _ := resultdb.Memo[[]string](p.db, unheardMemo(run))
+	unheard = slices.Concat(record.Unheard, unheard)
+	for _, s := range p.watch.View.Sources() {
+		if s.Role == cluster.Store && (!record.Settled || p.unnoted[run] || slices.Contains(unheard, s.Name)) {
+			stores = append(stores, s)
+		}
+	}
+	return stores
 }
 
 // repeatsChecks picks few keepers for that, since each check reads all that is on the archives' disks.

@@ -23,14 +23,13 @@ func unheardMemo(run uint64) string { return fmt.Sprint("unheard/", run) }
 // NoteTwins notes in the ledger, as each run settles, which of its frames have the same bytes under two origins.
 // A purge can then name both, though the stores with one of them are away. It waits for those that were away then.
 func (p *Purger) NoteTwins(ctx context.Context) {
-	unsettled := map[uint64]bool{}
 	for clock.Tick(ctx, watch.ChoreEvery) {
 		var settled []uint64
 		p.watch.Lock()
 		for _, run := range p.watch.View.Runs() {
 			if !p.watch.View.RunCopy(run).Settled {
-				unsettled[run] = true
-			} else if unsettled[run] {
+				p.unnoted[run] = true
+			} else if p.unnoted[run] {
 				settled = append(settled, run)
 			}
 		}
@@ -49,7 +48,9 @@ func (p *Purger) NoteTwins(ctx context.Context) {
 				}
 				p.Log.Info("noted the frames that were taken twice", "run", run)
 			}
-			delete(unsettled, run)
+			p.watch.Lock()
+			delete(p.unnoted, run)
+			p.watch.Unlock()
 		}
 	}
 }
@@ -58,12 +59,7 @@ func (p *Purger) NoteTwins(ctx context.Context) {
 func (p *Purger) findAlike(ctx context.Context, run uint64) (twins []inventory.Extent, unheard []string) {
 	ctx, cancel := context.WithTimeout(ctx, Wait)
 	defer cancel()
-	var machines []*cluster.Node
-	for _, s := range p.watch.UpSources() {
-		if s.Role == cluster.Store {
-			machines = append(machines, s.Node)
-		}
-	}
+	machines := p.upStores()
 	surveys, _ := watch.AskAll(ctx, p.Client, protocol.Survey, machines, run)
 	unheard = cluster.Names(p.Config.Select("", cluster.Store))
 	for _, survey := range surveys {
@@ -77,11 +73,14 @@ func (p *Purger) findAlike(ctx context.Context, run uint64) (twins []inventory.E
 	}
 	for _, stream := range slices.Sorted(maps.Keys(byStream)) {
 		name := frame.Series{Run: run, Stream: stream}
-		if found := alike(p.list(ctx, machines, name, takenTwice(byStream[stream]))); len(found) > 0 {
+		copies, silent := p.list(ctx, machines, name, takenTwice(byStream[stream]))
+		unheard = append(unheard, cluster.Names(silent)...)
+		if found := alike(copies); len(found) > 0 {
 			twins = append(twins, inventory.ExtentOf(stream, found))
 		}
 	}
-	return twins, unheard
+	slices.Sort(unheard)
+	return twins, slices.Compact(unheard)
 }
 
 // takenTwice is the frames that are in several of an extent's intakes.

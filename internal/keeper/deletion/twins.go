@@ -2,6 +2,7 @@ package deletion
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -15,39 +16,65 @@ import (
 
 // Twins names the copies that a deletion in its grace did not see, but that have the very bytes of one that it did.
 // A frame that was sent to two buffers has two origins, and the stores with one of them may have been silent.
-// What cannot be compared now, and was not when the run settled, is left out, and so is kept.
-func (p *Purger) Twins(ctx context.Context, run uint64, d inventory.Deletion) (twins []inventory.Extent) {
+// What cannot be compared now, and was not when the run settled, is left out, and so is kept. The error then names
+// a store that has not answered, and only a forced purge may go on.
+func (p *Purger) Twins(ctx context.Context, run uint64, d inventory.Deletion) (twins []inventory.Extent, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, Wait)
 	defer cancel()
-	stores := p.watch.UpStores(p.Config.Select("", cluster.Store))
-	surveys, _ := watch.AskAll(ctx, p.Client, protocol.Survey, stores, run)
+	var missed, stores []*cluster.Node
+	p.watch.Lock()
+	for _, s := range p.uncompared(run) {
+		missed = append(missed, s.Node)
+	}
+	p.watch.Unlock()
+	surveys, _ := watch.AskAll(ctx, p.Client, protocol.Survey, p.upStores(), run)
 	unseen := map[string]frame.Set{}
 	for _, survey := range surveys {
+		stores = append(stores, survey.Node)
+		missed = slices.DeleteFunc(missed, func(n *cluster.Node) bool { return n.Name == survey.Node.Name })
 		for _, e := range survey.Value {
 			unseen[e.Stream] = unseen[e.Stream].Union(withOtherOrigins(d.Hidden, e))
 		}
 	}
 	for _, stream := range slices.Sorted(maps.Keys(unseen)) {
-		copies := p.list(ctx, stores, frame.Series{Run: run, Stream: stream}, unseen[stream])
+		copies, silent := p.list(ctx, stores, frame.Series{Run: run, Stream: stream}, unseen[stream])
+		missed = append(missed, silent...)
 		if found := twinsAmong(copies, d); len(found) > 0 {
 			twins = append(twins, inventory.ExtentOf(stream, found))
 		}
 	}
 	noted, _ := resultdb.Memo[[]inventory.Extent](p.db, twinsMemo(run))
-	return append(twins, ofHidden(noted, d.Hidden)...)
+	twins = append(twins, ofHidden(noted, d.Hidden)...)
+	if len(missed) > 0 && !d.Purged {
+		return twins, fmt.Errorf("%s has not said what it has of the run, and may have copies that the deletion has "+
+			"not seen: ask again, or give --now and --force", missed[0].Name)
+	}
+	return twins, nil
 }
 
-// list is the copies of some frames at those of the machines that answer.
-func (p *Purger) list(ctx context.Context, nodes []*cluster.Node, name frame.Series, frames frame.Set) []frame.Copy {
-	var copies []frame.Copy
+// upStores includes those that are draining, since they have copies too.
+func (p *Purger) upStores() (stores []*cluster.Node) {
+	for _, s := range p.watch.UpSources() {
+		if s.Role == cluster.Store {
+			stores = append(stores, s.Node)
+		}
+	}
+	return stores
+}
+
+// list is the copies of some frames at those of the machines that answer, and the machines that do not.
+func (p *Purger) list(
+	ctx context.Context, nodes []*cluster.Node, name frame.Series, frames frame.Set,
+) (copies []frame.Copy, silent []*cluster.Node) {
 	for page := (protocol.Selection{Series: name}); !frames.Empty(); frames = frames.Minus(page.Frames) {
 		page.Frames = frames.Lowest(protocol.MaxSelection)
-		lists, _ := watch.AskAll(ctx, p.Client, protocol.List, nodes, page)
+		lists, failed := watch.AskAll(ctx, p.Client, protocol.List, nodes, page)
+		silent = append(silent, failed...)
 		for _, list := range lists {
 			copies = append(copies, list.Value...)
 		}
 	}
-	return copies
+	return copies, silent
 }
 
 // withOtherOrigins is those of a store's frames that are hidden, but not with the origins that they have there.

@@ -55,7 +55,10 @@ func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Ta
 			} else {
 				inLedger = inventory.Deletion{} // nothing is proven
 			}
-			twins = m.purger.Twins(r.Context(), t.Run, inLedger)
+			var uncompared error
+			if twins, uncompared = m.purger.Twins(r.Context(), t.Run, inLedger); !force {
+				unproven = cmp.Or(unproven, uncompared)
+			}
 		})
 		step = m.signed(t.Run, sign, m.endGrace(t.Run, inLedger, twins, unproven))
 	case !deleted || force && run.Late > 0:
