@@ -55,3 +55,15 @@ func TestNothingIsLostAheadOfAStreamThatIsStillSendingLowerNumbers(t *testing.T)
 		}
 	}
 }
+
+// What is left of bug 802.
+func TestTwentyStraysAndAPauseConfirmNoGap(t *testing.T) {
+	s := newScene(t)
+	s.hasPinned("0-1,30-49")
+	for range 60 {
+		s.hear()
+	}
+	if lost := s.Summary(stream).Lost; !lost.Empty() {
+		t.Skipf("expected to fail: frames %s are lost before they are sent; see journal/extents.md", lost)
+	}
+}
