@@ -160,10 +160,14 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Late and unheard commands](late-and-unheard-commands.md) | They are refused |
 | [Four verdicts](verdicts-by-the-facts.md) | Each goes by its own fact |
 | [A slow buffer](senders-share-a-stream.md) | Senders share the stream by speed |
+| [A late buffer](slow-machines.md) | It sends each frame once, and chooses stores by their speed |
 | [Exposed frames](exposed-frames.md) | Repair comes before tasks |
 | [A slow store](slow-stores.md) | Work that waits there moves |
 | [A slow worker](slow-workers.md) | It is the last resort |
 | [Surveying the hosts](testbed-survey.md) | Pairs in three rounds, and roles by need |
+| [A review of declared programs](review-of-declared-programs.md) | Five wrong outputs, two of them mended |
+| [A review of the founding and of proof](review-of-founding-and-proof.md) | Five bugs, four of them mended |
+| [A review of senders and extents](review-of-senders-and-extents.md) | Five bugs, all mended |
 
 ## Bugs
 
@@ -258,7 +262,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [707](bug-707-a-buffer-of-tiny-frames.md): nothing bounds a buffer's number of frames
 - [708](bug-708-four-cases-never-traced.md): four cases that were never traced (one is explained)
 - [801](bug-801-revocation-returns-before-it-cuts.md): a revocation returned before it had closed the open connections
-- [802](bug-802-a-near-stray-and-a-pause.md): a near stray and a pause have frames called lost before they are sent (ended)
+- [802](bug-802-a-near-stray-and-a-pause.md): a near stray and a pause have frames called lost before they are sent (open in part)
 - [803](bug-803-a-file-turns-out-incomplete.md): a pass was not marked when its calibration file turned out incomplete
 - [804](bug-804-a-replacement-is-taken-back.md): `get` gave a redo's bytes for an output that was only out of reach
 - [805](bug-805-up-to-date-before-the-audit.md): "Both sites are up to date" could come before a settled run's checksums were compared
@@ -369,7 +373,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [910](bug-910-a-revoked-workers-late-output.md): a revoked worker's outputs were committed after `redo WORKER`
 - [911](bug-911-a-result-waited-out-a-stores-grace.md): a result waits out a dead store's grace, though the other site has the frame
 - [912](bug-912-a-library-printed-into-the-output.md): what a library printed under Go's `Serve` was committed as output
-- [913](bug-913-a-changed-script-kept-its-build.md): a changed script kept its build's ID (ended)
+- [913](bug-913-a-changed-script-kept-its-build.md): a changed script kept its build's ID (open in part)
 - [914](bug-914-follow-hid-refused-frames.md): `send --follow` said nothing of refused frames
 - [915](bug-915-an-added-node-knows-no-revocation.md): an added node knows of no revocation (mended in the procedure only)
 - [916](bug-916-an-outdated-keeper-denied-a-file.md): a keeper that lacked the new stores denied an uploaded file
@@ -843,3 +847,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [4167](bug-4167-a-task-that-renames-its-directory.md): a task that renames the real directory in which it works then finds it empty (ended)
 - [5006](bug-5006-the-drills-detector-used-a-closing-connection.md): the drill's detector sent a frame on a closing connection
 - [6060](bug-6060-clients-send-tokens-to-a-revoked-keeper.md): clients send tokens to a revoked keeper (open)
+- [6205](bug-6205-one-computer-with-many-addresses.md): one computer with many addresses is founded (open)
+- [6220](bug-6220-up-releases-an-old-program.md): `up -- PROGRAM` releases an old program without its optional files (open)
+- [6222](bug-6222-process-substitution.md): a shell can still hide a failure of which the program is never told (open)
+- [6224](bug-6224-a-failed-seek-goes-unnoticed.md): some failed seeks in standard output go unnoticed (open)

@@ -710,3 +710,82 @@ These three are older.
 | `TestATaskIsRepeatedIfItsDirectoryIsSwapped` and `TestEverySwapOfADirectoryIsNoticed` | Another process makes the swap, and not the task itself |
 
 *Second reading:* all four are as strict, and each was seen to fail with its mend taken out. `TestAProgramThatFailsWithAPipeGetsTheFileAgain` could no longer fail, since one chance failure leaves no pipe. It now begins with a program that needs one, which is the reader's own form, and fails without bug 4041's mend.
+
+## Declared programs
+
+A second reader read the lists of the worker's retired tests, the bodies of nine of them and of twelve successors or cases, and tried the old wrong outputs with real programs. Every Go test that has gone from `internal/worker` and `program` is listed; a row marked "by its reason" was judged without reading the old tests.
+
+| Tests, or limit | Verdict |
+|---|---|
+| The learning of pipes (4162) | As strict. Standard input is the declared kind after any failure |
+| Seeks and positions in the output | **Weaker, and not all loud.** A relative seek back gave wrong bytes as `ok`; that demand is restored (6223). A seek through a second opening to anywhere but the start, and `ftell`, are still silent, though equal to `try` (6224, open) |
+| Swapped directories (3405, 3972, 4167) | As strict. A copy is whole, and a replaced link repeats the task. Edits within a linked directory go unseen, as the manual says |
+| Order of listing, times of change and hard links (3403, 3511, 3966) | Retired rightly with the standard. They are neither impossible nor loud: a copy differs from its source, as documented |
+| What lies above `dir` (1080) | Impossible on a new cluster, and held on an old one, also after a restart and with a worker's own file. **Except under `up -- PROGRAM`** (6220, open) |
+| Large directories | Refused loudly. After the advised `link`, `find geometry -type f` finds nothing and is `ok`. That is documented and equal to `try`, and the old test forbade it |
+| Private writes | As strict for copies. `up` linked a scratch file that its arguments named, which gave wrong outputs; that demand is restored (6221) |
+| `TestAProgramWorksAsIfItWereNotWatched` | Narrowed for two rows only, and loud there. Accepted |
+| Daemons, the watch's own time, tools in scratch | Accepted, by its reason |
+| Setups, late files, a shared Go task's `timeout` | The successors demand each pass's own bytes, no file in the next frame, and a dead process. Accepted |
+| Generators, `attempt`, banners, `memory`, the changed set-ups | Accepted, by its reason. The scripts of the old wrong outputs for generators, setups and `memory` now hold or fail loudly |
+| `TestWhichFilesMakeABuild` | Stricter for copies. It is weaker for the one case that its author names |
+| Limit 3182 | Accepted: the proof covers refusing and waiting. Its case shows only `unwatched`, and no relay |
+| Limit 869 | Accepted only for a status that the program was given. **Not proven** for `$(reco \| gzip)`, `popen` of a pipeline, or `<(reco)`: the program is never told, the watch sees the exit, and a refusal is possible (6222, open) |
+| Limit 913 | Accepted for installed packages, which no refusal or wait can find. **Not proven** for modules beside a linked script, which is what `up -- python3 reco.py` declares: an edited sibling gave other outputs under the same `program_id`, and a worker could ask for `build` there. That part stays an open bug |
+| Limit 6103 | Accepted. Waiting shows nothing, and a refusal would have to cover every shared program |
+| Limit 6104 | Accepted, though its proof should say why: an older thread never ends, so a wait has no end, and a refusal would cover every Go program and every pool |
+| What is left of 3401 | Accepted as part of 213: the proof covers refusing and waiting |
+
+## The founding, proof and late commands
+
+A second reader compared each of these tests with its successor, and played the behaviour on real processes; see [the review](review-of-founding-and-proof.md). All are as strict as before or rightly reversed, except where the verdict says what was restored or is left.
+
+| Old | Successor | Verdict |
+|---|---|---|
+| `TestARestoreOutlastsOneLostStoreAndNoticesTwo` (810) | `TestARestoreOutlastsOneLostStoreAndRefusesIfAnotherRestarts` | Confirmed. The old one demanded success after a keeper and three stores had restarted, which old disks look like. The new one still demands success with one store and every keeper destroyed, demands the refusal when one more store restarts, and then all four results |
+| `TestATagOutlivesTheLedgerOnceItIsAcknowledged`, `TestARestoreAsksTheStoresOfTheMapInItsBackups`, verification's `commitWithoutBackup` | The same, with `--accept-loss` | As strict. All that was shown must still come back, and the first and last also demand the refusal |
+| `TestAKeeperThatRestartsKnowsThatItsLastBackupIsMissing`, `TestAnOldBackupAtHomeDoesNotPassForTheNewest` | The same refusal, in other words | As strict |
+| `TestARestoreMissesTheResultOfAnOutput`, its undecided half | The refusal for restarted machines | Accepted. The old rule applied beside one emptied store, where a quorum's other store has now provably run throughout |
+| lab/sim: 867's skip | The demand for a refusal | Stricter, since no play is skipped. The judge in lab/sim/restore.go was not read |
+| `TestPlainRequestsInTurnAtBothSitesAreAllCarriedOut` (2614) | `...AreCarriedOutWithTheVersionThatTheyAreGiven` | Confirmed. A third plain pause cannot be told from a late copy of the first, so the old demand was unsafe. Every command must still be carried out, with no 503. The successor failed until keepers closed the connection after every command |
+| `TestAnEndThatAProxyHeldUpDoesNotEndAReopenedRun` (2614) | `TestARequestThatAProxyHeldUpUndoesNoLaterCommand` | Stricter, with ten cases for one. It missed the purge and the extent, which were bugs 6201 and 6202, and now have tests |
+| `TestAnOpeningThatNobodyElseHasHeardOfIsRepeated` and its Python twin (207) | None | Accepted. The field is gone, and a 503 is repeated like any other |
+| `TestASiteThatIsAloneQueuesOpeningsAndEnds`, `TestParametersThatMayNotBeHonouredAreNoSuccess`, `TestAnOpeningUnderAnOldMapHidesNoStreamAndNoChangedDefault` | The same, with the refusal | Stricter. The refused opening must leave nothing behind |
+| `TestASiteThatMissedTheWipeIsNotMixedIn` | `TestNoClusterIsFoundedBesideAMachineThatMissedTheWipe` | As strict, and adds a buffer. `TestDisksFromBeforeAWipeStayOutOfService` keeps the demand that an old disk is untouched |
+| The three tests of `--join` | `TestEmptyMachinesJoinADisastersSurvivorUnasked` | As strict for what remains. It keeps 3702's demand, but with one surviving store and not a whole site |
+| `TestAnOldRunsResultsDoNotPassForTodaysAfterAJoin` | `...AfterADisaster` | It had dropped the cure without need. `accept-doubt` and the ten results are **restored**. Its other half cannot happen any more |
+| `TestALedgerThatMissedTheWipeIsRefused`, `TestANewNameKeepsOutASiteThatMissedTheWipe`, `TestASurvivorThatIsKeptOutKeepsItsMap`, verification's `wipeUnderNewName` | The same, with `cluster create` | As strict |
+| `TestAStoreOfAnUnfoundedClusterRefusesAnOldBuffer` | `TestAStoreOnNewDisksTakesFramesWithNoKeeper` | Rightly reversed, since no frame may wait for a keeper. `create` needs every buffer, which closes the old case |
+| `TestPressedStoresProveAnUnreadStreamWithoutStagingIt` | `TestPressedStoresEvictOnlyWhatTheTapeHasGivenBackOrIsTrustedWith` | Rightly reversed |
+| `TestPressedStoresReplaceAChangedColdObject` | `TestPressedStoresEvictNothingToASpoiledColdObject` | As strict on the refusal, and adds rot. It demands only that the loss is recorded; the scrub's test demands the replacement |
+| `TestTheScrubReadsJustTheS3ObjectsThatHaveChanged`, `TestTheScrubFindsAnObjectThatRotsUnderItsETag` | `TestTheScrubReplacesS3ObjectsThatHaveChangedOrRotted` | Stricter. The ban on reading had to go |
+| `TestATwinThatOnlyItsBufferCouldShowIsPurged`, `TestATwinThatWasNeverComparedIsNoLateFrame` | `TestAPurgeWaitsForAStoreWhoseTwinsWereNeverCompared` | As strict. The twin must still leave the disks |
+| Three tests of deletion beside a silent store | The same, with `--now --force` | As strict |
+| Five tests of the tape, `TestArchive`, `TestARunIsArchivedEvictedAndRecalled` | The same, with a disk that drops bundles, `trust_tape` or a wait | As strict. Only their set-up changed |
+| The OpenAPI fuzzer's statuses | 428 for commands that have an opposite, and 403 for a forced extent with `once` | Confirmed, since it demanded the answer that 2614 forbids. This reader added 428 for a corrected extent (6202) |
+| Limit 701 | | Accepted, with wider words: "with those of every keeper and store that knew better **old or emptied**". A second result was shown with emptied stores. Both look like a power cut, with or without a destroyed site, so any refusal or wait would need an operator where none may be needed |
+| Limit 703 | | Accepted for a rehearsal. "Only a rehearsal may be founded so" is not yet true: see bug 6205 |
+| Open 3421 | | It stays a bug, and is no limit, since a discard could wait for an admin. It was read, and not attacked |
+| Open 6023 | | It stays a bug, and is no limit, since a founding under a used name could be refused. It was seen again, and a wipe with a new name holds |
+
+## Senders and extents
+
+A second reader compared the changed tests of the senders and of extents with those of 8af883bb. Two had been weakened without need and are restored, and the rest are as strict or follow a feature that was removed.
+
+| Change | Verdict |
+|---|---|
+| The two tests of bug 1384 were retired with the roll call | Weaker. Both are back with their demands, and four more cover extents, a purge and a fenced standby |
+| `TestAPromptTaskDoesNotWaitForeverForADeadBuffer` demands an unasked redo | It no longer demanded the second late input. That is restored. Stricter now |
+| The tests of joined streams' inferred edges, and of buffers that forgot | Rightly retired. Their successor demands loss records where they allowed doubt, and the old rule keeps a test |
+| The four tests of gaps in an open run | Stricter against false losses. A real gap needs twenty later frames, and its record is still demanded |
+| The tests of denial, fences, old maps and witnesses end their runs | As strict on who must answer. They no longer cover an open run, which shares that code |
+| Two tests of disks use `buffer_failed` gaps, and two expect `unknown` for `lost` | They follow from the same rule, and call nothing saved |
+| `wait` beside a dead buffer exits 3, and not 0 | Stricter: frames are `unknown` |
+| The simulation and the outside check let any pass lack an `unknown` input | Weaker as far as the feature needs. The least wait is still demanded |
+| `test_it_forgets_nothing_while_the_sites_are_taking_frames` has no standby | Stricter: one buffer must get every frame |
+| The tests of `--short-last`, and of guessed names | Rightly retired. Their successors demand the refusal and the pattern. A file on standard input still has its short last frame |
+| Limit: a run can settle beside a silent buffer | Rejected, since waiting ends it. It is mended |
+| Limit 1366: 503 for a frame that a dead buffer may have | Accepted. The 503 is the refusal, a wait would last until the buffer is back, and a 404 would be a guess |
+| Limit 1480: a request that no buffer has read | Accepted. No machine knows of it, so nothing can refuse it, and a wait for it has no end |
+| Limit 110: a file that is not whole under a matching name | Accepted. It looks like a whole short frame, its dead writer outlasts any wait, and to refuse it is to refuse every file. An interrupted `rsync --partial` makes one, on one machine too |
+| Limit 802: twenty misnumbered frames and a pause | Not accepted. Waiting for the run's end ends it, and that was built and passed. It is a choice, made for earlier alarms, and stays an open bug |

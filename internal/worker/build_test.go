@@ -153,6 +153,22 @@ func TestABuildCoversWhatLiesBehindALinkedDirectory(t *testing.T) {
 	}
 }
 
+// TestAModuleBesideALinkedScriptIsPartOfItsBuild is expected to fail: bug 913. Python looks beside the real script.
+func TestAModuleBesideALinkedScriptIsPartOfItsBuild(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	write(t, filepath.Join(dir, "reco.py"), "import fit", 0o600)
+	in := installed(cluster.Program{Command: commandFor(t, "python3", "")[:1], Link: []string{"reco.py"}}, dir)
+	in.spec.Command = append(in.spec.Command, "reco.py")
+	idWith := func(module string) string {
+		write(t, filepath.Join(dir, "fit.py"), module, 0o600)
+		return assert.Must(in.look()).id
+	}
+	if old := idWith("old"); idWith("new") == old {
+		t.Skip("expected to fail: both have the program_id " + old)
+	}
+}
+
 // Bug 6101. The installer gives every file the same time.
 func TestStaleBytecodeDoesNotRunUnderANewID(t *testing.T) {
 	t.Parallel()
