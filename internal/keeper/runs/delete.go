@@ -51,13 +51,9 @@ func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Ta
 		var unproven error
 		request.ShowingLife(w, func() {
 			if m.purger.MayPurge(stored.RunRecord, guardians) {
-				unproven = m.purger.Prove(r.Context(), t.Run, inLedger, force)
+				twins, unproven = m.provePurge(r.Context(), t.Run, inLedger, force)
 			} else {
 				inLedger = inventory.Deletion{} // nothing is proven
-			}
-			var uncompared error
-			if twins, uncompared = m.purger.Twins(r.Context(), t.Run, inLedger); !force {
-				unproven = cmp.Or(unproven, uncompared)
 			}
 		})
 		step = m.signed(t.Run, sign, m.endGrace(t.Run, inLedger, twins, unproven))
@@ -76,6 +72,18 @@ func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Ta
 			t.Run)
 	}
 	return m.GetRun(w, r, t)
+}
+
+// provePurge finds a deletion's twins, and says why the run may not be purged now, if it may not.
+func (m *Manager) provePurge(
+	ctx context.Context, run uint64, d inventory.Deletion, force bool,
+) ([]inventory.Extent, error) {
+	unproven := m.purger.Prove(ctx, run, d, force)
+	twins, uncompared := m.purger.Twins(ctx, run, d)
+	if force {
+		return twins, unproven
+	}
+	return twins, cmp.Or(unproven, uncompared)
 }
 
 // signed is a step that leaves the deletion with an admin's warrant, without which no machine removes anything.
