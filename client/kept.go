@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -96,9 +97,7 @@ func (s *Sender) handBack(k *keptFrame, why error) {
 
 func (s *Sender) watch(ctx context.Context) {
 	for pause := shortPause; clock.Await(ctx, s.wake) && clock.Sleep(ctx, pause); {
-		for h, frames := range s.batches() {
-			s.check(ctx, h, frames)
-		}
+		s.sweep(ctx)
 		pause = s.endSweep()
 	}
 	s.mu.Lock()
@@ -110,6 +109,21 @@ func (s *Sender) watch(ctx context.Context) {
 	}
 	s.isClosed = true
 	close(s.swept)
+}
+
+// sweep asks each buffer about its frames, and then offers the late ones again.
+// Until a buffer has been asked, the frames that it has passed on look like a growing queue.
+// So those that have held a frame longest are asked first, and second offers follow the last answer.
+func (s *Sender) sweep(ctx context.Context) {
+	batches, late := s.batches(), map[*holder][]*keptFrame{}
+	byAge := func(a, b *holder) int { return batches[a][0].taken.Compare(batches[b][0].taken) }
+	holders := slices.SortedFunc(maps.Keys(batches), byAge)
+	for _, h := range holders {
+		late[h] = s.check(ctx, h, batches[h])
+	}
+	for _, h := range holders {
+		s.hasten(ctx, h, late[h])
+	}
 }
 
 // batches gives the frames to ask each buffer about. Only a flush has time for all the forgotten ones,
@@ -162,17 +176,17 @@ func (c *Client) silenceAfter(failing time.Time, least time.Duration) time.Durat
 	return max(min(time.Since(failing), c.stall), least)
 }
 
-// check asks one buffer about its frames, and sends those again that are late or for which it does not vouch.
-func (s *Sender) check(ctx context.Context, h *holder, frames []*keptFrame) {
+// check asks one buffer about its frames, sends those again for which it does not vouch, and gives the late ones.
+func (s *Sender) check(ctx context.Context, h *holder, frames []*keptFrame) (late []*keptFrame) {
 	asked := time.Now()
 	states, sites, owed := s.ask(ctx, h.url, frames, s.client.silenceAfter(h.silent, copiedSoon))
 	if ctx.Err() != nil {
-		return
+		return nil
 	}
 	s.mu.Lock()
 	h.owed = owed && len(states) == len(frames)
 	h.hear(asked, frames, states, sites == SitesTaking)
-	var stranded, late []*keptFrame
+	var stranded []*keptFrame
 	for i, k := range frames {
 		k.vouched = time.Time{}
 		switch {
@@ -196,7 +210,7 @@ func (s *Sender) check(ctx context.Context, h *holder, frames []*keptFrame) {
 	}
 	s.mu.Unlock()
 	s.rescue(ctx, h, stranded)
-	s.hasten(ctx, h, late)
+	return late
 }
 
 // hasten offers frames that are late at one buffer to a quicker one too, each once. If that fails, they stay as they

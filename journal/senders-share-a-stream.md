@@ -45,6 +45,12 @@ So a second offer is not timed, and a buffer whose last frame was late gets none
 | They are not timed | 11.1 to 11.5 s | 302 |
 | They also need a queue that has not grown since the buffer's last frame | 4.5 to 4.6 s | 238 |
 
+**A standby that carried the stream looked as if its queue grew (bug 6290).** In one play of the suite, a frame stayed with an uplink at 0.01 and would have taken 208 s.
+A sender asks its buffers in turn, and it made second offers straight after the slow buffer's answer. The standby's queue then still counted every frame since the sweep before, although the sites had them all.
+With a steady stream, that count is the same in each sweep, and the condition on the queue needs it to be lower. So a second offer needed luck: a sweep with one frame fewer, or one that asked the standby first.
+Second offers now come after all buffers have been asked. The one that has held a frame longest is asked first, or frames would pile up at the standby again while a slow buffer answers.
+The rule itself is unchanged. Allowing the queue some growth would have needed a new constant.
+
 ## Options that were not built
 
 | | Why not |

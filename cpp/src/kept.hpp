@@ -134,9 +134,7 @@ class Kept {
 
   // Looks after the frames until the Sender stops, and then hands back those that were being sent again.
   void watch(Courier& courier) {
-    for (auto pause = short_pause; !cluster_.stopping; pause = end_sweep()) {
-      for (const auto& [holder, batch] : batches_after(pause)) check(courier, *holder, batch);
-    }
+    for (auto pause = short_pause; !cluster_.stopping; pause = end_sweep()) sweep(courier, batches_after(pause));
     std::unique_lock lock(mutex_);
     const Batch left = frames_;
     lock.unlock();
@@ -202,6 +200,19 @@ class Kept {
     return changed_.wait_for(lock, pause, [&] { return cluster_.stopping.load(); }) ? Batches() : batches();
   }
 
+  // Asks each buffer about its frames, and then offers the late ones again.
+  // Until a buffer has been asked, the frames that it has passed on look like a growing queue.
+  // So those that have held a frame longest are asked first, and second offers follow the last answer.
+  void sweep(Courier& courier, const Batches& batches) {
+    std::vector<Holder*> holders;
+    for (const auto& [holder, batch] : batches) holders.push_back(holder);
+    const auto by_age = [&](Holder* a, Holder* b) { return batches.at(a).front()->taken < batches.at(b).front()->taken; };
+    std::sort(holders.begin(), holders.end(), by_age);
+    Batches late;
+    for (Holder* holder : holders) late[holder] = check(courier, *holder, batches.at(holder));
+    for (Holder* holder : holders) hasten(courier, late[holder], holder->url);
+  }
+
   // Strikes off the frames that are done with, and gives the pause before the next sweep.
   std::chrono::milliseconds end_sweep() {
     const std::lock_guard lock(mutex_);
@@ -236,10 +247,10 @@ class Kept {
     return word;
   }
 
-  // Asks one buffer about its frames, and sends those again that are late or for which it does not vouch.
-  void check(Courier& courier, Holder& holder, const Batch& batch) {
+  // Asks one buffer about its frames, sends those again for which it does not vouch, and gives the late ones.
+  Batch check(Courier& courier, Holder& holder, const Batch& batch) {
     const Word word = ask(courier, holder, batch);
-    if (cluster_.stopping) return;
+    if (cluster_.stopping) return {};
     Batch stranded, late;
     std::unique_lock lock(mutex_);
     holder.hear(batch, word);
@@ -267,7 +278,7 @@ class Kept {
     lock.unlock();
     if (holder.silent) cluster_.route.shun(holder.url);
     rescue(courier, stranded, holder.silent ? holder.url : "");
-    hasten(courier, late, holder.url);
+    return late;
   }
 
   // Offers frames that are late at one buffer to a quicker one too, each once. If that fails, they stay as they are.

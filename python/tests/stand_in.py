@@ -60,6 +60,7 @@ class Buffer(ThreadingTCPServer):
         self.revoked = ""  # a certificate
         self.intake, self.uplink, self.delay = Link(), Link(), 0.0
         self.copied_at = {}  # by frame
+        self.on_question = lambda: None  # is called before each is answered
         self.extents, self.extent_status = [], 200  # as a keeper: each statement's path and body, and the answer to it
         self.frames, self.refused, self.copied = {}, set(), set()
         self.offers, self.questions = [], []  # each PUT's frame and query; each question's frames
@@ -159,6 +160,7 @@ class _Handler(BaseHTTPRequestHandler):
 
     def do_POST(self):
         buffer, asked = self.server, json.loads(self.read())
+        buffer.on_question()
         if buffer.question_status != 200:
             return self.answer(buffer.question_status, {"detail": "as scripted"})
         mood, has = self.living_mood(), {(frame, xxhash.xxh3_128_hexdigest(data)) for frame, data in buffer.frames.copy().items()}

@@ -79,3 +79,21 @@ def test_a_stream_comes_home_once_its_buffer_is_quick_again(buffers: Buffers, re
     buffers.own.delay = 0
     until(lambda: stream(readout, 1).keys() <= buffers.own.frames.keys() | {len(readout.sent) - 1}, 40)
     readout.ends()
+
+
+@keeping_senders
+def test_a_standby_that_carries_the_stream_gets_the_late_frames_too(buffers: Buffers, readout: Readout) -> None:
+    """Bug 6290. Whenever the slow buffer answers, the standby has frames that it has not been asked about."""
+
+    def send_meanwhile() -> None:
+        readout.send(size=SIZE)
+        time.sleep(1)
+
+    buffers.own.uplink.rate = 0.001 * RATE
+    readout.send_to(buffers.own, size=SIZE)
+    time.sleep(1.2)
+    (second,) = readout.send(size=SIZE)
+    until(lambda: 0 in buffers.standby.frames, 30)  # so the stream has left, and the second frame is not yet late
+    asked, buffers.own.on_question = len(buffers.own.questions), send_meanwhile
+    until(lambda: second in buffers.standby.frames or len(buffers.own.questions) > asked + 5, 60)
+    assert second in buffers.standby.frames

@@ -158,8 +158,12 @@ class Kept:
             batches = self._forgotten_to_ask_about()
             for frame in self._frames:
                 batches.setdefault(frame.holder, []).append(frame)
-        for holder, batch in batches.items():
-            self._check(holder, batch)
+        # Until a buffer has been asked, the frames that it has passed on look like a growing queue.
+        # So those that have held a frame longest are asked first, and second offers follow the last answer.
+        holders = sorted(batches, key=lambda holder: batches[holder][0].taken)
+        late = {holder: self._check(holder, batches[holder]) for holder in holders}
+        for holder, frames in late.items():
+            self._hasten(frames, holder.url)
         with self._changed:
             self._frames = deque(frame for frame in self._frames if not frame.done)
             for holder in batches:
@@ -197,8 +201,8 @@ class Kept:
                     owed = said.get("Butterfly-Backlog") == "outage"
         return states, sites, owed
 
-    def _check(self, holder: _Holder, frames: list[_Frame]) -> None:
-        """Asks one buffer about its frames, and sends those again that are late or for which it does not vouch."""
+    def _check(self, holder: _Holder, frames: list[_Frame]) -> list[_Frame]:
+        """Asks one buffer about its frames, sends those again for which it does not vouch, and gives the late ones."""
         asked = time.monotonic()
         states, sites, owed = self._ask(holder, frames)
         late = []
@@ -221,7 +225,7 @@ class Kept:
                     frame.trip.end()
                     frame.stranded, frame.expendable = frame.stranded or time.monotonic(), False
         self._rescue([frame for frame in frames if frame.stranded and not frame.done], holder.url if holder.silent else None)
-        self._hasten(late, holder.url)
+        return late
 
     def _hasten(self, late: list[_Frame], slow: str) -> None:
         """Offers frames that are late at one buffer to a quicker one too, each once. If that fails, they stay as they are."""
