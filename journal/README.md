@@ -168,6 +168,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A review of declared programs](review-of-declared-programs.md) | Five wrong outputs, two of them mended |
 | [A review of the founding and of proof](review-of-founding-and-proof.md) | Five bugs, four of them mended |
 | [A review of senders and extents](review-of-senders-and-extents.md) | Five bugs, all mended |
+| [A review by recorded history](review-of-a-recorded-history.md) | Five plays, and no new bug |
 
 ## Bugs
 
