@@ -169,6 +169,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A review of the founding and of proof](review-of-founding-and-proof.md) | Five bugs, four of them mended |
 | [A review of senders and extents](review-of-senders-and-extents.md) | Five bugs, all mended |
 | [A review by recorded history](review-of-a-recorded-history.md) | Five plays, and no new bug |
+| [A review of the rules for slow machines](review-of-slow-machines.md) | Eight drills held, and one older bug showed |
 
 ## Bugs
 
@@ -852,3 +853,5 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [6220](bug-6220-up-releases-an-old-program.md): `up -- PROGRAM` releases an old program without its optional files (open)
 - [6222](bug-6222-process-substitution.md): a shell can still hide a failure of which the program is never told (open)
 - [6224](bug-6224-a-failed-seek-goes-unnoticed.md): some failed seeks in standard output go unnoticed (open)
+- [6300](bug-6300-a-far-readout.md): a far readout has frames refused (open)
+- [6301](bug-6301-a-thread-passed-for-a-process.md): a Go program's thread passed for a process that its task had left

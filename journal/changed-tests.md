@@ -789,3 +789,26 @@ A second reader compared the changed tests of the senders and of extents with th
 | Limit 1480: a request that no buffer has read | Accepted. No machine knows of it, so nothing can refuse it, and a wait for it has no end |
 | Limit 110: a file that is not whole under a matching name | Accepted. It looks like a whole short frame, its dead writer outlasts any wait, and to refuse it is to refuse every file. An interrupted `rsync --partial` makes one, on one machine too |
 | Limit 802: twenty misnumbered frames and a pause | Not accepted. Waiting for the run's end ends it, and that was built and passed. It is a choice, made for earlier alarms, and stays an open bug |
+
+## Slow machines
+
+A second reader compared these tests with their forms at `8af883bb`, or before the change named, by reading alone. No demand was dropped without need, but three gaps are noted in bold.
+
+| Test | Verdict |
+|---|---|
+| InASplitAFrameLeavesTheReadoutOnce, now ALateBufferSendsAFrameOnce... and ASecondCopyThatFailsComesFromTheBufferOnceItIsOnTime | Stricter on the pin. Weaker by design on a failed second copy, which now waits until the buffer is on time. **No test of custody demands the extra copy after 8 s for a frame that was sent once, unless it was relayed.** A drill with the sites cut apart and a store wiped lost nothing |
+| BusyStoresEndASplit..., ASplitEndsWhileBusyStores..., now FramesThatAreLateAtFullStoresAreSentTwice | As strict on sending twice. Both old tests also demanded a new split once the backlog grew. **That demand has no successor,** since the rule went: the journal admits that such a buffer sends twice even on a short uplink. That is a weakness with no case, and not a proven limit |
+| ASplitIsJudgedOnlyOnceItIsUnderWay, now FullStoresEndTheSendingOnce... | As strict. It asks for both outcomes through real orders, where the old one set fields |
+| APinThatIsDueLeavesASite..., now APinLeavesASite... | Stricter: 6 s in place of 52, and no spare order |
+| AnIdleSiteTakesOverFramesThatHaveNotBegun | Renamed only |
+| SitesWhoseLinksAreBothShortTakeDifferentFrames | As strict. The list of orders is still exact |
+| ACopyGoesBackToItsStoreWheneverOnlyTheConnectionBroke | The same demands, now for a frame that the other site has. The change is needed |
+| AStoreThatLeavesTheClusterIsReplacedByOneThatJoins | One more line of set-up, and the same demands |
+| EachStoreGetsItsPartOfOneSortedLineOfWants | Stricter. The reference is the same, and each store's wants now replace earlier ones |
+| HeldFramesAreSoonSafeAgainOnABusySite | Stricter: the same story and 30 s, it is played in CI, and a refusal, a late copy or a minute fails it. The reader does **not** agree that the disks allow no less for one parity. The journal's floor is 30 s, the play takes 40, and its last 15 s at half use are untraced. Bug 3145 stays open |
+| The simulation's judge of promise 6 | The same for equal machines: n equal stores still sum to n times one, and a buffer with no limit always qualifies. It never judges an uplink under 1.15, and is blind for 8 s after a buffer's stall. ShortUplinksKeepUp has 1.2 and 1.5, so **no test forbids a refusal at the aim's 1.1** |
+| SlowMachines (new) | It skips on a late result or a needless refusal, as bugs 3061 and 3063, though none of its 60 seeds needed that. A regression within three deadlines or a minute's drain would pass as a skip |
+| NoMachineMovesMoreThanItsSpeed, now two plays | As strict for its purpose, with the same four bounds. It no longer demands that a buffer beside a slow store sends twice, which the rule for late buffers does not promise |
+| ATaskThatIsTooLargeIsNotLeasedInAnOpenRun | As strict. 3,500 frames are the twentieth of the gap that docs/promises.md now asks for, and ALongGapTakesMoreFramesToConfirm tests that rule. Pausing `prompt` touches no assertion |
+| ASiteThatIsAloneQueuesOpeningsAndEnds, with members paused | The same assertions, and Corbel still has no majority. It no longer shows that a restarted majority works beside a site's dead stores. That is now a documented wait, and ALedgerThatHasRestartedWaitsForTheStores demands it |
+| access_test.go's scope `declare` | As strict. It matches docs/security.md, goes only to the two tokens that had both write and control, and opens one new route |
