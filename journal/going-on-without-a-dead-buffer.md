@@ -28,3 +28,9 @@ It costs a site that loses power beside a dead buffer the exit code 0 of `gaps`,
 
 **1480, after the 201.** A keeper heard of a late frame only with the buffer's next news, and showed `never_received` meanwhile. It now asks the buffers before it shows such a record. That is one more call for each answer about a run with such losses, and none for other runs.
 A request that no buffer has read yet can still overtake its record.
+
+## A task whose frames come one by one (6302)
+
+A test failed under the race detector, because two late frames of one task came a second apart. The task was redone for the first, and never for the second.
+A keeper repeats its search for tasks to redo only when something has changed, and it counted the tasks that late frames touch, which stayed at one. It now counts the frames too.
+`TestATaskIsRedoneForEachFrameThatComesLate` failed without that. A pass still has at most eight redos, so frames that trickle in for longer leave the rest to a person.

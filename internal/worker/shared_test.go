@@ -40,6 +40,12 @@ func hold(ctx context.Context, t *testing.T, p runner) (finish func() (pid strin
 		done <- err
 	}()
 	eventually(t, "the program has the frame", func() bool { _, err := os.Stat(file); return err == nil })
+	eventually(t, "the worker has seen the program load", func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		h := p.shared[sharedKey{program: "p"}]
+		return h == nil || clock.Signalled(h.loaded)
+	})
 	return func() (string, error) {
 		os.WriteFile(file+".go", nil, 0o644)
 		err := <-done

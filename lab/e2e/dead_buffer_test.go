@@ -120,3 +120,22 @@ func TestAFrameIsNotCalledNeverReceivedAfterItsAcknowledgement(t *testing.T) {
 		}
 	}
 }
+
+// Bug 6302. The second frame belongs to a task that has been redone for the first.
+func TestATaskIsRedoneForEachFrameThatComesLate(t *testing.T) {
+	u := withTasks(t, func(c *cluster.Config) { c.Deadline = 12 * time.Second })
+	u.expect(0, "run start 1")
+	u.sendNamed(1, "a0 a1 b0 b1", 0)
+	u.sendNamed(1, "b0 b1", 1)
+	u.eventually(0, "gaps 1", "all 6 frames are saved")
+	must(0, u.Kill(u.Config.Select("", cluster.Buffer)[0].Name))
+	u.eventually(0, "run end 1 --frames 2")
+	u.expect(0, "reprocess 1 raw --program list --group all=* --span 0")
+	u.eventually(0, "get 1 all 0 --pass raw", "a0/1=unknown", "a1/1=unknown")
+
+	u.sendNamed(1, "a0", 1)
+	u.eventually(0, "get 1 all 0 --pass raw", "a0/1=(a0.1)", "a1/1=unknown")
+	time.Sleep(3 * time.Second) // every keeper has then searched for tasks to redo, and found none
+	u.sendNamed(1, "a1", 1)
+	u.eventually(0, "get 1 all 0 --pass raw", "a0/1=(a0.1)", "a1/1=(a1.1)")
+}

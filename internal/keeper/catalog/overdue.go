@@ -64,18 +64,18 @@ func (v *View) CameLate(name frame.Series) frame.Set {
 	return v.Record(name).Lost(inventory.Overdue).Intersect(sum.Here.Union(sum.There).Union(sum.Saved))
 }
 
-// HasLateFrames reports whether some of a run's frames CameLate, and no more of them are on their way from a buffer.
-func (v *View) HasLateFrames(id uint64) (late bool) {
+// LateFrames counts the frames of a run that CameLate. It is 0 while more of them are on their way from a buffer.
+func (v *View) LateFrames(id uint64) (late int) {
 	if r := v.runs[id]; r == nil || !r.hadOverdue {
-		return false
+		return 0
 	}
 	for _, name := range v.Series(id, "") {
 		came := v.CameLate(name)
 		rest := v.Record(name).Lost(inventory.Overdue).Minus(came)
 		if !rest.Equal(v.Unreadable(name, rest)) {
-			return false
+			return 0
 		}
-		late = late || !came.Empty()
+		late += came.Len()
 	}
 	return late
 }

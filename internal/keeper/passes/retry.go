@@ -29,14 +29,14 @@ func (m *Manager) RetrySuspects(ctx context.Context) {
 		for _, run := range m.progress.Summaries() {
 			recovered := slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return p.Recovered > 0 })
 			m.watch.Lock()
-			late := m.watch.View.HasLateFrames(run.Run)
+			late := m.watch.View.LateFrames(run.Run)
 			m.watch.Unlock()
 			for _, pass := range run.Passes {
 				var err error
 				if pass.Suspect > 0 && slices.Contains(mended, dispatch.PassID{Run: pass.Run, Name: pass.Name}) {
 					err = m.retrySuspects(ctx, run, pass)
-				} else if (recovered && pass.Input != "" || late && pass.Gathers()) && pass.Redoes == "" {
-					err = m.retryReaders(ctx, run, pass, searched)
+				} else if (recovered && pass.Input != "" || late > 0 && pass.Gathers()) && pass.Redoes == "" {
+					err = m.retryReaders(ctx, run, pass, late, searched)
 				}
 				if err != nil {
 					m.Log.Warn("cannot begin a retry yet", "run", pass.Run, "pass", pass.Name, "error", err)
@@ -57,16 +57,16 @@ func (m *Manager) retrySuspects(ctx context.Context, run client.Run, pass client
 }
 
 // A searchMark changes whenever a search of a pass for tasks to redo could have another outcome.
-type searchMark struct{ exposed, redone, suspect int }
+type searchMark struct{ exposed, redone, suspect, late int }
 
 // retryReaders redoes the tasks of a pass that did without a result which has been recovered since. The search may
 // read many packs, so it is repeated only if its mark has changed.
 func (m *Manager) retryReaders(
-	ctx context.Context, run client.Run, pass client.Pass, searched map[dispatch.PassID]searchMark,
+	ctx context.Context, run client.Run, pass client.Pass, late int, searched map[dispatch.PassID]searchMark,
 ) error {
 	known, id := m.db.Passes(pass.Run), dispatch.PassID{Run: pass.Run, Name: pass.Name}
 	inquiry := m.lineage.Inquire(pass.Run)
-	var mark searchMark
+	mark := searchMark{late: late}
 	for _, group := range m.tasks.GroupsOf(pass.Run, pass.Name) {
 		mark.exposed += inquiry.Exposed(frame.Series{Run: pass.Run, Pass: pass.Name, Stream: group}).Len()
 	}
