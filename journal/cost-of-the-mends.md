@@ -49,3 +49,17 @@ So a process with no `dir` costs about 3 ms more, which lies within the earlier 
 
 A process for each frame now costs about 19 ms more CPU, which is outside the earlier range. We did not trace that to single mends. Since `9d79d1e5`, such a process has gained mounts over its neighbours' directories, and more stops of its watch.
 Copying alone, without the processing, stayed within the earlier ranges or close to them at `92f0daef`: 6.9 s/GB against 7.2 with 50 MB frames, and 1.38 ms against 1.47 for a frame of 4 kB.
+
+## With declared programs and the rules for slow machines
+
+`558a9ffc` was timed in turn with `8af883bb`, with 2 GB, 300 MB and 24 MB of frames. Each cell has all three runs, in order. In the third, the host kept the new build's processors waiting for 100 s, and the old one's for 11.
+
+| | 8af883bb | 558a9ffc |
+|---|---|---|
+| 50 MB frames: CPU for copying, in s/GB | 7.9, 6.9, 7.8 | 7.2, 6.5, 7.6 |
+| The same, for the whole job | 15.7, 9.9, 10.6 | 10.7, 9.9, 11.3 |
+| The same: a lone frame's delay in ms | 184, 175, 213 | 190, 181, 238 |
+| 1 MB frames, `--process-each`: CPU in ms for each | 51, 49, 76 | 35, 36, 117 |
+| 4 kB frames: CPU in ms for each | 6.4, 6.1, 7.3 | **7.4, 7.9, 7.3** |
+
+A process for each frame costs about 14 ms less in the two quiet runs. **A small frame costs about 1 ms more,** which we did not trace. Copying alone takes 0.1 to 0.25 ms of that, and a resident task now has a directory made and removed for it.
