@@ -12,3 +12,20 @@ and a timer that was stopped is added again only if it has left the heap meanwhi
 **The test** is `TestASeedDecidesEverything`, which shows it only now and then. **The cost** is that every seed has another timing, and two timers that are due together always fire in the same order.
 
 An independent tester read the change beside Go's `timer.maybeAdd`, and found no fault: only timers in virtual time draw a rank, and a drawn one is never zero. The tester did not repeat the plays.
+
+## A second cause: the buffer's gate saw the collector
+
+The same test failed once more on a busy machine, again with seed 1, which took 88 frames in place of 86.
+`leisure.Gate` sleeps while Go counts more runnable goroutines than processors. A simulated goroutine that waits for its turn is in none of Go's queues, so the count was that of the runtime's own goroutines.
+It was mostly 0 or 1. When it reached 2, a buffer slept for a virtual millisecond. The older `leisure.Await` needs more than 8, which we never saw.
+
+| Seed 1 of `BadDisks` | Sleeps at the gate | Frames | History | With the fix |
+|---|---|---|---|---|
+| Usual collector, 44 plays on crowded cores | 0 | 86 | The usual one | The usual one (one play) |
+| `GOGC=30` | 40 | 88 | Another | The usual one |
+| `GOGC=20` | 205 | 88 | Another | The usual one |
+| `GOGC=10` | 398 | 86 | Another | The usual one |
+
+**The fix.** In the simulation's runtime that count is always 0. A play in which the gate never slept keeps its history, as ten seeds that we compared did. The simulation does not model the speed of processors, so it says nothing of the gate's gain.
+
+**The test.** The program that `lab/sim/lockstep`'s test plays under five settings of the collector now prints the count. Without the fix it failed three times of three.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime/metrics"
 	"strconv"
 	"sync"
 	"time"
@@ -42,6 +43,7 @@ func tangle() {
 			defer mu.Unlock()
 			time.Sleep(time.Hour)
 			garbage, byPointer[&i] = make([]byte, 4<<20), true
+			fmt.Println(runnable())
 			select {
 			case n := <-left:
 				fmt.Println(i, n, rand.Int())
@@ -55,6 +57,13 @@ func tangle() {
 	for p := range byPointer {
 		fmt.Println(*p)
 	}
+}
+
+// runnable is what package leisure reads to see whether the processors are busy.
+func runnable() uint64 {
+	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }
 
 // signals counts a process's ticks through a pause and a kill. The ticks come from timers, which must stop with it.
