@@ -157,7 +157,7 @@ func BenchmarkView(b *testing.B) {
 		for i := range files {
 			assert.Must(0, os.WriteFile(filepath.Join(dir, strconv.Itoa(i)), make([]byte, 10_000), 0o600))
 		}
-		for _, line := range []string{"true", "cat ? [123]? | cksum", "/usr/bin/python3 -I -c 'import asyncio'"} {
+		for _, line := range []string{"true", "cat - $(ls) | cksum", "/usr/bin/python3 -I -c 'import asyncio'"} {
 			for _, unconfined := range []bool{false, true} {
 				name := fmt.Sprintf("files=%d/%.4s/unconfined=%v", files, filepath.Base(line), unconfined)
 				b.Run(name, func(b *testing.B) {
