@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"os/exec"
 	"slices"
@@ -12,11 +13,15 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/ledger"
+	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/lab/localtest"
 )
 
@@ -83,7 +88,30 @@ func (s *stage) start(roles ...cluster.Role) {
 			names = append(names, n.Name)
 		}
 	}
+	s.found(names)
 	check(s.B, s.WaitReady(s.Context(), names...))
+}
+
+// found founds the cluster. Stand-ins have a history already, so for them the ledger is told their incarnation.
+func (s *stage) found(running []string) {
+	if len(s.standIns) == 0 {
+		check(s.B, s.FoundIfNew(s.Context(), nil, running...))
+		return
+	}
+	founding := results.Found(uint64(incarnation)).Then[0]
+	_, err := s.dialLedger().Put(s.Context(), s.Config.Name+"/"+founding.Key, string(founding.Value))
+	check(s.B, err)
+}
+
+// dialLedger reaches the ledger under a keeper's name.
+func (s *stage) dialLedger() *clientv3.Client {
+	n, err := node.New(node.System, s.Config, keeper, slog.New(slog.DiscardHandler))
+	check(s.B, err)
+	s.Cleanup(n.Client.Close)
+	etcd, err := ledger.Dial(n)
+	check(s.B, err)
+	s.Cleanup(func() { _ = etcd.Close() })
+	return etcd
 }
 
 // bufferOf finds a stream's buffer. A cluster file lists the streams buffer by buffer.

@@ -84,7 +84,7 @@ func newYear(b *testing.B) *year {
 	y := &year{stage: newStage(b, sized(*steadyBuffers, 2), sized(*steadyStreams, 4), site)}
 	y.preload()
 	y.start(cluster.Ledger)
-	y.commit(keeper)
+	y.commit()
 	for range sized(readers, 10) {
 		y.readers = append(y.readers, y.newReader())
 	}
