@@ -812,3 +812,11 @@ A second reader compared these tests with their forms at `8af883bb`, or before t
 | ATaskThatIsTooLargeIsNotLeasedInAnOpenRun | As strict. 3,500 frames are the twentieth of the gap that docs/promises.md now asks for, and ALongGapTakesMoreFramesToConfirm tests that rule. Pausing `prompt` touches no assertion |
 | ASiteThatIsAloneQueuesOpeningsAndEnds, with members paused | The same assertions, and Corbel still has no majority. It no longer shows that a restarted majority works beside a site's dead stores. That is now a documented wait, and ALedgerThatHasRestartedWaitsForTheStores demands it |
 | access_test.go's scope `declare` | As strict. It matches docs/security.md, goes only to the two tokens that had both write and control, and opens one new route |
+
+## Changes that had no second reader
+
+| Test | Change |
+|---|---|
+| The worker tests' `hold` | It has one more wait, which ends a race in the test itself |
+| BenchmarkView | Its program no longer has a `cat` that fails, which the worker now reports |
+| The benchmarks of `lab/load` | They found their cluster, as every new cluster now must. Their stand-ins answer two more calls |

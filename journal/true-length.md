@@ -47,6 +47,17 @@ So this play says nothing of the sag at its full size, which [passed later](#the
 The worst added wait was 21.7 s. Over its uncapped link, Corbel had caught up 105 s after its return. The largest keeper took 299 MB, and the largest ledger member 129 MB.
 The debt was a tenth of Halcyon's in frames, and far less in bytes. The mends that came after `d03750a`, among them the last of bug 301, were not in this play.
 
+## The outage with 240 streams
+
+**It did not pass, at `8af883bb`.** We played `true-length.yaml` with all 240 streams on five cores of one machine, with its disks in memory. Corbel was dark for 7,200 s of 8,160.
+
+- **The darkness was ridden out.** The largest keeper took 607 MB and 95 descriptors, the largest store 229 MB and 254, and the largest ledger member 194 MB of memory and 94 MB of disk.
+- **The debt was not repaid in time.** About sixteen minutes after Corbel's return, 1.56 million of 1,958,400 frames were still held for it, and the ten minutes for settling ran out. The five cores were full, so this shows what a small frame costs, and says nothing of the link.
+- **42 frames were lost,** each with `persistConn.readLoop exiting` in the drill's own detector. That is bug 5006, which was mended after this build.
+- The audit had not ended when we stopped the play, so there is no verdict on the bytes or on the results.
+
+**What we got wrong.** Five cores can carry the detector, and cannot repay two hours beside it. The next play needs more cores from the moment that the site returns, and a build with the mend of 5006.
+
 ## The sag at its full size
 
 **It passed at `63c7942`,** on 18 cores of one machine, with its disks in memory. It had the file's 240 streams, 6,000 workers, 20-minute sag and preemption.
