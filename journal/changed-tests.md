@@ -820,3 +820,5 @@ A second reader compared these tests with their forms at `8af883bb`, or before t
 | The worker tests' `hold` | It has one more wait, which ends a race in the test itself |
 | BenchmarkView | Its program no longer has a `cat` that fails, which the worker now reports |
 | The benchmarks of `lab/load` | They found their cluster, as every new cluster now must. Their stand-ins answer two more calls |
+| ThirtyRunsPassThroughStoresThatHoldFive | Its archive has `trust_tape`, so it [no longer covers the default](a-copy-goes-on-proof.md#the-proof-is-slower-than-the-thirty-runs) |
+| The known case of bug 213 | Its cluster is a rehearsal, and `up` founds it |
