@@ -38,6 +38,9 @@ func (c *Case) measure() {
 		v.Results.Attempts += c.attempts[run.Number]
 	}
 	v.AddedWait, v.OwnWait = summarize(added), summarize(own)
+	c.measureSlices()
+	c.measureEnds()
+	c.measureExposure()
 	c.measureTransit()
 	c.measureCatchUp()
 	c.drawTimeline()

@@ -30,7 +30,15 @@ type Verdict struct {
 	} `json:"results"`
 	AddedWait Waits `json:"added_wait_s"`
 	// OwnWait is the added wait less the work that faults destroyed.
-	OwnWait     Waits `json:"own_wait_s"`
+	OwnWait Waits `json:"own_wait_s"`
+	// SliceWait is the longest added wait in each time slice.
+	SliceWait Waits `json:"slice_wait_s"`
+	// EndToDone runs from a run's last close until both sites and the prompt pass have finished it. It is the worst
+	// run's.
+	EndToDone float64 `json:"end_to_done_s"`
+	// FrameHoursInOneLocation adds up the time for which accepted frames were not yet saved.
+	FrameHoursInOneLocation float64 `json:"frame_hours_in_one_location"`
+
 	LiveTransit struct {
 		P50              float64 `json:"p50"`
 		P99              float64 `json:"p99"`

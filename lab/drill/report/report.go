@@ -79,6 +79,8 @@ func figures(v *judge.Verdict) []figure {
 	add("results", "%d committed from %d attempts", v.Results.Committed, v.Results.Attempts)
 	add("added wait", "p50 %.2f s, p99 %.2f s, worst %.2f s", v.AddedWait.P50, v.AddedWait.P99, v.AddedWait.Max)
 	add("own wait", "p50 %.2f s, p99 %.2f s, worst %.2f s", v.OwnWait.P50, v.OwnWait.P99, v.OwnWait.Max)
+	add("slice wait", "p50 %.2f s, p99 %.2f s, worst %.2f s", v.SliceWait.P50, v.SliceWait.P99, v.SliceWait.Max)
+	add("end to done", "%.1f s", v.EndToDone)
 	add("live transit", "p50 %.2f s, p99 %.2f s", v.LiveTransit.P50, v.LiveTransit.P99)
 	if c := v.CatchUp; c.Took > 0 || c.LinkAllows > 0 {
 		add("catch-up", "%.1f s, where the link allows %.1f s; live transit meanwhile p99 %.2f s", c.Took, c.LinkAllows, v.LiveTransit.P99DuringCatchUp)
@@ -87,6 +89,7 @@ func figures(v *judge.Verdict) []figure {
 		add("link use", "%.2f of %s/s while catching up; %.2f by frames alone", c.LinkUse, size(v.LinkGoodput), c.LinkUseByFrames)
 	}
 	add("at one site", "%s at the peak", size(float64(v.PeakBytesAtOneSite)))
+	add("one location", "%.3f frame-hours", v.FrameHoursInOneLocation)
 	if len(v.PeakRSSBytes) > 0 {
 		var roles []string
 		for _, role := range slices.Sorted(maps.Keys(v.PeakRSSBytes)) {

@@ -12,6 +12,7 @@ import (
 
 func TestReportsShowOwnWaitLinkUseAndFaults(t *testing.T) {
 	v := &judge.Verdict{OwnWait: judge.Waits{P50: 1, P99: 2, Max: 3.25}, LinkGoodput: 18e6}
+	v.SliceWait.P99, v.EndToDone, v.FrameHoursInOneLocation = 4.5, 12.5, 0.25
 	v.CatchUp.LinkUse = 0.93
 	v.Timeline = judge.Timeline{Scenario: &scenario.Scenario{}, End: 10, Faults: []judge.Mark{{From: 1, To: 2, Label: "hang_disk leader"}}}
 	dir := t.TempDir()
@@ -19,8 +20,8 @@ func TestReportsShowOwnWaitLinkUseAndFaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	for file, wanted := range map[string][]string{
-		"report.json": {`"own_wait_s": {`, `"max": 3.25`, `"link_use": 0.93`},
-		"report.html": {"worst 3.25 s", "0.93 of 18 MB/s", "hang_disk leader"},
+		"report.json": {`"own_wait_s": {`, `"max": 3.25`, `"link_use": 0.93`, `"end_to_done_s": 12.5`},
+		"report.html": {"worst 3.25 s", "0.93 of 18 MB/s", "hang_disk leader", "p99 4.50 s", "12.5 s", "0.250 frame-h"},
 	} {
 		text, _ := os.ReadFile(filepath.Join(dir, file))
 		for _, want := range wanted {
