@@ -220,15 +220,11 @@ func (t *Table) finish(a *attempt, r work.Report) {
 // worker or with this site's copy, so neither gets a strike. Whichever of them does it again is paused.
 func (t *Table) recordReturn(a *attempt) {
 	w := a.worker
-	if a.Cause == work.NoRoom {
-		a.pass.crowding.note(a, t.now)
-	}
-	if !signalled(a.Report) {
-		a.pass.handBacks.note(a, t.now)
-	}
+	a.pass.returned.note(a, t.now)
 	// A later pass may lack room where others do not, so it pauses the worker only for its owner's later passes.
 	returns, pausedUntil := &w.returns, &w.pausedUntil
 	if a.pass.priority == background {
+		a.pass.owner.returned.note(a, t.now)
 		later := cmp.Or(w.later[a.pass.owner], &pause{})
 		w.later[a.pass.owner], returns, pausedUntil = later, &later.returns, &later.until
 	}

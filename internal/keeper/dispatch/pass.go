@@ -54,9 +54,8 @@ type pass struct {
 	timed       int
 	turnover    turnover
 	longestOf   map[shape]time.Duration
-	crowding    handBacks // for lack of room
-	handBacks   handBacks // for any reason
-	uncommitted int       // its outputs that wait for their commit
+	returned    returns
+	uncommitted int // its outputs that wait for their commit
 	// flukeAt is when a frame last succeeded in spite of a strike.
 	flukeAt time.Time
 	// hung says that attempts are overdue, and that no keeper has had a result since long before.
@@ -139,7 +138,10 @@ func (t *Table) findPass(id PassID) *pass {
 func (t *Table) updatePass(p *pass, s *series, before Facts) {
 	p.touched = t.now
 	if before.Program != "" && s.facts.Done.Len() > before.Done.Len() {
-		p.moved, p.hung, p.crowding, p.handBacks = t.now, false, handBacks{}, handBacks{}
+		p.moved, p.hung, p.returned = t.now, false, returns{}
+		if p.priority == background {
+			p.owner.returned = returns{}
+		}
 	}
 	if before.Program != "" && s.facts.Done.Len()-s.facts.Failed.Len() > before.Done.Len()-before.Failed.Len() {
 		p.outbreak = outbreak{clearedAt: t.now}
@@ -240,7 +242,7 @@ func (t *Table) whyStalled(p *pass) string {
 	if !p.busy() {
 		p.moved, p.hung = t.now, false
 	}
-	switch quiet := t.since(p.moved); {
+	switch quiet, handedBack := t.since(p.moved), t.whyHandedBack(p); {
 	case t.counts.Workers == 0:
 		return "" // this keeper cannot tell
 	case p.contained:
@@ -250,10 +252,8 @@ func (t *Table) whyStalled(p *pass) string {
 			"for at most %s, its failures are deferred; the last was: %s", p.program, t.longestDeferral(), p.lastFailure)
 	case p.hung:
 		return fmt.Sprintf("program %q hangs, or is very slow: it has finished no frame in over %s", p.program, t.hungAfter(p).Round(time.Second))
-	case t.keepsHandingBack(p, p.crowding, stallAfter):
-		return fmt.Sprintf("its tasks are handed back until there is room; on %s: %s", p.crowding.last.worker.id.Name(), p.crowding.last.Error)
-	case t.keepsHandingBack(p, p.handBacks, t.patienceWith(p.handBacks)):
-		return fmt.Sprintf("its tasks keep being handed back; on %s: %s", p.handBacks.last.worker.id.Name(), p.handBacks.last.Error)
+	case handedBack != "":
+		return handedBack
 	case quiet < stallAfter || slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) && !w.uncopied }):
 		return ""
 	}

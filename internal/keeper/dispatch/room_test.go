@@ -59,3 +59,20 @@ func TestAPassWithoutRoomPausesNoWorkerForAnotherOwner(t *testing.T) {
 		t.Errorf("the other owner's pass has %d of 200 results", got)
 	}
 }
+
+// Bug 6480. The passes take turns at one paused worker, so each is tried only once in a minute.
+func TestManyPassesOfOneOwnerAllSayThatTheyHaveNoRoom(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	w.program = logNormal(50*time.Millisecond, 0)
+	w.complaint, w.cause = "storing the output: "+cluster.StoreFull, work.NoRoom
+	w.failWhen(work.Returned, func(_ *process, key frame.Key) bool { return key.Pass != frame.Prompt })
+	w.programs, w.owners = map[string]string{}, map[string]string{}
+	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
+		w.programs[name], w.owners[name] = "prompt", "ann"
+	}
+	w.emit(200)
+	w.wait(3 * time.Minute)
+	for name := range w.programs {
+		w.expectStalled(PassID{firstRun.Run, name}, cluster.StoreFull)
+	}
+}

@@ -24,6 +24,8 @@ type owner struct {
 	// phase, from 0 to 1, is how much of its wait between turns it has before the first. Owners who came together would
 	// otherwise have their turns together, and keep a heavier one waiting meanwhile.
 	phase float64
+	// returned has the hand-backs of all its passes, since the last result of any.
+	returned returns
 }
 
 // maxLead bounds a lead, in slots of the lightest owner. So the past cannot outweigh the present by much.
