@@ -1,4 +1,6 @@
-# Bug 6222: a shell can still hide a failure of which the program is never told (open)
+# Bug 6222: a shell can still hide a failure of which the program is never told
+
+**Ended:** see [the last wrong outputs](the-last-wrong-outputs.md).
 
 **How it showed.** With a `reco` that prints half its output and exits 3, `butterfly try` exited 0 for `script: paste <(./reco) <(./reco)` with a line after it, for `done < <(./reco)`, and for `tee >(./reco)`.
 The same line fails on some runs: the worker sees the status only if bash has not reaped the process first. `TestAFailedProcessSubstitutionFailsItsTask` shows it.

@@ -1,4 +1,6 @@
-# Bug 6224: some failed seeks in standard output go unnoticed (open)
+# Bug 6224: some failed seeks in standard output go unnoticed
+
+**Ended:** see [the last wrong outputs](the-last-wrong-outputs.md).
 
 **How it showed.** A C program opened `/dev/stdout`, wrote `head????body`, went to offset 4 without checking, and wrote `size`. Under 8af883bb its output was `headsizebody`. Now it is `head????bodysize`, and `ok`.
 One that stores `ftell(stdout)` in its output stores -1, where it stored 4. `butterfly try` gives the same bytes as a worker, so the comparison that the upgrade asks for shows both. `TestEveryFailedSeekInTheOutputIsNoticed` has the first.

@@ -1,6 +1,6 @@
 # Bug 913: a changed script kept its build's ID (open in part)
 
-**Superseded:** see [the later entry](what-a-build-covers.md).
+**Ended:** see [what a build covers](what-a-build-covers.md), and then [the last wrong outputs](the-last-wrong-outputs.md).
 
 An independent tester found it.
 

@@ -69,7 +69,8 @@ func TestTryRunsAProgramWithNoCluster(t *testing.T) {
 
 func TestUpDeclaresTheFilesThatItsArgumentsName(t *testing.T) {
 	top := install(t, `mkdir -p here/fit here/calib here/huge; touch above; cd here
-		touch reco reco.py fit/main.py calib/gains unnamed; chmod +x reco; truncate -s 1G huge/map`)
+		touch reco fit/main.py calib/gains unnamed unused.py; echo 'import os, cuts' >reco.py
+		echo 'from fit import main' >cuts.py; chmod +x reco; truncate -s 1G huge/map`)
 	here := filepath.Join(top, "here")
 	t.Chdir(here)
 	type paths = cluster.Paths
@@ -77,18 +78,34 @@ func TestUpDeclaresTheFilesThatItsArgumentsName(t *testing.T) {
 		"cat":                           {},
 		"./reco|.|absent":               {},
 		"cat|../above":                  {},
-		"sh|reco.py|--cuts=calib/gains": {paths{"calib/gains"}, paths{"reco.py"}},
-		"sh|-c|./reco <calib/gains":     {paths{"calib/gains"}, paths{"reco"}},
+		"sh|reco.py|--cuts=calib/gains": {paths{"calib/gains", "cuts.py", "fit", "reco.py"}, nil},
+		"sh|-c|./reco <calib/gains":     {paths{"calib/gains", "reco"}, nil},
 		"cat|huge/map":                  {nil, paths{"huge/map"}},
 		"sh|-m|fit.main|huge|huge/map":  {paths{"fit"}, paths{"huge"}},
 	} {
 		p := assert.Must(declareCommand(here, strings.Split(line, "|")))
 		if !reflect.DeepEqual(p.Copy, want.copied) || !reflect.DeepEqual(p.Link, want.linked) ||
-			(p.Dir == here) != (want.linked != nil) || !filepath.IsAbs(p.Command[0]) {
+			(p.Dir == here) != (want.linked != nil || want.copied != nil) || !filepath.IsAbs(p.Command[0]) {
 			t.Errorf("%s became %+v", line, p)
 		}
 		if line == "cat|../above" && p.Command[1] != top+"/above" {
 			t.Errorf("a path above became %s", p.Command[1])
+		}
+	}
+}
+
+// Bug 6220. The line that first started a cluster is typed again, after an admin has declared an optional file.
+func TestUpKeepsWhatAnAdminHasDeclaredForTheSameCommand(t *testing.T) {
+	here, dir := install(t, "touch reco other gains; chmod +x reco other"), t.TempDir()
+	t.Chdir(here)
+	shape := assert.Must(upShape(dir, "", []string{"./reco"}))
+	edited := shape.Programs["prompt"]
+	edited.Dir, edited.Link = here, cluster.Paths{"gains"}
+	shape.Programs["prompt"] = edited
+	assert.Must(local.Prepare(dir, shape, "unused")).Stop()
+	for command, links := range map[string]int{"./reco": 1, "./other": 0} {
+		if p := assert.Must(upShape(dir, "", []string{command})).Programs["prompt"]; len(p.Link) != links {
+			t.Errorf("%s became %+v", command, p)
 		}
 	}
 }

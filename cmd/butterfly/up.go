@@ -33,8 +33,9 @@ A node that dies is not restarted. An existing DIR is resumed, with the size tha
 
 PROGRAM is the prompt pass's: it gets a frame on standard input, writes the
 output to standard output, and exits 0. The default is "cksum". It finds the files
-that its arguments name, and no others by a relative path. To give it more, list
-them under "link" or "copy" in DIR/cluster.yaml, and apply that file.`,
+that its arguments name, the modules that a Python script among them imports, and
+no others by a relative path. To give it more, list them under "link" or "copy" in
+DIR/cluster.yaml, and apply that file. The same PROGRAM keeps those when resumed.`,
 		RunE: func(cmd *cobra.Command, program []string) error {
 			if len(program) > 0 && cmd.ArgsLenAtDash() != 0 {
 				return cli.UsageError(errors.New("put -- before the program"))
@@ -48,7 +49,7 @@ them under "link" or "copy" in DIR/cluster.yaml, and apply that file.`,
 			} else if len(program) == 0 {
 				program = systemTool(dir)
 			}
-			shape, err := upShape(scenarioPath, program)
+			shape, err := upShape(dir, scenarioPath, program)
 			if err != nil {
 				return cli.UsageError(err)
 			}
@@ -69,7 +70,7 @@ them under "link" or "copy" in DIR/cluster.yaml, and apply that file.`,
 	root.AddCommand(cmd)
 }
 
-func upShape(scenarioPath string, program []string) (local.Shape, error) {
+func upShape(dir, scenarioPath string, program []string) (local.Shape, error) {
 	shape := local.DefaultShape()
 	if scenarioPath != "" {
 		s, err := sizing.Load(scenarioPath)
@@ -86,7 +87,7 @@ func upShape(scenarioPath string, program []string) (local.Shape, error) {
 		return shape, err
 	}
 	prompt, err := declareCommand(here, program)
-	shape.Programs = map[string]cluster.Program{frame.Prompt: prompt}
+	shape.Programs = map[string]cluster.Program{frame.Prompt: keepDeclaration(dir, prompt)}
 	return shape, err
 }
 

@@ -40,21 +40,22 @@ func declareCommand(here string, command []string) (cluster.Program, error) {
 		if slices.ContainsFunc(slices.Concat(p.Copy, p.Link), below) {
 			continue
 		}
-		// Python finds a script's modules beside the real file, so code is linked. Any other file may be one that the
-		// program writes, and that a trial by hand has left. A copy counts towards the build.
+		// A copy counts towards the build, and is private if the program writes to it. A copied script cannot reach
+		// the files beside the real one, so a module that is not declared is an error and never goes unnoticed.
 		p.Dir = here
-		if file := filepath.Join(here, name); !worker.IsCode(file) && isSmall(file) {
+		if isSmall(filepath.Join(here, name)) {
 			p.Copy = append(p.Copy, name)
 		} else {
 			p.Link = append(p.Link, name)
 		}
 	}
-	// A linked directory may have code, and a worker then asks for a `build`. It is too large to be part of that.
+	// A link may lead to code, and a worker then asks for a `build`. A directory is too large to be part of that.
 	isDir := func(name string) bool {
 		info, err := os.Stat(filepath.Join(here, name))
 		return err == nil && info.IsDir()
 	}
-	if slices.ContainsFunc(p.Link, isDir) {
+	isCode := func(name string) bool { return worker.IsCode(filepath.Join(here, name)) }
+	if slices.ContainsFunc(p.Link, isDir) || slices.ContainsFunc(p.Link, isCode) {
 		p.Build = slices.Concat([]string{path}, p.Copy, slices.DeleteFunc(slices.Clone(p.Link), isDir))
 	}
 	return p, nil
@@ -86,7 +87,43 @@ func namedPaths(here string, command []string) (names []string) {
 			}
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(names)))
+	return slices.Compact(slices.Sorted(slices.Values(append(names, importedBy(here, names)...))))
+}
+
+// importedBy lists the modules and the packages that some Python scripts import from their own directories.
+func importedBy(here string, scripts []string) (names []string) {
+	for _, script := range scripts {
+		for _, file := range workdir.ModulesBeside(filepath.Join(here, script)) {
+			top, _, _ := strings.Cut(file, "/")
+			names = append(names, filepath.Join(filepath.Dir(script), top))
+		}
+	}
+	return names
+}
+
+// keepDeclaration gives the program that the cluster in dir already has, if that runs the same command with at least
+// the same files. An admin may have added more, and a service file's `up` line must not take those away.
+func keepDeclaration(dir string, typed cluster.Program) cluster.Program {
+	config, err := cluster.Load(local.ConfigPath(dir))
+	if err != nil || isSystemTool(typed) {
+		return typed // the cluster is new, or Prepare says what is wrong
+	}
+	kept := config.Programs[frame.Prompt]
+	lacks := func(name string) bool {
+		return !slices.ContainsFunc(slices.Concat(kept.Copy, kept.Link), func(has string) bool {
+			return has == "." || strings.HasPrefix(name+"/", filepath.Clean(has)+"/")
+		})
+	}
+	hasAll := kept.Copy == nil && kept.Link == nil || !slices.ContainsFunc(slices.Concat(typed.Copy, typed.Link), lacks)
+	if slices.Equal(kept.Command, typed.Command) && (typed.Dir == "" || typed.Dir == kept.Dir && hasAll) {
+		return kept
+	}
+	return typed
+}
+
+// isSystemTool reports whether a program is a tool such as cksum with no arguments, which reads no file of its dir.
+func isSystemTool(p cluster.Program) bool {
+	return len(p.Command) == 1 && slices.Contains([]string{"/bin", "/usr/bin"}, filepath.Dir(p.Command[0]))
 }
 
 // isSmall reports whether a file or a directory is one that a worker would copy unasked.
@@ -96,8 +133,8 @@ func isSmall(path string) bool {
 	return err == nil
 }
 
-// systemTool is the program of a cluster that an earlier `up` has written, if that is a tool such as cksum with no
-// arguments. It reads no file of its dir, so it can be declared anew unasked.
+// systemTool is the program of a cluster that an earlier `up` has written, if that is a system tool.
+// That can be declared anew unasked.
 func systemTool(dir string) []string {
 	config, err := cluster.Load(local.ConfigPath(dir))
 	if err != nil {
@@ -105,15 +142,14 @@ func systemTool(dir string) []string {
 	}
 	p := config.Programs[frame.Prompt]
 	plain := reflect.DeepEqual(p, cluster.Program{Command: p.Command, Dir: p.Dir, Unconfined: p.Unconfined})
-	if plain && len(p.Command) == 1 && p.Dir != "" &&
-		slices.Contains([]string{"/bin", "/usr/bin"}, filepath.Dir(p.Command[0])) {
+	if plain && p.Dir != "" && isSystemTool(p) {
 		return p.Command
 	}
 	return nil
 }
 
-// releasePrompt is for a cluster whose programs may be held, since an earlier release has run them. If this `up` has
-// declared the prompt program, that one is put in the map and released. It says what to do about any other.
+// releasePrompt puts the prompt program in the map, if this `up` has declared it. A program that an earlier release has
+// run stays held unless it is a system tool, since it may read optional files that it would now miss in silence.
 func releasePrompt(ctx context.Context, c *local.Cluster, declared bool, out io.Writer) error {
 	api, err := client.New(c.Info().Connection, "")
 	if err != nil {
@@ -129,15 +165,20 @@ func releasePrompt(ctx context.Context, c *local.Cluster, declared bool, out io.
 		return err
 	}
 	held, same := current.Held, mapped.Settings().SameProgram(c.Config.Settings(), frame.Prompt)
-	if declared && (!same || slices.Contains(held, frame.Prompt)) {
+	applies := !same
+	if slices.Contains(held, frame.Prompt) {
+		applies = isSystemTool(c.Config.Programs[frame.Prompt])
+	}
+	if declared && applies {
 		held = slices.DeleteFunc(held, func(name string) bool { return name == frame.Prompt })
 		if err := applyPrompt(ctx, &session{client: api, notes: io.Discard}, c, current.File, held); err != nil {
 			return fmt.Errorf("releasing the program: %w", err)
 		}
 	}
 	if len(held) > 0 {
-		fmt.Fprintf(out, "An earlier release has run %s, with files that were not declared. Frames are saved, and are "+
-			"processed once you have checked the file and run: butterfly cluster apply %s --connect %s\n",
+		fmt.Fprintf(out, "An earlier release has run %s, with files that were not declared. Frames are saved, but not "+
+			"processed. List all the files that each reads, as in `dir: DIR` and `copy: [FILE, ...]`, and then run: "+
+			"butterfly cluster apply %s --connect %s\n",
 			strings.Join(held, ", "), c.ConfigPath(), c.InfoPath())
 	}
 	return nil

@@ -70,6 +70,8 @@ type installation struct {
 	// that give the same pointer show that nothing changed between them.
 	last atomic.Pointer[build]
 	asOf atomic.Pointer[time.Time] // last is no older
+	// modules is importedInPlace, as of the last build that was read.
+	modules atomic.Pointer[[]string]
 
 	bytecode bytecode
 }
@@ -107,23 +109,35 @@ func (in *installation) look() (*build, error) {
 		if b, err = in.read(c); err != nil {
 			return nil, err
 		}
+	} else {
+		b.hasBytecode.Store(c.hasBytecode)
 	}
-	b.hasBytecode.Store(c.hasBytecode)
 	in.last.Store(b)
 	return b, nil
 }
 
 // read finds the ID of a build that has not been seen before.
 func (in *installation) read(c *coverage) (*build, error) {
+	in.modules.Store(new(c.importedInPlace()))
+	c, err := in.coverage()
+	if err != nil {
+		return nil, err
+	}
 	time.Sleep(stampTick)
 	id, err := checksum(c.stamps, c.text)
 	if err != nil {
 		return nil, err
 	}
-	if after, err := in.coverage(); err != nil || !slices.Equal(after.stamps, c.stamps) {
+	if after, err := in.coverage(); err != nil || !slices.Equal(after.stamps, c.stamps) ||
+		!slices.Equal(after.importedInPlace(), *in.modules.Load()) {
 		return nil, errChanging
 	}
-	return &build{id: id, stamps: c.stamps, refusal: cmp.Or(checkDigests(in.spec), checkLinks(in.spec))}, nil
+	if last := in.last.Load(); last != nil && slices.Equal(last.stamps, c.stamps) {
+		return last, nil // another look has just found the modules
+	}
+	b := &build{id: id, stamps: c.stamps, refusal: cmp.Or(checkDigests(in.spec), c.checkLinks(in.spec))}
+	b.hasBytecode.Store(c.hasBytecode)
+	return b, nil
 }
 
 // blame ends a message by naming a file that has changed since the build was read. It may be a log in dir.

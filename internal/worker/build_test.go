@@ -153,19 +153,33 @@ func TestABuildCoversWhatLiesBehindALinkedDirectory(t *testing.T) {
 	}
 }
 
-// TestAModuleBesideALinkedScriptIsPartOfItsBuild is expected to fail: bug 913. Python looks beside the real script.
-func TestAModuleBesideALinkedScriptIsPartOfItsBuild(t *testing.T) {
+// Bug 913. Python looks for modules beside the real script.
+func TestAModuleBesideAScriptNeverChangesUnderOneID(t *testing.T) {
 	t.Parallel()
-	dir := t.TempDir()
-	write(t, filepath.Join(dir, "reco.py"), "import fit", 0o600)
-	in := installed(cluster.Program{Command: commandFor(t, "python3", "")[:1], Link: []string{"reco.py"}}, dir)
-	in.spec.Command = append(in.spec.Command, "reco.py")
-	idWith := func(module string) string {
-		write(t, filepath.Join(dir, "fit.py"), module, 0o600)
-		return assert.Must(in.look()).id
-	}
-	if old := idWith("old"); idWith("new") == old {
-		t.Skip("expected to fail: both have the program_id " + old)
+	for name, c := range map[string]struct {
+		spec    cluster.Program
+		refused bool
+	}{
+		"linked":      {cluster.Program{Command: []string{"sh", "reco.py"}, Link: []string{"reco.py"}}, true},
+		"as argument": {cluster.Program{Command: []string{"sh", "ABSOLUTE/reco.py"}, Link: []string{}}, false},
+		"as command":  {cluster.Program{Command: []string{"ABSOLUTE/reco.py"}, Link: []string{}}, false},
+	} {
+		dir := t.TempDir()
+		write(t, filepath.Join(dir, "reco.py"), "import os, cuts as c", 0o700)
+		write(t, filepath.Join(dir, "cuts.py"), "def apply():\n    from fit.track import refit", 0o600)
+		in := installed(c.spec, dir)
+		with := func(file, text string) *build {
+			write(t, filepath.Join(dir, file), text, 0o600)
+			return assert.Must(in.look())
+		}
+		with("fit/track.py", "first")
+		old, mended := with("fit/track.py", "old"), with("fit/track.py", "new")
+		if (mended.refusal != nil) != c.refused || !c.refused && old.id == mended.id {
+			t.Errorf("%s: %s became %s, with the refusal %v", name, old.id, mended.id, mended.refusal)
+		}
+		if with("plot.py", "nothing imports it") != mended {
+			t.Errorf("%s: another script made a new build", name)
+		}
 	}
 }
 

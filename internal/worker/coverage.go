@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
 // A build covers what the program's `build` lists. With no list, it covers the command and all that is copied into the
@@ -33,6 +34,8 @@ type coverage struct {
 	stamps      []stamp
 	text        []string
 	hasBytecode bool
+	// inPlace is the files of code that the command names by their real paths, and so not by a copy or a link.
+	inPlace []string
 }
 
 // coverage fails if the program is not installed.
@@ -53,6 +56,12 @@ func (in *installation) coverage() (*coverage, error) {
 	if !isInterpreter(spec.Command[0]) {
 		files = append(files, command)
 	}
+	c.inPlace = slices.DeleteFunc(slices.Clone(files), func(path string) bool {
+		return path != command && !strings.Contains(strings.Join(spec.Command, " "), path)
+	})
+	if modules := in.modules.Load(); modules != nil {
+		files = append(files, slices.DeleteFunc(slices.Clone(*modules), func(m string) bool { return !isFile(m) })...)
+	}
 	for _, name := range spec.Link {
 		if path := within(spec.Dir, name); IsCode(path) {
 			files, c.text = append(files, path), append(c.text, filepath.Clean(name))
@@ -66,6 +75,17 @@ func (in *installation) coverage() (*coverage, error) {
 		}
 	}
 	return c, c.addFiles(files...)
+}
+
+// importedInPlace lists the modules that Python finds beside the scripts that the command names by their real paths.
+func (c *coverage) importedInPlace() (modules []string) {
+	for _, path := range c.inPlace {
+		script, _ := filepath.EvalSymlinks(path) // if it has gone, the next look fails
+		for _, name := range workdir.ModulesBeside(script) {
+			modules = append(modules, filepath.Join(filepath.Dir(script), name))
+		}
+	}
+	return modules
 }
 
 func (c *coverage) addFiles(paths ...string) error {
@@ -185,24 +205,42 @@ func checkDigests(spec cluster.Program) error {
 // maxLinkedEntries bounds the search for code in one linked directory, which may be a whole software stack.
 const maxLinkedEntries = 10_000
 
-// checkLinks refuses a program that links to a directory with code, and has no `build` to say how much of that is its
-// own.
-func checkLinks(spec cluster.Program) (refusal error) {
-	for i := 0; i < len(spec.Link) && len(spec.Build) == 0 && refusal == nil; i++ {
-		seen := 0
-		root := within(spec.Dir, spec.Link[i]) + "/" // with the slash, it may itself be a symbolic link, but not a file
-		refusal = filepath.WalkDir(root, func(path string, _ fs.DirEntry, _ error) error {
-			if seen++; seen > maxLinkedEntries {
-				return fs.SkipAll
-			} else if !IsCode(path) {
-				return nil
-			}
-			return fmt.Errorf(
-				"it links to a directory with code, such as %s: list all of its own code, as in `build: [%s]`",
-				path,
-				strings.Join(slices.Concat(spec.Copy, spec.Link[i:i+1]), ", "),
-			)
-		})
+// checkLinks refuses a program that reaches code through a link, unless its build covers that code or it has a `build`
+// list. A linked file of code leads to its whole directory, where Python and the loader look for modules and libraries.
+func (c *coverage) checkLinks(spec cluster.Program) error {
+	if len(spec.Build) > 0 {
+		return nil
 	}
-	return refusal
+	for _, link := range spec.Link {
+		root, _ := filepath.EvalSymlinks(within(spec.Dir, link)) // each task says so if it is missing
+		if IsCode(root) {
+			root = filepath.Dir(root)
+		}
+		if path := c.uncoveredCode(root); path != "" {
+			return fmt.Errorf("its link %s leads to a directory with code, such as %s: list all of its own code, "+
+				"as in `build: [%s]`, or move the link to `copy`",
+				link, path, strings.Join(append(slices.Clone(spec.Copy), link), ", "))
+		}
+	}
+	return nil
+}
+
+// uncoveredCode finds a file of code below a directory that the build does not cover, or is empty.
+func (c *coverage) uncoveredCode(root string) (found string) {
+	seen := 0
+	_ = filepath.WalkDir(root, func(path string, _ fs.DirEntry, _ error) error { // the function returns no error
+		if IsCode(path) && !c.covers(path) {
+			found = path
+		}
+		if seen++; found != "" || seen > maxLinkedEntries {
+			return fs.SkipAll
+		}
+		return nil
+	})
+	return found
+}
+
+func (c *coverage) covers(path string) bool {
+	file, _ := stampOf(path)
+	return slices.ContainsFunc(c.stamps, func(s stamp) bool { file.path = s.path; return s == file })
 }

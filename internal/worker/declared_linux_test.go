@@ -293,6 +293,11 @@ func TestASeekInTheOutputFailsTheTask(t *testing.T) {
 		`perl -e 'print "head????body"; seek STDOUT, -8, 2; print "size"'`,
 		`perl -e 'open O, ">&STDOUT"; print O "????body"; seek O, 0, 0; print O "head"'`,
 		`perl -e 'open O, ">/dev/stdout"; print O "????body"; seek O, 0, 0; print O "head"'`,
+		`perl -e 'open O, ">/dev/stdout"; print O "head????body"; seek O, 4, 0; print O "size"'`, // bug 6224
+		`perl -e 'open O, ">&STDOUT"; print O "head????body"; seek O, -8, 1; print O "size"'`,
+		`perl -e 'print "head"; seek STDOUT, 4, 1; print "body"'`,
+		`perl -e 'seek STDOUT, 4, 0; print "body"'`,
+		`python3 -c 'import ctypes, os; ctypes.CDLL(None).pwrite(os.dup(1), b"size", 4, 4)'`,
 	} {
 		if output, err := runLine(t, p, line, 0); !errors.Is(err, errSeeks) {
 			t.Errorf("%s gave %q, %v", line, output, err)
@@ -305,21 +310,33 @@ func TestASeekInTheOutputFailsTheTask(t *testing.T) {
 	}
 }
 
-// Bug 6224.
-func TestEveryFailedSeekInTheOutputIsNoticed(t *testing.T) {
-	t.Parallel()
-	const line = `perl -e 'open O, ">/dev/stdout"; print O "head????body"; seek O, 4, 0; print O "size"'`
-	if output, err := runLine(t, evaluating(t, ""), line, 0); err == nil && string(output) != "headsizebody" {
-		t.Skipf("expected to fail: the task is ok with %q", output)
-	}
-}
-
-// Bug 6222.
+// Bug 6222. No shell tells its script of these failures, whatever its options are.
 func TestAFailedProcessSubstitutionFailsItsTask(t *testing.T) {
 	t.Parallel()
-	const line = `bash -euo pipefail -c 'while read hit; do echo $hit; done < <(echo half; exit 3); sleep 1; true'`
-	if output, err := runLine(t, evaluating(t, ""), line, 0); err == nil {
-		t.Skipf("expected to fail: the task is ok with %q", output)
+	const reco = `printf '#!/bin/sh\necho half; exit 3' >reco; chmod +x reco; `
+	p := evaluating(t, "")
+	// Each line waits, so that the shell has reaped the process and the worker does not inherit it.
+	inBash := func(line string) string { return reco + `bash -euo pipefail -c '` + line + `; sleep 0.5; echo whole'` }
+	for _, line := range []string{
+		inBash(`while read hit; do echo $hit; done < <(echo half; exit 3)`),
+		inBash(`paste <(echo a) <(./reco)`),
+		inBash(`echo a | tee >(cat; exit 3) >/dev/null`),
+		inBash(`x=$(paste <(./reco))`),
+		reco + `x=$(./reco | cat); echo $x`,
+		reco + `python3 -c 'import subprocess; subprocess.run("./reco | gzip >x", shell=True, capture_output=True)'`,
+	} {
+		if output, err := runLine(t, p, line, 0); err == nil || errors.Is(err, errEnvironment) {
+			t.Errorf("%s gave %q, %v", line, output, err)
+		}
+	}
+	for _, line := range []string{
+		`paste <(echo a) <(./reco || true) >&2`, `head -n 1 <(yes) >&2`, `cat <(grep none /dev/null)`,
+		`if cmp -s <(echo a) <(echo b); then :; fi`, `while read a; do ./reco || true; done < <(echo a) >&2`,
+		`if x=$(./reco); then :; fi`,
+	} {
+		if got := outputOf(t, p, inBash(line)); got != "whole\n" {
+			t.Errorf("%s gave %q", line, got)
+		}
 	}
 }
 

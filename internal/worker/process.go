@@ -143,7 +143,8 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 	go proc.startAgainAt(hang)
 	if proc.watched {
 		proc.watchesReads = proc.build.readsSignals.Load()
-		go watch.Serve(cmd.Process.Pid, proc.watcher, proc.watchesReads, &proc.held, proc.note)
+		extra := watch.Extra{Reads: proc.watchesReads, Seeks: proc.pipesOutput}
+		go watch.Serve(cmd.Process.Pid, proc.watcher, extra, &proc.held, proc.note)
 	}
 	return proc, nil
 }
@@ -170,7 +171,8 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 	}
 	cmd.Dir, view.Linked = space.workDir(), proc.listing.Linked()
 	cmd.Env = append(cmd.Env, "PWD="+cmd.Dir, "TMPDIR="+p.scratch.shorten(space.tmp()))
-	if proc.listing.Home != "" {
+	if proc.family.Own = []string{p.scratch.dir}; proc.listing.Home != "" {
+		proc.family.Own = append(proc.family.Own, proc.listing.Home)
 		cmd.Env = append(cmd.Env, cluster.DirVariable+"="+proc.listing.Home)
 	}
 	if in.spec.Resident {

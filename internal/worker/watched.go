@@ -42,8 +42,8 @@ func (p *process) note(e watch.Event) {
 	switch p.family.Note(e); e.Kind {
 	case watch.Forwards:
 		p.forwards.Store(true)
-	case watch.Rewinds:
-		if p.hasPrintedThrough(e.Thread, e.Descriptor) {
+	case watch.Seeks:
+		if p.seeksInOutput(e) {
 			p.abandon(errSeeks)
 		}
 	case watch.Queues:
@@ -65,13 +65,14 @@ func (p *process) note(e watch.Event) {
 	}
 }
 
-// hasPrintedThrough reports whether a thread's descriptor is the task's output, and that has begun.
-// A seek before the first byte only asks whether it is a file.
-func (p *process) hasPrintedThrough(thread, descriptor int) bool {
-	if !p.pipesOutput || unread(p.stdout) == 0 && !p.hasPrinted.Load() {
+// seeksInOutput reports whether a seek is in the task's output, and would have changed it had that been a file.
+// A seek to the start before the first byte only asks whether it is a file.
+func (p *process) seeksInOutput(e watch.Event) bool {
+	if e.Offset == 0 && unread(p.stdout) == 0 && !p.hasPrinted.Load() {
 		return false
 	}
-	name, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", thread, descriptor)) // to ask a file could hang with its mount
+	// Its name is read, since to ask the file could hang with its mount.
+	name, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", e.Thread, e.Descriptor))
 	return name == p.family.Output
 }
 

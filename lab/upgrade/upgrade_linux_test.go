@@ -57,14 +57,25 @@ func TestRunsFromBeforeTheLedgerHadThemGiveTheSameAnswers(t *testing.T) {
 	upgrade(t, "f8cda1f", func(dir string) { start(t, dir).killWhileMigrating() })
 }
 
-func TestUpReleasesOnlyTheProgramThatItDeclares(t *testing.T) {
+// Bug 6220. Nothing shows whether the script has an optional file, which it would now miss.
+func TestUpReleasesNoProgramThatMayReadUndeclaredFiles(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	unpack(t, "cc2766bd", dir)
 	must(0, os.WriteFile(filepath.Join(dir, "reco.sh"), []byte("ls"), 0o600))
 	c := up(t, dir, "sh", "reco.sh")
-	c.run("run start 9", "send 9 s000 cluster.yaml", "send 9 s001 cluster.yaml", "run end 9 --frames 1", "wait 9")
+	c.run("run start 9", "send 9 s000 cluster.yaml", "send 9 s001 cluster.yaml", "run end 9 --frames 1")
+	c.awaitWords("pass show 9 prompt", "is held after the upgrade")
+	c.run("cluster apply cluster.yaml", "wait 9")
 	c.awaitWords("get 9 s000 0 --pass prompt", "reco.sh\n")
+}
+
+func TestUpReleasesOnlyTheSystemToolThatItDeclares(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	unpack(t, "cc2766bd", dir)
+	c := up(t, dir, "/usr/bin/cksum")
+	c.run("run start 9", "send 9 s000 cluster.yaml", "send 9 s001 cluster.yaml", "run end 9 --frames 1", "wait 9")
 	c.awaitWords("status", "not processed by files, fit.")
 }
 

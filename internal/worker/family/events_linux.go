@@ -34,9 +34,11 @@ func (f *Family) Note(e watch.Event) {
 		delete(f.aside, e.Thread)
 		delete(f.outputs, e.Thread)
 		delete(f.dismissed, e.Thread)
+		delete(f.substitutes, e.Thread)
 		delete(f.present, e.Thread)
 	case watch.Appears:
 		f.noteJob(e.Thread)
+		f.noteSubstitute(e.Thread)
 	case watch.Dies:
 		f.noteDeath(e.Thread, e.Signal)
 	case watch.IsStopped:

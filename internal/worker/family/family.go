@@ -23,7 +23,9 @@ type Family struct {
 	Sinks []os.FileInfo
 	// Output is the standard output of a process for one task, as /proc names it, or empty. See HiddenFailure.
 	Output string
-	isGo   bool // one has had a handler for SIGURG; only for Ignores
+	// Own are the directories that have the task's files and its program's.
+	Own  []string
+	isGo bool // one has had a handler for SIGURG; only for Ignores
 
 	mu       sync.Mutex
 	ended    bool

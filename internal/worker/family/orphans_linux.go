@@ -40,7 +40,10 @@ func New() *Family {
 	return &Family{
 		Tag: tag, handlers: map[handler]bool{}, jobs: jobs{present: map[int]bool{}},
 		outlived: map[int]bool{}, aside: map[int]bool{}, reaped: make(chan struct{}),
-		stages:  stages{piped: map[string]bool{}, outputs: map[int]string{}, dismissed: map[int]bool{}},
+		stages: stages{
+			piped: map[string]bool{}, outputs: map[int]string{}, dismissed: map[int]bool{},
+			substitutions: map[string]bool{}, substitutes: map[int]bool{},
+		},
 		mishaps: mishaps{orphans: map[int][]*Losses{}},
 	}
 }

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 )
 
-// A shell drops two kinds of exit status: those of a pipeline's earlier stages, and those of jobs after &.
+// A shell drops three kinds of exit status: those of a pipeline's earlier stages, of jobs after &, and of <(...).
 // This file finds such failures among the processes of a program that has an Output.
 
 type stages struct {
@@ -16,6 +18,9 @@ type stages struct {
 	outputs   map[int]string  // the standard outputs of those that live
 	dismissed map[int]bool    // those that the program has signalled, or whose reader has had enough
 	exits     []exit
+	// substitutions has the pipes of <(...) and >(...), and substitutes the living processes that were forked for them.
+	substitutions map[string]bool
+	substitutes   map[int]bool
 }
 
 // An exit is a process's, with a status that its parent may have dropped.
@@ -23,7 +28,10 @@ type exit struct {
 	err error
 	// output and parentsOutput are their standard outputs, as /proc names them.
 	output, parentsOutput string
-	isJob                 bool
+	// isDropped says that it is a job or a substitute, whose status is dropped wherever its output leads.
+	isDropped bool
+	// isOwn says that its command names one of the task's own files.
+	isOwn bool
 }
 
 func descriptor(pid, number int) string {
@@ -45,6 +53,43 @@ func (f *Family) notePipes(pid int) {
 	if output := descriptor(pid, 1); output != "" && !isPipe(f.outputs[pid]) {
 		f.outputs[pid] = output
 	}
+}
+
+// noteSubstitute is told of a new process that has yet to run. Just before bash forks for <(...) or >(...), it moves a
+// new pipe to the highest free descriptor below 64. The caller holds mu.
+func (f *Family) noteSubstitute(pid int) {
+	for number := 63; f.Output != "" && number > 2; number-- {
+		pipe := descriptor(pid, number)
+		if !isPipe(pipe) {
+			return
+		}
+		if !f.substitutions[pipe] {
+			shell, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid)) // it may have been killed
+			f.substitutions[pipe], f.substitutes[pid] = true, filepath.Base(shell) == "bash"
+		}
+	}
+}
+
+// namesOwnFile reports whether a process was started with a file of the task or of its program's dir on its command
+// line. A shell's fork that has started nothing has its parent's command line, which does not count.
+func (f *Family) namesOwnFile(s status) bool {
+	line := commandLine(s.process)
+	dir, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", s.process)) // it has yet to exit
+	return line != commandLine(s.parent) && slices.ContainsFunc(strings.Split(line, "\x00"), func(path string) bool {
+		if !filepath.IsAbs(path) {
+			path = filepath.Join(dir, path)
+		}
+		if !slices.ContainsFunc(f.Own, func(own string) bool { return strings.HasPrefix(path, own+"/") }) {
+			return false
+		}
+		info, err := os.Lstat(path)
+		return err == nil && !info.IsDir()
+	})
+}
+
+func commandLine(pid int) string {
+	arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // it may have gone
+	return string(arguments)
 }
 
 // noteExit is told of a thread that is about to end its process. The caller holds mu.
@@ -71,19 +116,18 @@ func (f *Family) noteExit(thread, code int) {
 		output:        cmp.Or(f.outputs[s.process], f.outputs[thread]),
 		parentsOutput: descriptor(s.parent, 1),
 		// A shell has its jobs ignore SIGINT.
-		isJob: s.ignored.has(syscall.SIGINT) && !statusOf(s.parent).ignored.has(syscall.SIGINT),
+		isDropped: f.substitutes[s.process] ||
+			s.ignored.has(syscall.SIGINT) && !statusOf(s.parent).ignored.has(syscall.SIGINT),
 	}
 	// A process that shares its parent's output is a step of that stage, as in: { grep hit || true; } | wc
-	if e.isJob || isPipe(e.output) && e.output != e.parentsOutput && !hasPipefail(s.parent) {
+	if e.isDropped || isPipe(e.output) && e.output != e.parentsOutput && !hasPipefail(s.parent) {
+		e.isOwn = f.namesOwnFile(s)
 		f.exits = append(f.exits, e)
 	}
 }
 
 // hasPipefail recognises the shell of a `script`, which sees its stages' statuses and decides for itself.
-func hasPipefail(shell int) bool {
-	arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", shell)) // it may have gone
-	return strings.Contains(string(arguments), "o\x00pipefail\x00")
-}
+func hasPipefail(shell int) bool { return strings.Contains(commandLine(shell), "o\x00pipefail\x00") }
 
 // foundNoMatch recognises the one status that POSIX defines as an answer, and that pipelines are full of.
 func foundNoMatch(name []byte, status syscall.WaitStatus) bool {
@@ -92,14 +136,14 @@ func foundNoMatch(name []byte, status syscall.WaitStatus) bool {
 
 // HiddenFailure is for when all the processes have ended. It names a stage or a job that has failed, or is nil.
 //
-// It passes over a pipeline whose output the program has read back, as by $(...) or popen. ROOT and most setup
-// scripts ask such questions, and expect some to fail.
+// It passes over a pipeline whose output the program has read back, as by $(...) or popen, unless the stage names
+// one of the task's own files. ROOT and most setup scripts ask about the machine so, and expect some stages to fail.
 func (f *Family) HiddenFailure() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, e := range f.exits {
 		readBack := isPipe(e.parentsOutput) && e.parentsOutput != f.Output && !f.piped[e.parentsOutput]
-		if !readBack && (e.isJob || f.piped[e.output]) {
+		if (!readBack || e.isOwn) && (e.isDropped || f.piped[e.output]) {
 			return e.err
 		}
 	}

@@ -42,7 +42,7 @@ var canWatch = sync.OnceValue(func() (can bool) {
 	if (&Sandbox{Kind: None}).Confine(trial, Task{Watcher: theirs}); trial.Start() != nil {
 		return false
 	}
-	watch.Serve(trial.Process.Pid, gate, false, new(watch.Stopwatch), func(e watch.Event) {
+	watch.Serve(trial.Process.Pid, gate, watch.Extra{}, new(watch.Stopwatch), func(e watch.Event) {
 		if can = can || e.Kind == watch.Exits; e.Kind == watch.Ends && e.Thread == trial.Process.Pid {
 			err = trial.Wait()
 		}

@@ -76,8 +76,10 @@ func (n *call) explain(e Event) Event {
 		e.Kind, err = n.awaited(n.arguments[0])
 	case unix.SYS_SIGNALFD4:
 		e.Kind, err = n.awaited(n.arguments[1])
-	case unix.SYS_LSEEK, unix.SYS_PWRITE64:
-		e.Kind, e.Descriptor = Rewinds, int(int32(n.arguments[0]))
+	case unix.SYS_LSEEK:
+		e.Kind, e.Descriptor, e.Offset = Seeks, int(int32(n.arguments[0])), int64(n.arguments[1])
+	case unix.SYS_PWRITE64, unix.SYS_PWRITEV:
+		e.Kind, e.Descriptor, e.Offset = Seeks, int(int32(n.arguments[0])), int64(n.arguments[3])
 	case unix.SYS_EXIT_GROUP:
 		e.Kind, e.Status = Exits, int(uint8(n.arguments[0]))
 	}

@@ -50,25 +50,14 @@ func unlessInput(then check) check {
 	return slices.Concat(check{load(argumentsAt)}, when(unix.BPF_JEQ, 0, allow), then)
 }
 
-// ifRewind is for lseek to the very beginning, where a format's header is. Other seeks are far too common to stop at.
-func ifRewind() check {
-	toZero := when(unix.BPF_JEQ, 0, ifAmong(2, unix.SEEK_SET)...)
-	return slices.Concat(check{load(argumentsAt + 8)}, toZero, check{allow})
-}
-
-// ifGoesBack is for lseek to a given position, or by a negative offset.
-func ifGoesBack() check {
-	const upperHalfOfOffset, sign = argumentsAt + 12, 1 << 31
-	return slices.Concat(check{load(upperHalfOfOffset)}, when(unix.BPF_JSET, sign, tell), ifAmong(2, unix.SEEK_SET))
-}
-
-// ifOutput is for a call whose first argument is a descriptor. It gives no verdict on any other than standard output.
-func ifOutput(then check) check {
-	return append(check{load(argumentsAt)}, when(unix.BPF_JEQ, 1, then...)...)
+// ifMoves is for lseek. It passes over those that only ask for the position or the size.
+func ifMoves() check {
+	hasOffset := when(unix.BPF_JSET, math.MaxUint32, tell)
+	return slices.Concat(check{load(argumentsAt + 8)}, hasOffset, ifAmong(2, unix.SEEK_SET))
 }
 
 // filter names the calls that a tracer knows.
-func filter(reads bool) check {
+func filter(extra Extra) check {
 	var preemption []syscall.Signal
 	for _, s := range preempt.Signals {
 		if s != unix.SIGINT { // every shell and every Python script has a handler for it
@@ -90,9 +79,11 @@ func filter(reads bool) check {
 	add(ifFlag(0, unix.CLONE_UNTRACED), unix.SYS_CLONE)
 	add(check{tell}, unix.SYS_SPLICE, unix.SYS_TEE, unix.SYS_SENDFILE, unix.SYS_IO_URING_SETUP)
 	add(check{tell}, unix.SYS_EXIT_GROUP)
-	add(append(ifOutput(ifGoesBack()), unlessInput(ifRewind())...), unix.SYS_LSEEK)
-	add(append(ifOutput(check{tell}), allow), unix.SYS_PWRITE64)
-	if reads {
+	if extra.Seeks {
+		add(unlessInput(ifMoves()), unix.SYS_LSEEK)
+		add(check{tell}, unix.SYS_PWRITE64, unix.SYS_PWRITEV)
+	}
+	if extra.Reads {
 		add(check{tell}, unix.SYS_READ, unix.SYS_READV)
 	}
 

@@ -22,15 +22,14 @@ const (
 
 // Serve tells what a child and all its descendants do, one event at a time, until the last has ended.
 // The child waits at the other end of gate for the filter that it must install. Serve closes that.
-// With reads, signals that are read from a descriptor are told too, for which every read must stop.
 //
 // Any thread's wait could take one of their stops from Serve. So nobody else may wait for one until it has ended.
-func Serve(child int, gate *os.File, reads bool, held *Stopwatch, note func(Event)) {
+func Serve(child int, gate *os.File, extra Extra, held *Stopwatch, note func(Event)) {
 	runtime.LockOSThread() // a tracer is a thread
 	defer runtime.UnlockOSThread()
 	err := ptrace(unix.PTRACE_SEIZE, child, 0, options)
 	if err == 0 {
-		_ = binary.Write(gate, binary.NativeEndian, filter(reads)) // if it has died, that is told below
+		_ = binary.Write(gate, binary.NativeEndian, filter(extra)) // if it has died, that is told below
 	}
 	if gate.Close(); err != 0 {
 		note(Event{Kind: Ends, Thread: child})

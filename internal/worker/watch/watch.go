@@ -27,7 +27,7 @@ const (
 	Connects                     // it connects to another process, and not only to look up a user or to log
 	Exits                        // it ends its process, with Status
 	LosesReader                  // it has written to a pipe that nobody reads
-	Rewinds                      // it goes to a position in its standard output, or to the start of any Descriptor
+	Seeks                        // it moves in Descriptor by or to Offset, or writes at Offset
 	Unobservable                 // it hides its memory, has 32-bit calls, or is a debugger itself
 )
 
@@ -37,4 +37,13 @@ type Event struct {
 	Thread             int
 	Signal             syscall.Signal
 	Status, Descriptor int
+	Offset             int64
+}
+
+// Extra names the calls that are too common to stop at unless they matter.
+type Extra struct {
+	// Reads has signals told that are read from a descriptor, for which every read must stop.
+	Reads bool
+	// Seeks has those told. A filter cannot see where a descriptor leads, so it stops at all but standard input's.
+	Seeks bool
 }

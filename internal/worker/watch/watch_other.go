@@ -5,4 +5,4 @@ package watch
 import "os"
 
 // Serve has nothing to tell here.
-func Serve(int, *os.File, bool, *Stopwatch, func(Event)) {}
+func Serve(int, *os.File, Extra, *Stopwatch, func(Event)) {}
