@@ -19,7 +19,7 @@ const (
 	senders = 8
 	// senderMemory bounds the frames in flight, when they are huge.
 	senderMemory = 2e9
-	// roundBytes bounds the disk in use: three copies of this, removed after each round.
+	// roundBytes bounds the disk in use: three copies of this and of the warm-up, removed after each round.
 	roundBytes = 2.5e9
 )
 
@@ -130,6 +130,13 @@ func newRound(opt Options, frames int) *round {
 		r.sources = append(r.sources, newSource(seed, i, r.sizes))
 	}
 	return r
+}
+
+// firstHalf is a round with half of this one's frames, of which Progress does not hear.
+func (r *round) firstHalf() *round {
+	half := *r
+	half.sizes, half.Progress = r.sizes[:(len(r.sizes)+1)/2], func() {}
+	return &half
 }
 
 // play runs one side in a directory of its own, and adds its cost to a total.

@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	run    = 1
+	// warmRun has the frames that warm the cluster up, loneRun those that are sent one at a time, and run the round's.
+	warmRun, loneRun, run = 1, 2, 3
+
 	stream = "s000"
 
 	// bufferCapacity is well below a round, so that the buffer has to let frames go as it takes others.
@@ -78,11 +80,14 @@ func (r *round) butterfly(ctx context.Context, dir string) (cost, error) {
 	for _, n := range info.Nodes {
 		roles[n.PID] = string(n.Role)
 	}
+	if err := r.warm(ctx, c); err != nil {
+		return cost{}, fmt.Errorf("warming up: %w", err)
+	}
 	var spent cost
 	if r.whole {
 		spent, err = r.wholeJob(ctx, c, roles)
 	} else {
-		spent, err = measure(r.bytes, roles, func() error { return r.send(ctx, c) })
+		spent, err = measure(r.bytes, roles, func() error { return r.send(ctx, c, run) })
 	}
 	if err != nil {
 		return cost{}, err
@@ -92,21 +97,34 @@ func (r *round) butterfly(ctx context.Context, dir string) (cost, error) {
 
 func name(n int) client.Name { return client.Name{Run: run, Stream: stream, Frame: uint32(n)} }
 
+// warm sends half a round that is not measured. A new process pays for each page of memory that it first touches,
+// and its connections start slowly. A cluster that runs for months pays neither.
+func (r *round) warm(ctx context.Context, c *client.Client) error {
+	if err := c.StartRun(ctx, warmRun, runSpec); err != nil {
+		return err
+	}
+	half := r.firstHalf()
+	if err := half.send(ctx, c, warmRun); err != nil || !r.whole {
+		return err
+	}
+	return follow(ctx, c, warmRun, len(half.sizes), func() error { return nil })
+}
+
 // send returns when both sites' catalogs list every frame as theirs.
-func (r *round) send(ctx context.Context, c *client.Client) error {
+func (r *round) send(ctx context.Context, c *client.Client, run uint64) error {
 	err := r.eachFrame(ctx, func(ctx context.Context, _, n int, data []byte) error {
 		defer r.Progress()
-		return c.Send(ctx, name(n), data, patience)
+		return c.Send(ctx, client.Name{Run: run, Stream: stream, Frame: uint32(n)}, data, patience)
 	})
 	for _, site := range c.Sites() {
 		if err == nil {
-			err = r.awaitArrival(ctx, c, site)
+			err = r.awaitArrival(ctx, c, run, site)
 		}
 	}
 	return err
 }
 
-func (r *round) awaitArrival(ctx context.Context, c *client.Client, site string) error {
+func (r *round) awaitArrival(ctx context.Context, c *client.Client, run uint64, site string) error {
 	most, movedAt := 0, time.Now()
 	for at := c.At(site); ; time.Sleep(arrivalPoll) {
 		catalog, err := at.Catalog(ctx, run)

@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	// loneRun has the frames that are sent one at a time. The first of them waits for the workers, and is not counted.
-	loneRun    = run + 1
+	// Of the loneFrames, the first may wait for the workers, and is not counted.
 	loneFrames = 10
 	// mostSlots bounds a site's slots. Small frames need many, since each waits for its commit.
 	mostSlots = 32
@@ -50,7 +49,7 @@ func (r *round) wholeJob(ctx context.Context, c *client.Client, roles map[int]st
 	}
 	spent, err := measure(r.bytes, roles, func() error {
 		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error { return r.send(ctx, c) })
+		group.Go(func() error { return r.send(ctx, c, run) })
 		group.Go(func() error { return follow(ctx, c, run, len(r.sizes), func() error { return nil }) })
 		return group.Wait()
 	})
