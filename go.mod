@@ -24,7 +24,7 @@ require (
 	github.com/vishvananda/netlink v1.3.1
 	github.com/xiang90/probing v0.0.0-20221125231312-a49e3df8f510
 	github.com/yuin/goldmark v1.8.8
-	github.com/zeebo/xxh3 v1.1.0
+	github.com/zeebo/xxh3 v1.2.1
 	go.etcd.io/bbolt v1.5.1
 	go.etcd.io/etcd/api/v3 v3.7.5
 	go.etcd.io/etcd/client/pkg/v3 v3.7.5
