@@ -56,6 +56,7 @@ type upload struct {
 	begun   bool  // some of the body has been read
 	bodyErr error // the sender's failure, as opposed to the disk's
 	adler   hash.Hash32
+	sum     func() frame.Sum // of the body so far
 }
 
 func (u *upload) hasChoice() bool { return u.elsewhere && !u.declined }
@@ -74,9 +75,11 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if u.body, err = digest.Check(r, body, frame.NewHasher); err != nil {
+	checked, err := digest.Check(r, body, frame.NewHasher)
+	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
+	u.body, u.sum = checked, checked.Own()
 	if err := b.checkStream(u.key.Stream); err != nil {
 		return err
 	}
@@ -224,9 +227,8 @@ func (b *buffer) receive(ctx context.Context, u *upload) (status int, sum frame.
 }
 
 func (u *upload) compare(earlier []frame.Copy) (status int, sum frame.Sum, err error) {
-	hasher := frame.NewHasher()
-	_, err = io.Copy(hasher, u)
-	return http.StatusOK, hasher.Sum(), u.judge(err, hasher.Sum(), earlier)
+	_, err = io.Copy(io.Discard, u)
+	return http.StatusOK, u.sum(), u.judge(err, u.sum(), earlier)
 }
 
 // keep finds room for a frame, and makes it durable unless it differs from the earlier copies.
@@ -267,6 +269,7 @@ func (b *buffer) write(ctx context.Context, u *upload, head *head, earlier []fra
 		return sum, err
 	}
 	defer writer.Abort()
+	writer.TrustSum(u.sum)
 	head.dropped = head.dropped || u.size > maxHead
 	_, err = writer.ReadFrom(tee{u, head})
 	if err := u.judge(err, writer.Sum(), earlier); err != nil {

@@ -138,6 +138,12 @@ func (w *ArrayWriter) Size() int64 { return w.size }
 // Sum is the checksum of the bytes taken so far.
 func (w *ArrayWriter) Sum() frame.Sum { return w.sum }
 
+// TrustSum spares the writer the copy's checksum, since its source computes that from the same bytes.
+// Call it before the first of them.
+func (w *ArrayWriter) TrustSum(sum func() frame.Sum) {
+	w.writer.hash = frame.Hasher{Writer: io.Discard, Sum: sum}
+}
+
 // ReadFrom is Writer.ReadFrom. Once it has returned, nothing reads from r.
 func (w *ArrayWriter) ReadFrom(r io.Reader) (int64, error) {
 	if w.err == nil && w.volume.Problem() == nil && w.writer.staysInMemory() {
