@@ -72,6 +72,7 @@ type buffer struct {
 	// deletedSums has the latest frames that were deleted while in custody. Their senders may still keep them.
 	deletedSums *lru.Cache[frame.Key, frame.Sum]
 	unsized     *headBudget
+	heads       heads
 	losses      disk.Group[inventory.SeriesRecord]
 
 	outageNoted frame.Copy // only tidy uses it

@@ -18,6 +18,24 @@ const headBlock = 32 * frame.KiB
 // If the disk fails in the middle of a larger one, its sender must repeat it.
 const maxHead = 1000 * frame.MiB
 
+// sharedHeads is how many bytes of uploads may be in memory, before those that can do without go to the disk alone.
+// It is a little less than the disk has chunks to lend, so none of them is copied.
+const sharedHeads = 256 * frame.MiB
+
+// heads counts the declared bytes of the uploads that are kept in memory while the disk takes them.
+type heads struct{ bytes atomic.Int64 }
+
+// admit decides whether an upload keeps its head. A sender that waits for a second copy still has the frame,
+// and repeats it if the disk fails. So its upload needs no head, and has one only while memory is plentiful.
+func (all *heads) admit(h *head, u *upload) (end func()) {
+	size := max(u.size, 0)
+	if total := all.bytes.Add(size); h.dropped || size > maxHead || u.untilCopied && size > 0 && total > sharedHeads {
+		all.bytes.Add(-size)
+		h.dropped, size = true, 0
+	}
+	return func() { all.bytes.Add(-size) }
+}
+
 var headBlocks = sync.Pool{New: func() any { return new(make([]byte, 0, headBlock)) }}
 
 // A headBudget bounds the memory of all uploads of unknown length, which can reserve no room until they have ended.

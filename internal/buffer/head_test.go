@@ -101,3 +101,20 @@ func TestAHeadOutlastsTheWriterWhoseMemoryItBorrows(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASenderThatKeepsItsFrameGoesWithoutAHeadWhenMemoryIsShort(t *testing.T) {
+	var all heads
+	kept := func(size int64, untilCopied bool) (_ bool, end func()) {
+		var h head
+		end = all.admit(&h, &upload{size: size, untilCopied: untilCopied})
+		return !h.dropped, end
+	}
+	first, endFirst := kept(sharedHeads, true)
+	second, _ := kept(1, true)
+	plain, endPlain := kept(sharedHeads, false)
+	endFirst()
+	endPlain()
+	if later, _ := kept(sharedHeads, true); !first || second || !plain || !later {
+		t.Errorf("heads were kept: first %t, second %t, plain %t, later %t", first, second, plain, later)
+	}
+}

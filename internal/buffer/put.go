@@ -270,7 +270,7 @@ func (b *buffer) write(ctx context.Context, u *upload, head *head, earlier []fra
 	}
 	defer writer.Abort()
 	writer.TrustSum(u.sum)
-	head.dropped = head.dropped || u.size > maxHead
+	defer b.heads.admit(head, u)()
 	_, err = writer.ReadFrom(tee{u, head})
 	if err := u.judge(err, writer.Sum(), earlier); err != nil {
 		return sum, err

@@ -32,9 +32,19 @@ type Borrower interface {
 	Borrow(Piece)
 }
 
-// lend offers a new window to a source that is a Borrower.
+// lend offers a new window to a source that is a Borrower. If chunks are short, recent copies give theirs up,
+// since the source would otherwise copy its bytes into further memory.
 func (w *Writer) lend(source io.Reader) {
-	if b, ok := source.(Borrower); ok && w.filled == 0 && w.declared >= 0 && w.window.share() {
+	b, ok := source.(Borrower)
+	if !ok || w.filled > 0 || w.declared <= blockSize {
+		return
+	}
+	if freeChunks() < spareChunks {
+		w.disk.mu.Lock()
+		w.disk.recents.evict()
+		w.disk.mu.Unlock()
+	}
+	if w.window.share() {
 		b.Borrow(Piece{Bytes: w.window[:0:chunkSize], window: w.window})
 	}
 }

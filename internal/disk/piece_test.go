@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/lab/memfs"
 )
 
 func TestACopyCanBeAppendedInPiecesOfAnySize(t *testing.T) {
@@ -35,5 +36,37 @@ func TestACopyCanBeAppendedInPiecesOfAnySize(t *testing.T) {
 			t.Errorf("pieces of %v bytes were read back as %d other bytes: %v", lengths, len(back), err)
 		}
 		must(t, r.Close())
+	}
+}
+
+type borrower struct {
+	io.Reader
+	pieces []Piece
+}
+
+func (b *borrower) Borrow(p Piece) { b.pieces = append(b.pieces, p) }
+
+func TestABorrowerIsLentTheMemoryOfTheNewestCopies(t *testing.T) {
+	const length = 4
+	d := openMem(t, memfs.New(), eager, Options{ReadSoon: true})
+	defer d.recents.expire(recentTicks)
+	older := newCopy(raw.At(0), 0, length*chunkSize, frame.Pinned)
+	newer := newCopy(raw.At(1), 1, length*chunkSize, frame.Pinned)
+	play(t, d, newModel(), put(older), put(newer))
+	for freeChunks() > spareChunks {
+		defer takeWindow(chunkSize).giveBack()
+	}
+	w, err := d.Create(raw.At(2), length*chunkSize)
+	must(t, err)
+	defer w.Abort()
+	source := &borrower{Reader: bytes.NewReader(content(newer))}
+	_, err = w.ReadFrom(source)
+	must(t, err)
+	for _, p := range source.pieces {
+		p.Free()
+	}
+	_, at := recordOf(t, d, older.Key)
+	if len(source.pieces) != length || d.recents[at] == nil {
+		t.Errorf("%d chunks were lent, and the older copy is in memory: %t", len(source.pieces), d.recents[at] != nil)
 	}
 }

@@ -2,6 +2,8 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 	"sync/atomic"
 )
 
@@ -21,7 +23,7 @@ const (
 // each frame twice just after writing it, two passes over the device. It saves
 // a store the passes for a frame's worker and for its extra copy.
 //
-// Nothing is evicted to admit a newer copy: the older ones are read first.
+// The older ones are read first. So a newer copy evicts none, unless its upload needs the memory in any case.
 type recent struct {
 	chunks []window
 	small  []byte // in their place, all of a copy that is not worth one
@@ -103,6 +105,22 @@ func (all recents) drop(records ...extent) {
 	for _, at := range records {
 		all[at].letGo()
 		delete(all, at)
+	}
+}
+
+// evict drops copies, the newest first, until chunks are no longer short.
+func (all recents) evict() {
+	var records []extent
+	for at, r := range all {
+		if len(r.chunks) > 0 {
+			records = append(records, at)
+		}
+	}
+	slices.SortFunc(records, func(a, b extent) int {
+		return cmp.Or(cmp.Compare(b.File, a.File), cmp.Compare(b.Offset, a.Offset))
+	})
+	for ; len(records) > 0 && freeChunks() < spareChunks; records = records[1:] {
+		all.drop(records[0])
 	}
 }
 
