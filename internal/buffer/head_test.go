@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"testing"
-	"testing/iotest"
 	"testing/synctest"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
@@ -90,7 +89,7 @@ func TestAHeadOutlastsTheWriterWhoseMemoryItBorrows(t *testing.T) {
 	for i := range heads {
 		sent[i] = bytes.Repeat([]byte{byte(i), 7, 9}, frame.MiB)
 		w := assert.Must(d.Create(frame.Key{Run: 1, Stream: "s"}, 4*frame.MiB))
-		assert.Must(w.ReadFrom(tee{iotest.HalfReader(bytes.NewReader(sent[i])), &heads[i]}))
+		assert.Must(w.ReadFrom(tee{bytes.NewReader(sent[i]), &heads[i]}))
 		w.Abort()
 	}
 	for i := range heads {

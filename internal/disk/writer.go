@@ -57,13 +57,11 @@ func (w *Writer) ReadFrom(r io.Reader) (int64, error) {
 			w.window = w.nextWindow()
 		}
 		w.lend(r)
-		// If no size was declared, only a byte beyond the window's room shows that the copy does not end there.
-		free := w.window[w.filled : w.window.room()+1]
-		n, err := r.Read(free)
+		n, err := r.Read(w.free())
 		w.fill(n)
 		if w.declared >= 0 && w.Size() > w.declared {
 			w.err = fmt.Errorf("%s has more than its %d bytes", w.key, w.declared)
-		} else if n == len(free) || w.filled == w.window.room() && w.Size() < w.declared {
+		} else if w.filled > w.window.room() || w.filled == w.window.room() && w.Size() < w.declared {
 			w.err = w.spill()
 		}
 		if err == io.EOF { //nolint:errorlint // only the bare EOF is a clean end
@@ -74,6 +72,16 @@ func (w *Writer) ReadFrom(r io.Reader) (int64, error) {
 		}
 	}
 	return w.Size() - before, w.err
+}
+
+// free is the memory for the next read. Unless more is declared, it has a byte beyond the window's room, since only
+// that shows whether the copy ends there. Such a byte must be carried over, and its new window then cannot be lent.
+func (w *Writer) free() []byte {
+	end := w.window.room()
+	if w.spilled+int64(end) >= w.declared {
+		end++
+	}
+	return w.window[w.filled:end]
 }
 
 // fill takes in the window's next bytes. Both checksums of a block are made while it is in the processor's cache.
