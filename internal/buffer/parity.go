@@ -8,6 +8,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -16,7 +17,7 @@ import (
 // A madeParity waits in memory for its store to take it.
 type madeParity struct {
 	copy frame.Copy
-	data []byte
+	data *disk.Mapping
 }
 
 // tendParities begins to make those that custody wants, and frees those that it is done with. The caller holds mu.
@@ -25,34 +26,48 @@ func (b *buffer) tendParities(actions custody.Actions) {
 		go b.encode(g) // not waited for, since it may be reading from a hung disk
 	}
 	for _, g := range actions.Ended {
+		for _, p := range b.parities[g] {
+			p.data.LetGo()
+		}
 		delete(b.parities, g)
 	}
 }
 
 // encode makes a group's parities, and hands them to custody.
 func (b *buffer) encode(g *custody.Group) {
-	contents, err := g.Encode(func(key frame.Key, sum frame.Sum, _ int64) (io.ReadCloser, error) {
-		if b.storage.Run(key.Run).Deleted() {
-			return nil, errors.New("the deletion of its run would remove the parity")
+	var memory []*disk.Mapping
+	defer func() {
+		for _, m := range memory {
+			m.LetGo()
 		}
-		return b.storage.Read(key, sum)
+	}()
+	contents, err := g.Encode(b.openMember, func(size int) []byte {
+		memory = append(memory, disk.NewMapping(size))
+		return memory[len(memory)-1].Bytes
 	})
 	if err != nil {
 		b.Log.Warn("cannot make a parity, so its frames get extra copies", "parity", g.Key(), "error", err)
 	}
 	var made []madeParity
 	var copies []frame.Copy
-	for _, data := range contents {
+	for i, data := range contents {
 		copy := frame.Describe(g.Key(), data)
 		copy.Closed = clock.Now().UnixMilli()
-		made, copies = append(made, madeParity{copy, data}), append(copies, copy)
+		made, copies = append(made, madeParity{copy, memory[i]}), append(copies, copy)
 	}
 	b.metrics.encoded(slices.Concat(g.Rows...), copies)
 	b.tell(func(c *custody.Custody) {
 		if c.Encoded(g, copies) {
-			b.parities[g] = made
+			b.parities[g], memory = made, memory[len(made):]
 		}
 	})
+}
+
+func (b *buffer) openMember(key frame.Key, sum frame.Sum, _ int64) (io.ReadCloser, error) {
+	if b.storage.Run(key.Run).Deleted() {
+		return nil, errors.New("the deletion of its run would remove the parity")
+	}
+	return b.storage.Read(key, sum)
 }
 
 // readParity opens a piece of one that waits for its store.
@@ -62,9 +77,21 @@ func (b *buffer) readParity(piece protocol.Piece) (protocol.PieceSource, error) 
 	for _, made := range b.parities {
 		for _, p := range made {
 			if p.copy.Sum == piece.Sum {
-				return pieceOf(p.copy, p.data, piece), nil
+				p.data.Use()
+				return parityReader{pieceOf(p.copy, p.data.Bytes, piece), p.data}, nil
 			}
 		}
 	}
 	return nil, wire.Errorf(http.StatusNotFound, "%s is no longer wanted", piece.Key)
+}
+
+// A parityReader keeps a parity's memory until its piece is sent, even if the group ends meanwhile.
+type parityReader struct {
+	protocol.PieceSource
+	data *disk.Mapping
+}
+
+func (r parityReader) Close() error {
+	r.data.LetGo()
+	return nil
 }

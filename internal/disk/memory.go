@@ -3,8 +3,6 @@ package disk
 import (
 	"sync"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -55,12 +53,11 @@ func growChunks(total int) {
 		return
 	}
 	const size = chunkSize + slack
-	memory, err := unix.Mmap(-1, 0, (total-chunks.mapped)*size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	memory, err := mapMemory((total - chunks.mapped) * size)
 	if err != nil {
 		return // blocks will do
 	}
 	chunks.mapped = total
-	preferHugePages(memory)
 	for ; len(memory) > 0; memory = memory[size:] {
 		chunks.free = append(chunks.free, memory[:size:size])
 	}

@@ -25,12 +25,12 @@ func (g Group) code() reedsolomon.Encoder {
 		reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1)))
 }
 
-// Encode reads the group's frames, and makes its parities.
-func (g Group) Encode(open Opener) ([][]byte, error) {
+// Encode reads the group's frames, and makes each of its parities in memory from zeros.
+func (g Group) Encode(open Opener, zeros func(size int) []byte) ([][]byte, error) {
 	parities, shards := make([][]byte, g.Parities), make([][]byte, g.Parities)
 	for i := range parities {
 		header := assert.Must(cbor.Marshal(Header{Group: g, Index: i}))
-		parities[i] = make([]byte, 4+int64(len(header))+g.Length())
+		parities[i] = zeros(4 + len(header) + int(g.Length()))
 		binary.LittleEndian.PutUint32(parities[i], uint32(len(header)))
 		shards[i] = parities[i][4+copy(parities[i][4:], header):]
 	}

@@ -34,8 +34,10 @@ func groupOf(parities int, sizes ...[]int) (Group, shelf) {
 	return g, s
 }
 
+func zeros(size int) []byte { return make([]byte, size) }
+
 func (s shelf) encode(g Group) (sums []frame.Sum) {
-	for _, data := range assert.Must(g.Encode(s.open)) {
+	for _, data := range assert.Must(g.Encode(s.open, zeros)) {
 		sums, s[frame.SumOf(data)] = append(sums, frame.SumOf(data)), data
 	}
 	return sums
@@ -106,6 +108,6 @@ func BenchmarkEncode(b *testing.B) {
 	g, s := groupOf(1, slices.Repeat([][]int{{50e6}}, 8)...)
 	b.SetBytes(8 * 50e6)
 	for b.Loop() {
-		assert.Must(g.Encode(s.open))
+		assert.Must(g.Encode(s.open, zeros))
 	}
 }

@@ -37,7 +37,7 @@ func (v *victim) dropsParity(heir string) bool {
 	group := parity.Group{Rows: [][]frame.Copy{{v.frame}}, Parities: 1}
 	data := assert.Must(group.Encode(func(frame.Key, frame.Sum, int64) (io.ReadCloser, error) {
 		return io.NopCloser(strings.NewReader("frame")), nil
-	}))[0]
+	}, func(size int) []byte { return make([]byte, size) }))[0]
 	writer := assert.Must(v.storage.Create(group.Key(), int64(len(data))))
 	assert.Must(writer.ReadFrom(bytes.NewReader(data)))
 	kept := assert.Must(writer.Commit(frame.Copy{Mark: frame.Primary}))
