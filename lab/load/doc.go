@@ -2,7 +2,7 @@
 // cannot give a whole cluster. Buffers, stores and workers are stand-ins, which speak
 // the real protocol and have no bytes. It has only benchmarks, and each takes minutes:
 //
-//	go test ./lab/load -timeout 1h -bench Year   # or Steady, Tenfold, WholeRun, Share or Slices
+//	go test ./lab/load -timeout 1h -bench Year   # or Start, Idle, Gaps, Steady, Tenfold, WholeRun, Share or Slices
 //
 // With -short each plays a small case in seconds, which shows only that it still works. CI does that.
 //

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -130,7 +131,8 @@ func (s *stage) newReader() *http.Client {
 }
 
 func (s *stage) get(reader *http.Client, keeper, path, encoding string, read func(io.Reader) error) error {
-	request, err := http.NewRequestWithContext(s.Context(), http.MethodGet, "https://"+s.Config.Node(keeper).Addr+"/v1/runs/"+path, nil)
+	url := "https://" + s.Config.Node(keeper).Addr + filepath.Clean("/v1/runs/"+path)
+	request, err := http.NewRequestWithContext(s.Context(), http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}

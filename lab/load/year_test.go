@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -23,39 +24,48 @@ const (
 	phase   = 15 * time.Second
 )
 
+var yearRuns = flag.Uint64("runs", 200, "the settled runs of BenchmarkYear and BenchmarkStart")
+
 type year struct {
-	*stage
-	layouts map[layout]map[*cluster.Node]frame.Set
+	*history
+	live    uint64         // the last run, which is being taken
 	readers []*http.Client // each with a connection of its own
+}
+
+// BenchmarkStart times a keeper's start with a year of runs. The aim, with -streams 2400, is 10 s and 2 GB.
+func BenchmarkStart(b *testing.B) { newYear(b).startTwice() }
+
+func (y *year) startTwice() {
+	for _, event := range []string{"start", "restart"} {
+		began := time.Now()
+		check(y.B, y.StartNode(keeper))
+		check(y.B, y.WaitReady(y.Context(), keeper))
+		fmt.Printf("%s: ready in %.1f s; %s\n", event, time.Since(began).Seconds(), y.usage(keeper))
+		if event == "start" {
+			check(y.B, y.Kill(keeper))
+		}
+	}
+	y.checkAnswers()
 }
 
 // BenchmarkYear sends all 900 readers to one keeper. Production has six.
 func BenchmarkYear(b *testing.B) {
 	y := newYear(b)
-	for _, event := range []string{"start", "restart"} {
-		began := time.Now()
-		check(b, y.StartNode(keeper))
-		check(b, y.WaitReady(b.Context(), keeper))
-		fmt.Printf("%s: ready in %.1f s; %s\n", event, time.Since(began).Seconds(), y.usage(keeper))
-		if event == "start" {
-			check(b, y.Kill(keeper))
-		}
-	}
-	y.checkAnswers()
+	y.startTwice()
 	var detector sync.WaitGroup
 	detector.Go(y.detect)
 	b.Cleanup(detector.Wait)
 
 	streams := y.Config.Streams()
-	anyCatalog := func() string { return fmt.Sprintf("%d/catalog", 1+rand.N(runs)) }
+	anyCatalog := func() string { return fmt.Sprintf("%d/catalog", 1+rand.N(y.live-1)) }
 	anyFrame := func() string {
-		return fmt.Sprintf("%d/streams/%s/frames/%d", 1+rand.N(runs), streams[rand.N(len(streams))], rand.N(runFrames))
+		return fmt.Sprintf("%d/streams/%s/frames/%d", 1+rand.N(y.live-1), streams[rand.N(len(streams))], rand.N(runFrames))
 	}
 	either := func() string { return []func() string{anyCatalog, anyFrame}[rand.N(2)]() }
 	y.read("connecting, just after the restart", either)
 	y.read("any run's catalog", anyCatalog)
 	y.read("any frame", anyFrame)
-	y.read("the live run's catalog, with the sag's gaps", func() string { return fmt.Sprint(liveRun, "/catalog") })
+	y.read("the live run's catalog, with the sag's gaps", func() string { return fmt.Sprint(y.live, "/catalog") })
 
 	atCorbel := func(do func(*standIn)) (wait func()) {
 		var all sync.WaitGroup
@@ -81,7 +91,8 @@ func BenchmarkYear(b *testing.B) {
 
 func newYear(b *testing.B) *year {
 	site := local.SiteShape{Stores: *steadyStores, Keepers: 1}
-	y := &year{stage: newStage(b, sized(*steadyBuffers, 2), sized(*steadyStreams, 4), site)}
+	stage := newStage(b, sized(*steadyBuffers, 2), sized(*steadyStreams, 4), site)
+	y := &year{history: newHistory(stage, frame.Span(0, runFrames)), live: *yearRuns + 1}
 	y.preload()
 	y.start(cluster.Ledger)
 	y.commit()
@@ -99,7 +110,7 @@ func (y *year) checkAnswers() {
 		y.Fatalf("run 1 reads %+v", run)
 	}
 	var live client.Catalog
-	check(y.B, y.get(y.readers[0], keeper, fmt.Sprint(liveRun, "/catalog"), "identity", into(&live)))
+	check(y.B, y.get(y.readers[0], keeper, fmt.Sprint(y.live, "/catalog"), "identity", into(&live)))
 	if s := live.Streams[0]; len(s.Missing) < len(sagGaps()) || len(s.Unsaved) < len(sagGaps()) {
 		y.Fatalf("the sag's gaps read %+v", s)
 	}
