@@ -95,10 +95,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 			upkeeper.ViewChanged(names)
 			return board.ViewChanged(names)
 		},
-		ResultsHeard: func(run uint64) {
-			tracker.Outdate(run)
-			board.RunChanged(run)
-		},
+		ResultsHeard: board.RunChanged,
 		Concluded: func() {
 			upkeeper.Record(ctx)
 			board.PostTasks()
@@ -112,7 +109,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 	})
 	monitoring.FileRefusal = members.Refusal
 	monitoring.Archives, locator.Archived = archiver.Status, archiver.Copies
-	board.ProgressChanged, tracker.WhyNotBack = tracker.Outdate, archiver.WhyNotBack
+	tracker.WhyNotBack = archiver.WhyNotBack
 
 	watcher.ServePeers()
 	locator.ServePeers()

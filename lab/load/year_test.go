@@ -59,7 +59,12 @@ func BenchmarkYear(b *testing.B) {
 	streams := y.Config.Streams()
 	anyCatalog := func() string { return fmt.Sprintf("%d/catalog", 1+rand.N(y.live-1)) }
 	anyFrame := func() string {
-		return fmt.Sprintf("%d/streams/%s/frames/%d", 1+rand.N(y.live-1), streams[rand.N(len(streams))], rand.N(runFrames))
+		return fmt.Sprintf(
+			"%d/streams/%s/frames/%d",
+			1+rand.N(y.live-1),
+			streams[rand.N(len(streams))],
+			rand.N(runFrames),
+		)
 	}
 	either := func() string { return []func() string{anyCatalog, anyFrame}[rand.N(2)]() }
 	y.read("connecting, just after the restart", either)

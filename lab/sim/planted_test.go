@@ -56,8 +56,8 @@ var plantedBugs = []plantedBug{{
 	"a catalog ends at its first gap", 3,
 	[]lockstep.Edit{{
 		File: "internal/keeper/httpapi/catalog.go",
-		Old:  "c.Streams[i] = s.Catalog(names[i].Stream)",
-		New:  "c.Streams[i] = client.StreamCatalog{Stream: names[i].Stream, Known: s.Saved.Prefix()}",
+		Old:  "view.Stream(name))",
+		New:  "client.StreamCatalog{Stream: name.Stream, Known: view.Summary(name).Saved.Prefix()})",
 	}},
 	[]Fault{corbelDark},
 }, {

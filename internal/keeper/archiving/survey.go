@@ -12,13 +12,12 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
-	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
 // surveyed is kept until its run changes, since a year has a quarter of a million streams.
 type surveyed struct {
-	version           watch.RunVersion
+	version           uint64
 	place             uint32
 	gone              []uint64
 	proves            bool // the archive's tape
@@ -87,12 +86,12 @@ func (s *site) count(m *catalog.Source, here bool) {
 func (s *Service) surveyRun(id uint64) run {
 	s.watch.Lock()
 	defer s.watch.Unlock()
-	record, _ := s.watch.View.Run(id)
+	record, version := s.watch.View.Run(id)
 	if record.Purged() || !record.Ended && record.Retention.Archived == nil {
 		delete(s.surveyed, id)
 		return run{}
 	}
-	version, place, gone := s.watch.VersionOf(id), s.place(), s.lastFound().gone
+	place, gone := s.place(), s.lastFound().gone
 	_, begun := s.db.Pass(id, frame.Prompt)
 	last, proves := s.surveyed[id], s.provesTape()
 	if last.version != version || last.place != place || last.proves != proves || !slices.Equal(last.gone, gone) {
@@ -194,7 +193,7 @@ func (s *Service) noteReaders(id uint64, streams []stream) {
 		if control.Cancelled || pass.Input != "" {
 			continue
 		}
-		plan := s.db.PlanOf(pass).WithStreams(s.watch.Streams(id))
+		plan := s.db.PlanOf(pass).WithStreams(s.watch.View.Streams(id))
 		for i := range streams {
 			st := &streams[i]
 			inRun := st.saved.Minus(s.watch.View.Summary(st.name).BeyondEnd)

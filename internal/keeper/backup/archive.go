@@ -129,9 +129,7 @@ func (a Archive) Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte,
 	if err == nil {
 		return data, nil
 	}
-	a.watch.Lock()
-	defer a.watch.Unlock()
-	if a.watch.View.Summary(key.Series()).Lost.Has(key.N) {
+	if a.watch.Snapshot(key.Run).Summary(key.Series()).Lost.Has(key.N) {
 		return nil, results.ErrPackLost
 	}
 	return nil, err

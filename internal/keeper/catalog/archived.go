@@ -9,7 +9,7 @@ import (
 // not owed to it.
 
 // Archived is what each site's archive has of a series.
-func (v *View) Archived(name frame.Series) (here, there inventory.Archived) {
+func (v *Facts) Archived(name frame.Series) (here, there inventory.Archived) {
 	if r := v.runs[name.Run]; r != nil && name.Raw() && r.record.Retention.Archived != nil && !r.record.Purged() {
 		bySite := r.record.Retention.Archived
 		at := func(site string) inventory.Archived {
@@ -25,13 +25,13 @@ func (v *View) Archived(name frame.Series) (here, there inventory.Archived) {
 }
 
 // gaveUpArchive reports whether the map has no archive at a site. Settings that stand in for the map's do not count.
-func (v *View) gaveUpArchive(site string) bool {
+func (v *Facts) gaveUpArchive(site string) bool {
 	return v.config.Retention.Archives[site] == nil && !v.config.Origin().Unwarranted && !v.lacksMap()
 }
 
 // noteArchives amends a summary, and returns all that the archives may have. A copy that turns up under an evicted
 // name does not count, since it may have other bytes. Once that is on record as a conflict, the frame is not evicted.
-func (v *View) noteArchives(name frame.Series, sum *Summary, outOfReach frame.Set) frame.Set {
+func (v *Facts) noteArchives(name frame.Series, sum *Summary, outOfReach frame.Set) frame.Set {
 	here, there := v.Archived(name)
 	if here.Frames.Empty() && there.Frames.Empty() {
 		return nil
@@ -56,7 +56,7 @@ func (s *Summary) KeptHere() frame.Set { return s.Here.Union(s.ArchivedHere) }
 func (s *Summary) KeptThere() frame.Set { return s.There.Union(s.ArchivedThere) }
 
 // Evicted is the frames of which a site's stores are to have no copy.
-func (v *View) Evicted(name frame.Series, site string) frame.Set {
+func (v *Facts) Evicted(name frame.Series, site string) frame.Set {
 	switch here, there := v.Archived(name); {
 	case site == v.site && here.Evicted:
 		return v.Summary(name).EvictedHere
@@ -67,7 +67,7 @@ func (v *View) Evicted(name frame.Series, site string) frame.Set {
 }
 
 // Unmatched is the names under which this site's stores may have other bytes than it has evicted.
-func (v *View) Unmatched(name frame.Series) frame.Set {
+func (v *Facts) Unmatched(name frame.Series) frame.Set {
 	here, _ := v.Archived(name)
 	return here.Dropped().Union(here.Returning.Minus(here.Lacks))
 }

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -36,7 +35,8 @@ func (v *View) Corrected() (runs []uint64) {
 // and a year of settled ones bit by bit, so that live frames and readers do not wait
 // behind them. Only the work on those is put off. Answers about them are never stale.
 func (v *View) ChangeAll() {
-	for _, id := range slices.Backward(slices.Sorted(maps.Keys(v.runs))) {
+	v.touchedAll = true
+	for _, id := range slices.Backward(v.ids) {
 		if r := v.runs[id]; r.record.Settled {
 			v.enqueue(r)
 		} else {
@@ -62,12 +62,12 @@ func (v *View) review() {
 		r := v.queue[0]
 		r.queued = false
 		v.announceRun(r)
-		announced += len(r.series)
+		announced += len(r.series.list)
 	}
 }
 
 func (v *View) announceRun(r *run) {
-	for _, s := range r.series {
+	for _, s := range r.series.list {
 		v.announce(s)
 	}
 }

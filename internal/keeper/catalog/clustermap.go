@@ -16,7 +16,7 @@ const quietBeforeDrained = 10 * time.Second
 // SetMap has the view go by another map. A machine that is added has yet to be heard, and one that is removed is
 // forgotten with all its copies.
 func (v *View) SetMap(now time.Time, config *cluster.Config) {
-	v.config = config
+	v.config, v.machines = config, nil
 	before := v.byNode
 	v.sources, v.byNode = nil, map[*cluster.Node]*Source{}
 	for _, n := range slices.Concat(config.Select("", cluster.Store), config.Select("", cluster.Buffer)) {
@@ -73,7 +73,7 @@ func (v *View) Drained(s *Source) bool {
 // commit them, and a task whose attempt has gone is tried again.
 func (v *View) undecidedBytes(store *Source) (bytes int64) {
 	for _, r := range v.runs {
-		for _, s := range r.series {
+		for _, s := range r.series.list {
 			if i := s.holder(store); i >= 0 && !s.name.Raw() && s.holders[i].Good().Empty() {
 				bytes += s.holders[i].Bytes
 			}

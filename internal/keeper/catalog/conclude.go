@@ -152,9 +152,9 @@ func (v *View) newlySaved(s *series, askedAfter time.Time) frame.Set {
 }
 
 // atBoth is what stores of both sites have, by answers to questions sent after a time.
-func (v *View) atBoth(s *series, askedAfter time.Time) frame.Set {
+func (v *Facts) atBoth(s *series, askedAfter time.Time) frame.Set {
 	var here, there frame.Set
-	for _, h := range s.holders {
+	for _, h := range v.holders(s) {
 		switch {
 		case h.Holding == &noCopies || h.Role != cluster.Store || !h.Up || !h.Asked.After(askedAfter):
 		case h.Location == v.site:

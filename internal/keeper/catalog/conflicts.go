@@ -8,7 +8,7 @@ import (
 )
 
 // Conflicts is, by stream, the frames of a run under whose names different bytes were sent. It outlasts a purge.
-func (v *View) Conflicts(run uint64) map[string]frame.Set {
+func (v *Facts) Conflicts(run uint64) map[string]frame.Set {
 	conflicts := map[string]frame.Set{}
 	add := func(stream string, frames frame.Set) {
 		if !frames.Empty() {

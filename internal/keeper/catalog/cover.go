@@ -64,15 +64,14 @@ func (c *Cover) add(g *group, place int) {
 func (g *group) needs(m member) bool { return g.own && g.lacksFrames && g.recoverable && !m.absent }
 
 // Cover is that of one series.
-func (v *View) Cover(name frame.Series) Cover { return v.cover(v.series(name)) }
+func (v *Facts) Cover(name frame.Series) Cover { return v.cover(v.series(name)) }
 
-func (v *View) cover(s *series) Cover {
-	c := v.groups.covered[s]
-	if c == nil || v.purged(s.name.Run) {
+func (v *Facts) cover(s *series) Cover {
+	if s.cover == nil || v.purged(s.name.Run) {
 		return Cover{}
 	}
 	// A purge removes all of the run's parities, so the frames that it will spare must have copies by then.
-	cover := c.Cover
+	cover := *s.cover
 	if late := v.runs[s.name.Run].late(s.name, s); !late.Empty() {
 		cover.Here, cover.There = cover.Here.Minus(late), cover.There.Minus(late)
 	}

@@ -40,7 +40,7 @@ func (v *View) Vouches(id uint64) bool {
 	if !r.record.Ended && v.Heard().IsZero() {
 		return false // only its buffer knows how long a stream is
 	}
-	for name := range r.series {
+	for name := range r.series.all {
 		if s := v.Summary(name); name.Raw() && s.settledPrefix() < min(s.Known, r.inherited) {
 			return false
 		}
@@ -131,7 +131,7 @@ func (v *View) isOwnStore(s *Source) bool { return s.Role == cluster.Store && s.
 func (v *View) AsOf(id uint64) time.Time {
 	unheard := func(s *Source) bool { return s.Role == cluster.Store && s.Asked.IsZero() && !s.Gone }
 	if r := v.runs[id]; r != nil && r.inherited > 0 && slices.ContainsFunc(v.sources, unheard) {
-		for name, s := range r.series {
+		for name, s := range r.series.all {
 			if !name.Raw() {
 				continue
 			}

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -58,8 +57,8 @@ func (s *Source) Leaving() bool {
 	return s.Now().Draining || s.Role == cluster.Buffer && len(s.Now().Streams) == 0
 }
 
-// Debtors lists every run that can have a Debt, in no order. That includes the deleted ones, and frame.FileRun.
-func (v *View) Debtors() []uint64 { return slices.Collect(maps.Keys(v.runs)) }
+// Debtors lists every run that can have a Debt, in order. That includes the deleted ones, and frame.FileRun.
+func (v *View) Debtors() []uint64 { return slices.Clone(v.ids) }
 
 // Debt is that of one run, given its discarded passes. The result is shared, and must not be changed.
 func (v *View) Debt(id uint64, discarded ...string) Debt {
@@ -71,7 +70,7 @@ func (v *View) Debt(id uint64, discarded ...string) Debt {
 		if r.record.Purged() {
 			late = v.Late(id)
 		}
-		for name, s := range r.series {
+		for name, s := range r.series.all {
 			switch {
 			case name.Discardable() && slices.Contains(discarded, name.Pass):
 				v.addDebt(r, s, nil)
@@ -204,14 +203,16 @@ func (v *View) passTime(now time.Time) {
 	}
 	for len(v.moments) > 0 && !v.moments[0].ended.IsZero() && now.Sub(v.moments[0].ended) >= timing.UnsavedAlarm {
 		for s := range v.moments[0].seen {
-			v.runs[s.name.Run].debtVersion = 0
+			v.touchRun(v.runs[s.name.Run]) // for Debt
 		}
 		v.moments = slices.Delete(v.moments, 0, 1)
 	}
 }
 
 // upheaval notes that a machine has come, gone or restarted. It may have lost what had only just reached it, so nothing is on its way any more.
-func (v *View) upheaval() { v.moments, v.upheavals = nil, v.upheavals+1 }
+func (v *View) upheaval() {
+	v.moments, v.machines, v.touchedAll, v.upheavals = nil, nil, true, v.upheavals+1
+}
 
 // Upheavals rises whenever a machine comes, goes or restarts. What was judged before that may no longer be so.
 func (v *View) Upheavals() uint64 { return v.upheavals }

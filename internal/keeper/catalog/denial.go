@@ -40,7 +40,7 @@ func (v *View) knownDeniers(name frame.Series, neverCame bool) (stores, buffers 
 }
 
 // stores lists every store. They come first among the sources.
-func (v *View) stores() []*Source {
+func (v *Facts) stores() []*Source {
 	if i := slices.IndexFunc(v.sources, func(s *Source) bool { return s.Role != cluster.Store }); i >= 0 {
 		return v.sources[:i:i]
 	}
@@ -83,9 +83,9 @@ func (v *View) HeardStoresSince(since time.Time) bool {
 
 // refusedForGood is the frames that a buffer has refused, and that no other can have taken. Where there is a standby,
 // a search must have shown that.
-func (v *View) refusedForGood(s *series, run inventory.RunRecord) frame.Set {
+func (v *Facts) refusedForGood(s *series, run inventory.RunRecord) frame.Set {
 	refused := s.record.Refused()
-	if refused.Empty() || run.Settled || len(v.Takers(s.name.Stream)) <= 1 {
+	if refused.Empty() || run.Settled || len(v.takers[s.name.Stream]) <= 1 {
 		return refused
 	}
 	return refused.Intersect(s.record.Lost(inventory.NeverReceived).Union(s.record.Lost(run.NeverReceivedByEnd())))

@@ -169,8 +169,10 @@ func (v *View) assessGroups() {
 	for s, numbers := range changed {
 		c := all.covered[s]
 		c.update(s, frame.SetOf(numbers...))
+		v.runs[s.name.Run].edit(s)
 		s.record.Seen = s.record.Seen.Union(c.grouped) // the parity may be all that is left to tell of a frame
-		if v.touch(s.name); len(c.groups) == 0 {
+		if v.touch(s.name).cover = new(c.Cover); len(c.groups) == 0 {
+			s.cover = nil
 			delete(all.covered, s)
 		}
 	}

@@ -59,10 +59,11 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 		}
 		v.recorded, from.relisting = false, true
 		v.upheaval()
-		if from.Role == cluster.Store { // it may have lost them
-			clear(v.passedOn)
+		if from.Role == cluster.Store {
+			v.storeBoots++
 		}
 		from.boot, from.stale, from.recordVersions = u.Boot, from.held, map[uint64]uint64{}
+		from.recordedUpTo = 0
 		from.notices = notices{last: map[string]time.Time{}}
 	}
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(u.Runs))) { // the newest is reviewed first
@@ -70,7 +71,7 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 		v.MergeRun(id, record)
 		if r := v.runs[id]; r.latest.Equal(record) {
 			from.recordVersions[id] = r.recordVersion
-			r.version++ // for Late
+			v.touchRun(r) // for Late
 		}
 		if from.Asked.IsZero() {
 			v.inherit(id, record.Frames)
@@ -95,6 +96,7 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 	// A store with no working disk has said that it has nothing, so there is no grace to wait out.
 	diskless := from.Role == cluster.Store && u.Gauges.Diskless()
 	v.setState(from, !diskless, diskless)
+	v.noteStanding(from, u)
 	from.hearFence(u)
 	from.hearMap(asked, u)
 	from.Asked, from.tried, from.Gauges = asked, asked, u.Gauges
@@ -119,11 +121,11 @@ func (v *View) hearUnreadable(from *Source, list []inventory.SeriesFrames) {
 			v.touch(e.Series)
 		}
 	}
-	from.unreadable = list
+	from.unreadable, v.machines = list, nil
 }
 
 // keptUnread is the frames of which some machine keeps a copy that it cannot read.
-func (v *View) keptUnread(name frame.Series) (frames frame.Set) {
+func (v *Facts) keptUnread(name frame.Series) (frames frame.Set) {
 	for _, source := range v.sources {
 		for _, e := range source.unreadable {
 			if e.Series == name {
@@ -145,10 +147,11 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 		h.record = r.records.intern(entry.Record)
 	}
 
-	s := r.series[entry.Series]
+	s := r.series.get(entry.Series)
 	if s == nil {
 		s = v.touch(entry.Series)
 	}
+	r.edit(s)
 	seen, late := s.record.Seen, r.late(entry.Series, s)
 	released := h.Marked[frame.Released]
 	if i := s.holder(from); i < 0 {
@@ -220,15 +223,16 @@ func (v *View) forgetStale(from *Source) {
 	v.upheaval()
 	from.held, from.stale = 0, 0
 	for _, r := range v.runs {
-		for _, s := range r.series {
+		for _, s := range r.series.list {
 			switch i := s.holder(from); {
 			case i < 0:
 			case s.holders[i].said == from.boot:
 				from.held++
 			default:
-				v.noteLeft(s, s.holders[i], nil)
-				s.holders, s.summary = slices.Delete(s.holders, i, i+1), nil
-				r.version++
+				v.noteLeft(r.edit(s), s.holders[i], nil)
+				s.holders = slices.Delete(s.holders, i, i+1)
+				s.summary.Store(nil)
+				v.touchRun(r)
 			}
 		}
 	}

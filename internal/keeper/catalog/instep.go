@@ -23,7 +23,7 @@ func closedBy(counted frame.Set) uint32 {
 // other streams' frames of those numbers. It only starts timers, and so asks less than closedBy: a near stray's frames
 // will close well within that wait. A long gap counts once the stream has gone on for half of the wait, since the
 // deadline leaves no time for more proof.
-func (v *View) InStep(name frame.Series) uint32 {
+func (v *Facts) InStep(name frame.Series) uint32 {
 	r := v.runs[name.Run]
 	if r == nil || r.record.Ended {
 		return v.Summary(name).Known

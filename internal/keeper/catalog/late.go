@@ -9,10 +9,10 @@ import (
 )
 
 // WithUnreceived lists the raw series of a run that have frames which are lost because no machine has had them.
-func (v *View) WithUnreceived(id uint64) []frame.Series {
+func (v *Facts) WithUnreceived(id uint64) []frame.Series {
 	var names []frame.Series
 	if r := v.runs[id]; r != nil && !r.record.Purged() {
-		for name, s := range r.series {
+		for name, s := range r.series.all {
 			if name.Raw() && len(s.record.Losses) > 0 && !v.summary(name, s).losses[inventory.NeverReceived].Empty() {
 				names = append(names, name)
 			}

@@ -48,26 +48,62 @@ func (v *View) Filling(id uint64, now time.Time) bool {
 	return r != nil && !r.filled.IsZero() && now.Sub(r.filled) < QuietAfter(r.record.Period)
 }
 
+// A rank is what orders a run among the others, but for whether it is receiving frames.
+type rank struct {
+	id, sequence  uint64
+	placed, ended bool
+}
+
+func rankOf(id uint64, record inventory.RunRecord) rank {
+	return rank{id, record.Sequence, record.Opened != 0 || record.Ended, record.Ended}
+}
+
+func (a rank) compare(b rank) int {
+	return cmp.Or(
+		inventory.CompareBools(a.placed, b.placed),
+		cmp.Compare(a.sequence, b.sequence),
+		cmp.Compare(a.id, b.id),
+	)
+}
+
+// rerank keeps the runs that are not deleted in order, the oldest first, as one's record is replaced.
+func (v *View) rerank(id uint64, was, now inventory.RunRecord) {
+	if at, found := slices.BinarySearchFunc(v.ranked, rankOf(id, was), rank.compare); found {
+		v.ranked = slices.Delete(v.ranked, at, at+1)
+	}
+	if id != frame.FileRun && !now.Deleted() {
+		at, _ := slices.BinarySearchFunc(v.ranked, rankOf(id, now), rank.compare)
+		v.ranked = slices.Insert(v.ranked, at, rankOf(id, now))
+	}
+}
+
 // NewestFirst lists the runs that are not deleted: those that are receiving frames, then the
 // others by when they began. A run that nobody opened or ended may be one stray frame, and comes
 // last of either kind.
 func (v *View) NewestFirst(now time.Time) []uint64 {
-	ids := slices.DeleteFunc(v.Runs(), func(id uint64) bool { return v.runs[id].record.Deleted() })
-	slices.SortFunc(ids, func(a, b uint64) int {
-		x, y := &v.runs[a].record, &v.runs[b].record
-		return -cmp.Or(inventory.CompareBools(!x.Ended && v.Growing(a, now), !y.Ended && v.Growing(b, now)),
-			inventory.CompareBools(x.Opened != 0 || x.Ended, y.Opened != 0 || y.Ended), cmp.Compare(x.Sequence, y.Sequence), cmp.Compare(a, b))
-	})
-	return ids
+	var growing []uint64
+	rest := make([]uint64, 0, len(v.ranked))
+	for _, r := range slices.Backward(v.ranked) {
+		if !r.ended && v.Growing(r.id, now) {
+			growing = append(growing, r.id)
+		} else {
+			rest = append(rest, r.id)
+		}
+	}
+	return slices.Insert(rest, 0, growing...)
 }
 
 // Live is the run that the detector is taking, or else took last.
 func (v *View) Live(now time.Time) (id uint64, ok bool) {
-	ids := v.NewestFirst(now)
-	if len(ids) == 0 {
+	for _, r := range slices.Backward(v.ranked) {
+		if !r.ended && v.Growing(r.id, now) {
+			return r.id, true
+		}
+	}
+	if len(v.ranked) == 0 {
 		return 0, false
 	}
-	return ids[0], true
+	return v.ranked[len(v.ranked)-1].id, true
 }
 
 // Begin gives a record that has no place among the runs the last one, and the cluster's streams of today.
@@ -102,7 +138,7 @@ func (v *View) PlaceQueued(opened inventory.RunRecord, seen uint64) uint64 {
 }
 
 // Longest is the length of a run's longest stream, going by the frames that were taken or refused.
-func (v *View) Longest(id uint64) (frames uint32) {
+func (v *Facts) Longest(id uint64) (frames uint32) {
 	for _, name := range v.Series(id, "") {
 		frames = max(frames, v.Record(name).Offered().End())
 	}
@@ -110,7 +146,7 @@ func (v *View) Longest(id uint64) (frames uint32) {
 }
 
 // LongestUnbounded is Longest, among the streams that have no end of their own.
-func (v *View) LongestUnbounded(id uint64) (stream string, frames uint32) {
+func (v *Facts) LongestUnbounded(id uint64) (stream string, frames uint32) {
 	record, _ := v.Run(id)
 	for _, name := range v.Series(id, "") {
 		bounds := record.Bounds[name.Stream]
@@ -186,7 +222,7 @@ func (v *View) CheckNoNamesakes(frames []inventory.Extent, vouched bool) error {
 
 // LossesWouldReturn reports whether a run's next end, or its reopening, would bring frames into the run that already
 // have loss records which no correction withdraws. An earlier version wrote those for frames beyond a stream's last.
-func (v *View) LossesWouldReturn(id uint64, next inventory.RunRecord) bool {
+func (v *Facts) LossesWouldReturn(id uint64, next inventory.RunRecord) bool {
 	record, _ := v.Run(id)
 	added := frame.Span(0, frame.MaxN)
 	if next.Ended {
@@ -200,10 +236,10 @@ func (v *View) LossesWouldReturn(id uint64, next inventory.RunRecord) bool {
 }
 
 // Late is, by stream, the frames of a deleted run that its deletion does not name.
-func (v *View) Late(id uint64) map[string]frame.Set {
+func (v *Facts) Late(id uint64) map[string]frame.Set {
 	late := map[string]frame.Set{}
-	r := v.run(id)
-	for name, s := range r.series {
+	r := cmp.Or(v.runs[id], &run{})
+	for name, s := range r.series.all {
 		if frames := r.late(name, s); !frames.Empty() {
 			late[name.Stream] = frames
 		}
@@ -215,6 +251,9 @@ func (v *View) Late(id uint64) map[string]frame.Set {
 func (r *run) late(name frame.Series, s *series) (frames frame.Set) {
 	if !r.record.Deleted() || !name.Raw() {
 		return nil
+	}
+	if r.frozenLate != nil {
+		return r.frozenLate[name.Stream]
 	}
 	for _, h := range s.holders {
 		// Until a machine has heard of the purge, it lists the deleted frames too.

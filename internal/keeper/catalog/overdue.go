@@ -13,13 +13,13 @@ import (
 // tasks can be redone if the frames come.
 
 // Unaccounted picks those of some frames that are neither safe nor lost, and that no machine which answers has.
-func (v *View) Unaccounted(name frame.Series, frames frame.Set) frame.Set {
+func (v *Facts) Unaccounted(name frame.Series, frames frame.Set) frame.Set {
 	sum := v.Summary(name)
 	return v.Unreadable(name, frames.Minus(sum.Saved).Minus(sum.Held).Minus(sum.Lost))
 }
 
 // AwaitsBuffer is the Unaccounted frames of an ended run's stream, if a buffer that may have taken them is silent.
-func (v *View) AwaitsBuffer(name frame.Series) frame.Set {
+func (v *Facts) AwaitsBuffer(name frame.Series) frame.Set {
 	if run, _ := v.Run(name.Run); !run.Ended || run.Deleted() {
 		return nil
 	}
@@ -38,7 +38,7 @@ func (v *View) RecordOverdue(name frame.Series, frames frame.Set, wall time.Time
 }
 
 // Overdue is the part of AwaitsBuffer that nothing waits for any more.
-func (v *View) Overdue(name frame.Series) frame.Set {
+func (v *Facts) Overdue(name frame.Series) frame.Set {
 	recorded := v.Record(name).Lost(inventory.Overdue)
 	if recorded.Empty() {
 		return nil
@@ -47,7 +47,7 @@ func (v *View) Overdue(name frame.Series) frame.Set {
 }
 
 // SettledButForOverdue reports whether a run has ended, with every frame saved, lost or Overdue.
-func (v *View) SettledButForOverdue(id uint64) bool {
+func (v *Facts) SettledButForOverdue(id uint64) bool {
 	if awaited, overdue := v.Awaited(id); awaited != "" && !overdue {
 		return false
 	}
@@ -59,13 +59,13 @@ func (v *View) SettledButForOverdue(id uint64) bool {
 }
 
 // CameLate is the frames that were overdue, and that a site has got since.
-func (v *View) CameLate(name frame.Series) frame.Set {
+func (v *Facts) CameLate(name frame.Series) frame.Set {
 	sum := v.Summary(name)
 	return v.Record(name).Lost(inventory.Overdue).Intersect(sum.Here.Union(sum.There).Union(sum.Saved))
 }
 
 // LateFrames counts the frames of a run that CameLate. It is 0 while more of them are on their way from a buffer.
-func (v *View) LateFrames(id uint64) (late int) {
+func (v *Facts) LateFrames(id uint64) (late int) {
 	if r := v.runs[id]; r == nil || !r.hadOverdue {
 		return 0
 	}

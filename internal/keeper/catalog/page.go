@@ -11,16 +11,16 @@ import (
 // Unrecorded is a page of the run records that a source lacks, the highest numbers first.
 // A store that lacks none may be due to hear that it has caught up.
 func (v *View) Unrecorded(s *Source) inventory.Records {
-	var ids []uint64
-	for id, r := range v.runs {
-		if s.recordVersions[id] != r.recordVersion {
-			ids = append(ids, id)
-		}
+	has := func(id uint64) bool { return s.recordVersions[id] == v.runs[id].recordVersion }
+	for s.recordedUpTo < len(v.recordLog) && has(v.recordLog[s.recordedUpTo]) {
+		s.recordedUpTo++
 	}
+	ids := slices.DeleteFunc(slices.Clone(v.recordLog[s.recordedUpTo:]), has)
 	if len(ids) == 0 {
 		return inventory.Records{CaughtUp: v.catchUp(s)}
 	}
 	slices.Sort(ids)
+	ids = slices.Compact(ids)
 	page, room := map[uint64]inventory.RunRecord{}, inventory.PageBytes
 	for i := len(ids) - 1; i >= 0 && room > 0; i-- {
 		record := v.runs[ids[i]].latest

@@ -20,7 +20,7 @@ type Shown struct {
 }
 
 // Shown is what this view shows of a run.
-func (v *View) Shown(id uint64, own inventory.Incarnation) Shown {
+func (v *Facts) Shown(id uint64, own inventory.Incarnation) Shown {
 	shown := Shown{Run: id, Incarnation: own, Saved: map[string]frame.Set{}}
 	for _, name := range v.Series(id, "") {
 		if saved := v.series(name).shown; !saved.Empty() {

@@ -25,7 +25,7 @@ type rollCall struct {
 
 // Awaited names a machine that may have frames which would add to an ended run. Until it is empty, the run does not
 // settle, and none of its passes is complete. Once the machine is overdue, bundles and `wait` go on without it.
-func (v *View) Awaited(id uint64) (machine string, overdue bool) {
+func (v *Facts) Awaited(id uint64) (machine string, overdue bool) {
 	if r := v.runs[id]; r != nil {
 		return r.rollCall.awaited, r.rollCall.overdue
 	}
@@ -38,15 +38,16 @@ func (v *View) beginRollCall(id uint64, r *run, was inventory.RunRecord) {
 	case !now.Ended || now.Settled || now.Purged():
 		r.rollCall = rollCall{}
 	case !was.Ended || now.EndTag != was.EndTag || now.Corrections != was.Corrections:
-		r.rollCall.since = r.recordVersion
+		r.rollCall.since, v.calling[id] = r.recordVersion, r
 		v.callRoll(id, r)
 	}
 }
 
 func (v *View) continueRollCalls(now time.Time) {
-	for id, r := range v.runs {
+	for id, r := range v.calling {
 		call := &r.rollCall
 		if call.awaited == "" {
+			delete(v.calling, id)
 			continue
 		}
 		if v.callRoll(id, r) {
@@ -57,7 +58,7 @@ func (v *View) continueRollCalls(now time.Time) {
 		overdue := !call.silent.IsZero() && now.Sub(call.silent) >= timing.UnknownWait(v.config.Deadline)
 		if overdue != call.overdue {
 			call.overdue = overdue
-			r.version++
+			v.touchRun(r)
 		}
 	}
 }
@@ -77,7 +78,7 @@ func (v *View) callRoll(id uint64, r *run) (onlySilent bool) {
 	}
 	if awaited := cmp.Or(silent, late); awaited != r.rollCall.awaited {
 		r.rollCall.awaited = awaited
-		r.version++
+		v.touchRun(r)
 	}
 	return silent != "" && late == ""
 }

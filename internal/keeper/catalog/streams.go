@@ -43,23 +43,31 @@ func formerExtent(run inventory.RunRecord, s *series, extent frame.Range) frame.
 	return extent
 }
 
-// Owed gives the numbers that each stream owes a run as of now, and for "" those that any does. The result may be used
-// without the view's lock.
-func (v *View) Owed(id uint64) func(stream string) frame.Set {
+// owedSets is what each stream owed one version of a run. It never changes.
+type owedSets struct {
+	version  uint64
+	byStream map[string]frame.Set
+}
+
+// Owed gives the numbers that each stream owes a run as of now, and for "" those that any does. The result never
+// changes.
+func (v *Facts) Owed(id uint64) func(stream string) frame.Set {
 	r := v.runs[id]
 	if r == nil {
 		r = &run{}
 	}
-	if r.owedAt != r.version || r.owedByStream == nil {
-		r.owedAt, r.owedByStream = r.version, map[string]frame.Set{}
-		for name, s := range r.series {
+	sets := r.owedSets.Load()
+	if sets == nil || sets.version != r.version {
+		sets = &owedSets{r.version, map[string]frame.Set{}}
+		for name, s := range r.series.all {
 			if name.Raw() && r.includes(s) {
 				owed := r.owed(s)
-				r.owedByStream[name.Stream], r.owedByStream[""] = owed, owed.Union(r.owedByStream[""])
+				sets.byStream[name.Stream], sets.byStream[""] = owed, owed.Union(sets.byStream[""])
 			}
 		}
+		r.owedSets.Store(sets)
 	}
-	byStream, record := r.owedByStream, r.record
+	byStream, record := sets.byStream, r.record
 	return func(stream string) frame.Set {
 		if owed, listed := byStream[stream]; listed {
 			return owed
@@ -73,7 +81,7 @@ func (v *View) Owed(id uint64) func(stream string) frame.Set {
 }
 
 // Offered is the frames of a raw series that the detector is known to have sent.
-func (v *View) Offered(name frame.Series) frame.Set { return v.series(name).offered() }
+func (v *Facts) Offered(name frame.Series) frame.Set { return v.series(name).offered() }
 
 // Expected is the frames that should exist.
 func (s *Summary) Expected() frame.Set { return frame.Span(0, s.Known).Minus(s.Absent) }

@@ -40,6 +40,7 @@ type Summary struct {
 	// MeanSize is that of the copies that exist.
 	MeanSize int64
 
+	epoch       uint64                         // the view's
 	losses      map[inventory.Reason]frame.Set // the parts of Lost, if there are any
 	records     []inventory.Loss
 	keptUnread  frame.Set
@@ -49,23 +50,28 @@ type Summary struct {
 }
 
 // Summary works out a series' states. The result is shared, and must not be changed.
-func (v *View) Summary(name frame.Series) *Summary { return v.summary(name, v.series(name)) }
+func (v *Facts) Summary(name frame.Series) *Summary { return v.summary(name, v.series(name)) }
 
-func (v *View) summary(name frame.Series, s *series) *Summary {
-	if s.summary == nil || s.epoch != v.epoch {
-		s.summary, s.epoch = v.summarise(name, s), v.epoch
+func (v *Facts) summary(name frame.Series, s *series) *Summary {
+	last := s.summary.Load()
+	if last != nil && last.epoch == v.epoch {
+		return last
 	}
-	return s.summary
+	sum := v.summarise(name, s)
+	if sum.epoch = v.epoch; last == nil || last.epoch < v.epoch { // an old snapshot leaves the view its own
+		s.summary.CompareAndSwap(last, sum)
+	}
+	return sum
 }
 
 // summarise works out a Summary from what the holders have now, and from the series' record.
-func (v *View) summarise(name frame.Series, s *series) *Summary {
+func (v *Facts) summarise(name frame.Series, s *series) *Summary {
 	sum := &Summary{records: s.record.Losses, Rejected: v.Record(name).Lost(inventory.Rejected)}
 	// First, where the copies are. exists is the frames with a copy anywhere, even one that
 	// cannot be read now. twice is those that two stores of one site have.
 	var exists, twice frame.Set
 	var bytes, copies int64
-	for _, h := range s.holders {
+	for _, h := range v.holders(s) {
 		if h.Holding == &noCopies {
 			continue
 		}
@@ -147,7 +153,7 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 }
 
 // Unreadable is those of some outputs that no store which is answering has.
-func (v *View) Unreadable(name frame.Series, outputs frame.Set) frame.Set {
+func (v *Facts) Unreadable(name frame.Series, outputs frame.Set) frame.Set {
 	sum := v.Summary(name)
 	outputs = outputs.Minus(sum.KeptHere()).Minus(sum.ArchivedThere) // a pass that needs those has them recalled
 	for _, h := range v.Holders(name) {
@@ -164,7 +170,7 @@ func (s *Summary) Settled() bool { return s.settledPrefix() >= s.Known }
 func (s *Summary) settledPrefix() uint32 { return s.Saved.Union(s.Lost).Union(s.Absent).Prefix() }
 
 // Settled reports whether a run has ended, with every frame saved or lost, and no machine Awaited.
-func (v *View) Settled(run uint64) bool {
+func (v *Facts) Settled(run uint64) bool {
 	record, _ := v.Run(run)
 	unsettled := func(s frame.Series) bool { return !v.Summary(s).Settled() }
 	awaited, _ := v.Awaited(run)
@@ -184,7 +190,7 @@ func (v *View) Heard() time.Time {
 }
 
 // Stream is one stream's part of the public catalog.
-func (v *View) Stream(name frame.Series) client.StreamCatalog {
+func (v *Facts) Stream(name frame.Series) client.StreamCatalog {
 	return v.Summary(name).Catalog(name.Stream)
 }
 

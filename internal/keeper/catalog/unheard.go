@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -59,14 +60,9 @@ func (v *View) concludeUnpaired(now, answered time.Time, s *series) {
 }
 
 // Unheard reports whether one of a site's stores has never answered, and is neither new nor Gone.
-func (v *View) Unheard(site string) bool {
+func (v *Facts) Unheard(site string) bool {
 	unheard := func(s *Source) bool { return s.Asked.IsZero() && !s.added && !s.Gone && s.Location == site }
 	return slices.ContainsFunc(v.stores(), unheard)
-}
-
-type siteSeries struct {
-	site string
-	name frame.Series
 }
 
 // noteLeft records the primary copies that a site has lost with a store's. While the site has an Unheard store, nothing
@@ -80,20 +76,18 @@ func (v *View) noteLeft(s *series, old Holder, kept frame.Set) {
 	if s.record = s.record.Unpairing(v.lackedAt(old.Location, s, left, another)); !v.Unheard(old.Location) {
 		return
 	}
-	if v.left == nil {
-		v.left = map[siteSeries]frame.Set{}
-	}
-	at := siteSeries{old.Location, s.name}
-	v.left[at] = v.left[at].Union(left)
+	bySite := map[string]frame.Set{} // a snapshot may have the last
+	maps.Copy(bySite, s.left)
+	bySite[old.Location], s.left = bySite[old.Location].Union(left), bySite
 }
 
 // Presumed is the frames that a site's Unheard stores may have. It excuses a repair, and vouches for no copy.
-func (v *View) Presumed(name frame.Series, site string) frame.Set {
+func (v *Facts) Presumed(name frame.Series, site string) frame.Set {
 	if !v.Unheard(site) {
 		return nil
 	}
 	record := v.Record(name)
-	frames := record.Paired().Minus(record.Lost(inventory.DestroyedSaved)).Minus(v.left[siteSeries{site, name}])
+	frames := record.Paired().Minus(record.Lost(inventory.DestroyedSaved)).Minus(v.series(name).left[site])
 	for _, h := range v.Holders(name) {
 		switch {
 		case h.Role == cluster.Buffer: // a pin lasts until both sites have the frame
@@ -115,6 +109,6 @@ func (v *View) Presumed(name frame.Series, site string) frame.Set {
 }
 
 // NotOwedThere is what the other site had when it was last heard, by this keeper or by an earlier one.
-func (v *View) NotOwedThere(name frame.Series) frame.Set {
+func (v *Facts) NotOwedThere(name frame.Series) frame.Set {
 	return v.Summary(name).KeptThere().Union(v.credited(name, v.OtherSite()))
 }

@@ -5,7 +5,8 @@
 // out the state of each frame (summary.go). It concludes that a frame is saved or lost only once the
 // machines have confirmed it in answer to later questions (conclude.go). After a restart it says
 // when it has heard enough to answer clients (current.go). life.go takes a run from its first frame to its
-// end, debt.go counts what is not yet at both sites, and census.go finds out which incarnation of the cluster is today's.
+// end, debt.go counts what is not yet at both sites, and founding.go finds out which incarnation of the cluster is
+// today's. Readers get an immutable copy of one run's Facts (snapshot.go).
 package catalog
 
 import (
@@ -24,6 +25,8 @@ import (
 // A View is one keeper's picture of every buffer and store, at both sites. It
 // keeps nothing that it could not hear again.
 type View struct {
+	Facts
+
 	// Agreed, if it is set, picks those of some frames that the two sites are known to have with the same bytes. Inventories have only their names.
 	Agreed func(frame.Series, frame.Set) frame.Set
 
@@ -35,15 +38,14 @@ type View struct {
 
 	listed atomic.Pointer[[]*Source] // sources, for those who hold no lock
 
-	config  *cluster.Config
-	site    string
-	sources []*Source
-	byNode  map[*cluster.Node]*Source
-	runs    map[uint64]*run
-	// takers has each stream's buffer, and then its standbys.
-	takers map[string][]*Source
-	// started is when the first question was sent.
-	started time.Time
+	// machines is what snapshots share of the sources. It is nil while that is out of date.
+	machines *machines
+
+	ids     []uint64        // of all runs, in order
+	ranked  []rank          // see NewestFirst
+	calling map[uint64]*run // the runs whose roll calls may await a machine
+	// recordLog has a run for each change of a record, in order. See Unrecorded.
+	recordLog []uint64
 	// firstMiss is when a source first failed to answer.
 	firstMiss time.Time
 	// informed is set for good once heardEnough is true.
@@ -54,30 +56,23 @@ type View struct {
 	recorded bool
 	// outdated is what MayLackMachines said when the last Conclude began.
 	outdated bool
-	// HadLedger says that the cluster is known to have had a ledger, and so a map.
-	HadLedger bool
 	// mapConfirmed is when the ledger's majority last had no newer map than the view.
 	mapConfirmed time.Time
 
 	unopened     int    // see maxUnopened
 	lastSequence uint64 // the highest of any run
 
-	changed   []*series           // since the last call of Changed
-	corrected []uint64            // since the last call of Corrected
-	touched   map[uint64]struct{} // the runs since the last call of Touched
-	touchedAt uint64              // the epoch and upheavals at that call
-	toConfirm []*series           // see Conclude
-	queue     []*run              // see review
-	movements int                 // of sources that have come or gone since the last
-	// epoch rises when a source's coming or going may have changed every summary.
-	epoch        uint64
-	outputLosses []uint64 // see OutputLosses
+	changed      []*series // since the last call of Changed
+	corrected    []uint64  // since the last call of Corrected
+	touched      []uint64  // the runs since the last call of Touched
+	touchedAll   bool      // since then
+	toConfirm    []*series // see Conclude
+	queue        []*run    // see review
+	movements    int       // of sources that have come or gone since the last
+	outputLosses []uint64  // see OutputLosses
 
-	groups  groups
-	commits commits
-
-	left     map[siteSeries]frame.Set   // see noteLeft
-	passedOn map[frame.Series]frame.Set // see passed_on.go
+	groups groups
+	rounds commitRounds
 
 	moments   []moment // the last few, oldest first; see arrived
 	upheavals uint64
@@ -129,6 +124,8 @@ type Source struct {
 	Gone bool
 	// recordVersions says, for each run, the last version of its record that the source had in full.
 	recordVersions map[uint64]uint64
+	// recordedUpTo is how many of the changes in the view's recordLog it is known to have.
+	recordedUpTo int
 	// held is how many series it is a holder of, and stale how many of those it has
 	// not mentioned in this life. Deleted runs can leave both too high.
 	held, stale int
@@ -141,11 +138,13 @@ type Source struct {
 func (s *Source) Boot() uint64 { return s.boot }
 
 type run struct {
+	id            uint64
 	latest        inventory.RunRecord // the latest copy of the ledger's record
 	record        inventory.RunRecord // that, with its queued requests carried out
 	recordVersion uint64              // rises when those change
-	series        map[frame.Series]*series
+	series        table
 	version       uint64 // rises when anything does
+	touched       bool   // it is in the view's list of that name
 	queued        bool   // for review, which will find whatever changes meanwhile
 	// inherited is how many frames a stream had when the keeper first heard of it; see Vouches.
 	inherited uint32
@@ -160,47 +159,67 @@ type run struct {
 	// hadOverdue says that one of its series has a record of Overdue frames.
 	hadOverdue bool
 	rollCall   rollCall
-	// owedByStream is what Owed worked out at the version owedAt. It is replaced, and never changed.
-	owedByStream map[string]frame.Set
-	owedAt       uint64
+	owedSets   atomic.Pointer[owedSets] // as Owed last worked them out
 	// conflicted is the raw series that have ever had a conflict. Every result that is shown asks for those.
 	conflicted []frame.Series
 	// debt is as it was last worked out; see Debt.
 	debt        Debt
 	debtVersion uint64
 
+	// snapshot is the last that was taken, and edited the series whose states have been replaced since.
+	snapshot *Facts
+	edited   []*series
+	// frozenLate is set only in a snapshot of a deleted run, and is what Late said when that was taken.
+	frozenLate map[string]frame.Set
+
 	holdings interner[frame.Holding]
 	records  interner[inventory.Record]
 }
 
 type series struct {
-	name frame.Series
+	name  frame.Series
+	place int32 // in its run's table
 	// changed and toConfirm say that it is in the view's lists of those names.
 	changed, toConfirm bool
 	tentative          *tentative // nil while there is nothing to confirm
 
+	// shared says that a snapshot has the state too. Call edit or touch before changing that.
+	shared bool
+	*state
+}
+
+// A state is what is known of a series. Once a snapshot has it, only its summary is ever written.
+type state struct {
+	knowledge
+	summary atomic.Pointer[Summary] // nil, or of an earlier epoch, if out of date
+}
+
+type knowledge struct {
 	record inventory.Record
 	// shown is the part of record.Saved that the catalog shows: what this site's
 	// stores have made durable. Then no restart withdraws it, and all the site's
 	// keepers learn it at the same moment.
 	shown   frame.Set
-	holders []Holder // by name
-	summary *Summary // nil if out of date
-	epoch   uint64   // the summary's
+	holders []Holder // by name; methods of Facts read them through Facts.holders
+
+	cover    *Cover   // nil unless a frame is in a group
+	commits  *commits // nil until an output has been committed
+	passedOn *passedOn
+	left     map[string]frame.Set // by site; see noteLeft
 }
 
 // NewView makes the view of a keeper at the given site, which has heard nothing yet.
 func NewView(config *cluster.Config, site string) *View {
-	v := &View{site: site, runs: map[uint64]*run{}, touched: map[uint64]struct{}{}}
+	v := &View{Facts: Facts{site: site, runs: map[uint64]*run{}}, calling: map[uint64]*run{}}
 	v.SetMap(time.Time{}, config)
 	return v
 }
 
 // Site is the site whose view this is.
-func (v *View) Site() string { return v.site }
+func (v *Facts) Site() string { return v.site }
 
 // OtherSite is the site whose view this is not.
-func (v *View) OtherSite() string { return v.config.OtherSite(v.site) }
+func (v *Facts) OtherSite() string { return v.config.OtherSite(v.site) }
 
 // Sources lists every store, then every buffer. The list is never changed, and may be read without the view's lock.
 func (v *View) Sources() []*Source { return *v.listed.Load() }
@@ -271,8 +290,9 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	v.countUnopened(r.record, merged)
 	r.latest, r.record, v.lastSequence = latest, merged, max(v.lastSequence, merged.Sequence)
 	r.recordVersion++
-	r.version++
-	v.touched[id] = struct{}{}
+	v.recordLog = append(v.recordLog, id)
+	v.rerank(id, was, merged)
+	v.touchRun(r)
 	v.beginRollCall(id, r, was)
 	if merged.Settled {
 		v.enqueue(r)
@@ -280,7 +300,7 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	for _, stream := range slices.Concat(merged.Streams, slices.Sorted(maps.Keys(merged.Bounds))) {
 		v.touch(frame.Series{Run: id, Stream: stream})
 	}
-	for name, s := range r.series {
+	for name, s := range r.series.all {
 		if name.Raw() || forked { // the run's end bears on each, also on one that it did not begin with
 			v.touch(name)
 		}
@@ -294,8 +314,8 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 // Expect says that these outputs are committed, and so should exist.
 func (v *View) Expect(name frame.Series, outputs frame.Set) {
 	if news := outputs.Minus(v.series(name).record.Seen); !news.Empty() {
-		v.commits.add(name, news)
 		v.merge(name, inventory.Record{Seen: outputs})
+		v.noteCommits(v.series(name), news)
 	}
 }
 
@@ -326,11 +346,11 @@ func (v *View) OutputLosses() []uint64 { return v.outputLosses }
 
 // Runs lists every run that the site has heard of, in order.
 func (v *View) Runs() []uint64 {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(v.runs)), func(id uint64) bool { return id == frame.FileRun })
+	return slices.DeleteFunc(slices.Clone(v.ids), func(id uint64) bool { return id == frame.FileRun })
 }
 
 // RunCopy is the latest copy of a run's record, to pass on.
-func (v *View) RunCopy(id uint64) (record inventory.RunRecord) {
+func (v *Facts) RunCopy(id uint64) (record inventory.RunRecord) {
 	if r := v.runs[id]; r != nil {
 		record = r.latest
 	}
@@ -339,7 +359,8 @@ func (v *View) RunCopy(id uint64) (record inventory.RunRecord) {
 
 // Run is a run's record as its queued requests would leave it, and a version that changes whenever its catalog may.
 // The version is 0 for a run that the site has not heard of.
-func (v *View) Run(id uint64) (record inventory.RunRecord, version uint64) {
+func (v *Facts) Run(id uint64) (record inventory.RunRecord, version uint64) {
+	v.checkCovers(id)
 	if r := v.runs[id]; r != nil {
 		return r.record, r.version + v.epoch
 	}
@@ -347,10 +368,10 @@ func (v *View) Run(id uint64) (record inventory.RunRecord, version uint64) {
 }
 
 // Series lists a run's series in one pass, in order; "" gives the raw streams.
-func (v *View) Series(id uint64, pass string) []frame.Series {
+func (v *Facts) Series(id uint64, pass string) []frame.Series {
 	var names []frame.Series
 	if r := v.runs[id]; r != nil {
-		for name, s := range r.series {
+		for name, s := range r.series.all {
 			if name.Pass == pass && r.includes(s) {
 				names = append(names, name)
 			}
@@ -360,58 +381,82 @@ func (v *View) Series(id uint64, pass string) []frame.Series {
 	return names
 }
 
-// AllSeries yields every series of a run, in no order.
-func (v *View) AllSeries(id uint64) iter.Seq[frame.Series] {
-	if r := v.runs[id]; r != nil {
-		return maps.Keys(r.series)
+// RawSeries lists a run's streams: the cluster's, until the run has recorded its own.
+func (v *Facts) RawSeries(id uint64) []frame.Series {
+	names := v.Series(id, "")
+	if record, _ := v.Run(id); len(record.Streams) == 0 {
+		for _, stream := range v.config.Streams() {
+			names = append(names, frame.Series{Run: id, Stream: stream})
+		}
+		slices.SortFunc(names, frame.Series.Compare)
 	}
-	return func(func(frame.Series) bool) {}
+	return slices.Compact(names)
+}
+
+// Streams is the names in RawSeries.
+func (v *Facts) Streams(id uint64) (streams []string) {
+	for _, name := range v.RawSeries(id) {
+		streams = append(streams, name.Stream)
+	}
+	return streams
+}
+
+// AllSeries yields every series of a run, in no order.
+func (v *Facts) AllSeries(id uint64) iter.Seq[frame.Series] {
+	return func(yield func(frame.Series) bool) {
+		cmp.Or(v.runs[id], &run{}).series.all(func(name frame.Series, _ *series) bool { return yield(name) })
+	}
 }
 
 // Holders is what each source last said of a series. The caller must not keep or change it.
-func (v *View) Holders(name frame.Series) []Holder { return v.series(name).holders }
+func (v *Facts) Holders(name frame.Series) []Holder { return v.holders(v.series(name)) }
 
 // Record is all that is known of a series' history. That of a purged run is empty.
-func (v *View) Record(name frame.Series) inventory.Record {
+func (v *Facts) Record(name frame.Series) inventory.Record {
 	if v.purged(name.Run) {
 		return inventory.Record{}
 	}
 	return v.series(name).record
 }
 
-func (v *View) purged(id uint64) bool { return v.runs[id] != nil && v.runs[id].record.Purged() }
+func (v *Facts) purged(id uint64) bool { return v.runs[id] != nil && v.runs[id].record.Purged() }
 
 func (v *View) run(id uint64) *run {
 	r := v.runs[id]
 	if r == nil {
-		r = &run{series: map[frame.Series]*series{}, version: 1}
+		r = &run{id: id}
 		v.runs[id] = r
+		at, _ := slices.BinarySearch(v.ids, id)
+		v.ids = slices.Insert(v.ids, at, id)
+		v.rerank(id, r.record, r.record)
+		v.touchRun(r)
 	}
 	return r
 }
 
 // series is for reading: an unknown series is empty.
-func (v *View) series(name frame.Series) *series {
+func (v *Facts) series(name frame.Series) *series {
+	v.checkCovers(name.Run)
 	if r := v.runs[name.Run]; r != nil {
-		if s := r.series[name]; s != nil {
+		if s := r.series.get(name); s != nil {
 			return s
 		}
 	}
-	return &series{}
+	return &series{state: &state{}}
 }
 
 // touch is for changing a series.
 func (v *View) touch(name frame.Series) *series {
 	r := v.run(name.Run)
-	s := r.series[name]
+	s := r.series.get(name)
 	if s == nil {
-		s = &series{name: name}
-		r.series[name] = s
+		if s = r.series.add(name); r.snapshot != nil {
+			r.edited = append(r.edited, s)
+		}
 	}
 	v.noteChange(s)
-	r.version++
-	v.touched[name.Run] = struct{}{}
-	s.summary = nil
+	v.touchRun(r)
+	r.edit(s).summary.Store(nil)
 	if !r.queued {
 		v.announce(s)
 	}

@@ -26,6 +26,7 @@ type scene struct {
 	maps   map[string]inventory.MapInUse
 
 	noLedger bool
+	taken    []takenSnapshot // see checkSnapshots
 }
 
 func newScene(t *testing.T, moreStores ...string) *scene {
@@ -59,6 +60,7 @@ func (s *scene) hear(nodes ...string) {
 		if len(nodes) > 0 && !strings.Contains(fmt.Sprint(nodes), source.Name) {
 			continue
 		}
+		s.checkSnapshots()
 		u := s.nodes[source.Name].Since(0)
 		u.Gauges, u.Map = s.gauges[source.Name], s.maps[source.Name]
 		if u.Boot = s.boots[source.Name]; u.Boot == 0 {
@@ -71,6 +73,7 @@ func (s *scene) hear(nodes ...string) {
 		s.ConfirmMap(s.now, s.config.Origin().Serial)
 	}
 	s.Conclude(s.now, s.now)
+	s.checkSnapshots()
 	s.nodes["r1"].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: s.Record(stream)}}})
 }
 

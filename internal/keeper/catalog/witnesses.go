@@ -28,12 +28,12 @@ func (v *View) Outdated() *Source {
 // have lost their maps, as under a new authority, and a run's record shows that a ledger has one.
 func (v *View) MayLackMachines() bool { return v.Outdated() != nil || v.lacksMap() }
 
-func (v *View) lacksMap() bool { return v.config.Origin().Serial == 0 && v.HadLedger }
+func (v *Facts) lacksMap() bool { return v.config.Origin().Serial == 0 && v.HadLedger }
 
 // MayHaveTaken lists the buffers that must deny a frame before it is called lost, or said never to have been sent.
 // Outputs have none. They are those that any map has let take the stream, and those that may go by no map at all.
 // For a run that is older than the first map, they are all.
-func (v *View) MayHaveTaken(name frame.Series) (buffers []*Source) {
+func (v *Facts) MayHaveTaken(name frame.Series) (buffers []*Source) {
 	if !name.Raw() {
 		return nil
 	}

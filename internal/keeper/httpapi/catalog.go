@@ -11,7 +11,6 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -75,9 +74,7 @@ func (a *API) getCatalog(w http.ResponseWriter, r *http.Request, t request.Targe
 
 // catalogSnapshot waits for the next snapshot of a run's catalog. The first reader to want it makes it.
 func (a *API) catalogSnapshot(run uint64) *catalogSnapshot {
-	a.watch.Lock()
-	_, version := a.watch.View.Run(run)
-	a.watch.Unlock()
+	_, version := a.watch.Snapshot(run).Run(run)
 	a.mu.Lock()
 	last := a.catalogs[run]
 	if last != nil && !last.begun {
@@ -111,27 +108,20 @@ func (a *API) catalogSnapshot(run uint64) *catalogSnapshot {
 // encodeCatalog encodes a run's catalog as it is now, unless the last encoding will do.
 func (a *API) encodeCatalog(run uint64, last encodedCatalog) (e encodedCatalog, err error) {
 	a.watch.Lock()
-	record, version := a.watch.View.Run(run)
+	view, asOf := a.watch.View.Snapshot(run), a.watch.View.AsOf(run)
+	a.watch.Unlock()
+	record, version := view.Run(run)
 	if version == last.version && time.Since(last.made) < maxSnapshotAge {
-		a.watch.Unlock()
 		return last, nil
 	}
 	e = encodedCatalog{version: version, made: time.Now()}
 	c := client.Catalog{
-		Site: a.Self.Location, Run: run, AsOf: wallTime(a.watch.View.AsOf(run)), Ended: record.Ended,
-		Settled: a.watch.View.Settled(run),
+		Site: a.Self.Location, Run: run, AsOf: wallTime(asOf), Ended: record.Ended, Settled: view.Settled(run),
+		Streams: []client.StreamCatalog{},
 	}
-	c.Awaited, _ = a.watch.View.Awaited(run)
-	names := a.watch.RawSeries(run)
-	summaries := make([]*catalog.Summary, len(names))
-	for i, name := range names {
-		summaries[i] = a.watch.View.Summary(name)
-	}
-	a.watch.Unlock()
-
-	c.Streams = make([]client.StreamCatalog, len(names))
-	for i, s := range summaries {
-		c.Streams[i] = s.Catalog(names[i].Stream)
+	c.Awaited, _ = view.Awaited(run)
+	for _, name := range view.RawSeries(run) {
+		c.Streams = append(c.Streams, view.Stream(name))
 	}
 	if e.plain, err = json.Marshal(c); err != nil {
 		return last, err

@@ -67,9 +67,7 @@ func (a *API) listFrames(w http.ResponseWriter, r *http.Request, t request.Targe
 	if !local {
 		due = a.Locator.Stored(t.Series())
 	}
-	a.watch.Lock()
-	conflicts := a.watch.View.Summary(t.Series()).Conflicts
-	a.watch.Unlock()
+	conflicts := a.watch.Snapshot(t.Run).Summary(t.Series()).Conflicts
 	w.Header().Set("Content-Type", "application/jsonl")
 	lines := json.NewEncoder(w)
 	err := a.Locator.EachCopy(r.Context(), t.Series(), a.Locator.SitesToRead(r), due, 0, func(c frame.Copy) error {
@@ -90,11 +88,11 @@ func (a *API) checkStream(t request.Target) error {
 	if err := a.watch.CheckHeardOf(t.Run); err != nil {
 		return err
 	}
-	a.watch.Lock()
-	defer a.watch.Unlock()
-	if slices.Contains(a.watch.Streams(t.Run), t.Stream) || slices.Contains(a.Config.Streams(), t.Stream) {
+	if slices.Contains(a.watch.StreamsOf(t.Run), t.Stream) || slices.Contains(a.Config.Streams(), t.Stream) {
 		return nil
 	}
+	a.watch.Lock()
+	defer a.watch.Unlock()
 	if a.watch.View.MayLackMachines() {
 		return wire.Errorf(http.StatusServiceUnavailable, "this keeper's map is old, and has no stream %s", t.Stream)
 	}

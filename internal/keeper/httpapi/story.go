@@ -78,10 +78,9 @@ func (a *API) groupStory(ctx context.Context, key frame.Key) client.Story {
 
 // state says a frame's state, and explains it.
 func (a *API) state(key frame.Key) (state, why string) {
-	a.watch.Lock()
-	defer a.watch.Unlock()
-	s := a.watch.View.Summary(key.Series())
-	owed := a.sitesLacking(s, key)
+	view := a.watch.Snapshot(key.Run)
+	s := view.Summary(key.Series())
+	owed := a.sitesLacking(view, s, key)
 
 	switch {
 	case s.Vanished.Has(key.N):
@@ -94,7 +93,7 @@ func (a *API) state(key frame.Key) (state, why string) {
 			"different bytes were sent under this name: all are kept, and the earliest are served, if known"
 	case s.ArchivedHere.Union(s.ArchivedThere).Has(key.N):
 		return client.Saved, fmt.Sprintf("evicted to an archive; `butterfly run recall %d` brings it back", key.Run)
-	case s.Saved.Has(key.N) && !a.watch.View.Unreadable(key.Series(), frame.SetOf(key.N)).Empty():
+	case s.Saved.Has(key.N) && !view.Unreadable(key.Series(), frame.SetOf(key.N)).Empty():
 		return client.Saved, "no machine that answers has it"
 	case s.Saved.Has(key.N):
 		return client.Saved, a.whySaved(owed, s.KeptThere().Has(key.N))
@@ -116,17 +115,19 @@ func (a *API) whySaved(owed string, heardThere bool) string {
 	case owed != "":
 		return "still to reach " + owed
 	case !heardThere:
-		return "it has reached " + a.watch.View.OtherSite() + ", but this keeper has not heard its store there"
+		return "it has reached " + a.Config.OtherSite(
+			a.Self.Location,
+		) + ", but this keeper has not heard its store there"
 	}
 	return ""
 }
 
-func (a *API) sitesLacking(s *catalog.Summary, key frame.Key) string {
+func (a *API) sitesLacking(view *catalog.Facts, s *catalog.Summary, key frame.Key) string {
 	var lacking []string
 	if !s.KeptHere().Has(key.N) {
 		lacking = append(lacking, a.Self.Location)
 	}
-	if !a.watch.View.NotOwedThere(key.Series()).Has(key.N) {
+	if !view.NotOwedThere(key.Series()).Has(key.N) {
 		lacking = append(lacking, a.Config.OtherSite(a.Self.Location))
 	}
 	return strings.Join(lacking, " and ")
@@ -148,8 +149,8 @@ func gapState(catalog client.StreamCatalog, n uint32) (state, why string) {
 func (a *API) copies(ctx context.Context, key frame.Key) []client.Copy {
 	var stores []*cluster.Node
 	copies := []client.Copy{}
-	a.watch.Lock()
-	for _, h := range a.watch.View.Holders(key.Series()) {
+	view := a.watch.Snapshot(key.Run)
+	for _, h := range view.Holders(key.Series()) {
 		for mark := range frame.Mark(frame.Marks) {
 			if mark != frame.Released && h.Marked[mark].Has(key.N) {
 				copies = append(copies, client.Copy{
@@ -161,7 +162,6 @@ func (a *API) copies(ctx context.Context, key frame.Key) []client.Copy {
 			}
 		}
 	}
-	a.watch.Unlock()
 
 	answers, _ := watch.AskAll(ctx, a.Client, protocol.Stat, stores, protocol.StatRequest{Key: key})
 	for _, answer := range answers { // a silent store stays listed as the view has it

@@ -199,13 +199,12 @@ func (a *API) due(name frame.Series, but frame.Set) (frame.Set, error) {
 	if name.Raw() {
 		due = a.Locator.Stored(name)
 	}
-	a.watch.Lock()
-	defer a.watch.Unlock()
-	if run, _ := a.watch.View.Run(name.Run); run.Ended && name.Raw() {
-		due = due.Union(a.watch.View.Summary(name).Expected())
+	view := a.watch.Snapshot(name.Run)
+	if run, _ := view.Run(name.Run); run.Ended && name.Raw() {
+		due = due.Union(view.Summary(name).Expected())
 	}
-	due = due.Minus(but).Minus(a.Lineage.LostForGood(name))
-	switch lost := due.Intersect(a.watch.View.Summary(name).Lost); {
+	due = due.Minus(but).Minus(a.Lineage.LostForGood(view, name))
+	switch lost := due.Intersect(view.Summary(name).Lost); {
 	case control.Cancelled:
 		return due.Minus(lost), nil
 	case control.Paused && !lost.Empty():

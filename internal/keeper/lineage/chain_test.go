@@ -31,7 +31,7 @@ func inChain(t *testing.T, test func(*chain)) {
 	results.NewCore("", "", nil, results.ProductionLimits).SetMemo("", 0) // the shared compressor must start outside
 	synctest.Test(t, func(t *testing.T) {
 		c := &chain{Judge: keeperWithResults(t), t: t}
-		c.watch.Connect(c.db, watch.Listeners{ResultsHeard: func(run uint64) { c.RunChanged(run) }})
+		c.watch.Connect(c.db, watch.Listeners{ResultsHeard: func(uint64) {}})
 		test(c)
 	})
 }

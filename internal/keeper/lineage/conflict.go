@@ -7,9 +7,7 @@ import (
 
 // conflictsIn is, by stream, the frames of a run under whose names different bytes were sent.
 func (j *Judge) conflictsIn(run uint64) map[string]frame.Set {
-	j.watch.Lock()
-	defer j.watch.Unlock()
-	return j.watch.View.Conflicts(run)
+	return j.watch.Snapshot(run).Conflicts(run)
 }
 
 // readsConflict reports whether such a frame goes into any of a pass's tasks, directly or through a chain.

@@ -408,10 +408,9 @@ func TurnedUp(raw *catalog.Summary) frame.Set { return raw.Here.Union(raw.There)
 // existing is the frames or outputs of a series that a task could be given by now, or as soon as they have been
 // processed.
 func (j *Judge) existing(s frame.Series) frame.Set {
-	j.watch.Lock()
-	defer j.watch.Unlock()
-	frames := TurnedUp(j.watch.View.Summary(s.InPass("")))
-	record, _ := j.watch.View.Run(s.Run)
+	view := j.watch.Snapshot(s.Run)
+	frames := TurnedUp(view.Summary(s.InPass("")))
+	record, _ := view.Run(s.Run)
 	for _, removed := range record.Deletion.Removed { // a result that lacked them does not become whole by their purge
 		if removed.Stream == s.Stream {
 			frames = frames.Union(removed.Frames)
@@ -425,7 +424,7 @@ func (j *Judge) existing(s frame.Series) frame.Set {
 	if toCome, group := plan.Reads(s.Stream, frames); group == s.Stream {
 		done = done.Union(plan.TasksOf(toCome))
 	}
-	return done.Minus(failed).Minus(j.LostForGood(s))
+	return done.Minus(failed).Minus(j.LostForGood(view, s))
 }
 
 // nextRedo is the command for one group of the tasks that are to be redone next, or is empty.

@@ -26,8 +26,7 @@ type Judge struct {
 	fileVerdicts map[FileSource]fileVerdict
 	memories     map[uint64]*runMemory
 	unproven     map[string]FileSource // by proofName
-
-	changedRuns map[uint64]struct{} // guarded by the view's lock, which is taken after mu
+	changedRuns  *watch.Queue
 }
 
 // New makes a keeper's Judge.
@@ -36,7 +35,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB, locator *locate.Locator) *Judg
 		Node: watcher.Node, watch: watcher, db: db,
 		locator:      locator,
 		fileVerdicts: map[FileSource]fileVerdict{},
-		memories:     map[uint64]*runMemory{}, unproven: map[string]FileSource{}, changedRuns: map[uint64]struct{}{},
+		memories:     map[uint64]*runMemory{}, unproven: map[string]FileSource{}, changedRuns: watcher.NewQueue(),
 	}
 	j.replacements.Store(&replacements{})
 	return j

@@ -16,9 +16,6 @@ type runMemory struct {
 	outdated   bool
 }
 
-// RunChanged has a run's premises checked before the next verdict is given. The caller holds the view's lock.
-func (j *Judge) RunChanged(run uint64) { j.changedRuns[run] = struct{}{} }
-
 // recall is the verdict that the keeper remembers, if that still stands.
 func (j *Judge) recall(file FileSource) (_ fileVerdict, stands bool) {
 	j.mu.Lock()
@@ -30,17 +27,7 @@ func (j *Judge) recall(file FileSource) (_ fileVerdict, stands bool) {
 
 // review forgets the verdicts whose premises have failed. The caller holds mu.
 func (j *Judge) review() {
-	j.watch.Lock()
-	j.watch.HearResults()
-	changed, all := j.watch.View.Touched()
-	maps.Copy(changed, j.changedRuns)
-	j.changedRuns = map[uint64]struct{}{}
-	j.watch.Unlock()
-	runs := maps.Keys(changed)
-	if all {
-		runs = maps.Keys(j.memories)
-	}
-	for _, run := range slices.Sorted(runs) {
+	for _, run := range j.changedRuns.Take() {
 		if m := j.memories[run]; m != nil && !j.hold(run, maps.Values(m.premises)) {
 			j.outdate(m)
 		}
@@ -87,8 +74,6 @@ func (j *Judge) memoryFor(run uint64, more premises) *runMemory {
 	if j.memories[run] == nil {
 		j.memories[run] = &runMemory{run: run, premises: more, dependents: map[*runMemory]struct{}{}}
 	}
-	j.watch.Lock()
-	defer j.watch.Unlock()
-	j.RunChanged(run) // as it may have since they were noted
+	j.changedRuns.Again(run) // it may have changed since they were noted
 	return j.memories[run]
 }

@@ -114,9 +114,7 @@ func (q *Inquiry) among(asked question, numbers frame.Set) frame.Set {
 	case stillSuspect:
 		return q.db.Suspects(s).Open
 	case readable:
-		q.watch.Lock()
-		defer q.watch.Unlock()
-		return numbers.Minus(q.watch.View.Unreadable(s, numbers))
+		return numbers.Minus(q.watch.Snapshot(q.run).Unreadable(s, numbers))
 	default:
 		return nil
 	}

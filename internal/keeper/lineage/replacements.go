@@ -9,6 +9,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/locate"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
@@ -29,22 +30,22 @@ type FrameSets map[frame.Series]frame.Set
 type replacements map[frame.Series]map[string]frame.Set
 
 // Unreadable is the committed outputs that no store can serve now. It leaves out those whose frames
-// are lost or beyond the run's end, which are not processed again. The caller holds the view's lock.
-func (j *Judge) Unreadable(outputs frame.Series) frame.Set {
+// are lost or beyond the run's end, which are not processed again.
+func (j *Judge) Unreadable(view *catalog.Facts, outputs frame.Series) frame.Set {
 	done, failed := j.db.Done(outputs)
-	unreadable := j.watch.View.Unreadable(outputs, done.Minus(failed))
+	unreadable := view.Unreadable(outputs, done.Minus(failed))
 	if unreadable.Empty() {
 		return nil
 	}
-	return unreadable.Minus(j.FramesLost(outputs)).
-		Intersect(j.db.Plan(outputs.Run, outputs.Pass).Tasks(outputs.Stream, j.watch.View.Owed(outputs.Run)))
+	return unreadable.Minus(j.FramesLost(view, outputs)).
+		Intersect(j.db.Plan(outputs.Run, outputs.Pass).Tasks(outputs.Stream, view.Owed(outputs.Run)))
 }
 
-// Unreplaced is the unreadable outputs that have no replacement to read either. The caller holds the view's lock.
-func (j *Judge) Unreplaced(outputs frame.Series) frame.Set {
-	frames := j.Unreadable(outputs)
+// Unreplaced is the unreadable outputs that have no replacement to read either.
+func (j *Judge) Unreplaced(view *catalog.Facts, outputs frame.Series) frame.Set {
+	frames := j.Unreadable(view, outputs)
 	for redo, replaced := range (*j.replacements.Load())[outputs] {
-		frames = frames.Minus(replaced.Minus(j.Unreplaced(outputs.InPass(redo))))
+		frames = frames.Minus(replaced.Minus(j.Unreplaced(view, outputs.InPass(redo))))
 	}
 	return frames
 }
@@ -56,9 +57,8 @@ func (j *Judge) replacedIn(key frame.Key) string {
 		if !redos[redo].Has(key.N) {
 			continue
 		}
-		j.watch.Lock()
-		replaced := j.Unreadable(key.Series()).Minus(j.Unreplaced(key.Series().InPass(redo))).Has(key.N)
-		j.watch.Unlock()
+		view := j.watch.Snapshot(key.Run)
+		replaced := j.Unreadable(view, key.Series()).Minus(j.Unreplaced(view, key.Series().InPass(redo))).Has(key.N)
 		if replaced {
 			return cmp.Or(j.replacedIn(key.InPass(redo)), redo) // the replacement may have been replaced in turn
 		}
@@ -90,12 +90,12 @@ func RedosOf(pass string, passes []results.Pass) []results.Pass {
 }
 
 // GivenUp is those of some frames that a redo took up and will give no output for: the program failed
-// on them, or somebody cancelled it. Only a person begins another. The caller holds the view's lock.
-func (j *Judge) GivenUp(redo results.Pass, stream string, frames frame.Set) frame.Set {
+// on them, or somebody cancelled it. Only a person begins another.
+func (j *Judge) GivenUp(view *catalog.Facts, redo results.Pass, stream string, frames frame.Set) frame.Set {
 	outputs := frame.Series{Run: redo.Run, Pass: redo.Name, Stream: stream}
 	done, failed := j.db.Done(outputs)
 	if j.db.Control(redo.Run, redo.Name).Cancelled {
-		return j.db.PlanOf(redo).Select(stream, frames).Minus(done.Minus(failed).Minus(j.Unreadable(outputs)))
+		return j.db.PlanOf(redo).Select(stream, frames).Minus(done.Minus(failed).Minus(j.Unreadable(view, outputs)))
 	}
 	return frames.Intersect(failed)
 }
@@ -143,34 +143,30 @@ func (j *Judge) restoreIfSame(ctx context.Context, key frame.Key, redo string) (
 	return true, err
 }
 
-// OwedTo is what a run's streams owe it. It takes the view's lock.
+// OwedTo is what a run's streams owe it.
 func (j *Judge) OwedTo(run uint64) task.Owed {
-	j.watch.Lock()
-	defer j.watch.Unlock()
-	return j.watch.View.Owed(run)
+	return j.watch.Snapshot(run).Owed(run)
 }
 
 // endOf is the end of those of a run's streams that have none of their own.
 func endOf(run inventory.RunRecord) uint32 { return run.Extent("", nil).To }
 
-// LostForGood is the raw frames that are lost, or the outputs that nobody has and nobody can make. The caller holds the
-// view's lock.
-func (j *Judge) LostForGood(s frame.Series) frame.Set {
+// LostForGood is the raw frames that are lost, or the outputs that nobody has and nobody can make.
+func (j *Judge) LostForGood(view *catalog.Facts, s frame.Series) frame.Set {
 	if s.Raw() {
-		return j.watch.View.Summary(s).Lost
+		return view.Summary(s).Lost
 	}
-	lost := j.FramesLost(s)
+	lost := j.FramesLost(view, s)
 	done, _ := j.db.Done(s)
-	return lost.Minus(done).Union(lost.Intersect(j.watch.View.Summary(s).Lost))
+	return lost.Minus(done).Union(lost.Intersect(view.Summary(s).Lost))
 }
 
-// FramesLost is the tasks that are one frame, and whose frame is lost. Any other task runs whatever it lacks. The
-// caller holds the view's lock.
-func (j *Judge) FramesLost(outputs frame.Series) frame.Set {
+// FramesLost is the tasks that are one frame, and whose frame is lost. Any other task runs whatever it lacks.
+func (j *Judge) FramesLost(view *catalog.Facts, outputs frame.Series) frame.Set {
 	if p, _ := j.db.Pass(outputs.Run, outputs.Pass); p.Gathers() {
 		return nil
 	}
-	return j.watch.View.Summary(outputs.InPass("")).Lost
+	return view.Summary(outputs.InPass("")).Lost
 }
 
 // RedoCommand is what a person types to have one task processed again.

@@ -18,9 +18,7 @@ func (q *Inquiry) belowRecovered(outputs frame.Series) (tasks frame.Set) {
 	plan := q.planNow(outputs.Pass)
 	for _, source := range plan.Sources(outputs.Stream) {
 		if source.Raw() {
-			q.watch.Lock()
-			tasks = tasks.Union(plan.TasksOf(q.watch.View.CameLate(source)))
-			q.watch.Unlock()
+			tasks = tasks.Union(plan.TasksOf(q.watch.Snapshot(source.Run).CameLate(source)))
 			continue
 		}
 		inputs := q.db.Suspects(source).Recovered.Union(q.belowRecovered(source))

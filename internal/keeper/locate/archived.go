@@ -13,9 +13,7 @@ import (
 
 // onlyArchived is the frames that an archive has, and no store. here is those of them in this site's archive.
 func (l *Locator) onlyArchived(name frame.Series) (all, here frame.Set) {
-	l.watch.Lock()
-	defer l.watch.Unlock()
-	sum := l.watch.View.Summary(name)
+	sum := l.watch.Snapshot(name.Run).Summary(name)
 	all = sum.ArchivedHere.Union(sum.ArchivedThere).Minus(sum.Here).Minus(sum.There)
 	return all, all.Intersect(sum.ArchivedHere)
 }
@@ -49,21 +47,18 @@ func (l *Locator) archivedCopies(ctx context.Context, name frame.Series, frames 
 }
 
 func (l *Locator) evicted(key frame.Key) bool {
-	l.watch.Lock()
-	defer l.watch.Unlock()
-	return l.watch.View.Evicted(key.Series(), l.Self.Location).Has(key.N)
+	return l.watch.Snapshot(key.Run).Evicted(key.Series(), l.Self.Location).Has(key.N)
 }
 
 // unmatched reports whether all of a site's copies of a frame may have other bytes than it has evicted under that name.
 // Once that is known to be so, they are a conflict.
 func (l *Locator) unmatched(site string, copies []Copy) bool {
 	key := copies[0].Key
-	l.watch.Lock()
-	defer l.watch.Unlock()
-	archived, there := l.watch.View.Archived(key.Series())
+	view := l.watch.Snapshot(key.Run)
+	archived, there := view.Archived(key.Series())
 	if site != l.Self.Location {
 		archived = there
 	}
 	return !slices.ContainsFunc(copies, func(c Copy) bool { return !archived.Disowns(c.Copy) }) &&
-		!l.watch.View.Summary(key.Series()).Conflicts.Has(key.N)
+		!view.Summary(key.Series()).Conflicts.Has(key.N)
 }

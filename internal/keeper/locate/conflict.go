@@ -16,9 +16,7 @@ import (
 // that is the content which came first. If nothing but the clocks says which that was, the reader must choose.
 func (l *Locator) choose(ctx context.Context, here []Copy, wanted func(frame.Copy) bool) (Copy, error) {
 	key, site := here[0].Key, here[0].Store.Location
-	l.watch.Lock()
-	listed := l.watch.View.Summary(key.Series()).Conflicts.Has(key.N)
-	l.watch.Unlock()
+	listed := l.watch.Snapshot(key.Run).Summary(key.Series()).Conflicts.Has(key.N)
 	if !key.Series().Raw() || !listed && len(checksums(here)) == 1 {
 		return here[0], nil
 	}
@@ -70,14 +68,13 @@ func (l *Locator) withChecksum(r *http.Request, key frame.Key, wanted func(frame
 
 // outOfReach reports whether a frame has a copy in a buffer, or on a store that is down.
 func (l *Locator) outOfReach(key frame.Key) bool {
-	l.watch.Lock()
-	defer l.watch.Unlock()
-	for _, h := range l.watch.View.Holders(key.Series()) {
+	view := l.watch.Snapshot(key.Run)
+	for _, h := range view.Holders(key.Series()) {
 		if !h.Up && h.Good().Has(key.N) {
 			return true
 		}
 	}
-	return l.watch.View.Summary(key.Series()).InBuffer.Has(key.N)
+	return view.Summary(key.Series()).InBuffer.Has(key.N)
 }
 
 func only(copies []Copy, wanted func(frame.Copy) bool) []Copy {

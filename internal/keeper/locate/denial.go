@@ -80,8 +80,6 @@ func (l *Locator) silentStandby(ctx context.Context, key frame.Key) (standby *ca
 }
 
 func (l *Locator) allStores() []*catalog.Source {
-	l.watch.Lock()
-	defer l.watch.Unlock()
 	isBuffer := func(s *catalog.Source) bool { return s.Role == cluster.Buffer }
 	return slices.DeleteFunc(slices.Clone(l.watch.View.Sources()), isBuffer)
 }
@@ -101,9 +99,7 @@ func (l *Locator) mayHaveMissed(ctx context.Context, key frame.Key, seen bool) b
 	if l.watch.CatchUpWithPeers(ctx, key.Run) != nil {
 		return true
 	}
-	l.watch.Lock()
-	saved := l.watch.View.Record(key.Series()).Saved.Has(key.N)
-	l.watch.Unlock()
+	saved := l.watch.Snapshot(key.Run).Record(key.Series()).Saved.Has(key.N)
 	hasBytes := func(c frame.Copy) bool { return c.Mark != frame.Released }
 	return saved && !seen || !l.denied(ctx, key, func(s protocol.Stated) bool {
 		return slices.ContainsFunc(s.Copies, hasBytes) || !seen && (s.Seen || len(s.Copies) > 0)

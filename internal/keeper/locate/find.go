@@ -202,9 +202,7 @@ func (l *Locator) locateObject(r *http.Request, result results.Result) (Copy, er
 }
 
 func (l *Locator) isLate(key frame.Key) bool {
-	l.watch.Lock()
-	defer l.watch.Unlock()
-	return l.watch.View.Late(key.Run)[key.Stream].Has(key.N)
+	return l.watch.Snapshot(key.Run).Late(key.Run)[key.Stream].Has(key.N)
 }
 
 // SitesToRead is the sites whose copies a reader will take, the nearest first.
@@ -241,10 +239,9 @@ func (l *Locator) explainAbsence(r *http.Request, key frame.Key) error {
 	if archived, _ := l.onlyArchived(key.Series()); archived.Has(key.N) && !local {
 		return cmp.Or(l.watch.ConfirmArchived(r.Context(), key.Run), errArchived(key))
 	}
-	l.watch.Lock()
-	sum := l.watch.View.Summary(key.Series())
-	seen, lost := l.watch.View.Record(key.Series()).Seen.Has(key.N), sum.Lost.Has(key.N)
-	l.watch.Unlock()
+	view := l.watch.Snapshot(key.Run)
+	sum := view.Summary(key.Series())
+	seen, lost := view.Record(key.Series()).Seen.Has(key.N), sum.Lost.Has(key.N)
 	switch {
 	case sum.Vanished.Has(key.N) && !local:
 		return wire.Errorf(http.StatusConflict, "%s was saved, but %s", key, client.WhyVanished)
@@ -286,12 +283,11 @@ func (l *Locator) lookup(ctx context.Context, _ wire.Peer, key frame.Key) ([]fra
 	for _, c := range atSite {
 		copies = append(copies, c.Copy)
 	}
-	l.watch.Lock()
-	defer l.watch.Unlock()
+	view := l.watch.Snapshot(key.Run)
 	switch {
 	case len(copies) > 0:
 		return copies, nil
-	case l.watch.View.Summary(key.Series()).Lost.Has(key.N):
+	case view.Summary(key.Series()).Lost.Has(key.N):
 		return nil, wire.Errorf(http.StatusGone, "%s is lost", key)
 	}
 	return nil, wire.Errorf(http.StatusNotFound, "%s is not at %s", key, l.Self.Location)

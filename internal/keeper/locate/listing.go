@@ -9,7 +9,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -21,24 +20,20 @@ const copyMemory = 768
 // Stored is the frames of a stream that are saved, or that only stores have, whether or not those answer.
 // A silent store may have taken more than it last said, so then that is every frame which was sent and is in no buffer.
 func (l *Locator) Stored(name frame.Series) (stored frame.Set) {
-	l.watch.Lock()
-	defer l.watch.Unlock()
-	s := l.watch.View.Summary(name)
+	view := l.watch.Snapshot(name.Run)
+	s := view.Summary(name)
 	var offlineInBuffer frame.Set
-	for _, h := range l.watch.View.Holders(name) {
+	for _, h := range view.Holders(name) {
 		if h.Role == cluster.Store {
 			stored = stored.Union(h.Good()).Union(h.Offline)
 		} else {
 			stored, offlineInBuffer = stored.Union(h.Marked[frame.Released]), offlineInBuffer.Union(h.Offline)
 		}
 	}
-	if slices.ContainsFunc(
-		l.watch.View.Sources(),
-		func(s *catalog.Source) bool { return s.Role == cluster.Store && !s.Up },
-	) {
-		stored = stored.Union(l.watch.View.Record(name).Seen.Minus(offlineInBuffer))
+	if view.LacksStores() {
+		stored = stored.Union(view.Record(name).Seen.Minus(offlineInBuffer))
 	}
-	record := l.watch.View.Record(name) // the other site may show as saved what this one has yet to record
+	record := view.Record(name) // the other site may show as saved what this one has yet to record
 	return stored.Minus(s.InBuffer).Union(s.Saved).Union(record.Saved.Minus(record.Forfeited())).Minus(s.Lost)
 }
 
@@ -50,12 +45,11 @@ type holding struct {
 
 // holdingsAt is what the stores that answer have of a series, at each of the given sites and in all.
 func (l *Locator) holdingsAt(sites []string, name frame.Series) (bySite map[string][]holding, all frame.Set) {
-	l.watch.Lock()
-	defer l.watch.Unlock()
+	view := l.watch.Snapshot(name.Run)
 	bySite = map[string][]holding{}
-	for _, h := range l.watch.View.Holders(name) {
+	for _, h := range view.Holders(name) {
 		if slices.Contains(sites, h.Location) && h.Up {
-			good := h.Good().Minus(l.watch.View.Evicted(name, h.Location))
+			good := h.Good().Minus(view.Evicted(name, h.Location))
 			bySite[h.Location], all = append(bySite[h.Location], holding{h.Node, good}), all.Union(good)
 		}
 	}

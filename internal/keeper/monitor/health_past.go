@@ -22,19 +22,18 @@ func (mo *Monitor) lossAges(runs []client.Run) (ages []time.Duration) {
 			continue
 		}
 		var latest time.Time
-		mo.watch.Lock()
-		for _, name := range mo.watch.View.Series(run.Run, "") {
-			if refused := mo.watch.View.Record(name).LastRefusal(); refused.After(latest) {
+		view := mo.watch.Snapshot(run.Run)
+		for _, name := range view.Series(run.Run, "") {
+			if refused := view.Record(name).LastRefusal(); refused.After(latest) {
 				latest = refused // a gap has only the time of its first
 			}
-			stream := mo.watch.View.Stream(name)
+			stream := view.Stream(name)
 			for _, gap := range slices.Concat(stream.Unsaved, stream.LostBeyondEnd) {
 				if gap.LostAt.After(latest) {
 					latest = gap.LostAt
 				}
 			}
 		}
-		mo.watch.Unlock()
 		ages = append(ages, clock.Now().Sub(latest))
 	}
 	return ages

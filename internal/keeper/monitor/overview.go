@@ -58,9 +58,7 @@ func (mo *Monitor) GetFailures(w http.ResponseWriter, r *http.Request, t request
 		return err
 	}
 	plan, record := mo.db.Plan(t.Run, t.Pass).WithStreams(mo.watch.StreamsOf(t.Run)), mo.watch.RunRecord(t.Run)
-	mo.watch.Lock()
-	owed := mo.watch.View.Owed(t.Run)
-	mo.watch.Unlock()
+	owed := mo.watch.Snapshot(t.Run).Owed(t.Run)
 	failures := web.Failures{Tasks: []web.Task{}}
 	for _, group := range mo.tasks.GroupsOf(t.Run, t.Pass) {
 		outputs := frame.Series{Run: t.Run, Pass: t.Pass, Stream: group}
@@ -76,20 +74,19 @@ func (mo *Monitor) GetFailures(w http.ResponseWriter, r *http.Request, t request
 func (mo *Monitor) mapOf(run uint64, view frame.Range) *web.Map {
 	var streams []web.Stream
 	cancelled := mo.db.Control(run, frame.Prompt).Cancelled
-	mo.watch.Lock()
-	record, _ := mo.watch.View.Run(run)
-	for _, name := range mo.watch.RawSeries(run) {
-		s := web.Stream{Name: name.Stream, Summary: mo.watch.View.Summary(name), Cancelled: cancelled}
-		s.AtSite = [2]frame.Set{s.KeptHere(), mo.watch.View.NotOwedThere(name)}
+	facts := mo.watch.Snapshot(run)
+	record, _ := facts.Run(run)
+	for _, name := range facts.RawSeries(run) {
+		s := web.Stream{Name: name.Stream, Summary: facts.Summary(name), Cancelled: cancelled}
+		s.AtSite = [2]frame.Set{s.KeptHere(), facts.NotOwedThere(name)}
 		if mo.Self.Location != mo.Config.Sites[0] {
-			s.AtSite = [2]frame.Set{mo.watch.View.NotOwedThere(name), s.KeptHere()}
+			s.AtSite = [2]frame.Set{facts.NotOwedThere(name), s.KeptHere()}
 		}
 		s.Done, s.Failed = mo.tasks.PromptResults(name)
 		if !s.Lost.Empty() {
-			s.Unsaved = mo.watch.View.Stream(name).Unsaved
+			s.Unsaved = facts.Stream(name).Unsaved
 		}
 		streams = append(streams, s)
 	}
-	mo.watch.Unlock()
 	return web.NewMap(run, record, streams, view)
 }

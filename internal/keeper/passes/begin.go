@@ -49,13 +49,11 @@ func (m *Manager) describe(r *http.Request, t request.Target) (client.Pass, erro
 		return pass, wire.Errorf(http.StatusServiceUnavailable, "cannot count the pass's failures: %v", err)
 	}
 	if pass.Abridged || len(lineage.RedosOf(t.Pass, m.db.Passes(t.Run))) > 0 {
-		m.watch.Lock()
 		now := m.progress.Count(begun)
 		pass.PassSpec, pass.Abridged = now.PassSpec, false
 		if now.Done == pass.Done && now.Suspect == pass.Suspect {
 			pass.Failed = now.Failed
 		}
-		m.watch.Unlock()
 	}
 	pass.Only = begun.Only // too long for a list of passes
 	inquiry := m.lineage.Inquire(t.Run)
@@ -117,9 +115,7 @@ func (m *Manager) BeginPass(w http.ResponseWriter, r *http.Request, t request.Ta
 		return wire.Errorf(http.StatusConflict, "pass %s over run %d began with other keys: choose a new name", t.Pass,
 			t.Run)
 	}
-	m.watch.Lock()
 	pass := m.progress.Count(begun)
-	m.watch.Unlock()
 	pass = m.progress.WithWorkers(pass)
 	if fresh {
 		return wire.WriteJSON(w, http.StatusCreated, pass)

@@ -140,11 +140,10 @@ func (m *Manager) secureNewest(ctx context.Context, run uint64, path string) (no
 
 // keepsUpWith reports whether this site has at least half of the frames that the sites have of a run.
 func (m *Manager) keepsUpWith(run uint64) bool {
-	m.watch.Lock()
-	defer m.watch.Unlock()
+	view := m.watch.Snapshot(run)
 	here, lacking := 0, 0
-	for _, s := range m.watch.RawSeries(run) {
-		summary := m.watch.View.Summary(s)
+	for _, s := range view.RawSeries(run) {
+		summary := view.Summary(s)
 		here, lacking = here+summary.Here.Len(), lacking+summary.There.Minus(summary.Here).Len()
 	}
 	return here > 0 && here >= lacking

@@ -9,6 +9,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
@@ -24,12 +25,11 @@ func (m *Manager) RedoOutputs(ctx context.Context) {
 			passes, due := m.db.Passes(pass.Run), lineage.FrameSets{}
 			for _, stream := range m.tasks.GroupsOf(pass.Run, pass.Name) {
 				outputs := frame.Series{Run: pass.Run, Pass: pass.Name, Stream: stream}
-				m.watch.Lock()
-				frames, lost := m.lineage.Unreplaced(outputs), m.watch.View.Summary(outputs).Lost
-				unreadable[outputs] = frames.Minus(m.leftToOtherSite(pass, passes, outputs, frames)).
-					Minus(m.lackFrames(outputs))
+				view := m.watch.Snapshot(pass.Run)
+				frames, lost := m.lineage.Unreplaced(view, outputs), view.Summary(outputs).Lost
+				unreadable[outputs] = frames.Minus(m.leftToOtherSite(view, pass, passes, outputs, frames)).
+					Minus(m.lackFrames(view, outputs))
 				due[outputs] = frames.Intersect(lost)
-				m.watch.Unlock()
 				if waitedOut {
 					due[outputs] = due[outputs].Union(unreadable[outputs].Intersect(watched[outputs]))
 				}
@@ -64,9 +64,9 @@ func (m *Manager) CountOverturned(ctx context.Context) {
 }
 
 // lackFrames is the tasks that read a frame which exists, and is out of reach. A redo of those could run only once the
-// frame is back, and their outputs mostly come back with it. The caller holds the view's lock.
-func (m *Manager) lackFrames(outputs frame.Series) (tasks frame.Set) {
-	plan, view := m.db.Plan(outputs.Run, outputs.Pass), m.watch.View
+// frame is back, and their outputs mostly come back with it.
+func (m *Manager) lackFrames(view *catalog.Facts, outputs frame.Series) (tasks frame.Set) {
+	plan := m.db.Plan(outputs.Run, outputs.Pass)
 	for _, source := range plan.Sources(outputs.Stream) {
 		if source.Raw() {
 			sent := view.Record(source).Seen.Minus(view.Summary(source).Lost)
@@ -78,15 +78,15 @@ func (m *Manager) lackFrames(outputs frame.Series) (tasks frame.Set) {
 
 // leftToOtherSite is those of a pass's unreadable outputs that the other site has made while the sites are apart: no
 // store has been heard to have them. If its stores fail, its own keeper sees that. Only outputs that another pass reads
-// are made again here, and only once, since the other site may take up each redo. The caller holds the view's lock.
+// are made again here, and only once, since the other site may take up each redo.
 func (m *Manager) leftToOtherSite(
-	pass client.Pass, passes []results.Pass, outputs frame.Series, unreadable frame.Set,
+	view *catalog.Facts, pass client.Pass, passes []results.Pass, outputs frame.Series, unreadable frame.Set,
 ) frame.Set {
 	isInput := slices.ContainsFunc(passes, func(p results.Pass) bool { return p.Input == pass.Name })
 	if isInput && pass.Redoes == "" || !m.watch.Apart() {
 		return nil
 	}
-	for _, h := range m.watch.View.Holders(outputs) {
+	for _, h := range view.Holders(outputs) {
 		unreadable = unreadable.Minus(h.Good()).Minus(h.Marked[frame.Pending]).Minus(h.Offline)
 	}
 	return unreadable

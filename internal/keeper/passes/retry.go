@@ -28,9 +28,7 @@ func (m *Manager) RetrySuspects(ctx context.Context) {
 		mended := m.tasks.Dispatcher.Mended()
 		for _, run := range m.progress.Summaries() {
 			recovered := slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return p.Recovered > 0 })
-			m.watch.Lock()
-			late := m.watch.View.LateFrames(run.Run)
-			m.watch.Unlock()
+			late := m.watch.Snapshot(run.Run).LateFrames(run.Run)
 			for _, pass := range run.Passes {
 				var err error
 				if pass.Suspect > 0 && slices.Contains(mended, dispatch.PassID{Run: pass.Run, Name: pass.Name}) {

@@ -29,11 +29,9 @@ func (m *Manager) ChooseSpares(ctx context.Context) {
 		before := since
 		since = map[awaitedFile]time.Time{}
 		for w := range m.awaitedFiles {
-			m.watch.Lock()
 			if w.pass == frame.Prompt && !m.watch.Apart() {
 				since[w] = cmp.Or(before[w], time.Now())
 			}
-			m.watch.Unlock()
 			overdue := !since[w].IsZero() && time.Since(since[w]) >= timing.UnknownWait(m.Config.Now().Deadline)
 			if !overdue && !m.watch.OutputLost(w.file) {
 				continue

@@ -8,15 +8,16 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 // notes says where a prompt pass has had to do without the newest calibration.
-func (tr *Tracker) notes(p results.Pass) (notes []string) {
+func (tr *Tracker) notes(view *catalog.Facts, p results.Pass) (notes []string) {
 	if p.Name != frame.Prompt {
 		return nil
 	}
-	rolling, owed := tr.db.Rolling(p), tr.watch.View.Owed(p.Run)("")
+	rolling, owed := tr.db.Rolling(p), view.Owed(p.Run)("")
 	for _, name := range slices.Sorted(maps.Keys(p.Newest)) {
 		if note := p.Newest[name].Note; note != "" {
 			notes = append(notes,
@@ -40,20 +41,19 @@ func (tr *Tracker) notes(p results.Pass) (notes []string) {
 }
 
 // whyNoRollingFile says for which frames no store that answers has a pass's file, or is empty.
-// The caller holds the view's lock.
-func (tr *Tracker) whyNoRollingFile(p results.Pass) string {
+func (tr *Tracker) whyNoRollingFile(view *catalog.Facts, p results.Pass) string {
 	rolling := tr.db.Rolling(p)
 	for _, name := range slices.Sorted(maps.Keys(rolling)) {
 		r, plan := rolling[name], tr.db.PlanOf(p)
 		lacking := r.Lacking(func(s frame.Series) frame.Set {
-			return frame.Span(0, r.Decided).Minus(tr.watch.View.Unreadable(s, frame.Span(0, r.Decided)))
+			return frame.Span(0, r.Decided).Minus(view.Unreadable(s, frame.Span(0, r.Decided)))
 		})
 		waits := func(group string) bool {
 			done, _ := tr.db.Done(frame.Series{Run: p.Run, Pass: p.Name, Stream: group})
-			inRun := lacking.Intersect(frame.Span(0, tr.watch.View.Longest(p.Run)))
+			inRun := lacking.Intersect(frame.Span(0, view.Longest(p.Run)))
 			return !plan.Select(group, plan.Beginning(inRun)).Minus(done).Empty()
 		}
-		if !lacking.Empty() && slices.ContainsFunc(plan.GroupNames(tr.watch.Streams(p.Run)), waits) {
+		if !lacking.Empty() && slices.ContainsFunc(plan.GroupNames(view.Streams(p.Run)), waits) {
 			return fmt.Sprintf("its file %s cannot be read for the frames %.200s: it is an output of pass %s",
 				name, lacking, r.Source.Name)
 		}

@@ -58,19 +58,19 @@ func (tr *Tracker) OwnersParts() map[string]float32 {
 // outputBytes gives, by pass, the size of one copy of each of a run's outputs that the stores have. It goes by the mean
 // size of all copies, so it is exact only while each output has equally many. The map must not be changed.
 func (tr *Tracker) outputBytes(run uint64) map[string]int64 {
-	tr.watch.Lock()
-	defer tr.watch.Unlock()
-	_, version := tr.watch.View.Run(run)
-	if known := tr.outputSizes[run]; known.version == version {
+	view := tr.watch.Snapshot(run)
+	_, version := view.Run(run)
+	cache := tr.cacheOf(run)
+	if known := cache.sizes.Load(); known != nil && known.version == version {
 		return known.byPass
 	}
 	byPass := map[string]int64{}
-	for name := range tr.watch.View.AllSeries(run) {
+	for name := range view.AllSeries(run) {
 		if name.Discardable() {
-			s := tr.watch.View.Summary(name)
+			s := view.Summary(name)
 			byPass[name.Pass] += s.MeanSize * int64(s.Here.Union(s.There).Len())
 		}
 	}
-	tr.outputSizes[run] = outputSizes{version, byPass}
+	cache.sizes.Store(&outputSizes{version, byPass})
 	return byPass
 }

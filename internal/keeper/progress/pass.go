@@ -10,6 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
@@ -18,9 +19,13 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// Count counts a pass's results against the catalog. The caller holds the view's lock.
+// Count counts a pass's results against the catalog.
 func (tr *Tracker) Count(p results.Pass) client.Pass {
-	record, _ := tr.watch.View.Run(p.Run)
+	return tr.count(tr.watch.SnapshotWithResults(p.Run), p)
+}
+
+func (tr *Tracker) count(view *catalog.Facts, p results.Pass) client.Pass {
+	record, _ := view.Run(p.Run)
 	control, waiting := tr.db.Control(p.Run, p.Name), ""
 	if _, begun := tr.db.Pass(p.Run, p.Name); !begun {
 		p = tr.tasks.PromptOf(p.Run, record)
@@ -29,7 +34,7 @@ func (tr *Tracker) Count(p results.Pass) client.Pass {
 	pass := client.Pass{
 		Run: p.Run, Name: p.Name, ProgramID: control.ProgramID, AcceptFailures: control.AcceptFailures,
 		Discarded: control.Discarded, Owner: p.Owner,
-		PassSpec: p.PassSpec, Notes: tr.notes(p),
+		PassSpec: p.PassSpec, Notes: tr.notes(view, p),
 	}
 	pass.Only = nil // see getPass
 
@@ -37,15 +42,15 @@ func (tr *Tracker) Count(p results.Pass) client.Pass {
 		return setAsideAs(pass, control, err)
 	}
 
-	plan := tr.db.PlanOf(p).WithStreams(tr.watch.Streams(p.Run))
-	cure := tr.countResults(&pass, plan, record)
+	plan := tr.db.PlanOf(p).WithStreams(view.Streams(p.Run))
+	cure := tr.countResults(view, &pass, plan, record)
 	if control.Discarded { // nobody is to be alarmed, and nothing is to be made again
 		pass.OutputsLost, pass.OutputsUnreadable = 0, 0
 	}
 	unaccounted := 0
 	if p.Gathers() { // its tasks do without frames, so it may have all its results before each frame is accounted for
-		for _, raw := range tr.watch.RawSeries(p.Run) {
-			summary := tr.watch.View.Summary(raw)
+		for _, raw := range view.RawSeries(p.Run) {
+			summary := view.Summary(raw)
 			lost, _ := plan.Reads(raw.Stream, summary.Lost.Minus(summary.BeyondEnd))
 			unknown, _ := plan.Reads(
 				raw.Stream,
@@ -59,8 +64,8 @@ func (tr *Tracker) Count(p results.Pass) client.Pass {
 	pass.Conflict = pass.Stalled != "" && !control.Cancelled
 	pass.Stalled = cmp.Or(pass.Stalled, tr.conflictAbove(p, record))
 	pass.Incomplete = whyIncomplete(pass, control, record, unaccounted)
-	tr.noteUnknown(&pass, plan, record)
-	tr.noteAwaited(&pass)
+	tr.noteUnknown(view, &pass, plan, record)
+	tr.noteAwaited(view, &pass)
 	switch {
 	case pass.Incomplete == "":
 		pass.State, pass.Complete = client.Complete, true
@@ -73,10 +78,10 @@ func (tr *Tracker) Count(p results.Pass) client.Pass {
 	case cure != "":
 		pass.State = client.Stalled
 		pass.Stalled = "outputs cannot be read, and their redo failed or was cancelled; to try again: `" + cure + "`"
-	case tr.tasks.TooLarge(plan, record) != nil:
-		pass.State, pass.Stalled = client.Stalled, tr.tasks.TooLarge(plan, record).Error()
-	case tr.whyNoInput(plan, record) != "":
-		pass.State, pass.Stalled = client.Stalled, tr.whyNoInput(plan, record)
+	case tr.tasks.TooLarge(view, plan, record) != nil:
+		pass.State, pass.Stalled = client.Stalled, tr.tasks.TooLarge(view, plan, record).Error()
+	case tr.whyNoInput(view, plan, record) != "":
+		pass.State, pass.Stalled = client.Stalled, tr.whyNoInput(view, plan, record)
 	default:
 		pass.State, pass.Waiting = client.Running, waiting
 	}
@@ -84,16 +89,16 @@ func (tr *Tracker) Count(p results.Pass) client.Pass {
 }
 
 // noteUnknown says so if a pass has done all that it can without the frames of a silent buffer.
-func (tr *Tracker) noteUnknown(pass *client.Pass, plan task.Plan, record inventory.RunRecord) {
+func (tr *Tracker) noteUnknown(view *catalog.Facts, pass *client.Pass, plan task.Plan, record inventory.RunRecord) {
 	if !record.Ended || pass.Stalled != "" || tr.db.Control(pass.Run, pass.Name).Cancelled {
 		return
 	}
 	unknown := 0
-	for _, raw := range tr.watch.RawSeries(pass.Run) {
-		read, _ := plan.Reads(raw.Stream, tr.watch.View.Overdue(raw))
+	for _, raw := range view.RawSeries(pass.Run) {
+		read, _ := plan.Reads(raw.Stream, view.Overdue(raw))
 		unknown += read.Len()
 	}
-	if unknown > 0 && pass.OutputsUnreadable == 0 && pass.Done+tr.tasks.Stranded(plan) >= pass.Due {
+	if unknown > 0 && pass.OutputsUnreadable == 0 && pass.Done+tr.tasks.Stranded(view, plan) >= pass.Due {
 		pass.Unknown = unknown
 		pass.Incomplete = fmt.Sprintf("%d frames are neither stored nor recorded as lost, since a buffer is silent. "+
 			"The pass has gone on without them, and takes them up by itself if they come; `butterfly gaps %d` "+
@@ -102,8 +107,8 @@ func (tr *Tracker) noteUnknown(pass *client.Pass, plan task.Plan, record invento
 }
 
 // noteAwaited keeps a pass from being complete while a machine may have frames that would add to its run.
-func (tr *Tracker) noteAwaited(pass *client.Pass) {
-	machine, overdue := tr.watch.View.Awaited(pass.Run)
+func (tr *Tracker) noteAwaited(view *catalog.Facts, pass *client.Pass) {
+	machine, overdue := view.Awaited(pass.Run)
 	if machine == "" || pass.Incomplete != "" {
 		return
 	}
@@ -116,25 +121,30 @@ func (tr *Tracker) noteAwaited(pass *client.Pass) {
 }
 
 // countResults fills in a pass's counts. It returns the command that redoes outputs whose redo was given up, if any.
-func (tr *Tracker) countResults(pass *client.Pass, plan task.Plan, record inventory.RunRecord) (cure string) {
+func (tr *Tracker) countResults(
+	view *catalog.Facts,
+	pass *client.Pass,
+	plan task.Plan,
+	record inventory.RunRecord,
+) (cure string) {
 	p, unheardOf := plan.Pass, 0
 	redos := lineage.RedosOf(p.Name, tr.db.Passes(p.Run))
 	known := func(stream string) uint32 {
-		return tr.watch.View.Summary(frame.Series{Run: p.Run, Stream: stream}).Known
+		return view.Summary(frame.Series{Run: p.Run, Stream: stream}).Known
 	}
-	owed := task.Owed(tr.watch.View.Owed(p.Run))
+	owed := task.Owed(view.Owed(p.Run))
 	if !record.Ended {
 		owed = plan.InWholeSpans(owed, known)
 	}
-	for _, group := range plan.GroupNames(tr.watch.Streams(p.Run)) {
+	for _, group := range plan.GroupNames(view.Streams(p.Run)) {
 		outputs := frame.Series{Run: p.Run, Pass: p.Name, Stream: group}
 		selected := plan.Tasks(group, owed)
 		done, failed := tr.db.Done(outputs)
 		if record.Ended { // a forced end leaves results beyond it, which are no part of the pass
 			done, failed = done.Intersect(selected), failed.Intersect(selected)
 		}
-		lost := selected.Intersect(tr.lineage.FramesLost(outputs)).Minus(done)
-		unreadable := tr.lineage.Unreplaced(outputs)
+		lost := selected.Intersect(tr.lineage.FramesLost(view, outputs)).Minus(done)
+		unreadable := tr.lineage.Unreplaced(view, outputs)
 		pass.Due += selected.Minus(lost).Union(done).Len()
 		pass.Done += done.Len()
 		suspects := tr.db.Suspects(outputs)
@@ -143,14 +153,14 @@ func (tr *Tracker) countResults(pass *client.Pass, plan task.Plan, record invent
 		pass.Suspect += failed.Intersect(suspects.Open).Len()
 		pass.Recovered += failed.Intersect(suspects.Recovered).Len()
 		pass.Lost += lost.Len()
-		pass.OutputsLost += tr.watch.View.Summary(outputs).Lost.Minus(failed).Len() // a failure has only a log
+		pass.OutputsLost += view.Summary(outputs).Lost.Minus(failed).Len() // a failure has only a log
 		pass.OutputsUnreadable += unreadable.Len()
-		unheardOf += unreadable.Intersect(tr.watch.View.JustCommitted(outputs)).Len()
+		unheardOf += unreadable.Intersect(view.JustCommitted(outputs)).Len()
 		if unreadable.Empty() {
 			continue
 		}
 		for _, redo := range redos {
-			if givenUp := tr.lineage.GivenUp(redo, group, unreadable); !givenUp.Empty() {
+			if givenUp := tr.lineage.GivenUp(view, redo, group, unreadable); !givenUp.Empty() {
 				cure = lineage.RedoCommand(p.Run, p.Name, group, plan.Spans(givenUp[:1]))
 			}
 		}
@@ -185,19 +195,19 @@ func (tr *Tracker) conflictAbove(p results.Pass, run inventory.RunRecord) string
 }
 
 // whyNoInput says which pass further up a chain will get no more results, or is empty.
-func (tr *Tracker) whyNoInput(p task.Plan, run inventory.RunRecord) string {
+func (tr *Tracker) whyNoInput(view *catalog.Facts, p task.Plan, run inventory.RunRecord) string {
 	if p.Input == "" {
-		return tr.whyNoRollingFile(p.Pass)
+		return tr.whyNoRollingFile(view, p.Pass)
 	}
 	switch input := p.InputPlan(); {
 	case tr.db.Control(p.Run, p.Input).Cancelled:
 		return fmt.Sprintf(
 			"it depends on pass %s, which was cancelled, so only tasks that have their inputs will get a result",
 			p.Input)
-	case tr.tasks.TooLarge(input, run) != nil:
-		return fmt.Sprintf("it depends on pass %s, in which %v", p.Input, tr.tasks.TooLarge(input, run))
+	case tr.tasks.TooLarge(view, input, run) != nil:
+		return fmt.Sprintf("it depends on pass %s, in which %v", p.Input, tr.tasks.TooLarge(view, input, run))
 	default:
-		return tr.whyNoInput(input, run)
+		return tr.whyNoInput(view, input, run)
 	}
 }
 

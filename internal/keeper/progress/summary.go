@@ -4,21 +4,38 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 )
 
-// A runSummary is what clients are told of a run. It is kept until the view of the run changes, since hundreds of them
-// ask the same.
+// A runSummary is what clients are told of one version of a run. It never changes.
 type runSummary struct {
-	version uint64 // 0 once its passes have changed
+	version uint64
 	run     *client.Run
-	began   time.Time
 	next    time.Time // the next is not made before this; see summed
+}
+
+// A runCache keeps what has been worked out of a run until that changes, since hundreds of clients ask the same.
+type runCache struct {
+	summing chan struct{} // a semaphore: one summary is made at a time
+	summary atomic.Pointer[runSummary]
+	sizes   atomic.Pointer[outputSizes]
+}
+
+func (tr *Tracker) cacheOf(run uint64) *runCache {
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	if tr.caches[run] == nil {
+		tr.caches[run] = &runCache{summing: make(chan struct{}, 1)}
+		tr.caches[run].summary.Store(&runSummary{})
+	}
+	return tr.caches[run]
 }
 
 // slowSummary is the time from which making a run's summary is worth pacing.
@@ -60,13 +77,26 @@ func (tr *Tracker) SummariesOf(ids []uint64) []client.Run {
 
 // Summary sums up a run and its passes.
 func (tr *Tracker) Summary(id uint64) (client.Run, error) {
-	tr.watch.Lock()
-	summed := tr.summed(id, tr.sumUp)
+	summed := tr.summed(id, tr.watch.SnapshotWithResults, tr.sumUp)
 	if summed == nil {
-		tr.watch.Unlock()
 		return client.Run{}, tr.watch.UnheardOf(id)
 	}
 	run := *summed
+	if !run.Deleted.IsZero() {
+		tr.noteGrace(&run)
+	}
+	run.Passes = slices.Clone(run.Passes)
+	for i, pass := range run.Passes {
+		run.Passes[i] = tr.WithWorkers(pass)
+	}
+	return run, nil
+}
+
+// noteGrace says for how long a deleted run can be undeleted, and what its purge waits for.
+func (tr *Tracker) noteGrace(run *client.Run) {
+	id := run.Run
+	tr.watch.Lock()
+	defer tr.watch.Unlock()
 	record, _ := tr.watch.View.Run(id)
 	if record.Deletion.InGrace {
 		run.GraceSeconds = tr.purger.GraceLeft(id, record.Deletion).Seconds()
@@ -79,61 +109,48 @@ func (tr *Tracker) Summary(id uint64) (client.Run, error) {
 		}
 		run.PurgeWaits = tr.purger.WhyNotPurged(id, record.Deletion)
 	}
-	tr.watch.Unlock()
-
-	run.Passes = slices.Clone(run.Passes)
-	for i, pass := range run.Passes {
-		run.Passes[i] = tr.WithWorkers(pass)
-	}
-	return run, nil
 }
 
-// summed is a summary that has all that the keeper knew when it was asked, or nil if there is no such run. The caller
-// holds the view's lock, which this may let go meanwhile.
+// summed is a summary that has all that the keeper knew when it was asked, or nil if there is no such run.
 //
 // That of a live run with many passes is slow to make, and out of date at once. So making it takes about a quarter
 // of the time at most, however many ask, and all who have waited get the same.
-func (tr *Tracker) summed(id uint64, sumUp func(uint64) *client.Run) *client.Run {
-	for asked := time.Now(); ; {
-		tr.watch.HearResults()
-		_, version := tr.watch.View.Run(id)
-		last, now := tr.runSummaries[id], time.Now()
-		switch {
-		case version == 0:
-			return nil
-		case last.version == version || last.began.After(asked):
-			return last.run
-		case now.Before(last.next):
-			tr.watch.Unlock()
-			time.Sleep(last.next.Sub(now))
-			tr.watch.Lock()
-			continue
-		}
-		made := runSummary{version: version, run: sumUp(id), began: now}
-		if took := time.Since(now); took > slowSummary {
-			made.next = time.Now().Add(min(3*took, time.Second))
-		}
-		tr.runSummaries[id] = made
-		return made.run
+func (tr *Tracker) summed(
+	id uint64, snapshot func(uint64) *catalog.Facts, sumUp func(*catalog.Facts, uint64) *client.Run,
+) *client.Run {
+	_, asked := snapshot(id).Run(id)
+	if asked == 0 {
+		return nil
 	}
+	cache := tr.cacheOf(id)
+	if last := cache.summary.Load(); last.version >= asked {
+		return last.run
+	}
+	cache.summing <- struct{}{}
+	defer func() { <-cache.summing }()
+	last := cache.summary.Load()
+	if last.version >= asked {
+		return last.run
+	}
+	time.Sleep(time.Until(last.next))
+
+	view, began := snapshot(id), time.Now()
+	made := &runSummary{run: sumUp(view, id)}
+	_, made.version = view.Run(id)
+	if took := time.Since(began); took > slowSummary {
+		made.next = time.Now().Add(min(3*took, time.Second))
+	}
+	cache.summary.Store(made)
+	return made.run
 }
 
-// Outdate notes that a run's passes have changed, which the view's version does not show. The caller holds the view's
-// lock.
-func (tr *Tracker) Outdate(run uint64) {
-	if s, made := tr.runSummaries[run]; made {
-		s.version = 0
-		tr.runSummaries[run] = s
-	}
-}
-
-// sumUp counts a run's frames. The caller holds the view's lock.
-func (tr *Tracker) sumUp(id uint64) *client.Run {
-	record, _ := tr.watch.View.Run(id)
+// sumUp counts a run's frames.
+func (tr *Tracker) sumUp(view *catalog.Facts, id uint64) *client.Run {
+	record, _ := view.Run(id)
 	here, there := tr.Self.Location, tr.Config.OtherSite(tr.Self.Location)
 	run := &client.Run{
 		Run: id, Opened: watch.MilliTime(record.Opened), Ended: record.Ended, Frames: record.Frames,
-		Settled: tr.watch.View.Settled(id),
+		Settled: view.Settled(id),
 		Owed:    map[string]int{here: 0, there: 0}, OwedBytes: map[string]int64{here: 0, there: 0},
 		Passes: []client.Pass{}, OverruledEnds: record.Overruled,
 		Queued: record.Awaits(inventory.Open) || record.Awaits(inventory.End),
@@ -142,7 +159,7 @@ func (tr *Tracker) sumUp(id uint64) *client.Run {
 		run.Deleted, run.Purged = watch.MilliTime(record.Deletion.At), record.Purged()
 		run.Removed = record.Deletion.RemovedWithProof()
 		run.Archive, run.LateFrames = record.Deletion.Archive, map[string]string{}
-		for stream, frames := range tr.watch.View.Late(id) {
+		for stream, frames := range view.Late(id) {
 			run.Late, run.LateFrames[stream] = run.Late+frames.Len(), frames.String()
 		}
 	}
@@ -151,20 +168,20 @@ func (tr *Tracker) sumUp(id uint64) *client.Run {
 	if record.Period != 0 {
 		run.Period = record.Period.String()
 	}
-	for _, name := range tr.watch.View.Series(id, "") {
-		s := tr.watch.View.Summary(name)
+	for _, name := range view.Series(id, "") {
+		s := view.Summary(name)
 		run.Known += s.Expected().Len()
 		run.Saved += s.Saved.Minus(s.BeyondEnd).Len()
 		run.Held += s.Held.Minus(s.BeyondEnd).Len()
 		run.Buffered += s.Buffered.Minus(s.BeyondEnd).Len()
 		run.Lost += s.Lost.Minus(s.BeyondEnd).Len()
-		run.Destroyed += s.Lost.Intersect(tr.watch.View.Record(name).Saved).Len()
+		run.Destroyed += s.Lost.Intersect(view.Record(name).Saved).Len()
 		run.BeyondEnd += s.BeyondEnd.Minus(s.Lost).Len()
 		run.LostBeyondEnd += s.BeyondEnd.Intersect(s.Lost).Len()
 		run.Vanished += s.Vanished.Len()
 		run.Rejected += s.Rejected.Len()
-		exists := tr.watch.View.Record(name).Seen.Minus(s.Lost)
-		for site, has := range map[string]frame.Set{here: s.KeptHere(), there: tr.watch.View.NotOwedThere(name)} {
+		exists := view.Record(name).Seen.Minus(s.Lost)
+		for site, has := range map[string]frame.Set{here: s.KeptHere(), there: view.NotOwedThere(name)} {
 			owed := exists.Minus(has).Len()
 			run.Owed[site] += owed
 			run.OwedBytes[site] += int64(owed) * s.MeanSize
@@ -172,7 +189,7 @@ func (tr *Tracker) sumUp(id uint64) *client.Run {
 	}
 	if !record.Deleted() {
 		for _, pass := range tr.db.PassesWithPrompt(id) {
-			run.Passes = append(run.Passes, abridged(tr.Count(pass)))
+			run.Passes = append(run.Passes, abridged(tr.count(view, pass)))
 		}
 	}
 	return run

@@ -9,30 +9,25 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
-	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 )
 
 // Each summary takes 100 ms to make, and its run changes before every request.
 func TestASlowSummaryIsPacedAndNeverStale(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := &cluster.Config{Sites: [2]string{"ridgeway", "corbel"}}
-		tr := &Tracker{
-			watch: &watch.Watcher{View: catalog.NewView(config, "ridgeway")}, runSummaries: map[uint64]runSummary{},
-		}
-		tr.watch.View.MergeRun(1, inventory.RunRecord{Opened: 1})
+		tr, view := &Tracker{caches: map[uint64]*runCache{}}, catalog.NewView(config, "ridgeway")
+		view.MergeRun(1, inventory.RunRecord{Opened: 1})
 		changes, made := 0, 0
-		sumUp := func(uint64) *client.Run {
+		sumUp := func(*catalog.Facts, uint64) *client.Run {
 			made++
 			run := &client.Run{Known: changes}
 			time.Sleep(100 * time.Millisecond)
 			return run
 		}
 		ask := func() {
-			tr.watch.Lock()
-			defer tr.watch.Unlock()
 			changes++
-			tr.Outdate(1)
-			if want := changes; tr.summed(1, sumUp).Known < want {
+			view.TouchRun(1)
+			if want := changes; tr.summed(1, view.Snapshot, sumUp).Known < want {
 				t.Error("a summary lacks what was known when it was asked for")
 			}
 		}

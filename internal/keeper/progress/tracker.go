@@ -2,6 +2,8 @@
 package progress
 
 import (
+	"sync"
+
 	"github.com/halcyon-daq/butterfly/internal/keeper/deletion"
 	"github.com/halcyon-daq/butterfly/internal/keeper/farm"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
@@ -26,9 +28,8 @@ type Tracker struct {
 	// WhyNotBack, if set, says what delays the recall of a run's frames.
 	WhyNotBack func(run uint64) string
 
-	// runSummaries goes out of date in the same step as the view changes, so the view's lock guards it.
-	runSummaries map[uint64]runSummary
-	outputSizes  map[uint64]outputSizes // likewise
+	mu     sync.Mutex
+	caches map[uint64]*runCache
 }
 
 // New makes a keeper's Tracker.
@@ -39,6 +40,6 @@ func New(
 	return &Tracker{
 		Node: watcher.Node, watch: watcher, db: db,
 		locator: locator, lineage: judge, tasks: board, farm: workers, purger: purger,
-		runSummaries: map[uint64]runSummary{}, outputSizes: map[uint64]outputSizes{},
+		caches: map[uint64]*runCache{},
 	}
 }

@@ -113,15 +113,14 @@ func (m *Manager) toProve(
 	ctx context.Context, run bundle.Run, stream string,
 ) (req proofRequest, stored inventory.Extent, _ error) {
 	req.Run, req.Series = run, frame.Series{Run: run.Number, Stream: stream}
-	m.watch.Lock()
-	s := m.watch.View.Summary(req.Series)
+	view := m.watch.Snapshot(run.Number)
+	s := view.Summary(req.Series)
 	evicted := s.ArchivedHere.Union(s.ArchivedThere)
-	for _, h := range m.watch.View.Holders(req.Series) {
+	for _, h := range view.Holders(req.Series) {
 		if h.Up && h.Role == cluster.Store {
 			evicted = evicted.Minus(h.Good())
 		}
 	}
-	m.watch.Unlock()
 	req.Frames = s.Expected().Union(s.BeyondEnd).Minus(s.Lost)
 	inStores := func(*catalog.Summary) frame.Set { return req.Frames.Minus(evicted) }
 	err := m.gather(ctx, run, req.Series, EveryFrame, m.Config.Sites[:], inStores, func(g Gathered) error {

@@ -34,9 +34,7 @@ func (m *Manager) BundledRun(ctx context.Context, id uint64) (bundle.Run, error)
 	if err != nil {
 		return bundle.Run{}, err
 	}
-	m.watch.Lock()
-	settled := summary.Settled || m.watch.View.SettledButForOverdue(id)
-	m.watch.Unlock()
+	settled := summary.Settled || m.watch.Snapshot(id).SettledButForOverdue(id)
 	if !settled || summary.Purged {
 		return bundle.Run{}, wire.Errorf(http.StatusConflict,
 			"run %d has no bundles yet: it is open, or has frames that are neither saved nor lost", id)
@@ -65,13 +63,12 @@ func (m *Manager) describe(ctx context.Context, summary client.Run, final bool) 
 
 // joined is the length of each stream that a run did not begin with, or that has an extent of its own.
 func (m *Manager) joined(id uint64) map[string]uint32 {
-	m.watch.Lock()
-	defer m.watch.Unlock()
-	record, _ := m.watch.View.Run(id)
+	view := m.watch.Snapshot(id)
+	record, _ := view.Run(id)
 	lengths := map[string]uint32{}
-	for _, name := range m.watch.View.Series(id, "") {
+	for _, name := range view.Series(id, "") {
 		if _, bounded := record.Bounds[name.Stream]; bounded || record.Joins(name.Stream) {
-			lengths[name.Stream] = m.watch.View.Summary(name).Known
+			lengths[name.Stream] = view.Summary(name).Known
 		}
 	}
 	return lengths
@@ -99,9 +96,8 @@ func (m *Manager) Gather(ctx context.Context, name frame.Series, r frame.Range, 
 	if err != nil {
 		return err
 	}
-	m.watch.Lock()
-	s, overdue := m.watch.View.Summary(name), m.watch.View.Overdue(name)
-	m.watch.Unlock()
+	view := m.watch.Snapshot(name.Run)
+	s, overdue := view.Summary(name), view.Overdue(name)
 	if !s.ArchivedHere.Union(s.ArchivedThere).Minus(s.Here).Minus(s.There).Empty() {
 		return cmp.Or(m.watch.ConfirmArchived(ctx, name.Run), wire.Errorf(http.StatusConflict,
 			"%s is archived, and in no store: `butterfly run recall %d` brings it back", name, name.Run))
@@ -146,8 +142,8 @@ func (m *Manager) gather(
 		frames frame.Set
 	}
 	var holdings []holding
-	m.watch.Lock()
-	summary, holders := m.watch.View.Summary(name), m.watch.View.Holders(name)
+	view := m.watch.Snapshot(name.Run)
+	summary, holders := view.Summary(name), view.Holders(name)
 	for _, site := range sites {
 		for _, h := range holders {
 			if h.Location == site && h.Up {
@@ -155,7 +151,6 @@ func (m *Manager) gather(
 			}
 		}
 	}
-	m.watch.Unlock()
 
 	r.To = min(r.To, max(summary.Known, summary.BeyondEnd.End()))
 	frames := min(int64(max(r.To, r.From)-r.From), maxGathered)

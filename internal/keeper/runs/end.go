@@ -110,9 +110,7 @@ func (m *Manager) changeEnd(
 }
 
 func (m *Manager) lossesWouldReturn(run uint64, next inventory.RunRecord) bool {
-	m.watch.Lock()
-	defer m.watch.Unlock()
-	return m.watch.View.LossesWouldReturn(run, next)
+	return m.watch.Snapshot(run).LossesWouldReturn(run, next)
 }
 
 // checkEnd compares an end with what the site has seen. One that is too short is certainly wrong.
@@ -123,7 +121,10 @@ func (m *Manager) checkEnd(run uint64, record inventory.RunRecord, end client.Ru
 	_, version := m.watch.View.Run(run)
 	longest, noRoom := m.watch.View.Longest(run), m.watch.View.CheckRoomToBegin()
 	stream, least := m.watch.View.LongestUnbounded(run)
-	goesByEnd := slices.ContainsFunc(m.watch.Streams(run), func(s string) bool { return record.Bounds[s].To == nil })
+	goesByEnd := slices.ContainsFunc(
+		m.watch.View.Streams(run),
+		func(s string) bool { return record.Bounds[s].To == nil },
+	)
 	m.watch.Unlock()
 	switch {
 	case record.Sequence == 0 && noRoom != nil:

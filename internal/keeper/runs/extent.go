@@ -134,10 +134,9 @@ func describeBounds(b inventory.Bounds) string {
 
 // extentOf is a stream's extent as its frames have widened it. It has no end until it or its run is given one.
 func (m *Manager) extentOf(name frame.Series) client.Extent {
-	m.watch.Lock()
-	defer m.watch.Unlock()
-	record, _ := m.watch.View.Run(name.Run)
-	now := record.Extent(name.Stream, m.watch.View.Offered(name))
+	view := m.watch.Snapshot(name.Run)
+	record, _ := view.Run(name.Run)
+	now := record.Extent(name.Stream, view.Offered(name))
 	if !record.Ended && record.Bounds[name.Stream].To == nil {
 		return client.Extent{From: &now.From}
 	}

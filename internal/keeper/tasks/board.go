@@ -26,8 +26,6 @@ type Board struct {
 
 	// Dispatcher leases the tasks to workers.
 	Dispatcher *leasing.Dispatcher
-	// ProgressChanged is told, under the view's lock, of a run for which TooLarge or Stranded has a new answer.
-	ProgressChanged func(run uint64)
 
 	mailbox *mailbox
 	urgent  atomic.Pointer[[]uint64]                 // runs; see dispatch.Urgent
@@ -86,10 +84,7 @@ func (b *Board) SetReports(reports []dispatch.Report) { b.reports.Store(&reports
 func (b *Board) Reports() []dispatch.Report { return *b.reports.Load() }
 
 // RunChanged has a run's tasks worked out again. The caller holds the view's lock.
-func (b *Board) RunChanged(run uint64) {
-	b.changedRuns[run] = struct{}{}
-	b.lineage.RunChanged(run)
-}
+func (b *Board) RunChanged(run uint64) { b.changedRuns[run] = struct{}{} }
 
 // ViewChanged takes in a change of some series. The caller holds the view's lock, and calls announce without it.
 func (b *Board) ViewChanged(names []frame.Series) (announce func()) {

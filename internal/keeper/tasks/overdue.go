@@ -5,6 +5,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/task"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
@@ -37,7 +38,7 @@ func (b *Board) awaitBuffers(run uint64) {
 	}
 	if overdue != b.overdueIn[run] { // as when the buffer answers again, which changes no version of the view's
 		b.overdueIn[run] = overdue
-		b.ProgressChanged(run)
+		b.watch.View.TouchRun(run)
 	}
 }
 
@@ -51,32 +52,40 @@ func (b *Board) overdueForLater(pass string, raw frame.Series, awaited frame.Set
 	return b.giveUpOn(raw, b.waitFor(waitName(raw, pass), b.watch.View.Unaccounted(raw, awaited), wait))
 }
 
-// absences is the inputs from one of a plan's sources that will not come, and those that wait for overdue frames. The
-// caller holds the view's lock.
-func (b *Board) absences(plan task.Plan, source frame.Series, overdue func(raw frame.Series) frame.Set) task.Supply {
+// absences is the inputs from one of a plan's sources that will not come, and those that wait for overdue frames.
+func (b *Board) absences(
+	view *catalog.Facts,
+	plan task.Plan,
+	source frame.Series,
+	overdue func(raw frame.Series) frame.Set,
+) task.Supply {
 	_, failed := b.db.Done(source)
-	supply := task.Supply{Missing: b.lineage.LostForGood(source).Union(failed)}
+	supply := task.Supply{Missing: b.lineage.LostForGood(view, source).Union(failed)}
 	if source.Raw() {
 		supply.Unknown = overdue(source)
 	} else {
-		supply.Unknown = b.stranded(plan.InputPlan(), source.Stream, overdue)
+		supply.Unknown = b.stranded(view, plan.InputPlan(), source.Stream, overdue)
 	}
 	return supply
 }
 
 // stranded is a group's tasks that have no result, and nothing to read until an overdue frame comes.
-func (b *Board) stranded(plan task.Plan, group string, overdue func(raw frame.Series) frame.Set) frame.Set {
+func (b *Board) stranded(
+	view *catalog.Facts,
+	plan task.Plan,
+	group string,
+	overdue func(raw frame.Series) frame.Set,
+) frame.Set {
 	done, _ := b.db.Done(frame.Series{Run: plan.Run, Pass: plan.Name, Stream: group})
-	return plan.Stranded(group, b.watch.View.Owed(plan.Run), func(source frame.Series) task.Supply {
-		return b.absences(plan, source, overdue)
+	return plan.Stranded(group, view.Owed(plan.Run), func(source frame.Series) task.Supply {
+		return b.absences(view, plan, source, overdue)
 	}).Minus(done)
 }
 
-// Stranded counts the tasks of an ended run's pass that cannot run before a silent buffer answers. The caller holds the
-// view's lock.
-func (b *Board) Stranded(plan task.Plan) (tasks int) {
-	for _, group := range plan.GroupNames(b.watch.Streams(plan.Run)) {
-		tasks += b.stranded(plan, group, b.watch.View.Overdue).Len()
+// Stranded counts the tasks of an ended run's pass that cannot run before a silent buffer answers.
+func (b *Board) Stranded(view *catalog.Facts, plan task.Plan) (tasks int) {
+	for _, group := range plan.GroupNames(view.Streams(plan.Run)) {
+		tasks += b.stranded(view, plan, group, view.Overdue).Len()
 	}
 	return tasks
 }

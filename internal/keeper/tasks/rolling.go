@@ -44,7 +44,7 @@ func (b *Board) decideNext(prompt task.Plan, r task.Rolling) {
 		overdue = awaited
 	}
 	done, failed := b.db.Done(r.Outputs)
-	source := r.Source.WithStreams(b.watch.Streams(prompt.Run))
+	source := r.Source.WithStreams(b.watch.View.Streams(prompt.Run))
 	overdue = overdue.Union(awaited.Minus(source.Tasks(r.Outputs.Stream, b.watch.View.Owed(prompt.Run))))
 	summary := b.watch.View.Summary(r.Outputs)
 	here := summary.Here.Intersect(done)

@@ -91,13 +91,11 @@ func (s site) Closed(ctx context.Context, key frame.Key) int64 {
 		return closed
 	}
 	var holders []*cluster.Node // the store that the frame was read from may have stopped since
-	s.watch.Lock()
-	for _, h := range s.watch.View.Holders(key.Series()) {
+	for _, h := range s.watch.Snapshot(key.Run).Holders(key.Series()) {
 		if h.Up && h.All().Has(key.N) {
 			holders = append(holders, h.Node)
 		}
 	}
-	s.watch.Unlock()
 	return s.closedAt(ctx, key, holders)
 }
 

@@ -51,7 +51,7 @@ func (b *Board) PostTasks() {
 		}
 		for outputs, group := range groups {
 			if (group.TooLarge == nil) != (before[outputs].TooLarge == nil) {
-				b.ProgressChanged(run)
+				b.watch.View.TouchRun(run)
 			}
 			// Which inputs are missing may have changed even if the same tasks are ready.
 			if done, _ := b.db.Done(outputs); !group.Ready.Union(before[outputs].Ready).Minus(done).Empty() {
@@ -76,17 +76,17 @@ func (b *Board) findTasks(run uint64) map[frame.Series]task.Group {
 			continue
 		}
 		if plan := b.db.PlanOf(pass); b.SetAside(plan, record) == nil {
-			b.findReady(plan.WithStreams(b.watch.Streams(run)), groups)
+			b.findReady(plan.WithStreams(b.watch.View.Streams(run)), groups)
 		}
 	}
 	return groups
 }
 
 // TooLarge says why some of a pass's tasks cannot be leased, or is nil. In an open run that shows only once a task has
-// its inputs. The caller holds the view's lock.
-func (b *Board) TooLarge(plan task.Plan, run inventory.RunRecord) error {
+// its inputs.
+func (b *Board) TooLarge(view *catalog.Facts, plan task.Plan, run inventory.RunRecord) error {
 	if run.Ended {
-		if err := plan.TooLarge(b.watch.Streams(plan.Run), b.watch.View.Owed(plan.Run)); err != nil {
+		if err := plan.TooLarge(view.Streams(plan.Run), view.Owed(plan.Run)); err != nil {
 			return err
 		}
 	}
@@ -96,7 +96,7 @@ func (b *Board) TooLarge(plan task.Plan, run inventory.RunRecord) error {
 // findReady adds the state of each of a pass's groups. The caller holds the view's lock.
 func (b *Board) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 	record, _ := b.watch.View.Run(plan.Run)
-	streams, owed := b.watch.Streams(plan.Run), task.Owed(b.watch.View.Owed(plan.Run))
+	streams, owed := b.watch.View.Streams(plan.Run), task.Owed(b.watch.View.Owed(plan.Run))
 	if record.Ended && plan.TooLarge(streams, owed) != nil {
 		return
 	}
@@ -121,7 +121,7 @@ func (b *Board) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 			return b.overdueForPrompt(raw, awaited.Intersect(own), toCome.Intersect(own), wait)
 		}
 		groups[outputs] = plan.Group(group, owed, func(s frame.Series) task.Supply {
-			return b.supply(plan, s, b.absences(plan, s, overdue))
+			return b.supply(plan, s, b.absences(&b.watch.View.Facts, plan, s, overdue))
 		})
 	}
 }
@@ -153,7 +153,7 @@ func (b *Board) supplyFrom(supply *task.Supply, s frame.Series, wanted frame.Set
 		replaced := b.supplyFrom(
 			supply,
 			s.InPass(redo),
-			redos[redo].Intersect(wanted).Intersect(b.lineage.Unreadable(s)).Minus(supply.Here),
+			redos[redo].Intersect(wanted).Intersect(b.lineage.Unreadable(&b.watch.View.Facts, s)).Minus(supply.Here),
 		)
 		if supply.Replaced == nil {
 			supply.Replaced = map[string]frame.Set{}
@@ -289,11 +289,10 @@ type source struct {
 func (b *Board) source(name frame.Series) source {
 	s := source{Series: name}
 	_, s.failed = b.db.Done(name)
-	b.watch.Lock()
-	defer b.watch.Unlock()
-	summary := b.watch.View.Summary(name)
-	s.lost, s.conflicts = summary.Lost.Union(b.lineage.LostForGood(name)), summary.Conflicts
-	s.stores = slices.DeleteFunc(slices.Clone(b.watch.View.Holders(name)), func(h catalog.Holder) bool {
+	view := b.watch.Snapshot(name.Run)
+	summary := view.Summary(name)
+	s.lost, s.conflicts = summary.Lost.Union(b.lineage.LostForGood(view, name)), summary.Conflicts
+	s.stores = slices.DeleteFunc(view.Holders(name), func(h catalog.Holder) bool {
 		return h.Location != b.Self.Location || !h.Up
 	})
 	return s

@@ -69,12 +69,12 @@ func (b *Board) withoutResults(plan task.Plan, tasks frame.Set) (waiting frame.S
 		return nil
 	}
 	tasks = tasks.Intersect(plan.TasksOf(b.reached(plan)))
-	for _, group := range plan.GroupNames(b.watch.Streams(plan.Run)) {
+	for _, group := range plan.GroupNames(b.watch.View.Streams(plan.Run)) {
 		outputs := frame.Series{Run: plan.Run, Pass: plan.Name, Stream: group}
 		done, _ := b.db.Done(outputs)
 		mine, others := b.db.Claims(outputs) // whoever has one of those has the file
 		done = done.Union(mine).Union(others)
-		needless := done.Union(b.lineage.FramesLost(outputs))
+		needless := done.Union(b.lineage.FramesLost(&b.watch.View.Facts, outputs))
 		waiting = waiting.Union(plan.Tasks(group, b.watch.View.Owed(plan.Run)).Intersect(tasks).Minus(needless))
 	}
 	return waiting

@@ -42,7 +42,6 @@ func (w *Watcher) ResultsChanged(name frame.Series) {
 // HearResults tells the view of runs' records, and which outputs to expect. The caller holds the view's lock.
 func (w *Watcher) HearResults() {
 	for name := range w.news.takeResults() {
-		w.resultChanges[name.Run]++
 		w.listeners.ResultsHeard(name.Run)
 		if name == (frame.Series{Run: name.Run}) {
 			w.View.MergeRun(name.Run, w.db.StoredRun(name.Run).RunRecord)
@@ -51,6 +50,7 @@ func (w *Watcher) HearResults() {
 			done, failed := w.db.Done(name)
 			w.View.Expect(name, done.Minus(failed))
 		}
+		w.View.TouchRun(name.Run)
 	}
 }
 
@@ -78,7 +78,5 @@ func (w *Watcher) OutputLost(key frame.Key) bool {
 	if !slices.Contains(*w.outputLosses.Load(), key.Run) {
 		return false
 	}
-	w.Lock()
-	defer w.Unlock()
-	return w.View.Summary(key.Series()).Lost.Has(key.N)
+	return w.Snapshot(key.Run).Summary(key.Series()).Lost.Has(key.N)
 }

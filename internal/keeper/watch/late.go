@@ -15,16 +15,15 @@ import (
 func (w *Watcher) hearLateFrames(ctx context.Context, run uint64) error {
 	req := protocol.SavedRequest{RunRequest: protocol.RunRequest{Run: run, Incarnation: w.incarnation()}}
 	var buffers []*catalog.Source
-	w.Lock()
-	for _, name := range w.View.WithUnreceived(run) {
+	view := w.Snapshot(run)
+	for _, name := range view.WithUnreceived(run) {
 		req.Streams = append(req.Streams, name.Stream)
-		for _, b := range w.View.MayHaveTaken(name) {
+		for _, b := range view.MayHaveTaken(name) {
 			if b.Up && !slices.Contains(buffers, b) {
 				buffers = append(buffers, b)
 			}
 		}
 	}
-	w.Unlock()
 	if len(buffers) == 0 {
 		return nil
 	}

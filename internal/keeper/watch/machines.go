@@ -62,11 +62,11 @@ func (w *Watcher) Homes(key frame.Key, site string) []*cluster.Node {
 	return w.UpStores(w.Placement().Homes(site, key))
 }
 
-// Apart reports whether the sites seem to be cut apart: the other is in the ledger, and none of its stores answers. The
-// caller holds the view's lock.
+// Apart reports whether the sites seem to be cut apart: the other is in the ledger, and none of its stores answers.
 func (w *Watcher) Apart() bool {
-	heard := slices.ContainsFunc(w.View.Sources(), func(s *catalog.Source) bool {
-		return s.Up && s.Role == cluster.Store && s.Location != w.Self.Location
-	})
+	there := w.Config.Select(w.Config.OtherSite(w.Self.Location), cluster.Store)
+	w.news.mu.RLock()
+	heard := slices.ContainsFunc(there, func(n *cluster.Node) bool { return w.news.up[n] })
+	w.news.mu.RUnlock()
 	return !heard && w.db.OtherSiteLive()
 }

@@ -36,9 +36,7 @@ func (w *Watcher) CatchUpWithPeers(ctx context.Context, run uint64) error {
 	asking, cancel := context.WithTimeout(ctx, Promptly)
 	defer cancel()
 	peers := slices.DeleteFunc(slices.Clone(*w.keepers.Load()), func(n *cluster.Node) bool { return n == w.Self })
-	w.Lock()
-	ours := w.View.Shown(run, w.incarnation())
-	w.Unlock()
+	ours := w.Snapshot(run).Shown(run, w.incarnation())
 	answers, silent := AskAll(asking, w.Client, shown, peers, ours)
 	var unheard time.Time // when a keeper may last have shown what this one has not adopted
 	if len(silent) > 0 {
@@ -75,9 +73,7 @@ func (w *Watcher) agreeThroughStores(ctx context.Context, run uint64) error {
 	req := protocol.SavedRequest{
 		RunRequest: protocol.RunRequest{Run: run, Incarnation: w.incarnation()}, Streams: w.StreamsOf(run),
 	}
-	w.Lock()
-	unrecorded := w.View.Shown(run, req.Incarnation).Saved
-	w.Unlock()
+	unrecorded := w.Snapshot(run).Shown(run, req.Incarnation).Saved
 	buffers := w.buffersLatelyHeard()
 	return Await(ctx, func() error {
 		answers, err := w.adoptFromStores(ctx, req)

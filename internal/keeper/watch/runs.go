@@ -8,12 +8,27 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
+
+// Snapshot is all that the view has of a run now. It never changes, and reading it holds nobody up.
+func (w *Watcher) Snapshot(run uint64) *catalog.Facts {
+	w.Lock()
+	defer w.Unlock()
+	return w.View.Snapshot(run)
+}
+
+// SnapshotWithResults is Snapshot, once the view has heard all that the mirror of the ledger has, as it otherwise does
+// within a Tick. The run's version then covers its passes and results too.
+func (w *Watcher) SnapshotWithResults(run uint64) *catalog.Facts {
+	w.Lock()
+	defer w.Unlock()
+	w.HearResults()
+	return w.View.Snapshot(run)
+}
 
 // RunRecord is a run's record, or the zero record if the keeper has not heard of the run.
 func (w *Watcher) RunRecord(run uint64) inventory.RunRecord {
@@ -46,31 +61,7 @@ func (w *Watcher) LiveRun() (run uint64, ok bool) {
 }
 
 // StreamsOf lists a run's streams, whatever the cluster file says by now.
-func (w *Watcher) StreamsOf(run uint64) []string {
-	w.Lock()
-	defer w.Unlock()
-	return w.Streams(run)
-}
-
-// Streams is streamsOf for a caller that holds the view's lock.
-func (w *Watcher) Streams(run uint64) (streams []string) {
-	for _, name := range w.RawSeries(run) {
-		streams = append(streams, name.Stream)
-	}
-	return streams
-}
-
-// RawSeries lists a run's streams: the cluster's, until the run has recorded its own. The caller holds the view's lock.
-func (w *Watcher) RawSeries(run uint64) []frame.Series {
-	names := w.View.Series(run, "")
-	if record, _ := w.View.Run(run); len(record.Streams) == 0 {
-		for _, stream := range w.Config.Streams() {
-			names = append(names, frame.Series{Run: run, Stream: stream})
-		}
-		slices.SortFunc(names, frame.Series.Compare)
-	}
-	return slices.Compact(names)
-}
+func (w *Watcher) StreamsOf(run uint64) []string { return w.Snapshot(run).Streams(run) }
 
 // MilliTime turns recorded milliseconds into a time, and 0 into the zero time.
 func MilliTime(ms int64) time.Time {
@@ -97,15 +88,6 @@ func (w *Watcher) CheckHeardOf(run uint64) error {
 // UnheardOf is the answer about a run that this keeper does not know.
 func (w *Watcher) UnheardOf(run uint64) error {
 	return wire.Errorf(http.StatusNotFound, "%s %w %d", w.Self.Location, ErrNoRun, run)
-}
-
-// A RunVersion changes with a run's record, frames, passes and results.
-type RunVersion struct{ view, results uint64 }
-
-// VersionOf needs the view's lock.
-func (w *Watcher) VersionOf(run uint64) RunVersion {
-	_, view := w.View.Run(run)
-	return RunVersion{view, w.resultChanges[run]}
 }
 
 // SpreadRun makes the view's copy of a run's record durable, with any new requests for the ledger: in two locations if

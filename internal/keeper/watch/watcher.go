@@ -60,8 +60,7 @@ type Watcher struct {
 	// awake is when the keeper started, or woke from a pause. It answers nobody
 	// until it has asked every buffer and store since.
 	awake, ticked time.Time
-	resultChanges map[uint64]uint64 // counted by run; see RunVersion
-
+	queues        []*Queue
 }
 
 // Listeners are the parts of a keeper that follow the view. All but PermitKey are called under the view's lock.
@@ -89,7 +88,7 @@ func New(life context.Context, n *node.Node) *Watcher {
 		news: news{
 			up: map[*cluster.Node]bool{}, machines: map[*cluster.Node]string{}, results: map[frame.Series]struct{}{},
 		},
-		peers: map[*cluster.Node]bool{n.Self: true}, resultChanges: map[uint64]uint64{},
+		peers:        map[*cluster.Node]bool{n.Self: true},
 		dividesApart: map[string]bool{},
 		reachedAlike: now, awake: now, ticked: now,
 	}
