@@ -107,8 +107,8 @@ type grace struct {
 
 // Follow purges the runs whose grace is over.
 func (p *Purger) Follow(ctx context.Context) {
-	for clock.Sleep(ctx, watch.ChoreEvery) {
-		deletions, guardians, reachable := p.db.InGrace(), p.db.Guardians(), p.db.Problem() == nil
+	for queue := p.watch.NewQueue(); clock.Sleep(ctx, watch.ChoreEvery); {
+		deletions, guardians, reachable := p.inGrace(queue), p.db.Guardians(), p.db.Problem() == nil
 		var due []uint64
 		p.watch.Change(func() {
 			p.mu.Lock()
@@ -141,6 +141,18 @@ func (p *Purger) Follow(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// inGrace picks a queue's deletions that can still be undone, and keeps their runs in it.
+func (p *Purger) inGrace(queue *watch.Queue) map[uint64]inventory.Deletion {
+	deletions := map[uint64]inventory.Deletion{}
+	for _, run := range queue.Take() {
+		if d := p.db.StoredRun(run).Deletion; d.InGrace {
+			deletions[run] = d
+			queue.Again(run)
+		}
+	}
+	return deletions
 }
 
 // purge ends a deletion's grace, unless the deletion has taken another step, or late frames have come meanwhile.

@@ -23,17 +23,18 @@ func unheardMemo(run uint64) string { return fmt.Sprint("unheard/", run) }
 // NoteTwins notes in the ledger, as each run settles, which of its frames have the same bytes under two origins.
 // A purge can then name both, though the stores with one of them are away. It waits for those that were away then.
 func (p *Purger) NoteTwins(ctx context.Context) {
-	for clock.Tick(ctx, watch.ChoreEvery) {
+	for queue := p.watch.NewQueue(); clock.Tick(ctx, watch.ChoreEvery); {
 		var settled []uint64
-		p.watch.Lock()
-		for _, run := range p.watch.View.Runs() {
-			if !p.watch.View.RunCopy(run).Settled {
+		for _, run := range queue.Take() {
+			p.watch.Lock()
+			if _, version := p.watch.View.Run(run); version != 0 && !p.watch.View.RunCopy(run).Settled {
 				p.unnoted[run] = true
 			} else if p.unnoted[run] {
 				settled = append(settled, run)
+				queue.Again(run)
 			}
+			p.watch.Unlock()
 		}
-		p.watch.Unlock()
 		for _, run := range settled {
 			if p.db.Problem() != nil {
 				break

@@ -131,16 +131,12 @@ func always(names ...string) lister {
 }
 
 func (a *API) runEntries(ctx context.Context, _ request.Target) (entries []entry, _ error) {
-	a.watch.Lock()
-	runs := len(a.watch.View.Runs())
-	a.watch.Unlock()
-	if err := wire.Reserve(ctx, int64(runs)*entryMemory); err != nil {
+	runs := a.watch.Runs()
+	if err := wire.Reserve(ctx, int64(len(runs))*entryMemory); err != nil {
 		return nil, err
 	}
-	a.watch.Lock()
-	defer a.watch.Unlock()
-	for _, run := range a.watch.View.Runs() {
-		if record, _ := a.watch.View.Run(run); !record.Deleted() {
+	for _, run := range runs {
+		if record := a.watch.RunRecord(run); !record.Deleted() {
 			entries = append(entries, entry{name: fmt.Sprint(run), modified: watch.MilliTime(record.Opened)})
 		}
 	}

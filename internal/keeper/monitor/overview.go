@@ -3,7 +3,6 @@ package monitor
 import (
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/progress"
@@ -33,9 +32,7 @@ func (mo *Monitor) GetOverview(w http.ResponseWriter, r *http.Request, _ request
 	mo.healthState.mu.Lock()
 	overview.History = mo.healthState.monitor.History(query.Get("history") == "long")
 	mo.healthState.mu.Unlock()
-	mo.watch.Lock()
-	ids := mo.watch.View.NewestFirst(time.Now())
-	mo.watch.Unlock()
+	ids := mo.watch.NewestFirst()
 	overview.Runs = make([]string, len(ids))
 	for i, id := range ids {
 		overview.Runs[i] = strconv.FormatUint(id, 10)

@@ -35,13 +35,15 @@ var (
 // BeginCalibrated begins such passes, until ctx ends. Each keeper counts the wait on its own clock.
 func (m *Manager) BeginCalibrated(ctx context.Context) {
 	type wait struct{ run, opening uint64 } // see results.Control
+	queue := m.watch.NewQueue()
 	for since := (map[wait]time.Time{}); clock.Sleep(ctx, watch.ChoreEvery); {
 		before := since
 		since = map[wait]time.Time{}
-		for _, run := range slices.Backward(m.newestFirst()) {
+		for _, run := range slices.Backward(m.newestFirst(queue.Take())) {
 			if run.place != 0 || run.Deleted() {
 				continue
 			}
+			queue.Again(run.id)
 			w := wait{run: run.id}
 			if run.Opened == 0 {
 				w.opening = m.db.Control(run.id, frame.Prompt).Opening
@@ -149,13 +151,11 @@ func (m *Manager) keepsUpWith(run uint64) bool {
 	return here > 0 && here >= lacking
 }
 
-// newestFirst lists the runs that have begun, by their Sequence.
-func (m *Manager) newestFirst() (runs []placedRun) {
-	m.watch.Lock()
-	defer m.watch.Unlock()
-	for _, id := range m.watch.View.Runs() {
-		if record, _ := m.watch.View.Run(id); record.Sequence != 0 {
-			runs = append(runs, placedRun{record, id, m.db.BegunAt(id, frame.Prompt)})
+// newestFirst lists those of some runs that have begun, by their Sequence.
+func (m *Manager) newestFirst(ids []uint64) (runs []placedRun) {
+	for _, id := range ids {
+		if run := m.placed(id); run.Sequence != 0 {
+			runs = append(runs, run)
 		}
 	}
 	slices.SortFunc(runs, func(a, b placedRun) int {
@@ -169,7 +169,7 @@ func (m *Manager) newestFirst() (runs []placedRun) {
 // to be strays while the other site cannot be heard, since their run may have been opened there.
 func (m *Manager) runsToLearnFrom(run uint64) []placedRun {
 	apart := m.otherSiteIsSilent() // first, since its answer brings the openings
-	runs, streams := m.newestFirst(), m.watch.RunRecord(run).Streams
+	runs, streams := m.newestFirst(m.watch.Runs()), m.watch.RunRecord(run).Streams
 	runs = runs[slices.IndexFunc(runs, func(r placedRun) bool { return r.id == run })+1:]
 	return slices.DeleteFunc(runs, func(r placedRun) bool {
 		leftOut := func(stream string) bool { return !slices.Contains(r.Streams, stream) }

@@ -54,20 +54,17 @@ func (m *Manager) GetRunBefore(w http.ResponseWriter, _ *http.Request, t request
 // lastRunBefore is runBefore for the runs that this keeper knows. CheckOrder says whether those are all.
 func (m *Manager) lastRunBefore(number uint64) (uint64, error) {
 	apart := m.otherSiteIsSilent()
-	var own placedRun
 	var others []placedRun
-	m.watch.Lock()
-	for _, id := range m.watch.View.Runs() {
-		record, _ := m.watch.View.Run(id)
-		if run := (placedRun{record, id, m.db.BegunAt(id, frame.Prompt)}); id == number {
-			own = run
-		} else {
-			others = append(others, run)
+	for _, id := range m.watch.Runs() {
+		if id != number {
+			others = append(others, m.placed(id))
 		}
 	}
-	m.watch.Unlock()
-	own.id = number
-	return runBefore(own, others, apart)
+	return runBefore(m.placed(number), others, apart)
+}
+
+func (m *Manager) placed(id uint64) placedRun {
+	return placedRun{m.watch.RunRecord(id), id, m.db.BegunAt(id, frame.Prompt)}
 }
 
 func (m *Manager) otherSiteIsSilent() bool {

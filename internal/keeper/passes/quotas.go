@@ -46,7 +46,10 @@ func (m *Manager) GetOwners(w http.ResponseWriter, r *http.Request, _ request.Ta
 // EnforceQuotas keeps the passes of owners who have reached their quota of bytes from going on.
 // It also lets stores keep the owners who have none to a share of their room.
 func (m *Manager) EnforceQuotas(ctx context.Context) {
-	for clock.Tick(ctx, watch.ChoreEvery) {
+	for queue := m.watch.NewQueue(); clock.Tick(ctx, watch.ChoreEvery); {
+		if len(queue.Take()) == 0 {
+			continue
+		}
 		m.tasks.SetAtQuota(m.atQuota(func(string) bool { return true }))
 		parts := m.progress.OwnersParts()
 		maps.DeleteFunc(parts, func(owner string, _ float32) bool {

@@ -19,9 +19,10 @@ import (
 // only stay unreadable. A site that was destroyed may be silent for weeks, and silence records no loss.
 func (m *Manager) RedoOutputs(ctx context.Context) {
 	watched, since := lineage.FrameSets{}, time.Now() // the outputs that have been unreadable at every look since then
+	affected := m.progress.SelectPasses(func(p client.Pass) bool { return p.OutputsUnreadable > 0 })
 	for clock.Tick(ctx, watch.ChoreEvery) {
 		unreadable, waitedOut := lineage.FrameSets{}, time.Since(since) > m.Config.Now().StoreGrace/2
-		for pass := range m.passesWithUnreadableOutputs {
+		for _, pass := range m.ifHeard(affected) {
 			passes, due := m.db.Passes(pass.Run), lineage.FrameSets{}
 			for _, stream := range m.tasks.GroupsOf(pass.Run, pass.Name) {
 				outputs := frame.Series{Run: pass.Run, Pass: pass.Name, Stream: stream}
@@ -51,14 +52,11 @@ func (m *Manager) RedoOutputs(ctx context.Context) {
 
 // CountOverturned has the lists of passes count the failures that have replaced outputs, until ctx ends.
 func (m *Manager) CountOverturned(ctx context.Context) {
+	failedRedos := m.progress.SelectPasses(func(p client.Pass) bool { return p.Redoes != "" && p.Failed > 0 })
 	for clock.Tick(ctx, watch.ChoreEvery) {
-		for _, run := range m.progress.Summaries() {
-			for _, redo := range run.Passes {
-				if redo.Redoes != "" && redo.Failed > 0 {
-					first := lineage.FirstOf(redo.Name, m.db.Passes(run.Run))
-					_ = m.lineage.FindOverturned(ctx, run.Run, first) // it is tried again
-				}
-			}
+		for _, redo := range m.ifHeard(failedRedos) {
+			first := lineage.FirstOf(redo.Name, m.db.Passes(redo.Run))
+			_ = m.lineage.FindOverturned(ctx, redo.Run, first) // it is tried again
 		}
 	}
 }
@@ -92,17 +90,12 @@ func (m *Manager) leftToOtherSite(
 	return unreadable
 }
 
-func (m *Manager) passesWithUnreadableOutputs(yield func(client.Pass) bool) {
+// ifHeard gives no passes until the keeper has heard the machines and the ledger.
+func (m *Manager) ifHeard(passes func() []client.Pass) []client.Pass {
 	if m.watch.UpToDate(m.watch.Life, watch.Heard(watch.OnResults)) != nil {
-		return
+		return nil
 	}
-	for _, run := range m.progress.Summaries() {
-		for _, pass := range run.Passes {
-			if pass.OutputsUnreadable > 0 && !yield(pass) {
-				return
-			}
-		}
-	}
+	return passes()
 }
 
 // beginRedo begins a redo of some outputs, unless their pass is paused or cancelled.

@@ -21,12 +21,16 @@ const maxRetries = 8
 // without them, or without frames that have come since, from the top of the chain down.
 func (m *Manager) RetrySuspects(ctx context.Context) {
 	searched := map[dispatch.PassID]searchMark{}
+	affected := m.progress.Select(func(run client.Run) bool {
+		return slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return p.Suspect+p.Recovered > 0 }) ||
+			m.watch.Snapshot(run.Run).LateFrames(run.Run) > 0
+	})
 	for clock.Tick(ctx, watch.ChoreEvery) {
 		if m.watch.UpToDate(m.watch.Life, watch.Heard(watch.OnResults)) != nil {
 			continue
 		}
 		mended := m.tasks.Dispatcher.Mended()
-		for _, run := range m.progress.Summaries() {
+		for _, run := range affected() {
 			recovered := slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return p.Recovered > 0 })
 			late := m.watch.Snapshot(run.Run).LateFrames(run.Run)
 			for _, pass := range run.Passes {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
@@ -25,10 +26,11 @@ type awaitedFile struct {
 // They wait as they do for a rolling one: a prompt pass for as long as it would for a frame, and a redo until the file
 // is lost. So do all while the sites are apart, since the other may be using it.
 func (m *Manager) ChooseSpares(ctx context.Context) {
+	calibrated := m.progress.SelectPasses(func(p client.Pass) bool { return len(p.Newest) > 0 && !p.Over() })
 	for since := (map[awaitedFile]time.Time{}); clock.Sleep(ctx, watch.ChoreEvery); {
 		before := since
 		since = map[awaitedFile]time.Time{}
-		for w := range m.awaitedFiles {
+		for _, w := range m.awaitedFiles(m.ifHeard(calibrated)) {
 			if w.pass == frame.Prompt && !m.watch.Apart() {
 				since[w] = cmp.Or(before[w], time.Now())
 			}
@@ -43,24 +45,19 @@ func (m *Manager) ChooseSpares(ctx context.Context) {
 	}
 }
 
-func (m *Manager) awaitedFiles(yield func(awaitedFile) bool) {
-	if m.db.Problem() != nil || m.watch.UpToDate(m.watch.Life, watch.Heard(watch.OnResults)) != nil {
-		return
+func (m *Manager) awaitedFiles(passes []client.Pass) (files []awaitedFile) {
+	if m.db.Problem() != nil {
+		return nil
 	}
-	for _, run := range m.progress.Summaries() {
-		for _, pass := range run.Passes {
-			if len(pass.Newest) == 0 || pass.Over() {
-				continue
-			}
-			p := m.db.AsLeased(m.db.Plan(pass.Run, pass.Name).Pass)
-			for _, name := range slices.Sorted(maps.Keys(p.Newest)) {
-				lacking := p.Files[name] != "" && m.locator.Reachable(p.File(name)) != nil
-				if lacking && !yield(awaitedFile{p.Run, p.Name, name, p.File(name)}) {
-					return
-				}
+	for _, pass := range passes {
+		p := m.db.AsLeased(m.db.Plan(pass.Run, pass.Name).Pass)
+		for _, name := range slices.Sorted(maps.Keys(p.Newest)) {
+			if p.Files[name] != "" && m.locator.Reachable(p.File(name)) != nil {
+				files = append(files, awaitedFile{p.Run, p.Name, name, p.File(name)})
 			}
 		}
 	}
+	return files
 }
 
 // chooseSpare has the ledger take the newest calibration that is within reach. Every keeper tries, and the first wins.

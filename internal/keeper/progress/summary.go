@@ -56,9 +56,7 @@ func FirstPage(runs []client.Run) []client.Run {
 
 // Summaries sums up every run that is not deleted, the newest first.
 func (tr *Tracker) Summaries() []client.Run {
-	tr.watch.Lock()
-	ids := tr.watch.View.NewestFirst(time.Now())
-	tr.watch.Unlock()
+	ids := tr.watch.NewestFirst()
 	return tr.SummariesOf(ids)
 }
 
@@ -197,13 +195,8 @@ func (tr *Tracker) sumUp(view *catalog.Facts, id uint64) *client.Run {
 
 // DeletedRuns sums up every run that is deleted.
 func (tr *Tracker) DeletedRuns() []client.Run {
-	tr.watch.Lock()
-	deleted := slices.DeleteFunc(tr.watch.View.Runs(), func(id uint64) bool {
-		record, _ := tr.watch.View.Run(id)
-		return !record.Deleted()
-	})
-	tr.watch.Unlock()
-	return tr.SummariesOf(deleted)
+	kept := func(id uint64) bool { return !tr.watch.RunRecord(id).Deleted() }
+	return tr.SummariesOf(slices.DeleteFunc(tr.watch.Runs(), kept))
 }
 
 func (tr *Tracker) sumUpArchives(run *client.Run, record inventory.RunRecord) {

@@ -22,9 +22,7 @@ func (tr *Tracker) FindUrgent(ctx context.Context) {
 
 // promptProgress yields how far each run's prompt pass has got, the newest run first.
 func (tr *Tracker) promptProgress(yield func(dispatch.Progress) bool) {
-	tr.watch.Lock()
-	ids := tr.watch.View.NewestFirst(time.Now())
-	tr.watch.Unlock()
+	ids := tr.watch.NewestFirst()
 	for _, id := range ids {
 		run, _ := tr.Summary(id)
 		i := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return p.Name == frame.Prompt })

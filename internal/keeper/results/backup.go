@@ -131,7 +131,8 @@ func (c *Core) NextBackup() (_ *Backup, unarchived map[frame.Key]string) {
 		}
 	}
 	unarchived = map[frame.Key]string{}
-	for id, s := range c.passStates {
+	for id := range c.busy {
+		s := c.passStates[id]
 		s.addUnarchived(unarchived)
 		if s.archived < s.objects() {
 			b.objects[id] = s.objects()

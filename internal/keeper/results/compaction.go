@@ -46,10 +46,13 @@ func (c *Core) packer() bool {
 // Compactions are the transactions that would now make the ledger smaller. They may be
 // made in any order, late, twice or not at all, and none can refuse a commit.
 func (c *Core) Compactions(now time.Time) ([]*Txn, error) {
-	maps.DeleteFunc(c.idle, func(id passID, _ standstill) bool { return c.passStates[id] == nil })
+	maps.DeleteFunc(c.idle, func(id passID, _ standstill) bool {
+		_, busy := c.busy[id]
+		return !busy
+	})
 	var compactions []*Txn
 	packer := c.packer()
-	for _, id := range c.passes() {
+	for _, id := range c.busyPasses() {
 		s := c.passStates[id]
 		still := c.idle[id]
 		idle := still.at(now, s.count()) >= c.limits.Idle
@@ -185,7 +188,7 @@ func (c *Core) Shipments() []Shipment {
 		return nil
 	}
 	var shipments []Shipment
-	for _, id := range c.passes() {
+	for _, id := range c.busyPasses() {
 		s := c.passStates[id]
 		end := min(s.objects(), s.archived+maxShipped)
 		if end <= s.archived {

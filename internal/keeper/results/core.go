@@ -324,7 +324,8 @@ func (c *Core) Waiting() (commits, claims int) { return len(c.committing), len(c
 
 // InLedger counts the results that are not packed yet, and the packs and indexes that are not in the archive yet.
 func (c *Core) InLedger() (unpacked, unarchived int) {
-	for _, s := range c.passStates {
+	for id := range c.busy {
+		s := c.passStates[id]
 		unpacked += len(s.tail)
 		unarchived += int(s.objects() - s.archived)
 	}

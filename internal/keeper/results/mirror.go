@@ -18,7 +18,8 @@ type mirror struct {
 	live       map[string]Record // by keeper
 	claims     claimTable
 	passStates map[passID]*passState
-	begun      map[uint64][]Pass // by run, and then by name
+	busy       map[passID]struct{} // the passes with anything to pack, index, trim or ship
+	begun      map[uint64][]Pass   // by run, and then by name
 	controls   map[passID]storedControl
 	gone       map[uint64]bool
 	runs       map[uint64]StoredRun
@@ -42,6 +43,7 @@ func newMirror() *mirror {
 		runs:       map[uint64]StoredRun{},
 		distrusts:  map[string]Distrust{},
 		memos:      map[string][]byte{},
+		busy:       map[passID]struct{}{},
 		passStates: map[passID]*passState{}, begun: map[uint64][]Pass{}, controls: map[passID]storedControl{}, gone: map[uint64]bool{},
 	}
 }
@@ -154,6 +156,7 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 			return e, ErrNoPass
 		}
 		e, err = s.put(p, r, loading)
+		m.noteBusy(s)
 		for _, w := range e.winners {
 			w.Place = cmp.Or(w.Place, m.place(r.Revision)) // a restored result brings its own
 		}
@@ -222,9 +225,20 @@ func (m *mirror) delete(p path, r Record) (e effect, err error) {
 		if len(s.spent) == 0 {
 			s.spent = map[string]struct{}{}
 		}
+		m.noteBusy(s)
 	}
 	return e, nil
 }
+
+func (m *mirror) noteBusy(s *passState) {
+	if len(s.tail)+len(s.unindexed)+len(s.spent) > 0 || s.archived < s.objects() {
+		m.busy[s.pass] = struct{}{}
+	} else {
+		delete(m.busy, s.pass)
+	}
+}
+
+func (m *mirror) busyPasses() []passID { return slices.SortedFunc(maps.Keys(m.busy), passID.compare) }
 
 func (m *mirror) passes() []passID {
 	return slices.SortedFunc(maps.Keys(m.passStates), passID.compare)

@@ -47,11 +47,11 @@ func (c runChange) step(record inventory.RunRecord) (inventory.RunRecord, error)
 // decideRuns makes the changes to runs' records that nobody waits for. The ledger takes queued requests, and copies
 // that it lacks after a restore or an upgrade. It begins the runs that have only frames, and settles runs.
 func (u *Service) decideRuns(ctx context.Context) {
-	for clock.Tick(ctx, watch.ChoreEvery) {
-		if u.db.Problem() != nil {
+	for queue := u.watch.NewQueue(); clock.Tick(ctx, watch.ChoreEvery); {
+		if u.db.Problem() != nil || u.watch.UpToDate(ctx, watch.Heard(watch.OnFrames)) != nil {
 			continue
 		}
-		for _, change := range u.runChanges(u.watch.UpToDate(ctx, watch.InTouch(watch.OnFrames)) == nil) {
+		for _, change := range u.runChanges(queue, u.watch.UpToDate(ctx, watch.InTouch(watch.OnFrames)) == nil) {
 			attempt, cancel := context.WithTimeout(ctx, timing.OpenConfirm)
 			_ = u.watch.DecideRun(attempt, change.run, change.step) // a failure is tried again
 			cancel()
@@ -61,17 +61,21 @@ func (u *Service) decideRuns(ctx context.Context) {
 
 // runChanges lists what is due, the highest numbers first. A keeper that is not in touch with two locations gives a run
 // its first record only for a queued request, since the machines that it cannot hear may have a fuller copy.
-func (u *Service) runChanges(inTouch bool) (changes []runChange) {
-	u.watch.Lock()
-	defer u.watch.Unlock()
-	if !u.watch.Current() {
-		return nil
-	}
-	for _, run := range slices.Backward(u.watch.View.Runs()) {
+func (u *Service) runChanges(queue *watch.Queue, inTouch bool) (changes []runChange) {
+	for _, run := range slices.Backward(queue.Take()) {
+		u.watch.Lock()
+		_, version := u.watch.View.Run(run)
 		known, stored := u.watch.View.RunCopy(run), u.db.StoredRun(run)
 		change, due := runChange{run, known, known}, !stored.Equal(known)
 		if !due && u.watch.MindsRuns() {
 			change.next, due = u.watch.View.NextRecord(run, u.auditor.Compared)
+		}
+		u.watch.Unlock()
+		if version == 0 {
+			continue
+		}
+		if due || !known.Settled { // settling waits for the audit too, which changes no run
+			queue.Again(run)
 		}
 		if due && (inTouch || stored.FromLedger() || len(known.Queued) > 0) {
 			changes = append(changes, change)

@@ -30,6 +30,20 @@ func (w *Watcher) SnapshotWithResults(run uint64) *catalog.Facts {
 	return w.View.Snapshot(run)
 }
 
+// Runs lists every run that the keeper has heard of, in order.
+func (w *Watcher) Runs() []uint64 {
+	w.Lock()
+	defer w.Unlock()
+	return w.View.Runs()
+}
+
+// NewestFirst is catalog.View.NewestFirst.
+func (w *Watcher) NewestFirst() []uint64 {
+	w.Lock()
+	defer w.Unlock()
+	return w.View.NewestFirst(time.Now())
+}
+
 // RunRecord is a run's record, or the zero record if the keeper has not heard of the run.
 func (w *Watcher) RunRecord(run uint64) inventory.RunRecord {
 	w.Lock()
