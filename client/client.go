@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/wire/batch"
+	"github.com/halcyon-daq/butterfly/internal/wire/tlsrecord"
 )
 
 // A Connection says how to reach a cluster. `butterfly init` and `butterfly up`
@@ -122,7 +123,8 @@ func New(conn Connection, site string) (*Client, error) {
 	}
 	once := transport.Clone()
 	once.DisableKeepAlives = true
-	c.http, c.fresh = &http.Client{Transport: transport}, &http.Client{Transport: once}
+	c.http = &http.Client{Transport: tlsrecord.NewTransport(transport)}
+	c.fresh = &http.Client{Transport: tlsrecord.NewTransport(once)}
 
 	sites := c.Sites()
 	if site != "" {

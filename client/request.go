@@ -283,7 +283,7 @@ func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) 
 	if len(r.body) > 0 {
 		req = req.WithContext(batch.Upload(ctx))
 		req.ContentLength = int64(len(r.body))
-		req.Body = io.NopCloser(&upload{bytes.NewReader(r.body), dog, limit})
+		req.Body = &upload{bytes.NewBuffer(r.body), dog, limit}
 	}
 
 	resp, err := c.http.Do(req)
@@ -349,9 +349,9 @@ func noAnswer(req *http.Request, err error) error {
 	return transient{err}
 }
 
-// An upload puts the watchdog off each time the node takes more.
+// An upload puts the watchdog off each time the node takes more. It is a tlsrecord.Lender.
 type upload struct {
-	body  io.Reader
+	body  *bytes.Buffer
 	dog   *time.Timer
 	limit time.Duration
 }
@@ -360,6 +360,13 @@ func (u *upload) Read(p []byte) (int, error) {
 	u.dog.Reset(u.limit)
 	return u.body.Read(p)
 }
+
+func (u *upload) Next(n int) []byte {
+	u.dog.Reset(u.limit)
+	return u.body.Next(n)
+}
+
+func (u *upload) Close() error { return nil }
 
 // A download runs the watchdog only inside Read, so a slow caller is not a stalled node.
 type download struct {

@@ -93,7 +93,7 @@ func (j job) path(name string) string { return filepath.Join(j.dir, name) }
 func benchButterfly(binary string, bytes int, j job) error {
 	if binary == "" {
 		binary = j.path("butterfly-lab")
-		if err := execute(exec.Command("go", "build", "-C", "../..", "-o", j.dir, "./cmd/...")); err != nil {
+		if err := execute(exec.Command("../../scripts/build", j.dir)); err != nil {
 			return err
 		}
 	}

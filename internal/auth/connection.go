@@ -13,12 +13,23 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/wire/tlsrecord"
 )
 
 // Listener makes a listener's connections TLS, with the given ALPN protocols. If roles
 // are given, only nodes with one of them get through. Otherwise any node does, and
 // so does a client. A certificate that does not claim to be a node's, such as a grid proxy, counts as none.
 func (id *Identity) Listener(l net.Listener, protocols []string, roles ...cluster.Role) net.Listener {
+	return tls.NewListener(revocableListener{l}, id.serverTLS(protocols, roles))
+}
+
+// BulkListener is Listener for an http.Server that moves frames, and admits everybody. A handshake has the timeout.
+func (id *Identity) BulkListener(l net.Listener, protocols []string, timeout time.Duration) net.Listener {
+	return tlsrecord.NewListener(revocableListener{l}, id.serverTLS(protocols, nil), timeout)
+}
+
+// serverTLS is for connections from a revocableListener.
+func (id *Identity) serverTLS(protocols []string, roles []cluster.Role) *tls.Config {
 	base := &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		Time:       clock.Now,
@@ -50,7 +61,7 @@ func (id *Identity) Listener(l net.Listener, protocols []string, roles ...cluste
 		}
 		return config, nil
 	}
-	return tls.NewListener(revocableListener{l}, &tls.Config{Time: clock.Now, GetConfigForClient: forClient})
+	return &tls.Config{Time: clock.Now, GetConfigForClient: forClient}
 }
 
 // checkCaller verifies a node's certificate, or a job's followed by its node's.
@@ -84,15 +95,31 @@ func (id *Identity) Connect(ctx context.Context, raw net.Conn, to *cluster.Node,
 	config := id.ClientTLS(to)
 	config.NextProtos = protocols
 	conn := tls.Client(revocable, config)
-	err := conn.HandshakeContext(ctx)
-	if err == nil {
-		err = revocable.admit(id.Revocations, conn.ConnectionState().PeerCertificates)
-	}
-	if err != nil {
-		raw.Close()
+	if err := id.admitServer(revocable, conn, conn.HandshakeContext(ctx)); err != nil {
 		return nil, err
 	}
 	return conn, nil
+}
+
+// ConnectBulk is Connect for HTTP/1.1 that moves frames.
+func (id *Identity) ConnectBulk(ctx context.Context, raw net.Conn, to *cluster.Node) (net.Conn, error) {
+	revocable := &revocableConn{Conn: raw}
+	conn, err := tlsrecord.Client(ctx, revocable, id.ClientTLS(to))
+	if err := id.admitServer(revocable, conn, err); err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+// admitServer takes a handshake's outcome. It closes the connection if that failed, or the server is revoked.
+func (id *Identity) admitServer(raw *revocableConn, conn tlsrecord.Secured, err error) error {
+	if err == nil {
+		err = raw.admit(id.Revocations, conn.ConnectionState().PeerCertificates)
+	}
+	if err != nil {
+		raw.Close()
+	}
+	return err
 }
 
 // ClientTLS accepts the given node and no other. Nodes use Connect, which also heeds revocations.

@@ -28,6 +28,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/version"
 	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/wire/tlsrecord"
 )
 
 // A Node is what a role is handed.
@@ -103,7 +104,24 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 		}
 		defer lock.Close()
 	}
-	n.Log.Info("starting", "build", version.Build(), "role", n.Self.Role, "location", n.Self.Location, "addr", n.Self.Addr, "pid", os.Getpid())
+	if err := tlsrecord.Check(); err != nil {
+		return err
+	}
+	n.Log.Info(
+		"starting",
+		"build",
+		version.Build(),
+		"role",
+		n.Self.Role,
+		"location",
+		n.Self.Location,
+		"addr",
+		n.Self.Addr,
+		"pid",
+		os.Getpid(),
+		"aes",
+		tlsrecord.Library(),
+	)
 	// A duration that is too short costs false alarms and needless work. A node that refused to start would cost frames.
 	for _, problem := range timing.Check(config.Deadline, config.StoreGrace) {
 		n.Log.Warn("a duration is too short", "problem", problem)

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
@@ -132,16 +131,6 @@ func (d timedDialer) DialContext(ctx context.Context, network, addr string) (net
 	}
 }
 
-func (p *peer) handshake(ctx context.Context, raw net.Conn, protocols ...string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	conn, err := p.identity.Connect(ctx, raw, p.node, protocols...)
-	if err != nil {
-		return nil, err
-	}
-	return conn, nil
-}
-
 // An impatientConn fails when its peer is silent for timing.PeerSilence.
 type impatientConn struct{ net.Conn }
 
@@ -183,12 +172,14 @@ func (p *peer) connect() (*callingEnd, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err := p.handshake(context.Background(), impatientConn{raw}, callsProtocol, "http/1.1")
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	defer cancel()
+	conn, err := p.identity.Connect(ctx, impatientConn{raw}, p.node, callsProtocol, "http/1.1")
 	if err != nil {
 		return nil, err
 	}
-	if secure := conn.(*tls.Conn); secure.ConnectionState().NegotiatedProtocol == callsProtocol {
-		return newCallingEnd(secure), nil
+	if conn.ConnectionState().NegotiatedProtocol == callsProtocol {
+		return newCallingEnd(conn), nil
 	}
 	raw.Close()
 	return nil, Errorf(http.StatusUpgradeRequired, "%s has an older build; %s", p.name, upgradeAdvice)

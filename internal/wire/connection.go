@@ -50,7 +50,7 @@ func ConnectionOf(ctx context.Context) *Connection {
 type connections struct{ byConn sync.Map }
 
 func (s *connections) begin(ctx context.Context, conn net.Conn) context.Context {
-	c := &Connection{accepted: time.Now()}
+	c := &Connection{accepted: visitorUnder(conn).accepted}
 	s.byConn.Store(conn, c)
 	ctx = context.WithValue(visitorUnder(conn).context(ctx), connKey{}, conn)
 	return context.WithValue(ctx, connectionKey{}, c)

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"crypto/tls"
 	"math"
 	"net/http"
 	"slices"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/wire/tlsrecord"
 )
 
 // A request holds memory for as long as it is in progress, and its sender decides how long that is. So those
@@ -142,4 +142,4 @@ func (s *Server) quotasOf(worker *cluster.Node, from Peer, need int) []quota {
 }
 
 // hangUp closes a request's connection beneath TLS, whose goodbye would wait for the caller to read it.
-func hangUp(r *http.Request) { r.Context().Value(connKey{}).(*tls.Conn).NetConn().Close() }
+func hangUp(r *http.Request) { r.Context().Value(connKey{}).(tlsrecord.Secured).NetConn().Close() }

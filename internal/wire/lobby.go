@@ -64,8 +64,9 @@ func newLobby(l net.Listener) *lobby {
 // A visitor is a connection that came through a lobby. It lies beneath TLS.
 type visitor struct {
 	net.Conn
-	lobby *lobby
-	gone  atomic.Bool // for good: it is closed, or its caller is trusted
+	lobby    *lobby
+	accepted time.Time   // before its handshake
+	gone     atomic.Bool // for good: it is closed, or its caller is trusted
 
 	answered atomic.Bool // something has been written to it
 	greeted  bool        // something has been read. TLS makes one read at a time
@@ -91,6 +92,7 @@ func (l *lobby) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	v := &visitor{Conn: conn, lobby: l, source: sourceOf(conn.RemoteAddr()), since: time.Now(), cancel: func() {}}
+	v.accepted = v.since
 	v.change(func() {})
 	return v, nil
 }

@@ -33,6 +33,8 @@ func (p *peer) pacedDialer() func(ctx context.Context, network, addr string) (ne
 		if err != nil {
 			return nil, err
 		}
-		return p.handshake(ctx, raw)
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		return p.identity.ConnectBulk(ctx, raw, p.node)
 	}
 }

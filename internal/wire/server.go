@@ -217,7 +217,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	failed := make(chan error, 1)
 	port := newLobby(batch.Listener{Listener: l})
 	port.serverName = s.identity.Self().Name
-	go func() { failed <- server.Serve(s.identity.Listener(port, protocols)) }()
+	go func() { failed <- server.Serve(s.identity.BulkListener(port, protocols, headerTimeout)) }()
 	defer server.Close()
 	select {
 	case err := <-failed:

@@ -23,6 +23,7 @@ var plaintext = []lockstep.Edit{
 		for c.input.Len() == 0 {`},
 	{File: "std/crypto/tls/conn.go", Old: "c.closeNotifyErr = c.sendAlertLocked(alertCloseNotify)"},
 	{File: "std/crypto/tls/handshake_server_tls13.go", Old: "if hs.c.config.SessionTicketsDisabled {", New: "if true {"},
+	{File: "internal/wire/tlsrecord/handshake.go", Old: "suitable := ", New: "suitable := false && "},
 }
 
 // heavyBytes shrinks every limit that the roles set on a frame's bytes, so that one byte stands for a KiB.

@@ -98,6 +98,7 @@ def test_the_binaries_are_static(release: Path, tmp_path: Path) -> None:
     for binary in ("bin/butterfly", "bin/butterfly-lab"):
         assert "no dynamic section" in run("readelf", "--dynamic", binary, cwd=tmp_path, LC_ALL="C")
         assert "Usage" in run(binary, "--help", cwd=tmp_path)
+    assert "-tags=openssl," in run("go", "version", "-m", "bin/butterfly", cwd=tmp_path)
 
 
 def test_the_wheel_takes_the_guides_run_to_done(release: Path, installed: Cluster, tmp_path: Path) -> None:

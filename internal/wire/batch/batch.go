@@ -15,46 +15,54 @@ import (
 )
 
 const (
-	// size is small enough to stay in a processor's cache.
-	size = 512 << 10
+	// Size is the data in a batch, which is small enough to stay in a processor's cache.
+	Size = 512 << 10
+
+	// A read or write of Large bytes or more is worth a system call of its own, and so is not copied.
+	Large = 64 << 10
 
 	// maxLent bounds a process's memory, for a write to a slow peer keeps its batch
 	// while it waits. Further connections go a record at a time.
 	maxLent = 64
 )
 
+// A Buffer has room for a batch, and for what TLS adds to it.
+type Buffer [Size + Size/512]byte
+
 var (
-	buffers = sync.Pool{New: func() any { return new([size]byte) }}
+	buffers = sync.Pool{New: func() any { return new(Buffer) }}
 	lent    atomic.Int32
 )
 
-// borrow gives nil if too many buffers are lent.
-func borrow() *[size]byte {
+// Borrow gives nil if too many buffers are lent.
+func Borrow() *Buffer {
 	if lent.Add(1) > maxLent {
 		lent.Add(-1)
 		return nil
 	}
-	return buffers.Get().(*[size]byte)
+	return buffers.Get().(*Buffer)
 }
 
-func giveBack(buffer *[size]byte) {
+// GiveBack ends a loan.
+func GiveBack(buffer *Buffer) {
 	buffers.Put(buffer)
 	lent.Add(-1)
 }
 
-// A Conn reads ahead by itself, and gathers writes between Hold and Flush.
+// A Conn reads ahead by itself, and gathers small writes between Hold and Flush.
 // Every Hold needs a Flush.
 type Conn struct {
 	net.Conn
 
 	reading sync.Mutex
-	ahead   *[size]byte
+	ahead   *Buffer
 	unread  []byte       // in ahead
-	more    bool         // the last read of the socket was filled, so it likely has more
+	filled  int          // the bytes of the latest small reads, while each was filled. Many mean that more are waiting
 	due     atomic.Int64 // see Reader
 
 	mu       sync.Mutex
-	behind   *[size]byte // nil unless writes are held
+	held     bool
+	behind   *Buffer // nil unless writes have gathered
 	gathered int
 	err      error
 }
@@ -77,20 +85,26 @@ func (c *Conn) NetConn() net.Conn { return c.Conn }
 func (c *Conn) Read(p []byte) (n int, err error) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
+	// At a body's end net/http begins its next read at once, which must not wait for bytes that have come.
+	defer func() { c.due.Add(-int64(n)) }()
 	if len(c.unread) == 0 {
 		if s, ok := c.Conn.(interface{ wakeAt(int) }); ok {
 			s.wakeAt(worthWaking(c.due.Load()))
 		}
-		if c.more {
-			c.ahead = borrow()
+		if c.filled >= Large && len(p) < Large {
+			c.ahead = Borrow()
 		}
 		if c.ahead == nil { // so a read that may wait for long holds no memory
 			n, err = c.Conn.Read(p)
-			c.more = n == len(p)
+			if c.filled += n; n < len(p) || len(p) >= Large {
+				c.filled = 0
+			}
 			return n, err
 		}
 		n, err = c.Conn.Read(c.ahead[:]) // a socket gives bytes or an error, never both
-		c.unread, c.more = c.ahead[:n], n == size
+		if c.unread = c.ahead[:n]; n < len(c.ahead) {
+			c.filled = 0
+		}
 	}
 	n = copy(p, c.unread)
 	if c.unread = c.unread[n:]; len(c.unread) == 0 {
@@ -101,7 +115,7 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 
 func (c *Conn) endReadAhead() {
 	if c.ahead != nil {
-		giveBack(c.ahead)
+		GiveBack(c.ahead)
 		c.ahead, c.unread = nil, nil
 	}
 }
@@ -115,16 +129,14 @@ func (c *Conn) Close() error {
 	return err
 }
 
-// Hold lets writes gather until they fill a batch, or until Flush.
+// Hold lets small writes gather until they fill a batch, or until Flush.
 func (c *Conn) Hold() {
 	if c == nil {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.behind == nil {
-		c.behind = borrow()
-	}
+	c.held = true
 }
 
 // Flush sends what has gathered, and ends the hold. If it fails, so does every later write.
@@ -134,24 +146,24 @@ func (c *Conn) Flush() error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.behind != nil {
-		c.send()
-		giveBack(c.behind)
-		c.behind = nil
-	}
+	c.held = false
+	c.send()
 	return c.err
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.gathered+len(p) > size {
+	if len(p) >= Large || c.gathered+len(p) > len(Buffer{}) {
 		c.send()
 	}
 	if c.err != nil {
 		return 0, c.err
 	}
-	if c.behind == nil || len(p) > size {
+	if c.held && c.behind == nil && len(p) < Large {
+		c.behind = Borrow()
+	}
+	if c.behind == nil {
 		return c.Conn.Write(p)
 	}
 	c.gathered += copy(c.behind[c.gathered:], p)
@@ -159,10 +171,11 @@ func (c *Conn) Write(p []byte) (int, error) {
 }
 
 func (c *Conn) send() {
-	if c.gathered > 0 && c.err == nil {
+	if c.behind != nil {
 		_, c.err = c.Conn.Write(c.behind[:c.gathered])
+		GiveBack(c.behind)
+		c.behind, c.gathered = nil, 0
 	}
-	c.gathered = 0
 }
 
 // Upload gives the context for one HTTP/1 request whose body is at hand: its

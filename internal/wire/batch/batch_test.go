@@ -74,10 +74,10 @@ func TestRecordsShareCallsAndMemoryGoesBack(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if s.writes > 5 || s.reads > 5 {
+	if s.writes > 5 || s.reads > 8 {
 		t.Errorf("64 records took %d writes and %d reads", s.writes, s.reads)
 	}
-	if c.ahead != nil || c.behind != nil || c.more {
+	if c.ahead != nil || c.behind != nil || c.filled > 0 {
 		t.Error("an idle connection keeps memory, or would wait with it")
 	}
 }
@@ -100,13 +100,15 @@ func TestMemoryIsBoundedAndOutlivesNoConnection(t *testing.T) {
 	var conns []*Conn
 	for range 2 * maxLent {
 		c := &Conn{Conn: &socket{}}
-		c.Write([]byte("abc"))
-		first, second := []byte{0}, []byte{0}
-		c.Read(first)
-		if c.Read(second); second[0] != 'b' {
-			t.Fatalf("read %q after %q", second, first)
+		c.Write(append(make([]byte, Large), "bc"...))
+		half, next := make([]byte, Large/2), []byte{0}
+		c.Read(half)
+		c.Read(half)
+		if c.Read(next); next[0] != 'b' {
+			t.Fatalf("read %q", next)
 		}
 		c.Hold()
+		c.Write([]byte("d"))
 		conns = append(conns, c)
 	}
 	if lent.Load() != maxLent {

@@ -36,5 +36,5 @@ func worthWaking(due int64) int {
 	if due < 2*readAlready {
 		return 1
 	}
-	return 1 << (bits.Len64(uint64(min(due-readAlready, size))) - 1)
+	return 1 << (bits.Len64(uint64(min(due-readAlready, Size))) - 1)
 }
