@@ -34,6 +34,10 @@ type Standing struct {
 	Version  Version
 }
 
+// OnlyOnTape reports whether the next reading must come from tape. A file that is merely unavailable may come back on
+// disk.
+func (s Standing) OnlyOnTape() bool { return s.Lost == nil && !s.OnDisk && (s.Unsafe == nil || s.Troubled) }
+
 // Judge asks for the size, the checksum and the locality of each file. That recalls none from tape.
 // All that the archive's word counts for goes through here.
 func (a *Archive) Judge(ctx context.Context, files []File) (map[File]Standing, error) {

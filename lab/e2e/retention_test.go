@@ -30,6 +30,8 @@ type siteArchive struct {
 	// migrated says that files are on tape, and only there until they are staged.
 	migrated atomic.Bool
 	staged   sync.Map // when each path comes online
+	// drops says that a staged file leaves the disk again once it is released.
+	drops atomic.Bool
 }
 
 func (u user) startSiteArchive(tape bool) *siteArchive {
@@ -89,6 +91,15 @@ func (a *siteArchive) tapeAPI() *http.ServeMux {
 		requests.Store(id, asked)
 		w.WriteHeader(http.StatusCreated)
 		fmt.Fprintf(w, `{"requestId": %q}`, id)
+	})
+	mux.HandleFunc("POST /api/release/{id}", func(_ http.ResponseWriter, r *http.Request) {
+		var asked request
+		json.NewDecoder(r.Body).Decode(&asked)
+		for _, path := range asked.Paths {
+			if a.drops.Load() {
+				a.staged.Delete(path)
+			}
+		}
 	})
 	mux.HandleFunc("GET /api/stage/{id}", func(w http.ResponseWriter, r *http.Request) {
 		asked, _ := requests.Load(r.PathValue("id"))

@@ -82,7 +82,7 @@ func newUnattended(t *testing.T) *shift {
 func (s *shift) takeThirtyRuns(atCorbel cluster.Archive) {
 	tape, buffer := s.startSiteArchive(true), s.Config.Select("", cluster.Buffer)[0]
 	tape.migrated.Store(true)
-	tape.TrustTape = true // this stand-in never lets a staged file leave its disk
+	tape.drops.Store(true) // or no bundle would ever be seen to come from tape
 	s.retain(0.3, &tape.Archive, &atCorbel)
 	s.checkStoresHoldFiveRuns()
 	revive := func(nodes ...*cluster.Node) {

@@ -44,7 +44,7 @@ const (
 
 // stagedAtOnce is how many runs may await the tape before those behind them wait too. Newer runs, and those in use,
 // would otherwise be evicted in the place of the oldest, and a scrub could ask for a year's bundles at once.
-var stagedAtOnce = map[string]int{proving: 1, evicting: 1, scrubbing: runsAtOnce}
+var stagedAtOnce = map[string]int{proving: runsAtOnce, evicting: 1, scrubbing: runsAtOnce}
 
 // A job is a chore, from its first try until it is done or no longer due. The Service's mu guards it.
 type job struct {

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/runs"
@@ -93,13 +94,34 @@ func (v *visit) shipStream(ctx context.Context, sh *shipment) (err error) {
 		sh.next.Renew()
 	}
 	sh.next.Astray = was.Astray.Intersect(sh.next.Lacks)
-	whole := demand{read: func(parcel, bundle.Standing) bool { return true }}
-	if err := v.deliver(ctx, fresh, was.Lacks.Intersect(sh.stored), whole); err != nil || !was.Evicted {
+	return v.deliverStream(ctx, sh, fresh)
+}
+
+// deliverStream sends a stream's fresh parcels, and reads them back. If all of its files were only on tape by then,
+// the tape has given it back, and it need not be staged again.
+func (v *visit) deliverStream(ctx context.Context, sh *shipment, fresh []parcel) error {
+	was := sh.archived
+	whole := demand{read: func(p parcel, st bundle.Standing) bool {
+		if st.OnlyOnTape() {
+			v.notes.offline.Store(p.File, was.Generation)
+		}
+		return true
+	}}
+	if err := v.deliver(ctx, fresh, was.Lacks.Intersect(sh.stored), whole); err != nil {
 		return err
 	}
-	whole.onTape = true // evicted frames are about to rest on the new manifest
+	settings := v.archive.Settings()
+	fromTape := settings.ProvesTape() && len(fresh) == len(sh.parcels) &&
+		!slices.ContainsFunc(fresh, func(p parcel) bool { return !v.notes.wasOffline(p, was.Generation) })
+	if !fromTape && !was.Evicted { // evicted frames are about to rest on the new manifest
+		return nil
+	}
+	whole.onTape = true
 	lost, err := v.examine(ctx, fresh, whole)
-	return gravest(lost.cause, err)
+	if err = gravest(lost.cause, err); err == nil && fromTape {
+		sh.next.FromTape = clock.Now().UnixMilli()
+	}
+	return err
 }
 
 // sort picks the parcels that are to be delivered, and notes what follows from the others.

@@ -84,6 +84,12 @@ func (n *notes) of(p parcel) (read, known bool) {
 	return note == true, known
 }
 
+// wasOffline reports whether a file was seen to be only on tape, before any reading that the notes have of it.
+func (n *notes) wasOffline(p parcel, generation uint32) bool {
+	in, _ := n.offline.Load(p.File)
+	return in == generation
+}
+
 // owesReading reports whether only a reading can show that a file has the right bytes now.
 func (n *notes) owesReading(p parcel, st bundle.Standing) bool {
 	read, _ := n.versions.Load(p.File)
@@ -226,6 +232,7 @@ func (v *visit) deliverOne(ctx context.Context, p parcel, damaged bool, d demand
 		}
 	}
 	v.notes.files.Store(p.File, false)
+	v.notes.offline.Delete(p.File)
 	put := func() error { return v.archive.Put(ctx, p.File, p.send) }
 	if err := v.transfer(ctx, http.MethodPut, p.File, put); err != nil {
 		return err

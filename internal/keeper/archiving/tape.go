@@ -88,13 +88,13 @@ func (v *visit) proveStream(ctx context.Context, st stream, bundles []parcel) er
 // readFromTape succeeds once each bundle has been seen to be only on tape, and has been read since. Call it again with
 // the same notes until then.
 func (v *visit) readFromTape(ctx context.Context, bundles []parcel, generation uint32) (loss, error) {
-	seen := func(p parcel) bool { in, _ := v.notes.offline.Load(p.File); return in == generation }
+	seen := func(p parcel) bool { return v.notes.wasOffline(p, generation) }
 	standings, err := v.archive.Locate(ctx, filesOf(slices.DeleteFunc(slices.Clone(bundles), seen)))
 	if err != nil {
 		return loss{}, err
 	}
 	for f, st := range standings {
-		if !st.OnDisk {
+		if st.OnlyOnTape() || st.Lost != nil {
 			v.notes.files.Delete(f)
 			v.notes.offline.Store(f, generation)
 		}
@@ -103,7 +103,7 @@ func (v *visit) readFromTape(ctx context.Context, bundles []parcel, generation u
 	var waiting error
 	for _, p := range bundles {
 		switch read, _ := v.notes.of(p); {
-		case !seen(p) && v.wantsRoom:
+		case !seen(p) && (v.wantsRoom || !standings[p.File].OnDisk):
 			waiting = gravest(waiting, errAwaitsTape, standings[p.File].Unsafe)
 		case !seen(p):
 			waiting = errAwaitsTape
