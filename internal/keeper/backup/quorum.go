@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -54,8 +55,10 @@ func (a Archive) PutBackup(ctx context.Context, b *results.Backup) error {
 	puts.Wait()
 	taken, err := slices.Index(failures[:], nil), errors.Join(failures[:]...)
 	switch {
-	case err == nil || taken < 0:
-		return err
+	case err == nil:
+		return nil
+	case taken < 0:
+		return fmt.Errorf("no store of either site takes it, and the last to be asked said: %w", err)
 	case quorum(a.Config) == 1:
 		return nil
 	}
