@@ -168,6 +168,7 @@ func TestGrants(t *testing.T) {
 		{"storage.read:/runs/1", Read, "/v1/runs", false},
 		{"storage.read", Read, "/v1/runs", false},
 		{"storage.read:", Read, "/v1/runs", false},
+		{"storage.stage:/", Read, "/v1/runs", false}, // the profile's first version had it include reading
 		{"storage.create:/", Read, "/v1/runs", false},
 		{"storage.read:/ storage.create:/runs/2", Write, "/v1/runs/1/streams/a/frames/0", false},
 		{"storage.read:/ storage.create:/runs/2", Write, "/v1/runs/2/streams/a/frames/0", true},

@@ -32,6 +32,7 @@ func withOutputsAtRidgewayAlone(t *testing.T, grace time.Duration, commands ...s
 		[ $BUTTERFLY_RUN = 3 -a -e ` + breaksRun3 + ` ] && exit 1
 		[ $BUTTERFLY_RUN = 2 ] && salt=$BUTTERFLY_ATTEMPT
 		printf '{"made": "%s with gain %s", "salt": "%s", "spectrum": [1]}' $BUTTERFLY_PASS $BUTTERFLY_PARAM_GAIN "$salt"`}}}
+	shape.Programs["join"] = cluster.Program{Command: []string{"sh", "-c", `xargs cat <"$BUTTERFLY_INPUT_LIST"`}}
 	u := newUser(t, shape)
 	u.each(local.Corbel, cluster.Store, u.Kill)
 	for run, name := range []string{"1", "2", "3"} {
@@ -144,8 +145,19 @@ func TestOutputsAtASilentSiteAreMadeAgainWithoutIt(t *testing.T) {
 	if _, err := u.calibrate(2); !errors.Is(err, client.ErrIncomplete) {
 		t.Errorf("a calibration of outputs that are out of reach ended with %v", err)
 	}
+	u.expect(0, "reprocess 2 fit --program join --input prompt --streams s000 --span 0 --site corbel")
+	u.expect(0, "wait 2 --pass fit --site corbel")
+
 	u.each(local.Ridgeway, cluster.Store, u.StartNode)
 	u.eventually(0, "get 2 --pass prompt --site corbel --dir outputs", "2.s000.000000.prompt", "2.s001.000000.prompt")
+
+	// A task of that time has read other bytes than the prompt pass gives now, and its provenance says so.
+	read := u.eventually(0, "get 2 s000 0 --pass fit")
+	if read != u.eventually(0, "get 2 s000 0 --pass prompt-redo-1") ||
+		read == u.eventually(0, "get 2 s000 0 --pass prompt") {
+		t.Errorf("the task has not read the replacement, but %s", read)
+	}
+	u.eventually(0, "provenance 2 fit s000 0", "may have read its replacement, runs/2/passes/prompt-redo-1/")
 }
 
 func (u user) calibrate(run uint64) (*pedestals.Calibration, error) {
