@@ -10,7 +10,7 @@ A tester who wrote none of it attacked [the founding](an-operator-founds.md), [r
 | 6201 | After a deletion, an undeletion and a second deletion, a late plain `DELETE ?now=true` destroyed the run in its new grace. The rule for late requests looked only at whether the run was deleted | A plain purge gets 428 once an earlier grace has been undone or replaced | `TestAPurgeThatAProxyHeldUpSparesALaterDeletion` |
 | 6202 | An extent was given as 3 frames, and corrected to 10. A late copy of the first request withdrew seven loss records, and `gaps` exited 0. Extents had no version, in any client | A correction names a version. A plain one gets 428 only if it would bring back ends that were corrected, as a run's end does | `TestAnExtentThatAProxyHeldUpUndoesNoCorrection` |
 | 6204 | The tape under the key `archive` gave a deleted run back, and then lost a bundle. The purge's check saw that. Once the bundle was copied again, the purge went on with a reading from disk alone | A loss that the check finds withdraws the tape's proof, until the run is deleted again | `TestAPurgeWaitsForTheSharedTapeToGiveTheRunBack` |
-| 6205 | One computer with an address for each node is founded although it is no rehearsal | [Open](bug-6205-one-computer-with-many-addresses.md) | A script in lab/known |
+| 6205 | One computer with an address for each node is founded although it is no rehearsal | [Ended later](three-refusals-of-a-founding.md) | `TestOneComputerWithManyAddressesIsFoundedOnlyAsARehearsal` |
 
 For 6202 we weighed refusing every plain correction after the first. That needs only a counter, but an end that was never given is no copy, so the record keeps the former ends.
 A bundle that is replaced in the archive under the key `archive` while no check looks still passes on the earlier reading.

@@ -16,7 +16,7 @@ Revocations are on the nodes' disks, and tokens are signed by an authority that 
 
 `init` cannot know what was revoked. But the `admin` and `detector` tokens are revoked only once they have been replaced, so their present ones are sound. Under a new name it replaces the other two.
 
-**What is left (bug 6023).** A wipe that also leaves out the new name still revives a `reader` or `physicist` token that was revoked and never renewed, and a node's revoked certificate. Nothing that outlives such a wipe knows of either.
+**What was left (bug 6023, [since ended](three-refusals-of-a-founding.md)).** A wipe that also left out the new name still revived a `reader` or `physicist` token that was revoked and never renewed, and a node's revoked certificate. Nothing that outlives such a wipe knows of either.
 
 ## A repeated `revoke` revoked the replacement (bug 6021)
 

@@ -58,8 +58,9 @@ func createCommand() *cobra.Command {
 		Use:   "create FILE",
 		Short: "Found a new cluster, once its nodes have started on empty disks",
 		Long: `Found a new cluster, once its nodes have started with this file on empty disks.
-It needs the admin token, and an answer from every buffer and store. A cluster
-is founded once: machines and disks that come later need no command.
+Run it where "butterfly init" was run. It needs the admin token, and an answer
+from every buffer and store. A cluster is founded once: machines and disks that
+come later need no command. After a wipe, it needs a new name in the file.
 
 It refuses a cluster with fewer than three stores at a site, with fewer than
 three ledger members in a location, or with both sites on one computer, unless
@@ -74,9 +75,15 @@ the file says "rehearsal: true".`,
 		if err != nil {
 			return cli.UsageError(err)
 		}
+		if err := auth.CheckUnused(config); err != nil {
+			return cli.Exit(exitRefused, err)
+		}
 		req := client.CreateRequest{File: config.Text(), Incarnation: uint64(inventory.NewIncarnation())}
 		if err := s.client.Create(ctx, req); err != nil {
 			return err
+		}
+		if err := auth.RecordFounded(config); err != nil {
+			return fmt.Errorf("the cluster is founded, but its secrets still pass for unused: %w", err)
 		}
 		return s.print(map[string]string{"founded": config.Name}, func(w io.Writer) {
 			fmt.Fprintf(w, "The cluster %s is founded.\n", config.Name)
@@ -165,6 +172,9 @@ func enact(
 	outcome.Changes = plan.Changes // a request that had to be repeated finds none
 	if err := auth.RecordApplied(config); err != nil {
 		outcome.Warnings = append(outcome.Warnings, "the buffers' secrets still list their old streams: "+err.Error())
+	}
+	if err := auth.RecordFounded(config); err != nil { // as after the authority was replaced
+		outcome.Warnings = append(outcome.Warnings, "the secrets still pass for unused: "+err.Error())
 	}
 	return s.print(outcome, func(w io.Writer) { printApplied(w, outcome) })
 }

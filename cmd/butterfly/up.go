@@ -30,6 +30,7 @@ func init() {
 		Long: `Start every node of a cluster as a local process, and run until SIGINT or SIGTERM.
 When all is ready, DIR/cluster.json says how to reach it. Logs are in DIR/logs.
 A node that dies is not restarted. An existing DIR is resumed, with the size that it has.
+If it has only a cluster.yaml, which must say "rehearsal: true", that is founded.
 
 PROGRAM is the prompt pass's: it gets a frame on standard input, writes the
 output to standard output, and exits 0. The default is "cksum". It finds the files
@@ -99,6 +100,9 @@ func up(ctx context.Context, c *local.Cluster, declared bool, out io.Writer) err
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // nobody reading our messages is no reason to end the cluster
 	c.Exited = func(name string, state *os.ProcessState) {
 		fmt.Fprintf(out, "%s has ended (%v); its log is %s\n", name, state, c.LogPath(name))
+	}
+	if err := c.MarkNewIfEmpty(); err != nil {
+		return cli.UsageError(err)
 	}
 	fmt.Fprintf(out, "Starting %d nodes.\n", len(c.Config.Nodes))
 	if err := c.Start(ctx); err != nil && ctx.Err() != nil {

@@ -31,6 +31,7 @@ import (
 //	authority.pem             the same with its key; needed only by Init
 //	connect.json              the addresses that clients need
 //	issued.json               the serial of the latest certificate or token under each name
+//	unused                    there until a cluster has been founded with these credentials; see founding.go
 //	tokens/NAME               a bearer token, for clients
 //	nodes/NODE/ca.pem
 //	nodes/NODE/node.pem       the node's certificate and key
@@ -46,6 +47,7 @@ const (
 	issuedFile    = "issued.json"
 	leaseKeyFile  = "lease.key"
 	streamsFile   = "streams"
+	unusedFile    = "unused"
 )
 
 // CAPath is the file by which clients recognise the cluster's nodes.
@@ -86,6 +88,11 @@ func Init(c *cluster.Config, renew bool, names ...string) (written []string, err
 	}
 	s.issued, s.replaced = list.Serials, list.Replaced
 	wiped := s.isRenamed()
+	if wiped {
+		if err := s.write(unusedPath(c), nil, 0o644); err != nil {
+			return s.written, err
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(staticScopes)) {
 		// A wipe forgets which tokens were revoked. These two are revoked only once they have been replaced.
 		mayBeRevoked := wiped && name != AdminToken && name != DetectorToken
@@ -171,6 +178,9 @@ func (s *secrets) newAuthority(path string) ([]byte, error) {
 	// A second authority would split the cluster in two.
 	if entries, _ := os.ReadDir(nodeDir(s.config, "")); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is missing, yet nodes have certificates: run this where that file is kept", path)
+	}
+	if err := s.write(unusedPath(s.config), nil, 0o644); err != nil {
+		return nil, err
 	}
 	pair, err := sign(caTemplate(s.config, s.now), nil)
 	if err != nil {

@@ -8,6 +8,7 @@
 //	store          keeper         Credit   how many bytes may I have on the link
 //	keeper         buffer store   Watch    what has changed in your inventory
 //	keeper         buffer store   Note     merge these records into yours
+//	keeper         store          Beside   which stores of the other site are on your computer
 //	keeper         store          Found    stamp your disks with a new cluster's incarnation
 //	keeper         buffer store   ReadRun  your record of one run, which I am about to change
 //	keeper         buffer store   Saved    the frames of one run that you have recorded as saved
@@ -54,6 +55,7 @@ var (
 	Watch   = method[WatchRequest, inventory.Update]("watch", cluster.Keeper)
 	Note    = method[inventory.Records, Done]("note", cluster.Keeper)
 	Found   = method[inventory.Incarnation, Done]("found", cluster.Keeper)
+	Beside  = method[Done, []string]("beside", cluster.Keeper)
 	ReadRun = method[RunRequest, inventory.RunRecord]("read-run", cluster.Keeper)
 	Saved   = method[SavedRequest, map[string]frame.Set]("saved", cluster.Keeper)
 	Had     = method[SavedRequest, map[string]frame.Set]("had", cluster.Keeper)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -192,6 +193,16 @@ func (l Locator) distance(ctx context.Context, site string) (_ time.Duration, mo
 		return wire.Refused, false
 	}
 	return max(median(trips), toKeepers), 2*len(trips) >= asked // many misplaced stores do not outvote the keepers
+}
+
+// beside names the other site's stores whose addresses are this computer's. Only a founding asks.
+func (s *store) beside(ctx context.Context, _ wire.Peer, _ protocol.Done) (names []string, _ error) {
+	for _, n := range s.Config.Select(s.Config.OtherSite(s.Self.Location), cluster.Store) {
+		if wire.OnThisMachine(ctx, n.Now().Addr) {
+			names = append(names, n.Name)
+		}
+	}
+	return names, nil
 }
 
 // median is that of the round trips which were measured, or 0.

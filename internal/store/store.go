@@ -127,6 +127,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.BackupParts.Serve(n.Server, s.readBackupParts)
 	protocol.Enlist.Serve(n.Server, s.enlist)
 	protocol.Shown.Serve(n.Server, s.shown)
+	protocol.Beside.Serve(n.Server, s.beside)
 	protocol.Offer.Serve(n.Server, s.offer)
 	protocol.ReadBack.Serve(n.Server, s.readBack)
 	protocol.Upload.Serve(n.Server, s.upload)

@@ -55,6 +55,13 @@ func OnSubnet(ctx context.Context, addr string) bool {
 	})
 }
 
+// OnThisMachine reports whether an address is one of this machine's own.
+func OnThisMachine(ctx context.Context, addr string) bool {
+	host, _, _ := net.SplitHostPort(addr)
+	addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host) // a name that is not known is not its own
+	return slices.ContainsFunc(addresses, isOwn)
+}
+
 func isOwn(address netip.Addr) bool {
 	own, _ := net.InterfaceAddrs() // without them, this machine passes for a near one
 	return address.IsLoopback() || slices.ContainsFunc(own, func(a net.Addr) bool {

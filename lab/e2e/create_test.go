@@ -29,10 +29,14 @@ func (u user) readiness(n *cluster.Node) (status int) {
 	return status
 }
 
+// reuseSecrets is the step by which an operator founds a cluster again under its old name.
+func (u user) reuseSecrets() { must(0, os.WriteFile(filepath.Join(u.Config.Secrets, "unused"), nil, 0o600)) }
+
 // Bugs 4125, 4126 and 5016. One member of the ledger never starts, and frames come before the founding.
 func TestOnlyAnOperatorFoundsACluster(t *testing.T) {
 	u := newOperator(t, leanShape())
 	u.destroy(u.Config.Nodes...)
+	u.reuseSecrets()
 	u.startAllBut(u.Config.Select(local.Corbel, cluster.Ledger)...)
 	early := u.send(1, "s000", 0, 2)
 	u.atBothSites(0, "status", "butterfly cluster create")
@@ -44,7 +48,7 @@ func TestOnlyAnOperatorFoundsACluster(t *testing.T) {
 		}
 	}
 
-	text, other := string(must(os.ReadFile(u.ConfigPath()))), filepath.Join(u.dir, "other.yaml")
+	text, other := string(must(os.ReadFile(u.ConfigPath()))), u.ConfigPath()+".other"
 	must(0, os.WriteFile(other, []byte(strings.Replace(text, "rehearsal: true\n", "", 1)), 0o600))
 	u.expect(
 		cli.ExitUsage,
@@ -70,6 +74,8 @@ func TestOnlyAnOperatorFoundsACluster(t *testing.T) {
 		t.Error("the frames from before the founding have other outputs")
 	}
 	u.expect(exitRefused, "cluster create "+u.ConfigPath(), "founded already")
+	u.reuseSecrets()
+	u.expect(exitRefused, "cluster create "+u.ConfigPath(), "founded already", "Nothing was changed")
 }
 
 func TestNewDisksTakeFramesWithNoLedgerAndNoKeeper(t *testing.T) {

@@ -46,6 +46,7 @@ func newWipedCluster(t *testing.T, shape local.Shape) wipedCluster {
 	for _, n := range s.Config.Nodes {
 		must(0, os.Rename(n.Dir, filepath.Join(w.old, n.Name)))
 	}
+	s.reuseSecrets()
 	return w
 }
 

@@ -16,15 +16,23 @@ func TestAWipeRevivesNoRevokedToken(t *testing.T) {
 	u.expect(0, "revoke token:reader")
 	u.expect(0, "init --cluster "+u.ConfigPath()+" --renew token:detector")
 	u.expect(0, "revoke token:detector --keep "+u.Config.Secrets+"/tokens/detector")
+	create := "cluster create " + u.ConfigPath()
 	wipe := func() {
 		u.destroy(u.Config.Nodes...)
 		u.startAllBut()
-		u.expect(0, "cluster create "+u.ConfigPath())
+		u.expect(0, create)
 		u.eventually(0, "run start 1"+token(auth.DetectorToken))
 		u.expect(exitDenied, "run start 2"+detector, "revoked")
 	}
 
-	wipe() // with the step that changes the name left out
+	// Bug 6023. The step that changes the name is left out.
+	u.destroy(u.Config.Nodes...)
+	u.startAllBut()
+	u.expect(exitRefused, create, "change `name`")
+	u.eventually(exitUnreachable, "run list --patience 1s"+reader, "cluster create")
+
+	u.reuseSecrets() // which still revives no token that has been replaced
+	wipe()
 	u.kill(u.Config.Nodes...)
 	u.edit(func(c *cluster.Config) { c.Name += "-2" })
 	wipe()

@@ -25,6 +25,7 @@ func TestASurvivorThatIsKeptOutKeepsItsMap(t *testing.T) {
 	shelf := filepath.Join(t.TempDir(), "disk")
 	must(0, os.Rename(survivor.Dir, shelf))
 	s.destroy(s.Config.Nodes...)
+	s.reuseSecrets()
 	s.startAllBut()
 	s.expect(0, "cluster create "+s.ConfigPath())
 	s.take(9, 1)

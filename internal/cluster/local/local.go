@@ -2,7 +2,7 @@
 //
 //	cluster.yaml    the cluster file
 //	cluster.json    how to reach the cluster; there only while it is up
-//	unfounded       there from before the cluster file is written until the cluster has been founded
+//	unfounded       there from before a new cluster's first start until it has been founded
 //	secrets/        as `butterfly init` makes it
 //	data/NODE/      with disk-0, disk-1, ... in it if the node is a store with several disks
 //	logs/NODE.log
@@ -119,7 +119,7 @@ func (c *Cluster) writeFiles(shape Shape) error {
 		return err
 	}
 	if !Exists(c.dir) {
-		if err := renameio.WriteFile(c.unfoundedPath(), nil, 0o644, renameio.WithTempDir(c.dir)); err != nil {
+		if err := c.markNew(); err != nil {
 			return err
 		}
 	}

@@ -40,6 +40,9 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := c.WaitReady(ctx); err != nil {
 		return err
 	}
+	if err := auth.RecordFounded(c.Config); err != nil { // an older cluster may have been given new secrets
+		return err
+	}
 	return c.WriteInfo()
 }
 

@@ -31,10 +31,13 @@ func (m *Manager) create(w http.ResponseWriter, r *http.Request) error {
 	if err == nil && !incarnation.Founded() {
 		err = errors.New("incarnation must be a random number above 1")
 	}
+	if err == nil {
+		err = file.CheckFitForData()
+	}
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
-	if err := errors.Join(file.CheckFitForData(), m.checkIsOwn(file)); err != nil {
+	if err := m.checkIsOwn(file); err != nil {
 		return wire.Errorf(http.StatusConflict, "%w", err)
 	}
 	sign, err := wire.Signer(r)
@@ -45,6 +48,8 @@ func (m *Manager) create(w http.ResponseWriter, r *http.Request) error {
 	switch {
 	case errors.Is(err, catalog.ErrFounded), errors.Is(err, resultdb.ErrUsed):
 		return wire.Errorf(http.StatusConflict, "%w. Nothing was changed; docs/operations.md says how to wipe it", err)
+	case errors.Is(err, errOneComputer):
+		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	case err != nil:
 		return wire.Errorf(http.StatusServiceUnavailable, "%w", err)
 	}
@@ -63,6 +68,26 @@ func (m *Manager) checkIsOwn(file *cluster.Config) error {
 		m.Self.Name, strings.Join(own.Changes(file.Settings()), "; "))
 }
 
+var errOneComputer = errors.New("stores of both sites are on one computer, so a saved frame may be lost with it")
+
+// checkSitesApart asks the stores, since the file does not show that several addresses are one computer's.
+func (m *Manager) checkSitesApart(ctx context.Context) error {
+	if m.Config.Now().Rehearsal {
+		return nil
+	}
+	answers, silent := watch.AskAll(ctx, m.Client, protocol.Beside, m.Config.Select("", cluster.Store), protocol.Done{})
+	for _, a := range answers {
+		if len(a.Value) > 0 {
+			return fmt.Errorf("%w: %s and %s. Move them apart, or add the line `rehearsal: true` if the cluster's "+
+				"data does not matter", errOneComputer, a.Node.Name, a.Value[0])
+		}
+	}
+	if len(silent) > 0 {
+		return fmt.Errorf("these stores have not said where they stand: %s", strings.Join(cluster.Names(silent), ", "))
+	}
+	return nil
+}
+
 // found has the ledger record an incarnation, and returns once every buffer and store is stamped with it.
 // If it stops after the ledger's write, keepers finish the founding by themselves.
 func (m *Manager) found(ctx context.Context, incarnation inventory.Incarnation, sign auth.AdminSigner) error {
@@ -70,6 +95,9 @@ func (m *Manager) found(ctx context.Context, incarnation inventory.Incarnation, 
 		m.watch,
 		func(f *catalog.Founding) error { return f.MayFound(incarnation) },
 	); err != nil {
+		return err
+	}
+	if err := m.checkSitesApart(ctx); err != nil {
 		return err
 	}
 	// This comes before the ledger's write, so that no founding is finished without it. It goes on if it cuts this
