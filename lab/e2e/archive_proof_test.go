@@ -47,13 +47,14 @@ func (c curator) both(change func(*archivetest.Archive)) {
 	}
 }
 
-// hold has both archives keep one kind of request about run 1's bundles waiting, while `meanwhile` runs.
+// hold has both archives keep one kind of request about the bundles of run 1's frames waiting, while `meanwhile`
+// runs.
 func (c curator) hold(method string, cause, meanwhile func()) {
 	gate, waiting := make(chan struct{}), map[*archivetest.Archive]*atomic.Bool{c.ridgeway: {}, c.corbel: {}}
 	defer close(gate)
 	c.both(func(a *archivetest.Archive) {
 		a.Before = func(r *http.Request) int {
-			if r.Method == method && strings.HasPrefix(r.URL.Path, "/1/") {
+			if r.Method == method && strings.HasPrefix(r.URL.Path, "/1/s") {
 				c.held.Add(1)
 				waiting[a].Store(true)
 				defer c.held.Add(-1)
@@ -372,13 +373,14 @@ func TestAReadThatIsRefusedHasNothingSentAgain(t *testing.T) {
 	c.takeWhole(1)
 	c.expect(0, "wait 1")
 	c.awaitArchived(1, 8)
+	c.awaitFiles(c.ridgeway, "1/passes/prompt/*/*.tar", 4) // the outputs may follow the frames
 	var reads, sent atomic.Int32
 	c.ridgeway.Do(func() {
 		c.ridgeway.Before = func(r *http.Request) int {
-			switch isBundle := strings.HasPrefix(r.URL.Path, "/1/"); {
-			case isBundle && r.Method == http.MethodPut:
+			switch {
+			case strings.HasPrefix(r.URL.Path, "/1/") && r.Method == http.MethodPut:
 				sent.Add(1)
-			case isBundle && r.Method == http.MethodGet && reads.Add(1) == 1:
+			case strings.HasPrefix(r.URL.Path, "/1/s") && r.Method == http.MethodGet && reads.Add(1) == 1:
 				return http.StatusForbidden
 			}
 			return 0
