@@ -1,15 +1,16 @@
 #!/usr/bin/env bash
 # Makes the test's fixture with a release's binary: make-fixture.sh BUTTERFLY testdata/RELEASE.tar.gz
 # The archive has a `butterfly up` directory without its secrets, and that release's answers about it.
-# This takes eight minutes, and needs curl and jq. The fixture of f8cda1f lacks run 10, the changed map and the bundles.
+# This takes eight minutes, and needs curl, jq and python3.
+# The fixture of cc2766bd lacks run 12 and the archives. That of f8cda1f also lacks run 10, the changed map and the bundles.
 set -euo pipefail
-butterfly=$(realpath "$1") archive=$(realpath "$2") work=$(mktemp -d)
+butterfly=$(realpath "$1") archive=$(realpath "$2") here=$(realpath "$(dirname "$0")") work=$(mktemp -d)
 declare -A pids
 trap 'kill "${pids[@]}" 2>/dev/null || true; wait; rm -r "$work"' EXIT
 cd "$work"
 
 b() { "$butterfly" "$@"; }
-says() { b "${@:2}" 2>&1 | grep "$1" >/dev/null; }
+says() { (b "${@:2}" 2>&1 || true) | grep "$1" >/dev/null; }
 nodes() { jq -r --arg pattern "$1" '.nodes[].name | select(test($pattern))' nodes.json; }
 get() { curl -sL --cacert secrets/ca.pem --oauth2-bearer "$BEARER_TOKEN" "$@"; }
 
@@ -174,7 +175,7 @@ start 'corbel-(store|keeper)|buffer'
 send 5 s000 0 20
 eventually b get 5 s000 0 --local --site corbel
 start 'ridgeway-(store|keeper)'
-finish 5 1
+finish 5 1 || (($? == 3)) # a release may call its results doubtful
 eventually says "all are kept" where 5 s000 0
 
 echo "== Run 6 is to be in its grace, and run 7 is purged."
@@ -200,6 +201,29 @@ send 10 s000 0
 finish 10 1
 b run tag 10 physics,good
 
+echo "== Each site gets an archive, and copies every run to it. Only run 12 is evicted, since the others are pinned."
+b run start 12
+take 12 2
+finish 12 2
+python3 "$here/archive.py" 10999 secrets/nodes/corbel-store-0/node.pem 2>logs/archive.log &
+pids[archive]=$!
+for run in {1..6} 10; do b run pin "$run"; done
+cat >>changed.yaml <<'END'
+retention:
+  evict_above: 0
+  outputs: [prompt]
+  archives:
+    ridgeway: {url: "https://127.0.0.1:10999/ridgeway", ca: secrets/ca.pem}
+    corbel: {url: "https://127.0.0.1:10999/corbel", ca: secrets/ca.pem, disk_only: true}
+END
+b cluster apply changed.yaml
+for site in ridgeway corbel; do
+  for stream in s000 s001; do eventually says "run recall 12" get 12 $stream 0 --site $site; done
+done
+sed -i 's/evict_above: 0$/evict_above: 0.99/' changed.yaml
+b cluster apply changed.yaml
+for run in {2..6} 10; do b run unpin "$run"; done
+
 echo "== Results are packed once their pass has been idle for five minutes. Then the ledger is lost and restored."
 sleep 310
 eventually grep -rqa _results data/ridgeway-store-*
@@ -218,7 +242,7 @@ eventually b run delete 6
 sleep 15 # until no copy counts as being on its way
 eventually says "Both sites are up to date" status
 
-for run in {1..8} 10; do record_run "$run"; done >answers.jsonl
+for run in {1..8} 10 12; do record_run "$run"; done >answers.jsonl
 record "$(b file put geometry)" >>answers.jsonl
 stop .
-tar --create --sparse --owner=0 --group=0 --numeric-owner cluster.yaml changed.yaml bundles data ./*.jsonl | gzip -9 >"$archive"
+tar --create --sparse --owner=0 --group=0 --numeric-owner cluster.yaml changed.yaml archive bundles data ./*.jsonl | gzip -9 >"$archive"

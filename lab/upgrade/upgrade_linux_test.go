@@ -33,22 +33,51 @@ const hangLimit = 2 * time.Minute
 
 func TestWhatTheLastReleaseStoredGivesTheSameAnswers(t *testing.T) {
 	t.Parallel()
-	c := upgrade(t, "cc2766bd", func(string) {})
+	c := upgrade(t, "8af883bb", nameArchivesInOwnFile)
+	c.expectMapAndBundles()
 
+	// Run 12 is in the archives alone, and run 1 is in both places.
+	c.awaitWords("get 12 s000 0", "run recall 12")
+	c.run("verify 1", "verify 12", "run recall 12")
+	c.expectFrames(12, 12)
+}
+
+// nameArchivesInOwnFile makes up for the fixture's lack of secrets. Under a new authority, nodes believe a map's
+// archives only if their own file has them too.
+func nameArchivesInOwnFile(dir string) {
+	_, retention, _ := strings.Cut(string(must(os.ReadFile(filepath.Join(dir, "changed.yaml")))), "\nretention:")
+	own := filepath.Join(dir, "cluster.yaml")
+	must(0, os.WriteFile(own, append(must(os.ReadFile(own)), "retention:"+retention...), 0o600))
+}
+
+func TestWhatAnEarlierReleaseStoredGivesTheSameAnswers(t *testing.T) {
+	t.Parallel()
+	upgrade(t, "cc2766bd", func(string) {}).expectMapAndBundles()
+}
+
+func (c *cluster) expectMapAndBundles() {
 	// Only its map had the program.
 	c.run("reprocess 10 again --program files", "cluster apply changed.yaml", "wait 10 --pass again")
 
 	// Its bundles bring a purged run back.
 	bundles := must(filepath.Glob(filepath.Join(c.dir, "bundles/*.tar")))
 	c.run("run restore 11 "+strings.Join(bundles, " "), "wait 11", "gaps 11")
-	for _, name := range []string{"s000/0", "s000/1", "s001/0", "s001/1"} {
-		until(t, func() error {
-			got, err := c.ask("corbel", "runs/11/streams/"+strings.Replace(name, "/", "/frames/", 1), false)
-			if got.SHA256 != checksum(fmt.Appendf(nil, "<frame 7/%s>%10s</frame>", name, "")) {
-				return errors.Join(err, fmt.Errorf("the restored frame %s is %+v", name, got))
-			}
-			return nil
-		})
+	c.expectFrames(11, 7)
+}
+
+// expectFrames reads a run's four frames from each site, and compares them with those that another run was sent.
+func (c *cluster) expectFrames(run, sentTo int) {
+	for site := range c.Sites {
+		for _, name := range []string{"s000/0", "s000/1", "s001/0", "s001/1"} {
+			path := fmt.Sprintf("runs/%d/streams/%s?local=true", run, strings.Replace(name, "/", "/frames/", 1))
+			until(c.t, func() error {
+				got, err := c.ask(site, path, false)
+				if got.SHA256 != checksum(fmt.Appendf(nil, "<frame %d/%s>%10s</frame>", sentTo, name, "")) {
+					return errors.Join(err, fmt.Errorf("the frame has come back as %+v", got))
+				}
+				return nil
+			})
+		}
 	}
 }
 
@@ -205,11 +234,24 @@ func up(t *testing.T, dir string, program ...string) *cluster {
 		return err
 	})
 	must(0, json.Unmarshal(info, &c.Connection))
+	c.startArchive()
 	trust := &tls.Config{RootCAs: must(auth.LoadCA(c.CA))}
 	transport := &http.Transport{DialContext: c.network.Dial, TLSClientConfig: trust}
 	c.http = &http.Client{Timeout: hangLimit, Transport: transport}
 	t.Cleanup(c.http.CloseIdleConnections)
 	return c
+}
+
+// startArchive serves the fixture's archives, if it has any, until the test ends. Their certificate is a node's.
+func (c *cluster) startArchive() {
+	if _, err := os.Stat(filepath.Join(c.dir, "archive")); err != nil {
+		return
+	}
+	server := exec.CommandContext(c.t.Context(),
+		"python3", must(filepath.Abs("archive.py")), "10999", "secrets/nodes/corbel-store-0/node.pem")
+	server.Dir = c.dir
+	must(0, c.network.Do(server.Start))
+	c.t.Cleanup(func() { _ = server.Wait() })
 }
 
 func (c *cluster) command(line string) (cmd *exec.Cmd, said *bytes.Buffer) {
