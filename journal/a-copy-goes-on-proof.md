@@ -81,52 +81,4 @@ Bundles that list lost frames need `--accept-lost`, unless the cluster took that
 | It drops a file once that is released | 7.6 s | The stores filled near run 17, and we stopped the play |
 | As it was, with `trust_tape` | 6 s, which is the detector's pace | Passed |
 
-**The test now sets `trust_tape`,** which is the changelog's step, and makes the same demands as before. So it no longer covers the default, and no second reader has seen the change.
-
-We suppose that each run is staged twice, once for the reading that follows the copy and once for the proof, and that runs wait for each other. We have not traced it. A file that was seen to be only on tape before its first reading should need no second one. Once that is mended, the test should go back to the default, with this stand-in:
-
-```diff
-diff --git a/lab/e2e/retention_test.go b/lab/e2e/retention_test.go
-index dfc1c86e..f3be0842 100644
---- a/lab/e2e/retention_test.go
-+++ b/lab/e2e/retention_test.go
-@@ -30,6 +30,8 @@ type siteArchive struct {
- 	// migrated says that files are on tape, and only there until they are staged.
- 	migrated atomic.Bool
- 	staged   sync.Map // when each path comes online
-+	// drops says that a staged file leaves the disk again once it is released.
-+	drops atomic.Bool
- }
- 
- func (u user) startSiteArchive(tape bool) *siteArchive {
-@@ -90,6 +92,15 @@ func (a *siteArchive) tapeAPI() *http.ServeMux {
- 		w.WriteHeader(http.StatusCreated)
- 		fmt.Fprintf(w, `{"requestId": %q}`, id)
- 	})
-+	mux.HandleFunc("POST /api/release/{id}", func(_ http.ResponseWriter, r *http.Request) {
-+		var asked request
-+		json.NewDecoder(r.Body).Decode(&asked)
-+		for _, path := range asked.Paths {
-+			if a.drops.Load() {
-+				a.staged.Delete(path)
-+			}
-+		}
-+	})
- 	mux.HandleFunc("GET /api/stage/{id}", func(w http.ResponseWriter, r *http.Request) {
- 		asked, _ := requests.Load(r.PathValue("id"))
- 		var files []map[string]any
-diff --git a/lab/e2e/unattended_linux_test.go b/lab/e2e/unattended_linux_test.go
-index edc5942e..89d60882 100644
---- a/lab/e2e/unattended_linux_test.go
-+++ b/lab/e2e/unattended_linux_test.go
-@@ -82,6 +82,7 @@ func newUnattended(t *testing.T) *shift {
- func (s *shift) takeThirtyRuns(atCorbel cluster.Archive) {
- 	tape, buffer := s.startSiteArchive(true), s.Config.Select("", cluster.Buffer)[0]
- 	tape.migrated.Store(true)
-+	tape.drops.Store(true) // or no bundle would ever be seen to come from tape
- 	s.retain(0.3, &tape.Archive, &atCorbel)
- 	s.checkStoresHoldFiveRuns()
- 	revive := func(nodes ...*cluster.Node) {
-```
-
-In the failed play, Corbel's archiving stopped too. It could not read a result, since Ridgeway's full stores took no backup of the ledger. We have not checked whether `8af883bb` does the same.
+For a while the test set `trust_tape`, and so did not cover the default. [The tape is now asked once](the-tape-is-asked-once.md), and the test is back on the default.
