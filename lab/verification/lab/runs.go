@@ -3,6 +3,8 @@ package lab
 import (
 	"maps"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -214,6 +216,8 @@ func returnFromBeforeTheWipe(s *stage, a, _ string) {
 	old := s.oneEach(a, "store", "buffer")
 	s.snapshot(old)
 	s.hold(0, s.wipe(s.nodes))
+	s.require(check, s.found(s.ctx) != nil, "no second cluster is founded under a name that has been used")
+	s.try(os.WriteFile(filepath.Join(s.out, "secrets/unused"), nil, 0o644)) // as docs/operations.md allows
 	s.try(s.found(s.ctx))
 	s.awaitReady()
 
