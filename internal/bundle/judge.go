@@ -36,7 +36,9 @@ type Standing struct {
 
 // OnlyOnTape reports whether the next reading must come from tape. A file that is merely unavailable may come back on
 // disk.
-func (s Standing) OnlyOnTape() bool { return s.Lost == nil && !s.OnDisk && (s.Unsafe == nil || s.Troubled) }
+func (s Standing) OnlyOnTape() bool {
+	return s.Lost == nil && !s.OnDisk && (s.Unsafe == nil || s.Troubled)
+}
 
 // Judge asks for the size, the checksum and the locality of each file. That recalls none from tape.
 // All that the archive's word counts for goes through here.

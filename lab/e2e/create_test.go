@@ -30,7 +30,9 @@ func (u user) readiness(n *cluster.Node) (status int) {
 }
 
 // reuseSecrets is the step by which an operator founds a cluster again under its old name.
-func (u user) reuseSecrets() { must(0, os.WriteFile(filepath.Join(u.Config.Secrets, "unused"), nil, 0o600)) }
+func (u user) reuseSecrets() {
+	must(0, os.WriteFile(filepath.Join(u.Config.Secrets, "unused"), nil, 0o600))
+}
 
 // Bugs 4125, 4126 and 5016. One member of the ledger never starts, and frames come before the founding.
 func TestOnlyAnOperatorFoundsACluster(t *testing.T) {
