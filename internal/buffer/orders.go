@@ -30,6 +30,7 @@ func (b *buffer) send(ctx context.Context, o *custody.Order) {
 	req := protocol.TakeRequest{
 		Key: o.Copy.Key, Sum: o.Copy.Sum, Size: o.Copy.Size, Mark: o.Copy.Mark,
 		Incarnation: b.storage.IncarnationOf(o.Copy.Key), From: b.Self.Name, Rank: o.Rank, Insist: o.Insist,
+		Scarce: o.Scarce,
 	}
 	used, pinned := b.custody.Usage()
 	req.Filling = used-pinned > int64(b.Self.Capacity)/backlogShare

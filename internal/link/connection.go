@@ -61,6 +61,11 @@ type source[T any] struct {
 	moved  time.Time // when it last delivered a piece
 	breaks int       // new connections that have ended since then
 
+	// pace is that of its usual connection, as of paced. See pace.go.
+	pace             pace
+	paced            time.Time
+	scarce, outpaced bool
+
 	// These are scratch for Queue.wanted and its callers.
 	wanted  int64
 	width   float64 // how many connections it should use
@@ -70,7 +75,12 @@ type source[T any] struct {
 
 // mayWant is how much of the window the source's copies may have together.
 func (s *source[T]) mayWant() int64 {
-	return max(int64(s.rate*wantTime.Seconds()), firstDepth)
+	lasts := wantTime
+	if s.scarce && s.outpaced {
+		// Its own uplink is the limit, so it would fill the window and not the link. This still lets it speed up.
+		lasts = 2 * s.depthTime()
+	}
+	return max(int64(s.rate*lasts.Seconds()), firstDepth)
 }
 
 // carry counts a copy among the source's wanted ones, and says how much of it to want.
@@ -175,16 +185,7 @@ type Connection[T any] struct {
 	delivered int64      // ever
 	// moved is when it last delivered a piece, or was given one while idle.
 	moved time.Time
-	pace  pace
-}
-
-// A pace is the bytes that a connection has delivered since it was last idle, and the seconds that they took.
-// Both fade in a horizon. A busy machine reads many pieces at once, but the wait before them counts too.
-type pace struct{ bytes, seconds float64 }
-
-func (p *pace) add(bytes int64, took time.Duration) {
-	kept := math.Exp(-took.Seconds() / horizon.Seconds())
-	p.bytes, p.seconds = p.bytes*kept+float64(bytes), p.seconds*kept+max(took, time.Microsecond).Seconds()
+	pace  pace // since it was last idle
 }
 
 func (c *Connection[T]) fullness() float64 { return float64(c.bytes) / float64(c.depth) }
@@ -209,7 +210,7 @@ func (c *Connection[T]) learn(now time.Time, p Piece[T]) {
 	}
 	c.depth = min(max(depth, piecesInDepth*minPiece), maxDepth)
 	quickest := c.source.quickest
-	proven := c.pace.bytes / c.pace.seconds * depthTimeAt(quickest.route.least()).Seconds()
+	proven := c.pace.rate() * depthTimeAt(quickest.route.least()).Seconds()
 	quickest.see(now, min(depth, int64(hope*proven)))
 	c.source.rate = max(c.source.rate, rate)
 }

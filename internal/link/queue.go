@@ -341,6 +341,7 @@ func (q *Queue[T]) Arrived(now time.Time, c *Connection[T], bytes, size int64) {
 	p, s := c.pieces[0], c.source
 	p.count(-p.expected)
 	p.Transfer.size = size
+	s.timePiece(now, p, bytes)
 	c.pace.add(bytes, now.Sub(c.moved))
 	c.pieces, c.moved, c.delivered = c.pieces[1:], now, c.delivered+max(bytes, 1)
 	c.learn(now, p)
@@ -389,6 +390,7 @@ func (q *Queue[T]) Report(now time.Time) Report {
 	r, took := q.report, min(now.Sub(q.reported), reportLife)
 	q.report, q.reported = newReport(), now
 	q.measureUse(took, r.Arrived)
+	q.comparePaces(now)
 	for _, s := range q.sources {
 		s.waiting = false
 	}

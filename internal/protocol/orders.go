@@ -35,7 +35,7 @@ type Receipt struct {
 	Boot   uint64
 	// Busy says that the store's disks or its own network have little time to spare.
 	Busy bool
-	// Full says that they have next to none, so that it is the store which keeps copies waiting.
+	// Full says that they have next to none, so that it is the store which keeps this buffer's copies waiting.
 	Full bool
 }
 

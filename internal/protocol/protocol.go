@@ -98,6 +98,8 @@ type TakeRequest struct {
 	Insist bool
 	// Filling says that the asking buffer has a backlog. If its copy is late, the store stops other work for it.
 	Filling bool
+	// Scarce says that the copy comes from the asking buffer, which is sparing its uplink and has room left.
+	Scarce bool
 	// Incarnation is that of a buffer's frame; see storage.Host.IncarnationOf. Keepers need not say theirs, since they ask only stores that share it.
 	Incarnation inventory.Incarnation
 	// Closed is given for a frame of a deleted run, and for a content of a conflict. If the store has the same bytes with an earlier time, they take this one.

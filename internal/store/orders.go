@@ -42,7 +42,7 @@ func (s *store) serveOrders(ctx context.Context, buffer wire.Peer, receipts *pro
 	defer stop()
 	open := newOpenOrders()
 	// The buffer would give up on a store that owes it a receipt and is silent.
-	tasks.Go(func() { open.beat(ctx, func() { receipts.Send(s.receiver.receipt()) }) })
+	tasks.Go(func() { open.beat(ctx, func() { receipts.Send(s.receiver.receipt(buffer)) }) })
 	for {
 		order, err := receipts.Receive()
 		switch {
@@ -66,21 +66,33 @@ func (s *store) serveOrders(ctx context.Context, buffer wire.Peer, receipts *pro
 
 func (s *store) carryOut(ctx context.Context, buffer wire.Peer, order protocol.Order) protocol.Receipt {
 	stack.Grow()
+	if order.Take.From == buffer.Name {
+		s.receiver.setScarce(buffer, order.Take.Scarce)
+	}
 	taken, err := s.take(ctx, buffer, *order.Take)
 	status := http.StatusOK
 	if err != nil {
 		status = cmp.Or(wire.Status(err), http.StatusInternalServerError)
 	}
-	receipt := s.receiver.receipt()
+	receipt := s.receiver.receipt(buffer)
 	receipt.Number, receipt.Status, receipt.Boot = order.Number, status, taken.Boot
 	return receipt
 }
 
-// receipt says only how loaded the store is.
-func (r *receiver) receipt() protocol.Receipt {
+// setScarce takes in a buffer's word on its uplink.
+func (r *receiver) setScarce(buffer wire.Peer, scarce bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return protocol.Receipt{Busy: r.queue.Busy(), Full: r.queue.Full()}
+	if n := r.Config.Node(buffer.Name); n != nil { // or it has just left the map
+		r.queue.SetScarce(n, scarce)
+	}
+}
+
+// receipt says only how loaded the store is.
+func (r *receiver) receipt(buffer wire.Peer) protocol.Receipt {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return protocol.Receipt{Busy: r.queue.Busy(), Full: r.queue.Full(r.Config.Node(buffer.Name))}
 }
 
 // beat calls send once a second, while there are open orders.

@@ -46,6 +46,8 @@ type Moment struct {
 	At                              int
 	Fullest, Fill                   float64 // of the buffers: the worst, and the mean
 	Refused, Extras, Results, Tried int
+	// Unplaced is the seconds of data that no site has, and Sent those that the buffers have sent since the start.
+	Unplaced, Sent float64
 	// These are by site, in seconds of data. All but the first are sums since the start.
 	Lacks, Crossed, Written, Carried [2]float64
 	// Window is each site's, in seconds of data too.
@@ -64,6 +66,12 @@ func (w *world) noteMoment() {
 	for _, b := range w.machines[:w.Buffers] {
 		m.Fullest, m.Fill = max(m.Fullest, b.fill()), m.Fill+b.fill()/float64(w.Buffers)
 	}
+	for _, s := range w.streams {
+		for n := range s.taken.Minus(s.reached[0]).Minus(s.reached[1]).All() {
+			m.Unplaced += float64(w.size(s.raw().At(n))) / w.rate
+		}
+	}
+	m.Sent = float64(f.sent) / w.rate
 	for site := range Sites {
 		m.Lacks[site], m.Crossed[site] = float64(w.debt(site))/w.rate, float64(f.crossed[site])/w.rate
 		m.Window[site] = w.window(site)

@@ -70,6 +70,7 @@ func (p point) setup() Setup {
 		SlowTo:     p.number("slowto", 0.25),
 		SlowDisks:  p.text("slowdisks") != "",
 		Uplink:     p.number("bufferlink", 0),
+		Nearby:     p.number("nearby", 0),
 		Noise:      p.number("noise", 0),
 		Stall:      time.Duration(p.number("stall", 0) * float64(time.Second)),
 		StallEvery: p.seconds("stallevery", 60),

@@ -21,6 +21,8 @@ type Uneven struct {
 	// The first buffers have ShortUplinks instead, which Noise leaves alone.
 	Uplink       float64
 	ShortUplinks []float64
+	// Nearby, unless it is 0, is the most that one connection within a site carries, in bytes a second.
+	Nearby float64
 	// Noise is the sigma of a log-normal factor on each speed, with a mean of 1. It is drawn anew about every
 	// noiseLasts.
 	Noise float64

@@ -59,3 +59,23 @@ func TestShortUplinksKeepUp(t *testing.T) {
 		t.Errorf("%d frames were refused, and one in a hundred took %.0f s", o.Refused, transit.P99)
 	}
 }
+
+// The testbed's story, on hosts like its own: buffers send 1.3 times their rate, and stores seem busier than they are.
+func TestShortUplinksKeepUpBesideBusyAndSlowStores(t *testing.T) {
+	needs(t, full, takesAMinute)
+	t.Parallel()
+	const hosts = "streams=9,story=testbed,buffer=15,outage=53,after=60,bufferlink=1.3,noise=0.15,"
+	for name, stores := range map[string]point{
+		"busy": "stores=5,machine=5,nearby=50e6",
+		"slow": "stores=6,machine=5.5,nearby=120e6,slowstores=1,slowto=0.05",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := play(t, (hosts + stores).setup())
+			t.Logf("refused %d; live p99 %s; link use %.2f", o.Refused, o.Links.P99Transit, o.Links.Use)
+			if o.Refused > 0 || o.Links.P99Transit > 20*time.Second || o.Links.Use < 0.8 {
+				t.Fail()
+			}
+		})
+	}
+}

@@ -21,6 +21,9 @@ const (
 	// distrustAfter is how many extra copies may fail before their source is doubted.
 	distrustAfter = 3
 
+	// mostMoves is how often a copy may be taken from a slow store. After that it is finished where it is.
+	mostMoves = 2
+
 	retryAfter = 200 * time.Millisecond
 )
 
@@ -61,7 +64,10 @@ type slot struct {
 	// asked is the store that was last asked and did not refuse. It may have much of the copy, or be finishing it.
 	asked *cluster.Node
 	broke bool // an order has failed on the way
-	moved bool // an order has been taken from a slow store
+	// moves counts the orders that have been taken from a slow store, and slowSource says that one came from such a
+	// store.
+	moves      int
+	slowSource bool
 }
 
 // crossing reports whether the site is reading the frame, or has read all of it and has yet to answer.
@@ -82,6 +88,8 @@ type Order struct {
 	From   *cluster.Node
 	Rank   link.Rank
 	Insist bool
+	// Scarce says that the copy leaves by the buffer's uplink, and that other copies may have the rest of the link.
+	Scarce bool
 
 	kind  kind
 	slot  *slot
@@ -137,12 +145,12 @@ func (c *Custody) want(now time.Time, s *slot, why kind, actions *Actions) {
 	case o == nil:
 	case o.kind != why:
 		c.cancel(s, actions)
-	case !s.moved && !s.crossing(now) && c.waitsForItsStore(now, o):
-		c.cancel(s, actions)
-		if c.avoid(now, o.To); o.kind == liveCopy {
-			c.timeOrder(now, o, false)
-		}
-		s.asked, s.moved, o.moved = nil, true, true
+	case s.moves < mostMoves && c.crawls(now, o):
+		s.slowSource = s.slowSource || c.slowerAtSource(now, o)
+		s.read, s.readTo, s.readToEnd = time.Time{}, 0, false
+		c.takeAway(now, o, actions)
+	case s.moves == 0 && !s.crossing(now) && c.waitsForItsStore(now, o):
+		c.takeAway(now, o, actions)
 	}
 	switch {
 	case why == noCopy:
@@ -156,13 +164,22 @@ func (c *Custody) want(now time.Time, s *slot, why kind, actions *Actions) {
 	}
 }
 
+// takeAway calls off an order at a slow store, so that the copy is ordered anew.
+func (c *Custody) takeAway(now time.Time, o *Order, actions *Actions) {
+	s := o.slot
+	c.avoid(now, o.To)
+	c.timeOrder(now, o, false)
+	c.cancel(s, actions)
+	s.asked, s.moves, o.moved = nil, s.moves+1, true
+}
+
 // waitsForItsStore reports whether it is an order's store that is slow, and not the link.
 func (c *Custody) waitsForItsStore(now time.Time, o *Order) bool {
 	waited := now.Sub(o.sent)
 	switch o.kind {
 	case spareCopy: // any other copy may overtake it
 		if o.From != nil { // the buffer cannot see whether it has begun
-			return waited > timing.FrameLate && c.slowness(now, o.To) > worthAMove && !o.slot.frame.overdue(now)
+			return waited > timing.FrameLate && c.slow(now, o.To) && !o.slot.frame.overdue(now)
 		}
 		return waited > timing.FrameLate && c.busy(now, o.To) && !o.slot.frame.overdue(now)
 	case extraCopy: // it may have begun, and would be written twice unless its store has fallen silent
@@ -202,10 +219,10 @@ func (c *Custody) order(now time.Time, s *slot, why kind, actions *Actions) {
 	case why == extraCopy:
 		o.Rank, o.Copy.Mark, o.From = link.Extra, frame.Extra, e.primary[s.site].store
 	case why == spareCopy:
-		if o.Rank, o.From = link.Late, c.spareSource(s); o.From == nil && c.uplink.late {
+		if o.Rank, o.From = link.Late, c.spareSource(s); o.From == nil && c.uplink.late && !s.slowSource {
 			return // the uplink is needed for frames that no site has
 		}
-		if e.once && o.From != nil {
+		if e.once && (o.From != nil || s.slowSource) {
 			o.Rank = link.Stranded
 		}
 	case s.site == c.quickerSite(now, e):
@@ -225,13 +242,13 @@ func (c *Custody) issue(now time.Time, o *Order, actions *Actions) {
 		o.slot.asked = o.To
 	}
 	c.ordered++
-	o.Number = c.ordered
+	o.Number, o.Scarce = c.ordered, o.From == nil && c.sharesLinks()
 	l := c.laneOf(o)
 	if l.ordered++; l.ordered == 1 {
 		l.front = now
 	}
 	c.stores[o.To].ordered[o.kind] += o.Copy.Size
-	if s := &c.stores[o.To].speed; o.kind == liveCopy {
+	for _, s := range c.timedBy(o) {
 		s.open = append(s.open, o)
 	}
 	if o.kind == spareCopy && o.From != nil {
@@ -258,9 +275,10 @@ func (c *Custody) end(o *Order) bool {
 	if o.giver != nil {
 		o.giver.giving -= o.Copy.Size
 	}
-	known := c.stores[o.To]
-	known.ordered[o.kind] -= o.Copy.Size
-	known.speed.open = slices.DeleteFunc(known.speed.open, func(other *Order) bool { return other == o })
+	c.stores[o.To].ordered[o.kind] -= o.Copy.Size
+	for _, s := range c.timedBy(o) {
+		s.open = slices.DeleteFunc(s.open, func(other *Order) bool { return other == o })
+	}
 	return true
 }
 
@@ -280,12 +298,7 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 		return
 	}
 	s, l := o.slot, c.laneOf(o)
-	if o.From != nil {
-		c.uplink.timeCopy(now, o)
-	}
-	if o.kind == liveCopy {
-		c.timeOrder(now, o, true)
-	}
+	c.timeOrder(now, o, true)
 	*s = slot{frame: s.frame, site: s.site, retry: now.Add(retryAfter)}
 	c.acknowledge(now, o, boot)
 	if o.kind == liveCopy && s.frame.Mark != frame.Pinned {

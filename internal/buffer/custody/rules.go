@@ -116,9 +116,9 @@ func (c *Custody) awaits(now time.Time, s *slot) bool {
 }
 
 // spareSource is where a spare copy comes from, or nil for the buffer. To spare a scarce uplink it is the other
-// site's store, except after a failure, since the sites may be cut off from each other.
+// site's store, except if that is slow, or after a failure, since the sites may be cut off from each other.
 func (c *Custody) spareSource(s *slot) *cluster.Node {
-	spares := s.frame.once || c.uplink.scarce()
+	spares := (s.frame.once || c.uplink.scarce()) && !s.slowSource
 	if other := &s.frame.primary[1-s.site]; spares && c.has(other) && s.tries == 0 && !s.broke {
 		return other.store
 	}

@@ -41,8 +41,8 @@ type route struct {
 	returned         time.Time
 	strain           float64 // the share of its stores that have lately been busy
 	lanes            [kinds]lane
-	usual            [sizeClasses]float64 // the seconds that its live orders have lately taken for a byte
-	detours          map[string]detour    // by stream
+	usual            [kinds][sizeClasses]float64 // the seconds that its orders have lately taken for a byte
+	detours          map[string]detour           // by stream
 
 	parity bool     // it holds frames with parities, and not with extra copies
 	groups []*Group // those under way
@@ -149,6 +149,7 @@ func (c *Custody) choose(now time.Time, o *Order, homes []*cluster.Node) (to *cl
 	willing := slices.DeleteFunc(slices.Clone(homes), func(n *cluster.Node) bool {
 		return now.Before(c.stores[n].avoid)
 	})
+	willing = c.withoutSlow(now, willing)
 	byLoad := func(a, b *cluster.Node) int { return cmp.Compare(c.load(now, o, a), c.load(now, o, b)) }
 	switch {
 	case len(homes) == 0:

@@ -26,10 +26,8 @@ type uplink struct {
 	late bool
 	// onceShare is the share of new frames that are sent once. It adds up in onceDue, until that makes a whole frame.
 	onceShare, onceDue float64
-	// quickCopies is the share of the latest copies from store to store that were on time.
-	quickCopies float64
-	// storesFull is when a site's frames last waited mostly at full stores.
-	storesFull time.Time
+	// storesFull is when each site's frames last waited mostly at full stores.
+	storesFull [2]time.Time
 	measured   time.Time
 }
 
@@ -38,6 +36,10 @@ func patience(e *entry) time.Duration { return queueTarget + Crossing(e.Size)/4 
 
 // scarce reports whether the buffer is sparing its uplink.
 func (u *uplink) scarce() bool { return u.late || u.onceShare > 0 }
+
+// sharesLinks reports whether the sites should let other copies cross beside those that a scarce uplink holds back.
+// That can slow these a little, so it ends when a third of the buffer is frames that no site has.
+func (c *Custody) sharesLinks() bool { return c.uplink.scarce() && c.bytesAt[noSite] < c.room()/3 }
 
 // waited is for how long the oldest frame that no site has has been in the buffer.
 func (u *uplink) waited(now time.Time) time.Duration {
@@ -55,22 +57,15 @@ func (u *uplink) add(e *entry) {
 	}
 }
 
-// timeCopy is told of each order that one store has carried out from another.
-func (u *uplink) timeCopy(now time.Time, o *Order) {
-	const kept = 0.75
-	if u.quickCopies *= kept; now.Sub(o.sent) < patience(o.slot.frame) {
-		u.quickCopies += 1 - kept
-	}
-}
-
 // measureUplink brings the uplink up to date, and reports whether that may change how frames are sent.
 func (c *Custody) measureUplink(now time.Time) (changed bool) {
 	u := &c.uplink
 	for len(u.unplaced) > 0 && (u.unplaced[0].place == nil || u.unplaced[0].sites != noSite) {
 		u.unplaced[0], u.unplaced = nil, u.unplaced[1:]
 	}
+	c.noteFullStores(now)
 	passed, wasLate, wasScarce := now.Sub(u.measured).Seconds(), u.late, u.scarce()
-	late, storesLimit := len(u.unplaced) > 0 && u.waited(now) > patience(u.unplaced[0]), c.storesAreTheLimit(now)
+	late, storesLimit := len(u.unplaced) > 0 && u.waited(now) > patience(u.unplaced[0]), u.storesAreTheLimit(now)
 	switch {
 	case !c.bothAnswer(): // each frame goes to one site anyway, which shows nothing new
 	case late && storesLimit:
@@ -92,10 +87,13 @@ func (c *Custody) leftByOutage(e *entry) bool {
 }
 
 // storesAreTheLimit reports whether it is full stores that make frames late. Sending once would then make that worse,
-// since it costs them a read and perhaps an extra copy. But stores may be full of work that yields, such as backfill.
-// So a buffer that is already sending once goes on for as long as the stores' copies from each other are on time.
-func (c *Custody) storesAreTheLimit(now time.Time) bool {
-	u := &c.uplink
+// since it costs the first site a read and perhaps an extra copy. A site that has time to spare can bear that alone.
+func (u *uplink) storesAreTheLimit(now time.Time) bool {
+	return max(now.Sub(u.storesFull[0]), now.Sub(u.storesFull[1])) < timing.FrameLate
+}
+
+// noteFullStores brings storesFull up to date.
+func (c *Custody) noteFullStores(now time.Time) {
 	var surplus [2]int64 // the bytes on order at full stores, less those at others
 	for n, s := range c.stores {
 		if bytes := s.ordered[liveCopy] + s.ordered[extraCopy]; s.full {
@@ -104,17 +102,18 @@ func (c *Custody) storesAreTheLimit(now time.Time) bool {
 			surplus[c.siteOf(n)] -= bytes
 		}
 	}
-	if max(surplus[0], surplus[1]) > 0 {
-		u.storesFull = now
+	for site, bytes := range surplus {
+		if bytes > 0 {
+			c.uplink.storesFull[site] = now
+		}
 	}
-	return now.Sub(u.storesFull) < timing.FrameLate && (u.onceShare == 0 || u.quickCopies < 0.5)
 }
 
 // decideOnce says whether a frame is to leave the buffer only once. That is too late when both sites are reading it.
 func (c *Custody) decideOnce(now time.Time, e *entry) {
 	begun := func(site int) bool { return c.at(e, site) || e.primary[site].crossing(now) }
 	switch u := &c.uplink; {
-	case !c.bothAnswer(), !u.scarce() && now.Sub(u.storesFull) < timing.FrameLate:
+	case !c.bothAnswer(), !u.scarce() && u.storesAreTheLimit(now):
 		e.once = false
 	case u.late && (!begun(0) || !begun(1)):
 		e.once = true

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
@@ -99,21 +100,15 @@ func TestFramesThatAreLateAtFullStoresAreSentTwice(t *testing.T) {
 	s.hasOnOrder(1, "corbel live, ridgeway live")
 }
 
-// Bug 1440.
-func TestFullStoresEndTheSendingOnceOnlyIfTheyAreLateWithTheirOwnCopies(t *testing.T) {
-	for quick, want := range map[bool]string{true: "ridgeway live", false: "corbel live, ridgeway live"} {
+// Bug 1440. Stores that find the buffer outpaced do not call themselves full; see package link.
+func TestFullStoresEndTheSendingOnceOnlyIfBothSitesHaveThem(t *testing.T) {
+	for full, want := range map[string]string{"corbel": "ridgeway live", "": "corbel live, ridgeway live"} {
 		s := withoutPins(t)
-		s.lateForAWhile()
-		for n := uint32(1); quick && n < 5; n++ {
-			s.sentOnce(n)
+		for _, n := range s.config.Select(full, cluster.Store) {
+			s.StoreSays(s.now, n, true, true)
 		}
-		s.storesAreFull()
-		s.frame(5, 1)
-		for range 40 {
-			s.wait(moment)
-			s.Read(s.now, frame.Key{Stream: "s", N: 5}, 1, s.config.Node("ridgeway0"))
-		}
-		s.hasOnOrder(5, want)
+		s.bothLate()
+		s.hasOnOrder(0, want)
 	}
 }
 
