@@ -239,7 +239,7 @@ func readOne(in io.Reader) (Frame, error) {
 		f.Inputs, err = readInputs(path)
 	}
 	if err == nil && f.Inputs == nil {
-		f.Data, err = io.ReadAll(in)
+		f.Data, err = readToEnd(in)
 	} else if err == nil {
 		f.Data, err = besideInputs(in)
 	}
@@ -382,9 +382,6 @@ func readFrame(in *bufio.Reader) (Frame, error) {
 	if f.Size < 0 {
 		return f, fmt.Errorf("size %d is negative", f.Size)
 	}
-	f.Data = make([]byte, f.Size)
-	if _, err := io.ReadFull(in, f.Data); err != nil {
-		return f, io.ErrUnexpectedEOF
-	}
-	return f, nil
+	f.Data, err = readData(in, f.Size)
+	return f, err
 }

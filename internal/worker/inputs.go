@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,17 +30,15 @@ const (
 	unfinishedFile = "_unfinished"
 )
 
-// hashedAtOnce is so little that it is still in the processor's cache.
-const hashedAtOnce = 256 << 10
-
 // A task is what a program is run on.
 type task struct {
 	program.Frame
 	installation *installation // see installationFor
 	// given is when the worker was given it. It must see all that was in its program's dir by then.
 	given time.Time
-	// memory has its Data, or is nil.
-	memory *handover.Buffer
+	// memory has its frame, or is nil. If that is in a file, the task has no Data.
+	memory      *handover.Buffer
+	frameOnDisk bool
 	// space is its workspace, if a process is started for it alone.
 	space *workspace
 	// dir is its own directory in scratch, for its inputs and its output. One that needs none may have none.
@@ -69,30 +66,29 @@ func (w *worker) gather(ctx context.Context, l *lease, job protocol.Job, t *task
 		return err
 	}
 	inputs := w.inputsOnDisk(job, t)
-	if len(inputs) == 0 {
-		if err := w.fetchFrame(ctx, l, onlyInput(job), t); err != nil {
-			return err
-		}
-	}
 	if err := w.programs.makeDirs(job.Program, t, len(inputs) > 0); err != nil {
 		return err
 	}
 	if len(inputs) == 0 {
-		return nil
+		return w.fetchFrame(ctx, l, onlyInput(job), t)
 	}
 	return w.fetchInputs(ctx, l, inputs, t)
 }
 
-// fetchFrame gives a task its Data.
+// fetchFrame gives a task the frame for its standard input.
 func (w *worker) fetchFrame(ctx context.Context, l *lease, in protocol.Input, t *task) (err error) {
-	if t.Data = l.arrival.take(ctx); t.Data == nil {
+	t.Data = l.arrival.take(ctx)
+	if t.Size = int64(len(t.Data)); t.Data == nil {
 		in.Holders = l.arrival.nextHolders(in.Holders)
-		if t.memory, err = w.fetchToMemory(ctx, l, in, t.installation.pool()); err != nil {
+		hold := func(body io.Reader, size int64) (*handover.Buffer, error) {
+			return w.programs.holdFrame(t, body, size)
+		}
+		if t.memory, t.Size, err = w.fetchToBuffer(ctx, l, in, hold); err != nil {
 			return err
 		}
 		t.Data = t.memory.Bytes
 	}
-	if t.Size = int64(len(t.Data)); t.installation != nil {
+	if t.installation != nil {
 		t.installation.hadSmallFrame.Store(t.Size <= protocol.MaxSmallInput)
 	}
 	return nil
@@ -150,6 +146,9 @@ func (p *programs) removeDirs(t *task) {
 
 // clear removes what gather made.
 func (w *worker) clear(t *task) {
+	if t.lackedRoom && t.frameOnDisk {
+		w.programs.scratch.foundFull.Add(1) // see hasRoomForFrame
+	}
 	t.memory.Release()
 	w.files.release(t.files, t.lackedRoom)
 	w.programs.removeDirs(t)
@@ -201,44 +200,31 @@ func (t *task) listInputs() error {
 	return errors.Join(os.WriteFile(filepath.Join(t.dir, inputsFile), lines.Bytes(), 0o400), os.WriteFile(filepath.Join(t.dir, inputListFile), paths.Bytes(), 0o400))
 }
 
-// pool is nil for a function that stands in for the program, which may keep its frame.
-func (in *installation) pool() *handover.Pool {
-	if in == nil || in.simulated {
-		return nil
-	}
-	return &in.frames
-}
-
 func (w *worker) fetchToHeap(ctx context.Context, l *lease, in protocol.Input) ([]byte, error) {
-	memory, err := w.fetchToMemory(ctx, l, in, nil)
+	var heap *handover.Pool
+	held, _, err := w.fetchToBuffer(ctx, l, in, heap.Read)
 	if err != nil {
 		return nil, err
 	}
-	return memory.Bytes, nil
+	return held.Bytes, nil
 }
 
-func (w *worker) fetchToMemory(
-	ctx context.Context, l *lease, in protocol.Input, pool *handover.Pool,
-) (memory *handover.Buffer, err error) {
+// fetchToBuffer has `hold` read an input, and gives what it returned for the bytes whose checksum has held.
+func (w *worker) fetchToBuffer(
+	ctx context.Context, l *lease, in protocol.Input, hold func(io.Reader, int64) (*handover.Buffer, error),
+) (held *handover.Buffer, heldSize int64, err error) {
 	err = w.fetch(ctx, l, in, func(size int64, body io.Reader) (_ frame.Sum, err error) {
-		memory.Release()
-		if memory, err = pool.Take(int(size)); err != nil {
-			return frame.Sum{}, fmt.Errorf("no memory for %d bytes: %w", size, err)
-		}
+		held.Release()
 		hasher := in.Key.Hasher()
-		for piece := range slices.Chunk(memory.Bytes, hashedAtOnce) {
-			if _, err := io.ReadFull(body, piece); err != nil {
-				return frame.Sum{}, err
-			}
-			_, _ = hasher.Write(piece) // it never fails
-		}
-		return hasher.Sum(), nil
+		held, err = hold(io.TeeReader(body, hasher), size)
+		heldSize = size
+		return hasher.Sum(), err
 	})
 	if err != nil {
-		memory.Release()
-		return nil, err
+		held.Release()
+		return nil, 0, err
 	}
-	return memory, nil
+	return held, heldSize, nil
 }
 
 // fetchToFile puts an input at a path. If it is an output that has files, those go to filesDir, unless that is empty.
@@ -252,7 +238,7 @@ func (w *worker) fetchToFile(
 			return frame.Sum{}, err
 		}
 		hasher := in.Key.Hasher()
-		_, err = io.CopyBuffer(io.MultiWriter(file, hasher), body, make([]byte, min(size+1, hashedAtOnce)))
+		err = handover.Copy(file, io.TeeReader(body, hasher), size)
 		if from := in.Key.Series(); err == nil && !from.Raw() && !from.File() {
 			files, err = unpack(file, size, filesDir)
 		}

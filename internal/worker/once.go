@@ -42,7 +42,7 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 	if len(t.Files) > 0 {
 		t.space.shown = []string{p.scratch.filesDir()}
 	}
-	input, endInput, err := standardInput(in.spec, t.Data)
+	input, endInput, err := standardInput(in.spec, t)
 	if err != nil {
 		return nil, fmt.Errorf("%w: making its standard input: %w", errEnvironment, err)
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // served is a program in Python that runs some lines, and then serves a function.
-func served(t *testing.T, lines, function string) cluster.Program {
+func served(t testing.TB, lines, function string) cluster.Program {
 	library, err := filepath.Abs("../../python/src/butterfly")
 	if err != nil {
 		t.Fatal(err)

@@ -24,12 +24,33 @@ func advise(memory []byte, size int) {
 }
 
 // lend gives a pipe or socket a frame's own pages. It returns what the kernel would not take in that way.
-func lend(to *os.File, frame []byte) (rest []byte, _ error) {
+func lend(to *os.File, frame []byte) (rest []byte, err error) {
+	var lent int64
 	if isSocket(to) {
-		return lendToSocket(to, frame)
+		lent, err = lendToSocket(to, frame)
+	} else {
+		defer widen(to)()
+		lent, err = pour(
+			to,
+			int64(len(frame)),
+			func(pipe int, at int64) (int, error) { return vmsplice(pipe, frame[at:]) },
+		)
+	}
+	return frame[lent:], err
+}
+
+// lendFile is lend for the pages of a file. It returns how many bytes the kernel took in that way.
+func lendFile(to, file *os.File, size int64) (lent int64, _ error) {
+	from := int(file.Fd())
+	if isSocket(to) {
+		widenSocket(to)
+		return pour(to, size, func(socket int, at int64) (int, error) { return unix.Sendfile(socket, from, &at, wide) })
 	}
 	defer widen(to)()
-	return pour(to, frame, vmsplice)
+	return pour(to, size, func(pipe int, at int64) (int, error) {
+		n, err := unix.Splice(from, &at, pipe, nil, wide, unix.SPLICE_F_NONBLOCK)
+		return int(n), err
+	})
 }
 
 func isSocket(file *os.File) bool {
@@ -37,23 +58,23 @@ func isSocket(file *os.File) bool {
 	return err == nil && info.Mode()&os.ModeSocket != 0
 }
 
-// pour calls write whenever a file has room, until it has all or write fails.
-func pour(to *os.File, rest []byte, write func(fd int, rest []byte) (int, error)) (_ []byte, err error) {
+// pour calls write whenever a file has room, until it has `size` bytes or write fails. It returns how many it has.
+func pour(to *os.File, size int64, write func(fd int, at int64) (int, error)) (at int64, _ error) {
 	conn, err := to.SyscallConn()
 	if err != nil {
-		return rest, err
+		return 0, err
 	}
 	err = conn.Write(func(fd uintptr) (ended bool) {
-		for len(rest) > 0 {
-			n, err := write(int(fd), rest)
-			if err != nil {
+		for at < size {
+			n, err := write(int(fd), at)
+			if err != nil || n == 0 {
 				return !errors.Is(err, unix.EAGAIN)
 			}
-			rest = rest[n:]
+			at += int64(n)
 		}
 		return true
 	})
-	return rest, err
+	return at, err
 }
 
 func vmsplice(pipe int, bytes []byte) (int, error) {
@@ -84,21 +105,26 @@ func widen(pipe *os.File) (undo func()) {
 	return undo
 }
 
+func widenSocket(socket *os.File) {
+	// As far as it may.
+	control(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, wide) })
+}
+
 // lendToSocket goes through a pipe, since only that can borrow pages.
-func lendToSocket(to *os.File, frame []byte) (rest []byte, _ error) {
+func lendToSocket(to *os.File, frame []byte) (lent int64, _ error) {
 	var pipe [2]int
 	if unix.Pipe2(pipe[:], unix.O_CLOEXEC) != nil {
-		return frame, nil
+		return 0, nil
 	}
 	in := os.NewFile(uintptr(pipe[1]), "pipe")
 	defer widen(in)()
 	defer in.Close()
 	defer unix.Close(pipe[0])
-	control(to, func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, wide) }) // as far as it may
+	widenSocket(to)
 	inPipe := 0
-	return pour(to, frame, func(socket int, rest []byte) (_ int, err error) {
+	return pour(to, int64(len(frame)), func(socket int, at int64) (_ int, err error) {
 		if inPipe <= 0 {
-			if inPipe, err = vmsplice(pipe[1], rest); err != nil {
+			if inPipe, err = vmsplice(pipe[1], frame[at:]); err != nil {
 				return 0, err
 			}
 		}

@@ -1,12 +1,15 @@
-// Package handover gets a frame from the worker's memory into a program's, with one copy in all.
+// Package handover holds a frame while its checksum is checked, and then gets it into a program with one copy.
 //
-// A large frame lies in memory that is used again, and so need not be faulted in or cleared. The program's pipe or
-// socket borrows those pages, and the program's own read makes the copy.
-// A process that is started for one frame may seek in it, and so gets a File, which costs a second copy.
+// A frame for a pipe or a socket is read into a Pool's memory, which is used again, and so need not be faulted in or
+// cleared. The pipe or socket borrows those pages, and the program's own read makes the copy.
+// A frame in which the program may seek, or that is too large to hold in memory, is read into a file of its own.
 package handover
 
 import (
+	"fmt"
+	"io"
 	"math/bits"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,11 +39,28 @@ type region struct {
 
 // A Buffer holds one frame, until it is released. All its methods may be called on nil.
 type Buffer struct {
-	Bytes []byte
+	Bytes []byte // unless it is in a File
 
+	file *os.File
+	size int64 // of the file
 	pool  *Pool
 	users atomic.Int32
 	loans atomic.Int32 // to programs that may still have some of its pages
+}
+
+// Read puts a frame in memory.
+func (p *Pool) Read(from io.Reader, size int64) (*Buffer, error) {
+	b, err := p.Take(int(size))
+	if err != nil {
+		return nil, fmt.Errorf("no memory for %d bytes: %w", size, err)
+	}
+	for part := range slices.Chunk(b.Bytes, piece) {
+		if _, err := io.ReadFull(from, part); err != nil {
+			b.Release()
+			return nil, err
+		}
+	}
+	return b, nil
 }
 
 // Take returns a Buffer whose bytes have yet to be filled.
@@ -87,11 +107,16 @@ func (p *Pool) Trim() {
 	}
 }
 
-func (b *Buffer) pooled() bool { return b != nil && b.pool != nil }
+// lendable reports whether a pipe or socket may borrow the frame's pages.
+func (b *Buffer) lendable() bool { return b != nil && (b.pool != nil || b.file != nil) }
 
-// Release ends the use of Bytes. Pages that a program may still read are left to it, and are never written again.
+// Release ends the frame's use. Pages that a program may still read are left to it, and are never written again.
 func (b *Buffer) Release() {
-	if !b.pooled() || b.users.Add(-1) > 0 {
+	if !b.lendable() || b.users.Add(-1) > 0 {
+		return
+	}
+	if b.file != nil {
+		b.file.Close()
 		return
 	}
 	memory := b.Bytes[:cap(b.Bytes)]

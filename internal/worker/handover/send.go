@@ -1,6 +1,8 @@
 package handover
 
 import (
+	"errors"
+	"io"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -20,7 +22,7 @@ type Delivery struct {
 // If from is not nil, then it holds the frame.
 func Send(to *os.File, header, frame []byte, from *Buffer) *Delivery {
 	d := &Delivery{to: to, done: make(chan struct{})}
-	if from.pooled() {
+	if from.lendable() {
 		d.lent = from
 		from.users.Add(1)
 		from.loans.Add(1)
@@ -31,14 +33,35 @@ func Send(to *os.File, header, frame []byte, from *Buffer) *Delivery {
 	go func() {
 		defer close(d.done)
 		defer d.lent.Release()
-		if _, d.err = to.Write(header); d.err == nil && d.lent != nil {
-			frame, d.err = lend(to, frame)
-		}
-		if d.err == nil && len(frame) > 0 {
-			_, d.err = to.Write(frame)
+		if _, d.err = to.Write(header); d.err == nil {
+			d.err = d.write(frame)
 		}
 	}()
 	return d
+}
+
+func (d *Delivery) write(frame []byte) (err error) {
+	if file := d.lent.File(); file != nil {
+		return writeFile(d.to, file, d.lent.size)
+	}
+	if d.lent != nil {
+		frame, err = lend(d.to, frame)
+	}
+	if err == nil && len(frame) > 0 {
+		_, err = d.to.Write(frame)
+	}
+	return err
+}
+
+func writeFile(to, file *os.File, size int64) error {
+	lent, err := lendFile(to, file, size)
+	if err == nil && lent < size {
+		err = Copy(to, io.NewSectionReader(file, lent, size-lent), size-lent)
+	}
+	if err != nil && !errors.Is(err, unix.EPIPE) { // the disk may have failed, and the reader must not wait for ever
+		to.Close()
+	}
+	return err
 }
 
 // writeAtOnce returns what there was no room for.

@@ -10,6 +10,7 @@ import ctypes
 import fcntl
 import functools
 import gc
+import io
 import itertools
 import json
 import os
@@ -467,10 +468,34 @@ def _unmark(mark: Path, finished: bool) -> None:
             mark.write_text("failed")
 
 
+class _FrameMemory:
+    """Reads each frame into the memory of the one before, unless the program has kept that. New pages cost more than the copy."""
+
+    def __init__(self) -> None:
+        self._last = b""
+
+    def read(self, tasks: Any, size: int) -> bytes:
+        if not self._last or sys.getrefcount(self._last) > 2:
+            self._last = b""  # or both frames would be in memory
+            self._last = bytes(tasks.read(size))
+            return self._last
+        # A BytesIO takes bytes over, and gives them up, without a copy. It writes in place only if nobody else has them.
+        memory, self._last = io.BytesIO(self._last), b""
+        if memory.seek(0, io.SEEK_END) <= size:  # it must be cut back, which makes Python forget the last frame's hash
+            memory.seek(size)
+            memory.write(b"\0")
+        with memory.getbuffer() as whole, whole[:size] as frame:
+            filled = tasks.readinto(frame)
+        memory.truncate(filled)
+        self._last = memory.getvalue()
+        return self._last
+
+
 def _serve_resident(process: Process, jobs: "_Jobs", tasks: BinaryIO, answers: BinaryIO, has_setup: bool = False) -> None:
+    memory = _FrameMemory()
     for text in tasks:
         line = json.loads(text)
-        data = tasks.read(line["size"])
+        data = memory.read(tasks, line["size"])
         if len(data) != line["size"]:
             raise EOFError("the worker hung up in the middle of a frame")
         answer: dict[str, object] = {"attempt": line["attempt"]} | ({"setup": True} if has_setup else {})
@@ -491,6 +516,7 @@ def _serve_resident(process: Process, jobs: "_Jobs", tasks: BinaryIO, answers: B
         _flush()
         answers.writelines([json.dumps(answer).encode(), b"\n", output])
         answers.flush()
+        del data, output  # which may be the frame
 
 
 class _Jobs:
