@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -102,7 +103,9 @@ func (c *Client) Get(ctx context.Context, name Name) ([]byte, error) {
 		return nil, err
 	}
 	defer r.Close()
-	return io.ReadAll(r)
+	data := bytes.NewBuffer(make([]byte, 0, max(r.Size, 0)+bytes.MinRead)) // so that it never has to grow
+	_, err = data.ReadFrom(r)
+	return data.Bytes(), err
 }
 
 // Open begins to read a frame or an output, from whichever site has it.

@@ -116,15 +116,12 @@ func (g *getter) getOwnCopies(ctx context.Context, name client.Name, frames fram
 // getSome fetches some frames or outputs of one stream.
 func (g *getter) getSome(ctx context.Context, name client.Name, frames frame.Set) error {
 	var doubt error
-	for name.Frame = range frames.All() {
-		var result client.Result
-		if name.Pass != "" && !errors.Is(doubt, client.ErrBehind) {
-			var err error
-			if result, err = g.client.Outcome(ctx, name); errors.Is(err, client.ErrBehind) {
-				doubt = fmt.Errorf("cannot tell whether the outputs are whole: %w", err)
-			} else if err != nil {
-				return fmt.Errorf("%s: %w", name, err)
-			}
+	for o := range g.openAhead(ctx, name, frames) {
+		name, result := o.name, o.result
+		if errors.Is(o.resultErr, client.ErrBehind) {
+			doubt = fmt.Errorf("cannot tell whether the outputs are whole: %w", o.resultErr)
+		} else if o.resultErr != nil {
+			return fmt.Errorf("%s: %w", name, o.resultErr)
 		}
 		if _, err := result.Output(name.Run, name.Pass); err != nil {
 			return err
@@ -133,7 +130,7 @@ func (g *getter) getSome(ctx context.Context, name client.Name, frames frame.Set
 		if result.ReplacedIn != "" {
 			fmt.Fprintf(g.notes, "Note: %s is replaced in pass %s, and is fetched from there.\n", name, result.ReplacedIn)
 		}
-		if err := g.getFrom(ctx, name, result.ReplacedIn); err != nil {
+		if err := g.take(ctx, o); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
@@ -153,7 +150,7 @@ func (s *session) adviseOnPass(ctx context.Context, run uint64, pass string) {
 }
 
 // getsAtOnce hides the round trips to a keeper and a store.
-const getsAtOnce = 4
+const getsAtOnce = 8
 
 // getAll fetches a run's frames or a pass's outputs: those of one stream, or of all if that is empty.
 // It goes by the manifest, and not by what a site can serve now, so that it leaves nothing out unsaid.
@@ -277,24 +274,30 @@ func (g *getter) getOneOfAll(ctx context.Context, name client.Name, redo string)
 }
 
 // getFrom fetches one frame or output, or else its replacement in a redo. With --dir it names the file as soon as that is whole.
-func (g *getter) getFrom(ctx context.Context, name client.Name, redo string) (err error) {
-	source := name
-	source.Pass = cmp.Or(redo, name.Pass)
-	path := g.pathOf(name)
+func (g *getter) getFrom(ctx context.Context, name client.Name, redo string) error {
+	o := &opening{name: name, result: client.Result{ReplacedIn: redo}}
+	if g.file == "" {
+		if o.reader, o.openErr = g.open(ctx, o.source()); o.openErr == nil {
+			defer o.reader.Close()
+		}
+	}
+	return g.take(ctx, o)
+}
+
+// take is the rest of getFrom, for what has been opened.
+func (g *getter) take(ctx context.Context, o *opening) error {
+	path := g.pathOf(o.name)
 	if g.file != "" {
-		return g.getFile(ctx, source, path)
+		return g.getFile(ctx, o.source(), path)
+	} else if o.openErr != nil {
+		return o.openErr
 	}
-	r, err := g.open(ctx, source)
-	if err != nil {
+	if err := g.save(o.reader, path); err != nil || o.name.Pass == "" || g.dir == "" {
 		return err
-	}
-	defer r.Close()
-	if err := g.save(r, path); err != nil || name.Pass == "" || g.dir == "" {
-		return err
-	} else if r.Files == 0 {
+	} else if o.reader.Files == 0 {
 		return os.RemoveAll(path + filesSuffix) // another attempt's
 	}
-	return g.getFiles(ctx, source, path)
+	return g.getFiles(ctx, o.source(), path)
 }
 
 func (g *getter) pathOf(name client.Name) string {
@@ -308,8 +311,7 @@ func (g *getter) pathOf(name client.Name) string {
 // save writes to standard output, or with --dir to a path.
 func (g *getter) save(r *client.Reader, path string) error {
 	if g.dir == "" {
-		_, err := io.Copy(g.out, r)
-		return err
+		return copyAhead(g.out, r, r.Size)
 	}
 	if err := copyWhole(path, r); err != nil {
 		return err

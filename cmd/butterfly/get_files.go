@@ -85,8 +85,8 @@ func partialBeside(path string) string {
 	return filepath.Join(filepath.Dir(path), ".butterfly-"+rand.Text())
 }
 
-func copyWhole(path string, r io.Reader) error {
-	return writeWhole(path, func(w io.Writer) error { _, err := io.Copy(w, r); return err })
+func copyWhole(path string, r *client.Reader) error {
+	return writeWhole(path, func(w io.Writer) error { return copyAhead(w, r, r.Size) })
 }
 
 // writeWhole makes a file that appears under its name only once `write` has succeeded and the bytes are synced.
@@ -99,7 +99,7 @@ func writeWhole(path string, write func(io.Writer) error) error {
 		return err
 	}
 	defer os.Remove(partial.Name()) // there is nothing left to remove after a success
-	if err = write(partial); err == nil {
+	if err = write(syncedLater{partial}); err == nil {
 		err = partial.Sync()
 	}
 	if err = errors.Join(err, partial.Close()); err != nil {
