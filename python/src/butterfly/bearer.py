@@ -3,6 +3,7 @@
 import json
 import os
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 
 # The last token that has worked, by its file and its connection file. It is the process's, since fsspec makes a client for each address.
@@ -24,6 +25,7 @@ def _discover(connection_file: Path) -> tuple[str, Path | None] | None:
     return None
 
 
+@lru_cache(maxsize=8)  # a connection file with hundreds of streams is slow to parse
 def _token_in(text: str) -> str | None:
     """Finds the token in a connection file, or in a file of its own."""
     if text.lstrip().startswith("{"):

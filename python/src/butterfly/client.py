@@ -1,6 +1,7 @@
 """The client: every request of a physicist or a readout."""
 
 import hashlib
+import io
 import os
 import re
 import time
@@ -8,7 +9,7 @@ import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta
-from typing import TYPE_CHECKING, Literal, TypeVar, Unpack
+from typing import TYPE_CHECKING, Any, Literal, TypeVar, Unpack, cast
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -27,7 +28,8 @@ from .errors import (
     UnreachableError,
     Unsent,
 )
-from .sender import Sender
+from .parallel import in_parallel
+from .sender import CONNECTIONS, Sender
 from .spans import outside, some
 from .types import Bundle, Catalog, Extent, Frame, OutputFile, Owner, Pass, PassKeys, Recall, Result, Run, StreamCatalog
 from .values import as_bytes, as_numbers
@@ -66,9 +68,18 @@ def _checked(name: str) -> str:
     return name
 
 
+def _hasher(path: str) -> "xxhash.xxh3_128 | hashlib._Hash":
+    return xxhash.xxh3_128() if re.match(r"runs/\d+/streams/", path) else hashlib.sha256()
+
+
 def _checksum(path: str, data: bytes) -> str:
-    is_frame = re.match(r"runs/\d+/streams/", path)
-    return xxhash.xxh3_128_hexdigest(data) if is_frame else hashlib.sha256(data).hexdigest()[:32]
+    (hasher := _hasher(path)).update(data)
+    return hasher.hexdigest()[:32]
+
+
+def _verify(path: str, found: str, stored: str) -> None:
+    if found != stored:
+        raise ChecksumError(f"{path} was read with the checksum {found}, but {stored} was stored")
 
 
 class _EndChangedError(IncompleteError):
@@ -254,12 +265,13 @@ class Client:
         stream: str,
         *,
         memory: int = 2 << 30,
-        connections: int = 4,
+        connections: int = CONNECTIONS,
         wait: float = 30,
         on_unsent: Callable[[Unsent], None] | None = None,
     ) -> Sender:
         """A Sender for one stream, which keeps at most `memory` bytes of frames, and has `connections` of them on their way at once.
 
+        Unless `connections` is lowered, 16 small frames may be on their way to a buffer that answers quickly.
         A frame is refused if no buffer has room for `wait` seconds. `on_unsent` is called for each frame that
         fails, on the sender's threads, one call at a time. It must not call the sender.
         """
@@ -394,6 +406,13 @@ class Client:
         self._warn_unless_it_stands(path)
         return self._read(path)
 
+    def _read_with_verdict(self, path: str, read: Callable[[], T]) -> T:
+        """Reads while `_warn_unless_it_stands` waits for a keeper, which must ask other locations."""
+        if "/passes/" not in path:
+            return read()
+        steps: list[Callable[[], Any]] = [lambda: self._warn_unless_it_stands(path), read]
+        return cast(T, in_parallel(lambda step: step(), steps)[1])
+
     def _warn_unless_it_stands(self, path: str) -> None:
         """A path always gives the same bytes, so all that can be done for an output that is incomplete is to say so."""
         task = re.fullmatch(r"(runs/\d+/passes/[^/]+/streams/[^/]+)/(?:frames/(\d[^/]*)|files/(\d[^/]*)(?:/[^/]+)?)", path)
@@ -405,42 +424,72 @@ class Client:
             cure = f"run `{result.redo}`" if result.redo else f"read it from pass {result.replaced_in}"
             warnings.warn(f"{path} is incomplete: {cure}", GapWarning, stacklevel=3)
 
-    def _read(self, path: str) -> bytes:
-        data, checksum = self._fetch(path, 0, None, None)
-        if (found := _checksum(path, data)) != checksum:
-            raise ChecksumError(f"{path} was read with the checksum {found}, but {checksum} was stored")
-        return data
+    def _read(self, path: str, checksum: str = "") -> bytes:
+        data = io.BytesIO()  # it gives its bytes up without a copy
+        self._read_to(path, data.write, checksum)
+        return data.getvalue()
+
+    def _read_to(self, path: str, write: Callable[[bytes], object], checksum: str = "") -> None:
+        """Gives all the bytes at a path to `write`, and raises afterwards if their checksum does not hold."""
+        hasher = _hasher(path)
+
+        def take(chunk: bytes) -> None:
+            hasher.update(chunk)
+            write(chunk)
+
+        _, checksum = self._fetch(path, 0, None, checksum, take)
+        _verify(path, hasher.hexdigest()[:32], checksum)
+
+    def _read_beginning(self, path: str, length: int) -> tuple[int, str, bytes]:
+        """Gives what `stat` does, and with the same request the first bytes."""
+        data = io.BytesIO()
+        try:
+            size, checksum = self._fetch(path, 0, length, "", data.write)
+        except StatusError as error:
+            if error.status != 416:  # an empty file has no range
+                raise
+            size, checksum = self.stat(path)
+        if data.tell() != min(size, length):
+            raise IncompleteError(f"the first {min(size, length)} bytes of {path} were asked for, but {data.tell()} came")
+        if size <= length:
+            _verify(path, _checksum(path, data.getvalue()), checksum)
+        return size, checksum, data.getvalue()
 
     def read_range(self, path: str, start: int, stop: int, checksum: str) -> bytes:
         """Some of the bytes that `stat` described. The store checks them against the checksums of their blocks before it sends them."""
-        data, _ = self._fetch(path, start, stop, checksum) if start < stop else (b"", None)
-        if len(data) != max(stop - start, 0):
-            raise IncompleteError(f"bytes {start} to {stop} of {path} were asked for, but {len(data)} came")
-        return data
+        data = io.BytesIO()
+        if start < stop:
+            self._fetch(path, start, stop, checksum, data.write)
+        if data.tell() != max(stop - start, 0):
+            raise IncompleteError(f"bytes {start} to {stop} of {path} were asked for, but {data.tell()} came")
+        return data.getvalue()
 
-    def _fetch(self, path: str, start: int, stop: int | None, checksum: str | None) -> tuple[bytes, str | None]:
-        """Reads from whichever store has the bytes. If that one fails, it goes on from the same byte at another."""
-        parts: list[bytes] = []
+    def _fetch(self, path: str, start: int, stop: int | None, checksum: str, write: Callable[[bytes], object]) -> tuple[int, str]:
+        """Reads from whichever store has the bytes. If that one fails, it goes on from the same byte at another.
+
+        It gives the size and the checksum of the whole.
+        """
         backoff = Backoff(self._connection.patience)
 
-        def read_rest(keeper: str) -> None:
+        def read_rest(keeper: str) -> int:
             nonlocal start, checksum
             headers = {"Range": f"bytes={start}-{'' if stop is None else stop - 1}"} if start or stop else {}
             answer = self._connection.request_bytes("GET", keeper, quote(path), headers)
             checksum = checksum or answer.headers[CHECKSUM_HEADER]
             if answer.headers[CHECKSUM_HEADER] != checksum:
                 raise ChecksumError(f"{path} had the checksum {checksum}, and now has {answer.headers[CHECKSUM_HEADER]}")
-            if headers and not answer.headers.get("Content-Range", "").startswith(f"bytes {start}-"):
+            span = answer.headers.get("Content-Range", "")
+            if headers and not span.startswith(f"bytes {start}-") and (start or answer.headers.get("Content-Length") != "0"):
                 raise ChecksumError(f"{path} was asked for from byte {start} on, but other bytes came")
             for chunk in chunks(answer):
-                parts.append(chunk)
+                write(chunk)
                 start += len(chunk)
                 backoff.reset()
+            return int(span.rpartition("/")[2]) if span else start
 
         while True:
             try:
-                self._connection.ask_each_once(read_rest)
-                return b"".join(parts), checksum
+                return self._connection.ask_each_once(read_rest), checksum
             except Denied as denial:
                 self._connection.await_renewal(denial, backoff)
             except Transient as error:

@@ -4,6 +4,7 @@ import inspect
 import os
 import re
 import secrets
+import threading
 import traceback
 import warnings
 from collections.abc import Iterator
@@ -23,9 +24,14 @@ from fsspec.utils import other_paths
 
 from .client import NAME, Client, _in_doubt, _left_out, _unfinished
 from .errors import GapWarning, NotFoundError
+from .opened import Opened, is_made_by_uproot, read_range
+from .parallel import in_parallel
 from .types import Result, Run
 
 Entry = dict[str, Any]
+
+# The keepers that have failed uproot's filesystems. Without this, a dark site would cost its timeouts again for every file.
+_shunned_for_uproot: dict[str, float] = {}
 
 TASK_FILES = re.compile(rf"runs/(\d+)/passes/({NAME})/streams/({NAME})/files/(\d+)(?:\.({NAME}))?")
 OUTPUT = rf"runs/\d+/passes/{NAME}/streams/{NAME}/frames/\d+(\.{NAME})?"
@@ -38,24 +44,6 @@ def _file(path: str, size: int, checksum: str | None) -> Entry:
 
 def _directory(path: str) -> Entry:
     return {"name": path, "type": "directory", "size": 0}
-
-
-def _write_whole(path: Path, data: bytes) -> None:
-    """Makes a file that appears whole or not at all, since fsspec's caches take any file under its name for the copy."""
-    if path.exists() and not path.is_file():  # a pipe or a device cannot be replaced
-        path.write_bytes(data)
-        return
-    path = path.resolve()
-    path.parent.mkdir(parents=True, exist_ok=True)
-    partial = path.with_name(f".butterfly-{secrets.token_hex(8)}")
-    try:
-        with partial.open("xb") as file:
-            file.write(data)
-            file.flush()
-            os.fsync(file.fileno())
-        partial.replace(path)
-    finally:
-        partial.unlink(missing_ok=True)
 
 
 class _Namesake(str):
@@ -89,6 +77,10 @@ class ButterflyFileSystem(AbstractFileSystem):
         super().__init__(**options)
         self.client = Client(connect, site=site, token=token, patience=patience)
         self._results_by_stream = lru_cache(maxsize=1)(self._list_results)
+        # Only a filesystem that stands for one open file may remember any bytes. No other could tell that their run had been deleted.
+        self._opened: dict[str, Opened] | None = None
+        if is_made_by_uproot():
+            self._opened, self.client._connection._shunned_until = {}, _shunned_for_uproot
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -214,6 +206,8 @@ class ButterflyFileSystem(AbstractFileSystem):
 
     def info(self, path: str, **_: Any) -> Entry:
         path = self._strip_protocol(path)
+        if self._opened and (opened := self._opened.get(path)):
+            return _file(path, opened.size, opened.checksum)
         if FILE.fullmatch(path):
             return _file(path, *self.client.stat(path))
         if not self._is_directory(path):
@@ -257,14 +251,34 @@ class ButterflyFileSystem(AbstractFileSystem):
         return self._type(path) == "file"
 
     def isdir(self, path: str) -> bool:
-        return self._type(path) == "directory"
+        return not FILE.fullmatch(self._strip_protocol(path)) and self._type(path) == "directory"
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
         path = self._strip_protocol(path)
         if FILE.fullmatch(path) and not start and end is None:
             return self.client.read(path)
+        if self._opened is not None:
+            return (self._opened.get(path) or self._opened.setdefault(path, self._open_file(path))).read(start, end)
         self.client._warn_unless_it_stands(path)
-        return self._read(self._file_info(path), start, end)
+        entry = self._file_info(path)
+        return read_range(self.client, path, entry["size"], entry["checksum"], start, end)
+
+    def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
+        """Is fsspec's own, for several files at once."""
+
+        def read(each: str) -> bytes | Exception:
+            try:
+                return self.cat_file(each, **options)
+            except Exception as error:
+                if on_error == "raise":
+                    raise
+                return error
+
+        paths = self.expand_path(path, recursive=recursive)
+        if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
+            return self.cat_file(paths[0], **options)
+        found = zip(paths, in_parallel(read, paths), strict=True)
+        return {each: data for each, data in found if on_error == "return" or isinstance(data, bytes)}
 
     def cat_ranges(self, paths: Any, starts: Any, ends: Any, max_gap: Any = None, on_error: str = "raise", **options: Any) -> Any:
         """By default fsspec would put an exception in the place of a range's bytes."""
@@ -280,6 +294,20 @@ class ButterflyFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> None:
         """Copies every file that was asked for, or raises. fsspec's own lets files of one name overwrite each other."""
+
+        def copy(pair: tuple[str, Path]) -> None:
+            self._copy(*pair)
+            with reporting:
+                callback.relative_update()
+
+        copies: list[tuple[str, Path]] = []
+        reporting = threading.Lock()
+        self._list_copies(rpath, lpath, recursive, maxdepth, copies=copies, **options)
+        callback.set_size(len(copies))
+        in_parallel(copy, copies)
+
+    def _list_copies(self, rpath: Any, lpath: Any, recursive: bool, maxdepth: int | None, **options: Any) -> None:
+        """Has fsspec name the copies and make the directories. `get_file` adds each to the option `copies`."""
         if not isinstance(lpath, str | os.PathLike):
             sources, targets = self.expand_path(rpath) if isinstance(rpath, str) else list(rpath), list(lpath)
         elif isinstance(rpath, str) and self._is_literal(source := self._strip_protocol(rpath)):
@@ -288,14 +316,14 @@ class ButterflyFileSystem(AbstractFileSystem):
         elif isinstance(rpath, str):
             if not recursive:
                 self._files_in(rpath, recursive, maxdepth)
-            super().get(rpath, os.fspath(lpath), recursive, callback, maxdepth, **options)  # it keeps the directories
+            super().get(rpath, os.fspath(lpath), recursive, maxdepth=maxdepth, **options)  # it keeps the directories
             return
         else:
             sources = self._files_in(rpath, recursive, maxdepth)
             targets = other_paths(sources, make_path_posix(lpath), flatten=_names_differ(sources))
         if not len(sources) == len(targets) == len({os.path.realpath(target) for target in targets}):
             raise ValueError(f"{len(sources)} files need {len(sources)} different names to be copied to")
-        super().get([str(source) for source in sources], targets, callback=callback, **options)
+        super().get([str(source) for source in sources], targets, **options)
 
     def expand_path(self, path: Any, *arguments: Any, **options: Any) -> list[str]:
         """The caches have their own `get`, which flattens a list. It calls only this and `get_file`, which undo that."""
@@ -313,9 +341,11 @@ class ButterflyFileSystem(AbstractFileSystem):
         return list(namesakes)
 
     def _files_in(self, paths: Any, recursive: bool, maxdepth: int | None) -> list[str]:
+        named = [self._strip_protocol(path) for path in ([paths] if isinstance(paths, str | os.PathLike) else paths)]
+        recursive = recursive and not all(map(FILE.fullmatch, named))  # or fsspec would ask what each of them holds
         found: list[str] = self.expand_path(paths, recursive=recursive, maxdepth=maxdepth)
         copied = set(found)
-        for path in map(self._strip_protocol, [paths] if isinstance(paths, str | os.PathLike) else paths):
+        for path in named:
             if not has_magic(path) and path not in copied:
                 raise NotFoundError(404, f"there is no {path}")
         for path in found:
@@ -323,16 +353,35 @@ class ButterflyFileSystem(AbstractFileSystem):
                 raise IsADirectoryError(f"{path} is a directory: copy it with recursive=True")
         return [path for path in found if FILE.fullmatch(path)]
 
-    def get_file(self, rpath: str, lpath: Any, **options: Any) -> None:
-        """Copies a file whole, so that it is checked against its checksum before any of it is written."""
-        _refuse_a_cache_by_name(self._strip_protocol(rpath))
+    def get_file(self, rpath: str, lpath: Any, copies: list[tuple[str, Path]] | None = None, **options: Any) -> None:
+        _refuse_a_cache_by_name(path := self._strip_protocol(rpath))
         if isinstance(rpath, _Namesake) and "callback" in options:  # as `get` calls it
             lpath = Path(lpath).parent / rpath.kept
-        if not isinstance(lpath, str | os.PathLike) or not FILE.fullmatch(self._strip_protocol(rpath)):
+        if not isinstance(lpath, str | os.PathLike) or not FILE.fullmatch(path):
             super().get_file(rpath, lpath, **options)
+        elif copies is None:
+            self._copy(path, Path(lpath))
+        else:
+            copies.append((path, Path(lpath)))
+
+    def _copy(self, path: str, to: Path) -> None:
+        """A copy appears only once its checksum has held, since fsspec's caches take any file under its name for the copy."""
+        if to.exists() and not to.is_file():  # a pipe or a device cannot be replaced
+            to.write_bytes(self.client.read(path))
             return
-        data = self.cat_file(rpath)
-        _write_whole(Path(lpath), data)
+        self.client._warn_unless_it_stands(path)
+        to = to.resolve()
+        to.parent.mkdir(parents=True, exist_ok=True)
+        partial = to.with_name(f".butterfly-{secrets.token_hex(8)}")
+        try:
+            with partial.open("xb") as file:
+                self.client._read_to(path, file.write)
+                file.flush()
+                os.fsync(file.fileno())
+            partial.replace(to)
+        except BaseException:
+            partial.unlink(missing_ok=True)
+            raise
 
     def _file_info(self, path: str) -> Entry:
         entry = self.info(path)
@@ -340,11 +389,10 @@ class ButterflyFileSystem(AbstractFileSystem):
             raise IsADirectoryError(path)
         return entry
 
-    def _read(self, entry: Entry, start: int | None, end: int | None) -> bytes:
-        start, stop, _ = slice(start, end).indices(entry["size"])
-        if (start, stop) == (0, entry["size"]):
-            return self.client._read(entry["name"])
-        return self.client.read_range(entry["name"], start, stop, entry["checksum"])
+    def _open_file(self, path: str) -> Opened:
+        if not FILE.fullmatch(path):
+            self._file_info(path)  # it says what else the path is
+        return Opened(self.client, path)
 
     def open(self, *arguments: Any, **options: Any) -> Any:
         """Lets `_open` know fsspec's block cache, which goes round this method and asks for a file without a cache."""
@@ -356,16 +404,14 @@ class ButterflyFileSystem(AbstractFileSystem):
         if options.get("cache_type") == "mmap" or (options.get("cache_type") == "none" and not by_open):
             raise ValueError("fsspec's blockcache and mmap cache can give zeros for bytes that they never fetched: use simplecache")
         _refuse_a_cache_by_name(path)
-        self.client._warn_unless_it_stands(path)
-        return ButterflyFile(self, self._file_info(path), **options)
+        return ButterflyFile(self, self._open_file(path), **options)
 
 
 class ButterflyFile(AbstractBufferedFile):
-    def __init__(self, fs: ButterflyFileSystem, entry: Entry, **options: Any) -> None:
-        options["size"] = entry["size"]  # a pickle gives one too
-        super().__init__(fs, entry["name"], **options)
-        self.details = entry
+    def __init__(self, fs: ButterflyFileSystem, opened: Opened, **options: Any) -> None:
+        options["size"] = opened.size  # a pickle gives one too
+        super().__init__(fs, opened.path, **options)
+        self.details, self._opened = _file(opened.path, opened.size, opened.checksum), opened
 
     def _fetch_range(self, start: int, end: int) -> bytes:
-        data: bytes = self.fs._read(self.details, start, end)
-        return data
+        return self._opened.read(start, end)
