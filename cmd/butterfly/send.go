@@ -28,6 +28,10 @@ import (
 // sendWindow is how many frames are on their way at once, beside those that are uploading to a slow buffer.
 const sendWindow = 3
 
+// A small frame spends its time waiting for a sync, which many can share. So this many may be on their way, within this
+// many bytes, while frames are queuing and each is acknowledged within this time. At a slow buffer all would be stuck.
+const smallFrames, smallBytes, quickUpload = 16, 1 << 20, 150 * time.Millisecond
+
 // sendMemory bounds the frames that send keeps until a second machine has them. It is 3 s at 150 MB/s.
 const sendMemory = 512 << 20
 
@@ -279,9 +283,10 @@ func sendEach(
 			// wrong, and the frames after it must not take names, which they would keep for good.
 			first, stopped = false, sendOne(sending, name, data, 0)
 		default:
-			queued := room.enter()
+			queued := room.enter(len(data))
 			group.Go(func() error {
-				defer room.leave()
+				began := time.Now()
+				defer func() { room.leave(len(data), time.Since(began)) }()
 				return sendOne(sending, name, data, queued)
 			})
 		}
@@ -295,31 +300,40 @@ func sendEach(
 // A window keeps the frames on their way to sendWindow. One goroutine enters it.
 type window struct {
 	underWay    atomic.Int64
+	bytes       atomic.Int64
+	wide        atomic.Bool // see smallFrames
 	ended       chan struct{}
 	slowUploads func() int
 	entered     time.Time
 	heldBack    time.Duration
 }
 
-func (w *window) isFull() bool { return w.underWay.Load() >= int64(sendWindow+w.slowUploads()) }
+func (w *window) hasRoomFor(size int) bool {
+	frames := w.underWay.Load()
+	return w.wide.Load() && frames < smallFrames && w.bytes.Load()+int64(size) <= smallBytes ||
+		frames < int64(sendWindow+w.slowUploads())
+}
 
 // enter gives the time that the reading has waited for the window, less the time that it has since waited for input.
 // That is about how long the frame has been queued in the pipe or the directory.
-func (w *window) enter() (queued time.Duration) {
+func (w *window) enter(size int) (queued time.Duration) {
 	const lookEvery = 25 * time.Millisecond // an upload turns slow with no event
 	came := time.Now()
 	w.heldBack = max(0, w.heldBack-came.Sub(w.entered))
-	for w.isFull() {
+	for !w.hasRoomFor(size) {
 		clock.SleepUntil(context.Background(), w.ended, lookEvery)
 	}
 	w.underWay.Add(1)
+	w.bytes.Add(int64(size))
 	w.entered = time.Now()
 	// Or one long wait would spread the stream for as long.
 	w.heldBack = min(w.heldBack+w.entered.Sub(came), 2*pacing.Late)
 	return w.heldBack
 }
 
-func (w *window) leave() {
+func (w *window) leave(size int, took time.Duration) {
+	w.wide.Store(took < quickUpload && w.underWay.Load() >= sendWindow)
+	w.bytes.Add(-int64(size))
 	w.underWay.Add(-1)
 	clock.Wake(w.ended)
 }

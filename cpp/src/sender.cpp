@@ -16,6 +16,11 @@ using namespace detail;
 
 constexpr std::chrono::milliseconds first_pause = 50ms, longest_pause = 1s;
 
+// A small frame spends its time waiting for a sync, which many can share. So this many may be on their way, within this many bytes,
+// while frames are queuing and each is acknowledged within this time. At a slow buffer they would all be stuck.
+constexpr std::size_t small_frames = 16, small_bytes = 1 << 20;
+constexpr std::chrono::milliseconds quick_upload = 150ms;
+
 // The highest numbers that a buffer takes.
 constexpr std::uint64_t max_run = (std::uint64_t{1} << 53) - 1;
 constexpr std::uint32_t max_frame = 0xfffffffe;
@@ -81,13 +86,12 @@ class Sender::State {
     }
     if (!std::ifstream(options_.ca_file)) throw std::invalid_argument("cannot read the cluster's CA, " + options_.ca_file);
     [[maybe_unused]] static const CURLcode once = curl_global_init(CURL_GLOBAL_DEFAULT);
-    // As many again stand in for those that are uploading to a slow buffer, and one more is for the kept frames.
-    for (unsigned i = 0; i <= 2 * options_.connections; ++i) couriers_.emplace_back(cluster_);
   }
 
   void start() {
-    threads_.emplace_back([this] { kept_.watch(couriers_.back()); });
-    for (unsigned i = 0; i < 2 * options_.connections; ++i) threads_.emplace_back([this, i] { work(couriers_[i]); });
+    threads_.emplace_back([this, &courier = couriers_.emplace_back(cluster_)] { kept_.watch(courier); });
+    // Half of them stand in for those that are uploading to a slow buffer.
+    for (unsigned i = 0; i < 2 * options_.connections; ++i) add_worker();
   }
 
   ~State() {
@@ -126,6 +130,10 @@ class Sender::State {
   }
 
  private:
+  void add_worker() {
+    threads_.emplace_back([this, &courier = couriers_.emplace_back(cluster_)] { work(courier); });
+  }
+
   void flush_frames() {
     std::unique_lock lock(mutex_);
     const std::uint64_t sent = next_turn_ + queue_.size();
@@ -145,8 +153,10 @@ class Sender::State {
   }
 
   // Uploads to a slow buffer do not count, or it would hold up the whole stream.
-  bool has_free_connection() {
-    return under_way_.size() < options_.connections || under_way_.size() < options_.connections + cluster_.route.slow_uploads();
+  bool has_free_connection(std::size_t size) {
+    const std::size_t frames = under_way_.size();
+    return frames < options_.connections || (frames < small_frames_ && bytes_under_way_ + size <= small_bytes) ||
+           frames < options_.connections + cluster_.route.slow_uploads();
   }
 
   // Gives the oldest frame that waits, its turn and how long it has waited, or nothing once the Sender is stopping and none is left.
@@ -155,11 +165,12 @@ class Sender::State {
     std::unique_lock lock(mutex_);
     queued_.wait(lock, [&] { return cluster_.stopping || !queue_.empty(); });
     if (queue_.empty()) return std::nullopt;
-    while (!has_free_connection()) queued_.wait_for(lock, short_pause);
+    while (!has_free_connection(queue_.front().first.data.size())) queued_.wait_for(lock, short_pause);
     std::optional<Frame> frame = std::move(queue_.front().first);
     queued = Clock::now() - queue_.front().second;
     queue_.pop_front();
     under_way_.insert(turn = next_turn_++);
+    bytes_under_way_ += frame->data.size();
     return frame;
   }
 
@@ -168,6 +179,7 @@ class Sender::State {
     Clock::duration queued{};
     while (std::optional<Frame> frame = next(turn, queued)) {
       const std::size_t size = frame->data.size();
+      const Clock::time_point began = Clock::now();
       const Verdict verdict = deliver(courier, *frame, queued);
       // The readout gets its memory back at once, since it may have no other.
       std::optional<Frame> copy = verdict.is_only_copy() ? std::optional(copy_of(*frame, spare())) : std::nullopt;
@@ -177,11 +189,24 @@ class Sender::State {
       }
       const std::lock_guard lock(mutex_);
       if (copy) kept_.add(std::move(*copy), verdict);
+      note_upload(size, Clock::now() - began);
       owed_bytes_ -= size;
       --owed_frames_;
       under_way_.erase(turn);
+      bytes_under_way_ -= size;
       if (!queue_.empty()) queued_.notify_one();
       if (held_back_ > 0 || kept_.size() == 1) changed_.notify_all();  // flush, send, or the watcher
+    }
+  }
+
+  void note_upload(std::size_t size, Clock::duration took) {
+    const bool is_queuing = owed_frames_ > options_.connections && !cluster_.stopping;
+    small_frames_ = is_queuing && took < quick_upload && options_.connections >= Options{}.connections ? small_frames : 0;
+    const std::size_t workers = threads_.size() - 1;
+    if (workers >= small_frames_ || workers * size >= small_bytes) return;
+    try {
+      add_worker();
+    } catch (const std::system_error&) {  // the others will do
     }
   }
 
@@ -238,6 +263,7 @@ class Sender::State {
   unsigned held_back_ = 0;                        // calls of send or flush that wait for frames
   std::uint64_t next_turn_ = 0;                   // that of the first frame in the queue
   std::set<std::uint64_t> under_way_;             // the turns of the frames on their way
+  std::size_t bytes_under_way_ = 0, small_frames_ = 0;  // see small_frames
   std::vector<Frame> lost_;                       // these three are for the next flush
   std::vector<UnsentError::Name> forgotten_;
   std::string first_loss_;

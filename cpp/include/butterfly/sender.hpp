@@ -86,6 +86,7 @@ struct Options {
   // In an outage of both sites, the oldest durable frames are forgotten instead.
   std::size_t memory = std::size_t{2} << 30;
   // How many frames may be on their way at once. As many more may be uploading to a slow buffer.
+  // Unless this is lowered, 16 small frames may be on their way to a buffer that answers quickly.
   unsigned connections = 4;
   // How long a full buffer may wait for room before it refuses a frame for good.
   std::chrono::seconds wait_for_room{30};

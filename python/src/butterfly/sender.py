@@ -8,6 +8,7 @@ import threading
 import time
 from collections import OrderedDict
 from collections.abc import Callable
+from contextlib import suppress
 
 from .connection import Backoff, Connection
 from .delivery import Delivery, Receipt
@@ -19,6 +20,11 @@ from .values import as_bytes
 
 _log = logging.getLogger("butterfly")
 _CLOSED = "the sender is closed"
+
+CONNECTIONS = 4
+# A small frame spends its time waiting for a sync, which many can share. So this many may be on their way, within this many bytes,
+# while frames are queuing and each is acknowledged within this many seconds. At a slow buffer they would all be stuck.
+SMALL_FRAMES, SMALL_BYTES, QUICK_UPLOAD = 16, 1 << 20, 0.15
 
 
 class _Persistence(Backoff):
@@ -57,7 +63,8 @@ class Sender:
         self._statements: list[Statement] = []  # that no flush has waited for
         self._patience = float("inf")  # until it is closed, or its process is terminated
         self._kept = Kept(self._changed, connection, stream, self._hand_back, is_heard=on_unsent is not None)
-        self._connections, self._under_way = connections, 0
+        self._connections, self._small_frames = connections, 0  # see SMALL_FRAMES
+        self._under_way = self._bytes_under_way = 0
         self._taking = threading.Lock()  # held by the worker whose turn it is to take a frame from the queue
         # Half of them stand in for those that are uploading to a slow buffer.
         self._workers = [threading.Thread(target=self._work, daemon=True) for _ in range(2 * connections)]
@@ -185,19 +192,28 @@ class Sender:
         self._kept.abandon(Error(_CLOSED))
 
     def _next(self) -> tuple[int, float, tuple[int, int, bytes]] | None:
-        """Gives the oldest frame once a connection is free. Uploads to a slow buffer do not count, or it would hold up the stream."""
-        route = self._connection.route(self._stream)
+        """Gives the oldest frame once a connection is free."""
         with self._taking:
             if (item := self._queue.get()) is not None:
+                size = len(item[2][2])
                 with self._changed:
-                    while self._under_way >= self._connections and self._under_way - route.slow_uploads() >= self._connections:
+                    while not self._has_free_connection(size):
                         self._changed.wait(SHORT_PAUSE)
                     self._under_way += 1
+                    self._bytes_under_way += size
             return item
+
+    def _has_free_connection(self, size: int) -> bool:
+        """Uploads to a slow buffer do not count, or it would hold up the stream."""
+        return (
+            self._under_way < self._connections
+            or (self._under_way < self._small_frames and self._bytes_under_way + size <= SMALL_BYTES)
+            or self._under_way < self._connections + self._connection.route(self._stream).slow_uploads()
+        )
 
     def _work(self) -> None:
         for turn, since, queued in iter(self._next, None):
-            only_copy = None
+            only_copy, began = None, time.monotonic()
             try:
                 only_copy = self._deliver(*queued, since)
             except Exception as error:
@@ -209,10 +225,20 @@ class Sender:
                     self._kept.add(*only_copy)
                 if self._closed.is_set():
                     self._kept.stop_timing()
+                self._note_upload(len(queued[2]), time.monotonic() - began)
                 del self._owed[turn]
                 self._under_way -= 1
+                self._bytes_under_way -= len(queued[2])
                 self._owed_bytes -= len(queued[2])
                 self._changed.notify_all()
+
+    def _note_upload(self, size: int, took: float) -> None:
+        may_widen = took < QUICK_UPLOAD and len(self._owed) > self._connections >= CONNECTIONS and not self._closed.is_set()
+        self._small_frames = SMALL_FRAMES if may_widen else 0
+        if len(self._workers) < self._small_frames and size * len(self._workers) < SMALL_BYTES:
+            with suppress(RuntimeError):  # no thread can start in an exit handler, and the others will do
+                (worker := threading.Thread(target=self._work, daemon=True)).start()
+                self._workers.append(worker)
 
     def _deliver(self, run: int, frame: int, data: bytes, since: float) -> tuple[Delivery, Receipt] | None:
         """Gives the frame and its buffer, unless a second machine has it already."""
