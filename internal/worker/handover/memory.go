@@ -41,8 +41,8 @@ type region struct {
 type Buffer struct {
 	Bytes []byte // unless it is in a File
 
-	file *os.File
-	size int64 // of the file
+	file  *os.File
+	size  int64 // of the file
 	pool  *Pool
 	users atomic.Int32
 	loans atomic.Int32 // to programs that may still have some of its pages
