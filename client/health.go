@@ -9,7 +9,7 @@ const (
 
 // A Verdict answers one of a shift crew's questions, in plain sentences.
 type Verdict struct {
-	// Topic is data, processing, readout, sites or room.
+	// Topic is data, processing, readout, sites, room or limit.
 	Topic    string   `json:"topic"`
 	Level    string   `json:"level"`
 	Headline string   `json:"headline"`
@@ -25,12 +25,15 @@ type Verdict struct {
 // in bytes a second. A forecast is absent when things are not heading that way.
 type Health struct {
 	Verdicts []Verdict `json:"verdicts"`
+	// Limits is what holds the cluster back now, the most telling first. It is empty if nothing does.
+	Limits []Limit `json:"limits,omitempty"`
 
 	// IntakeRate is what the buffers take from the detector.
-	IntakeRate float64        `json:"intake_rate"`
-	Buffers    []BufferHealth `json:"buffers"`
-	Sites      []SiteHealth   `json:"sites"`
-	Silence    Silence        `json:"silence,omitzero"`
+	IntakeRate float64         `json:"intake_rate"`
+	Buffers    []BufferHealth  `json:"buffers"`
+	Sites      []SiteHealth    `json:"sites"`
+	Machines   []MachineHealth `json:"machines,omitempty"`
+	Silence    Silence         `json:"silence,omitzero"`
 	// Refusing says that a buffer has refused a frame, or turned one away, in the last 10 s.
 	Refusing bool `json:"refusing,omitempty"`
 	// OnStandby names the standby of each stream that has sent frames to one in the last 10 s,
@@ -100,6 +103,15 @@ type BufferHealth struct {
 	ThrottleSeconds float64 `json:"throttle_s,omitempty"`
 }
 
+// MachineHealth is the traffic of a buffer or a store that answers.
+type MachineHealth struct {
+	Name string `json:"name"`
+	// Rate is what a buffer takes from the detector, or a store over its site's link.
+	Rate int64 `json:"rate"`
+	// Queue counts the frames that a buffer has yet to release, or the copies that a store has yet to finish.
+	Queue int `json:"queue"`
+}
+
 // SiteHealth is one site's link and debt.
 type SiteHealth struct {
 	Name string `json:"name"`
@@ -107,6 +119,8 @@ type SiteHealth struct {
 	Silent       bool    `json:"silent"`
 	LiveRate     float64 `json:"live_rate"`
 	BackfillRate float64 `json:"backfill_rate"`
+	// LinkCapacity is the best rate that its link has lately carried while copies waited. The link may have more.
+	LinkCapacity float64 `json:"link_capacity,omitempty"`
 	// The debt is the frames that exist and that the site does not have. DebtOthers counts the outputs, files, packs and frames of
 	// deleted runs that it lacks, and DebtBytes is the size of both. It is Behind if it lacks anything that is not on its way for the first time.
 	DebtOthers   int     `json:"debt_others,omitempty"`

@@ -26,12 +26,15 @@ func init() {
 	// This lets a script tell trouble without parsing. It is off because scripts use a plain `status` to see whether a
 	// keeper answers. Turn it on in a probe or a cron job. See journal/bug-1650-the-dashboard-said-what-was-not-so.md.
 	check := cmd.Flags().Bool("check", false, "exit 8 if a verdict is a warning, and 9 if one is an alarm")
+	// It is off because Halcyon's machines do not fit a screen. Turn it on to compare a slow one with its peers.
+	// See journal/what-limits-the-cluster.md.
+	machines := cmd.Flags().Bool("machines", false, "list each buffer's and store's rate and queue")
 	root.AddCommand(connected(cmd, func(ctx context.Context, s *session, _ []string) error {
 		status, err := s.client.Status(ctx)
 		if err != nil {
 			return err
 		}
-		if err := s.print(status, func(w io.Writer) { printStatus(w, status) }); err != nil {
+		if err := s.print(status, func(w io.Writer) { printStatus(w, status, *machines) }); err != nil {
 			return err
 		}
 		if code, v := worst(status.Health.Verdicts); *check && code != 0 {
@@ -51,12 +54,16 @@ func worst(verdicts []client.Verdict) (code int, verdict client.Verdict) {
 	return code, verdict
 }
 
-func printStatus(w io.Writer, status client.Status) {
+func printStatus(w io.Writer, status client.Status, everyMachine bool) {
 	fmt.Fprintf(w, "As %s knew it at %s:\n\n", status.Keeper, status.AsOf.Local().Format(time.TimeOnly+" MST"))
 	printVerdicts(w, status.Health.Verdicts)
 	fmt.Fprintln(w)
 	printMachines(w, status.Nodes)
 	fmt.Fprintln(w)
+	printLinks(w, status.Health.Sites)
+	if everyMachine {
+		printTraffic(w, status.Health.Machines)
+	}
 	printKeepers(w, status.Keepers)
 	printLedger(w, status.LedgerMembers)
 	cli.Row(w, "SITE", "WORKERS", "QUARANTINED", "SLOTS", "BUSY")
@@ -104,6 +111,26 @@ func printMachines(w io.Writer, nodes []client.NodeStatus) {
 			fmt.Fprintf(w, "%s is drained, and may be removed.\n", n.Name)
 		}
 	}
+}
+
+func printLinks(w io.Writer, sites []client.SiteHealth) {
+	cli.Row(w, "LINK", "CARRIES", "MEASURED", "USE")
+	for _, s := range sites {
+		rate, measured, use := s.LiveRate+s.BackfillRate, "-", "-"
+		if s.LinkCapacity > 0 {
+			measured, use = cli.Size(int64(s.LinkCapacity))+"/s", fmt.Sprintf("%.0f%%", 100*min(rate/s.LinkCapacity, 1))
+		}
+		cli.Row(w, s.Name, cli.Size(int64(rate))+"/s", measured, use)
+	}
+	fmt.Fprintln(w)
+}
+
+func printTraffic(w io.Writer, machines []client.MachineHealth) {
+	cli.Row(w, "MACHINE", "TAKES", "QUEUE")
+	for _, m := range machines {
+		cli.Row(w, m.Name, cli.Size(m.Rate)+"/s", m.Queue)
+	}
+	fmt.Fprintln(w)
 }
 
 func printKeepers(w io.Writer, keepers []client.KeeperStatus) {

@@ -279,6 +279,21 @@ groups:
 
   - name: "Machines"
     rules:
+      - alert: MachineSlow
+        expr: max by (name) (butterfly_keeper_slow and on (node) node:butterfly_keeper_informed) == 1
+        for: 2m
+        keep_firing_for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.name }}, or a sender to it, is much slower than its peers'
+          runbook: docs/runbook.md#machineslow
+      - alert: ClusterLimited
+        expr: max by (kind, name) (butterfly_keeper_limit and on (node) node:butterfly_keeper_informed) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: 'The cluster is held back by: {{ $labels.kind }} {{ $labels.name }}'
+          runbook: docs/runbook.md#clusterlimited
       - alert: BufferDiskOutOfService
         expr: butterfly_disk_in_service{role="buffer"} == 0
         labels: {severity: page}

@@ -373,3 +373,20 @@ tests:
         eval_time: 8m
         exp_samples:
           - {labels: '{alertname="StreamsWithoutBuffer"}', value: 1}
+
+  - name: A store is slow, and a link stays full
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_keeper_silent_nodes{node="r", at="readout"}', values: '0x20'}
+      - {series: 'butterfly_keeper_watched_nodes{node="r", at="readout"}', values: '80x20'}
+      - {series: 'butterfly_keeper_slow{node="r", name="corbel-store-3"}', values: '1x4 stale'}
+      - {series: 'butterfly_keeper_limit{node="r", kind="link", name="corbel"}', values: '1x20'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="MachineSlow"}', value: 1}
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="ClusterLimited"}', value: 1}

@@ -78,6 +78,7 @@ type buffer struct {
 	outageNoted frame.Copy // only tidy uses it
 
 	newcomers sync.Mutex // see asNewcomer
+	writing   sync.Map   // when each *upload got its room
 
 	mu       sync.Mutex
 	custody  *custody.Custody
@@ -131,6 +132,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	b.tasks.Go(func() { b.recall(ctx) })
 	b.tasks.Go(func() { b.keepSaved(ctx) })
 	b.tasks.Go(func() { b.tidy(ctx) })
+	b.tasks.Go(func() { h.MeasureStrain(ctx, b.look) })
 
 	h.Told = b.keepLater
 	h.Serve(n.Server, b.gauges)

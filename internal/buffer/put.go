@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
@@ -57,6 +58,8 @@ type upload struct {
 	bodyErr error // the sender's failure, as opposed to the disk's
 	adler   hash.Hash32
 	sum     func() frame.Sum // of the body so far
+
+	reading atomic.Bool // it waits for the sender
 }
 
 func (u *upload) hasChoice() bool { return u.elsewhere && !u.declined }
@@ -237,6 +240,7 @@ func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum
 		return sum, err
 	}
 	defer b.dismiss(u)
+	defer b.noteWriting(u)()
 	var read head
 	if u.size < 0 {
 		read.budget, read.request = b.unsized, ctx
@@ -359,7 +363,9 @@ func lossOf(key frame.Key, reason inventory.Reason) inventory.Records {
 
 func (u *upload) Read(p []byte) (int, error) {
 	u.begun = true
+	u.reading.Store(true)
 	n, err := u.body.Read(p)
+	u.reading.Store(false)
 	u.adler.Write(p[:n])
 	u.read += int64(n)
 	u.steps.Add(1)

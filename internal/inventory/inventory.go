@@ -15,6 +15,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/parity"
+	"github.com/halcyon-daq/butterfly/internal/strain"
 )
 
 // pageSize bounds the entries in an Update, as PageBytes does their size.
@@ -111,6 +112,8 @@ type Gauges struct {
 	// Notices counts those that this process has had from each buffer.
 	Fenced  bool
 	Notices map[string]uint64
+	// Strain says how long frames have lately waited at the machine, and for what.
+	Strain strain.Figures
 }
 
 // A DiskProblem is why a disk is out of service.

@@ -19,6 +19,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -30,6 +31,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/parity"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/strain"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -72,6 +74,7 @@ type Host struct {
 	mu        sync.RWMutex
 	inventory *inventory.Inventory
 	bell      Bell
+	strain    atomic.Pointer[strain.Figures]
 	service   service
 }
 
@@ -224,6 +227,9 @@ func (h *Host) since(req protocol.WatchRequest, now inventory.Gauges) inventory.
 		req.Version = 0
 	}
 	now.Disks, now.DisksOut, now.Unread = h.service.disks, h.service.out, h.service.unread || h.parities.late()
+	if figures := h.strain.Load(); figures != nil {
+		now.Strain = *figures
+	}
 	now.Unfreed = slices.Sorted(maps.Keys(h.spared))
 	update := h.inventory.Since(req.Version)
 	update.Boot, update.Gauges = h.service.boot, now

@@ -69,6 +69,7 @@ func (s *store) carryOut(ctx context.Context, buffer wire.Peer, order protocol.O
 	if order.Take.From == buffer.Name {
 		s.receiver.setScarce(buffer, order.Take.Scarce)
 	}
+	s.orders.Add(1)
 	taken, err := s.take(ctx, buffer, *order.Take)
 	status := http.StatusOK
 	if err != nil {

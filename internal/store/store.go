@@ -59,6 +59,7 @@ type store struct {
 	readScheduler *readScheduler
 	metrics       *metrics
 	filesArriving atomic.Int64 // see putWithinShare
+	orders        atomic.Int64 // counts those that buffers have given
 
 	mu       sync.Mutex
 	taking   map[frame.Key]*turn
@@ -92,6 +93,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	s.tooLarge = assert.Must(lru.New[frame.Key, int64](maxTooLarge))
 	s.metrics = newMetrics(s)
 	tasks.Go(s.receiver.run)
+	tasks.Go(func() { h.MeasureStrain(ctx, s.look) })
 	for _, v := range h.Disk.Volumes() {
 		go s.scrub(ctx, v) // not waited for, since it may be reading from a hung disk
 	}

@@ -110,6 +110,7 @@ func (s *store) proveKept(c frame.Copy) error {
 type turn struct {
 	done  chan struct{}
 	began time.Time
+	from  string    // the node that the bytes are fetched from
 	first link.Rank // that of the request which fetches
 	// fetched names the bytes that this turn, or one that it waited for, has just verified and written.
 	fetched frame.Sum
@@ -152,7 +153,7 @@ func (s *store) awaitTurn(ctx context.Context, req protocol.TakeRequest) (*turn,
 		s.mu.Lock()
 		t, busy := s.taking[req.Key]
 		if !busy {
-			t = &turn{done: make(chan struct{}), began: time.Now(), first: req.Rank, fetched: fetched}
+			t = &turn{done: make(chan struct{}), began: time.Now(), from: req.From, first: req.Rank, fetched: fetched}
 			s.taking[req.Key] = t
 		}
 		if in := t.incoming; in != nil && in.nearby == nil && s.isNeighbour(req.From) {

@@ -97,6 +97,9 @@ func (p *process) observe() {
 			p.noCatalog = p.askCatalog()
 		}
 	}()
+	if w.NotesLimits {
+		go p.noteLimits()
+	}
 	if w.Reads {
 		go func() {
 			for clock.Sleep(p.alive, about(w.Poll)) {

@@ -32,6 +32,8 @@ type Conduct struct {
 	Paces map[uint64]map[string]Pace // by run, since parameters differ, and by worker node or job
 	// Sitting is those whose attempts keep becoming overdue, in order.
 	Sitting []string
+	// Slow is those that are the last resort, in order. See pace.go.
+	Slow []string
 }
 
 // with counts more results in.
@@ -74,6 +76,7 @@ func (c *Conduct) Merge(other Conduct) {
 		}
 	}
 	c.Sitting = sortedOnce(append(c.Sitting, other.Sitting...))
+	c.Slow = sortedOnce(append(c.Slow, other.Slow...))
 }
 
 // Named lists the workers that are far quicker than most, or else those that sit on their leases.
@@ -102,6 +105,9 @@ func (t *Table) Conduct() (c Conduct) {
 	for _, w := range t.roster {
 		if w.overdue >= sittingAfter {
 			c.Sitting = append(c.Sitting, w.id.Name())
+		}
+		if w.slow() && w.slowness.inARow > 1 { // one long task may be its frame's doing
+			c.Slow = append(c.Slow, w.id.Name())
 		}
 	}
 	c.Merge(t.conduct)

@@ -33,6 +33,7 @@ const whole, transfers = 0, 1
 type slowness struct {
 	seconds float64
 	at      time.Time
+	inARow  int // how many of its latest attempts have all been slow
 }
 
 func (s slowness) faded(now time.Time) float64 {
@@ -60,7 +61,11 @@ func (t *Table) timeWorker(a *attempt) {
 	}
 	p, took := a.pass, [...]time.Duration{whole: t.since(a.started), transfers: a.moving}
 	was, beyond := a.worker.slowness.faded(t.now), max(p.beyond(whole, took[whole]), p.beyond(transfers, a.moving))
-	a.worker.slowness = slowness{was + (beyond-was)/workerMemory, t.now}
+	inARow := 0
+	if beyond > 0 {
+		inARow = a.worker.slowness.inARow + 1
+	}
+	a.worker.slowness = slowness{was + (beyond-was)/workerMemory, t.now, inARow}
 	for part := range took {
 		// Unless they were cut short, slow workers would set the usual time.
 		seconds := took[part].Seconds() - max(p.beyond(part, took[part])-leastDelay.Seconds(), 0)

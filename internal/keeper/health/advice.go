@@ -44,7 +44,7 @@ var (
 	throttled     = advice{"ReadoutThrottled", "Data is being lost. Tell the shift leader, and get either site back."}
 	heldUp        = advice{"ReadoutThrottled", "Data may soon be lost. Tell the shift leader, and look at the sites."}
 	turnedAway    = advice{"FramesTurnedAway", "Call those who look after the detector's sender, and have them send those frames again."}
-	bufferFilling = advice{"BufferFilling", "Warn the shift leader, and look at the readout's uplink and both sites' stores."}
+	bufferFilling = advice{"BufferFilling", "Warn the shift leader, and bring back any site or store that is silent."}
 	diskFilled    = advice{"BufferFilling", "Find what else has filled that disk, and remove it."}
 	bufferDown    = advice{"BufferDown", "Start it again at once, with its disk."}
 	streamsSilent = advice{"StreamsSilent", "Call those who look after that part of the detector, unless the run is over."}
@@ -68,12 +68,19 @@ var (
 	catchingUp = advice{"DebtNotShrinking", "Nothing, while the debt shrinks. Put off work on the other site."}
 	behind     = advice{
 		"DebtNotShrinking",
-		"If its link is full, call the network's operators. If it is idle, look at that site's keepers.",
+		"Nothing that answers is slow. Bring back any machine that is silent, and look for failed repairs.",
 	}
 	storeFull    = advice{"DiskNearlyFull", "Make room in the stores: delete an archived run, or add a store."}
 	filesDiffer  = advice{"ClusterFilesDiffer", "Run `butterfly cluster apply` with the right file."}
 	programsHeld = advice{"ClusterFilesDiffer", "Check each with `butterfly try`, and run `butterfly cluster apply`."}
 	memberOut    = advice{"LedgerMemberNotServing", "Start it again, and restart no other member meanwhile."}
+
+	slowMachine  = advice{"MachineSlow", "Have that machine looked at. Drain or stop it if it cannot be mended soon."}
+	slowSender   = advice{"MachineSlow", "Call those who look after the senders of that buffer's streams."}
+	buffersLimit = advice{"ClusterLimited", "Look at the readout's uplink, and at the buffers' processors."}
+	linkLimits   = advice{"ClusterLimited", "If the link should carry more than that, call the network's operators."}
+	windowLimits = advice{"ClusterLimited", "Look at the load on that site's keepers, and at the link's delay."}
+	storesLimit  = advice{"ClusterLimited", "Find what else loads that site's stores, or add a store."}
 
 	ledgerLost  = advice{"LedgerMemberNotServing", "Bring the members' disks back, or else restore the ledger."}
 	nodeRevoked = advice{"NodeDown", "It is revoked. Give it a new certificate, or take it out of the cluster file."}

@@ -15,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/strain"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
@@ -58,6 +59,8 @@ type Sample struct {
 	// OnStandby and NoBuffer are as in client.Health.
 	OnStandby map[string]string
 	NoBuffer  []string
+	// Strains has the figures of each buffer and store that answers.
+	Strains map[string]strain.Figures
 }
 
 // A Stream is one stream of a run that is unfinished or recent.
@@ -97,7 +100,8 @@ type Monitor struct {
 	newLosses      []client.Run
 
 	lastLoss, lastRefusal, lastHoldUp, lastOverrun time.Time
-	streaks                                        map[string]streak // by topic
+	slow                                           map[string]*slowRecord // by machine
+	streaks                                        map[string]streak      // by topic
 }
 
 // overdue describes the frames that have been exposed throughout the grace.
@@ -211,7 +215,7 @@ func Total(runs []client.Run) Totals {
 
 // New makes a Monitor that has seen nothing.
 func New(config *cluster.Config) *Monitor {
-	return &Monitor{config: config, streaks: map[string]streak{}}
+	return &Monitor{config: config, streaks: map[string]streak{}, slow: map[string]*slowRecord{}}
 }
 
 // Observe takes in a sample, and judges it in the light of the earlier ones.
@@ -236,6 +240,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 	}
 	m.buffers(&h)
 	m.forecastLateness(&h)
+	h.Limits = m.limits(m.traffic(s, &h), early)
 
 	if window := m.last(rateWindow); len(s.Waits) > 0 && window[0].total.Results != m.latest().total.Results {
 		waits := slices.Sorted(slices.Values(s.Waits))
@@ -262,7 +267,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 		f.skipped += stream.Skipped.Len()
 	}
 	h.Refusing = f.refuses()
-	for _, v := range []client.Verdict{f.data(), f.processing(), f.readout(), f.sites(), f.room()} {
+	for _, v := range []client.Verdict{f.data(), f.processing(), f.readout(), f.sites(), f.room(), f.limit()} {
 		if m.streaks[v.Topic].headline != v.Headline {
 			m.streaks[v.Topic] = streak{v.Headline, now}
 		}
@@ -349,10 +354,11 @@ func (m *Monitor) age(now time.Time, streams []Stream, early bool, h *client.Hea
 // Some are always between two tasks, so over a tenth must have been free all the while.
 func (m *Monitor) waitBesideIdleSlots(unprocessed int) bool {
 	w := m.last(timing.UnsavedAlarm)
-	full := func(r reading) bool { return 10*r.workers.Busy >= 9*r.workers.Slots }
 	justClosed := w.rise(func(r reading) int64 { return int64(r.total.Known) })
-	return !slices.ContainsFunc(w, full) && int64(unprocessed-m.latest().workers.Busy) > justClosed
+	return !slices.ContainsFunc(w, reading.slotsFull) && int64(unprocessed-m.latest().workers.Busy) > justClosed
 }
+
+func (r reading) slotsFull() bool { return 10*r.workers.Busy >= 9*r.workers.Slots }
 
 func (m *Monitor) site(index int, status client.Status) client.SiteHealth {
 	name, now := m.config.Sites[index], m.latest()

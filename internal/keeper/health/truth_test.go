@@ -102,7 +102,7 @@ func TestProcessingThatIsTooSlowIsSeenFromItsTrend(t *testing.T) {
 		w.pass(50)
 		for range 100 {
 			w.pass(1)
-			w.troubles("warning: Processing is falling behind")
+			w.troubles("warning: Processing is falling behind", "warning: The workers are the limit")
 		}
 		w.says("At this rate results will be late in about")
 	}

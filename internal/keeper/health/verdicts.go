@@ -70,7 +70,7 @@ func (f facts) data() client.Verdict {
 	}
 	notBeingSaved := f.overdue.inBuffer > 0 && !f.cutOff()
 	if notBeingSaved {
-		d.raise(client.Alarm, "Frames are not being saved", f.orRoom(notSaved),
+		d.raise(client.Alarm, "Frames are not being saved", f.orRoom(f.orLimit(notSaved, f.Sites...)),
 			"Only a buffer has %s. The oldest has waited %s.",
 			count(f.total.Buffered, "frame"), span(f.overdue.inBuffer.Seconds()))
 	}
@@ -255,7 +255,7 @@ func (f facts) readout() client.Verdict {
 		}
 	}
 	if soonest.Name != "" && !f.refusing && !f.holdingUp {
-		d.raise(client.Alarm, "Buffers are filling up", f.orRoom(bufferFilling),
+		d.raise(client.Alarm, "Buffers are filling up", f.orRoom(f.orLimit(bufferFilling, f.Sites...)),
 			"At this rate %s will refuse frames in %s.", soonest.Name, span(soonest.ThrottleSeconds))
 	}
 	f.standbys(d)
@@ -268,7 +268,7 @@ func (f facts) readout() client.Verdict {
 	}
 	f.detector(d)
 	if fullest.Fill > nearlyFull {
-		d.raise(client.Warning, "A buffer is nearly full", f.orRoom(bufferFilling),
+		d.raise(client.Warning, "A buffer is nearly full", f.orRoom(f.orLimit(bufferFilling, f.Sites...)),
 			"%s is %.0f%% full.", fullest.Name, 100*fullest.Fill)
 	} else if fullest.Name != "" {
 		d.say("The fullest buffer is %.0f%% full.", 100*fullest.Fill)
@@ -344,7 +344,13 @@ func (f facts) debt(d *draft, index int) {
 	case !site.Silent && f.debtIsNew[index]:
 		d.raise(client.Warning, name+" is behind", f.orRoomAt(catchingUp, site), "%s.", debt)
 	default:
-		d.raise(client.Warning, name+" is behind", f.orRoomAt(behind, site), "%s, and the debt is not shrinking.", debt)
+		d.raise(
+			client.Warning,
+			name+" is behind",
+			f.orRoomAt(f.orLimit(behind, site), site),
+			"%s, and the debt is not shrinking.",
+			debt,
+		)
 	}
 }
 

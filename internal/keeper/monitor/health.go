@@ -17,6 +17,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/health"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/strain"
 )
 
 const (
@@ -72,11 +73,12 @@ func (mo *Monitor) judged() client.Status {
 func (mo *Monitor) sample() health.Sample {
 	runs, debt := mo.progress.Summaries(), mo.debt()
 	s := health.Sample{Status: mo.statusOf(runs, debt), Debt: debt, Runs: append(runs, mo.progress.DeletedRuns()...)}
-	s.Revoked = mo.Gossip.ShutOut()
+	s.Revoked, s.Strains = mo.Gossip.ShutOut(), map[string]strain.Figures{}
 	mo.watch.Lock()
 	s.OnStandby, s.NoBuffer = mo.watch.View.OnStandby(), mo.watch.View.NoBuffer()
 	for _, source := range mo.watch.View.Sources() {
 		if source.Up {
+			s.Strains[source.Name] = source.Gauges.Strain
 			s.RoomWait = max(s.RoomWait, source.Gauges.RoomWait)
 		}
 		if source.Up && source.Gauges.DiskFull {

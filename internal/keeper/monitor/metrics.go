@@ -60,6 +60,7 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 		gauge("verdict", "0 fine, 1 warning, 2 alarm.", map[string]float64{client.Warning: 1, client.Alarm: 2}[v.Level],
 			prometheus.Labels{"topic": v.Topic})
 	}
+	j.collectLimits(h, gauge)
 	for state, frames := range map[string]int{
 		client.Saved: total.Saved, client.Held: total.Held, client.Buffered: total.Buffered, client.Lost: total.Lost,
 		client.Unknown: total.Unknown,
@@ -108,6 +109,12 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 	for _, s := range h.Sites {
 		site := prometheus.Labels{"site": s.Name}
 		gauge("debt_frames", "Frames that exist and that the site does not have.", float64(s.DebtFrames), site)
+		gauge(
+			"link_capacity_bytes",
+			"The best that the site's link has lately carried in a second.",
+			s.LinkCapacity,
+			site,
+		)
 		gauge("debt_bytes", "The size of the site's debt.", float64(s.DebtBytes), site)
 		gauge("site_behind", "1 if the site lacks a frame, output or file that is not on its way for the first time.",
 			map[bool]float64{true: 1}[s.Behind], site)
@@ -133,5 +140,20 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 		gauge("watched_nodes", "Buffers or stores in a location.", watched, at)
 		gauge("silent_nodes", "Those that do not answer this keeper.", silent, at)
 		gauge("longest_silence_seconds", "How long the first of them has not answered.", longest, at)
+	}
+}
+
+// collectLimits has a series for each thing that holds the cluster back. Those that alerts ask for exist at all times.
+func (j judgement) collectLimits(h client.Health, gauge func(string, string, float64, prometheus.Labels)) {
+	const slowHelp = "1 for each machine that is much slower than its peers. With no name, 0."
+	const limitHelp = "1 for each thing that holds up a whole site, the readout or processing. With no kind, 0."
+	gauge("slow", slowHelp, 0, prometheus.Labels{"name": ""})
+	gauge("limit", limitHelp, 0, prometheus.Labels{"kind": "", "name": ""})
+	for _, l := range h.Limits {
+		if l.Slow {
+			gauge("slow", slowHelp, 1, prometheus.Labels{"name": l.Name})
+		} else {
+			gauge("limit", limitHelp, 1, prometheus.Labels{"kind": l.Kind, "name": l.Name})
+		}
 	}
 }

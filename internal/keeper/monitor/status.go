@@ -53,6 +53,7 @@ func (mo *Monitor) statusOf(runs []client.Run, debt catalog.Debt) client.Status 
 	}
 	status.Keepers, status.OddWorkers, status.Archives = mo.farm.Keepers(), mo.farm.OddWorkers(), mo.Archives()
 	status.QuickWorkers, status.SittingWorkers = mo.farm.Latest().Suspects()
+	status.SlowWorkers = mo.farm.Latest().Conduct.Slow
 	if err := mo.db.Problem(); err != nil {
 		status.Ledger = err.Error()
 	}

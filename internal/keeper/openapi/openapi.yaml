@@ -529,6 +529,27 @@ components:
           properties:
             on_standby: {type: object, additionalProperties: {type: string}, description: The standby of each stream that has lately sent frames to one}
             no_buffer: {type: array, items: {type: string}, description: The streams of which no buffer answers}
+            limits:
+              type: array
+              description: What holds the cluster back now. The first gives the verdict `limit` its headline. Absent if nothing does
+              items:
+                type: object
+                required: [kind, detail]
+                properties:
+                  kind: {enum: [sender, buffer, link, window, store_disk, store_network, workers]}
+                  name: {type: string, description: "A machine or a site, or for a sender its buffer. Absent if all buffers or all workers are meant"}
+                  slow: {type: boolean, description: One machine is much slower than its peers}
+                  detail: {type: string, description: A sentence with the evidence}
+            machines:
+              type: array
+              description: Each buffer and store that answers
+              items:
+                type: object
+                required: [name, rate, queue]
+                properties:
+                  name: {type: string}
+                  rate: {type: integer, description: "The bytes a second that a buffer takes from the detector, or a store over its site's link"}
+                  queue: {type: integer, description: "The frames that a buffer has yet to release, or the copies that a store has yet to finish"}
             verdicts:
               type: [array, "null"]
               items:

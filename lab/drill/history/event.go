@@ -202,6 +202,8 @@ type Gauges struct {
 	Backfill float32 `json:"backfill"`
 	Slots    int     `json:"slots"`
 	Busy     int     `json:"busy"`
+	// Limits is what holds the cluster back, each as its kind and name.
+	Limits []string `json:"limits,omitempty"`
 }
 
 // A Fault is how one of the scenario's faults was played. On a testbed there is one for each node struck.

@@ -44,6 +44,7 @@ func (c *Case) measure() {
 	c.measureTransit()
 	c.measureCatchUp()
 	c.drawTimeline()
+	c.listLimits()
 
 	v.WANBytesPerByte = round(float64(c.cost.WANBytes) / max(emitted, 1))
 	v.CPUSeconds = map[string]float64{}

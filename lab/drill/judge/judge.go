@@ -60,6 +60,9 @@ type Verdict struct {
 	// LinkGoodput is what plain TCP got through a site's link, in bytes a second.
 	LinkGoodput float64 `json:"link_goodput"`
 
+	// Limits is what the sites said held the cluster back, for each ten seconds. It is shown, and never judged.
+	Limits []Step `json:"limits"`
+
 	Timeline Timeline `json:"-"`
 }
 

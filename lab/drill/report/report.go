@@ -4,6 +4,7 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	_ "embed"
 	"encoding/json"
 	"errors"
@@ -32,7 +33,16 @@ func Write(dir string, v *judge.Verdict) error {
 	}
 	var html bytes.Buffer
 	err = template.Must(template.New("").Funcs(template.FuncMap{"violation": violation}).Parse(page)).
-		Execute(&html, map[string]any{"Verdict": v, "Figures": figures(v), "Faults": faultLanes(v.Timeline), "Charts": charts(v.Timeline)})
+		Execute(
+			&html,
+			map[string]any{
+				"Verdict": v,
+				"Figures": figures(v),
+				"Limits":  limits(v),
+				"Faults":  faultLanes(v.Timeline),
+				"Charts":  charts(v.Timeline),
+			},
+		)
 	if err != nil {
 		return err
 	}
@@ -49,6 +59,9 @@ func Summarize(w io.Writer, v *judge.Verdict) {
 	}
 	fmt.Fprintf(w, "%s %s\n", v.Scenario, outcome)
 	for _, f := range figures(v) {
+		fmt.Fprintf(w, "  %-13s %s\n", f.Name, f.Value)
+	}
+	for _, f := range limits(v) {
 		fmt.Fprintf(w, "  %-13s %s\n", f.Name, f.Value)
 	}
 	for _, note := range v.Notes {
@@ -99,6 +112,24 @@ func figures(v *judge.Verdict) []figure {
 		add("CPU, peak RSS", "%s", strings.Join(roles, "; "))
 	}
 	return all
+}
+
+// limits has a row for each run of steps with the same verdict.
+func limits(v *judge.Verdict) (rows []figure) {
+	var from float64
+	for _, step := range v.Limits {
+		text := "limited by " + cmp.Or(strings.Join(step.Limits, ", "), "nothing")
+		if step.Looks == 0 {
+			text = "no keeper said what limits the cluster"
+		}
+		if last := len(rows) - 1; last >= 0 && rows[last].Value == text {
+			rows = rows[:last]
+		} else {
+			from = step.From
+		}
+		rows = append(rows, figure{fmt.Sprintf("%.0f to %.0f s", from, step.From+judge.StepLength.Seconds()), text})
+	}
+	return rows
 }
 
 func size(bytes float64) string { return humanize.Bytes(uint64(bytes)) }

@@ -31,3 +31,18 @@ func TestReportsShowOwnWaitLinkUseAndFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSummaryJoinsStepsWithTheSameLimits(t *testing.T) {
+	full := []string{"link corbel", "workers"}
+	var text strings.Builder
+	Summarize(&text, &judge.Verdict{Limits: []judge.Step{
+		{From: 0, Looks: 9}, {From: 10, Looks: 9, Limits: full}, {From: 20, Looks: 9, Limits: full}, {From: 30},
+	}})
+	const want = `  0 to 10 s     limited by nothing
+  10 to 30 s    limited by link corbel, workers
+  30 to 40 s    no keeper said what limits the cluster
+`
+	if !strings.HasSuffix(text.String(), want) {
+		t.Errorf("the summary is\n%s", &text)
+	}
+}

@@ -24,6 +24,9 @@ func (o *Observer) sampleGauges(ctx context.Context) {
 		}
 		workers := status.Workers[o.site]
 		g := history.Gauges{Site: o.site, At: e.Got(), Slots: workers.Slots, Busy: workers.Busy}
+		for _, l := range status.Health.Limits {
+			g.Limits = append(g.Limits, l.String())
+		}
 		seconds := float32(g.At.Sub(then).Seconds())
 		nodes := map[string]client.NodeStatus{}
 		for _, n := range status.Nodes {

@@ -31,7 +31,7 @@ from .errors import (
 from .parallel import in_parallel
 from .sender import CONNECTIONS, Sender
 from .spans import outside, some
-from .types import Bundle, Catalog, Extent, Frame, OutputFile, Owner, Pass, PassKeys, Recall, Result, Run, StreamCatalog
+from .types import Bundle, Catalog, Extent, Frame, Limit, OutputFile, Owner, Pass, PassKeys, Recall, Result, Run, Status, StreamCatalog
 from .values import as_bytes, as_numbers
 
 if TYPE_CHECKING:
@@ -182,6 +182,10 @@ class Client:
     def run(self, run: int, *, passes: bool = True) -> Run:
         """One run. Without `passes` it needs no ledger."""
         return self._call("GET", f"{_run_path(run)}?passes={str(passes).lower()}", Run)
+
+    def limits(self) -> list[Limit]:
+        """What holds the cluster back now, as `butterfly status` names it. The list is empty if nothing does."""
+        return self._call("GET", "status", Status).health.limits
 
     def catalog(self, run: int) -> Catalog:
         """The gaps of a run, as the first site that answers knows them. Gives a GapWarning if only a site that is cut off answers."""

@@ -18,6 +18,23 @@ class PassKeys(TypedDict, total=False):
     input: str
 
 
+class Limit(Struct, frozen=True):
+    """Something that holds the cluster back now. `name` is a machine or a site, or None for all buffers or all workers."""
+
+    kind: str
+    detail: str
+    name: str | None = None
+    slow: bool = False
+
+
+class Health(Struct, frozen=True):
+    limits: list[Limit] = []
+
+
+class Status(Struct, frozen=True):
+    health: Health
+
+
 class Gap(Struct, frozen=True):
     """The frames from start to stop - 1 of a stream, which are not saved or not at a site, and why."""
 

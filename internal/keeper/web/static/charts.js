@@ -23,7 +23,7 @@ export function drawCharts({status: {health, as_of}, history}, which) {
   ]);
 
   figure('rates', health.buffers.length ? `${size(health.intake_rate)}/s into the buffers` : 'Intake unknown',
-    sites.map(s => `${title(s.name)} ${size(s.live_rate + s.backfill_rate)}/s`).join(' · '));
+    sites.map(linkUse).join(' · '));
   chart('rates', time, most => linear(roundStep(Math.max(most, 1e3)), y => size(y) + '/s'),
     [...bySite('live', ' live', SOLID), ...bySite('backfill', ' backfill', DASHED)]);
 
@@ -37,6 +37,11 @@ export function drawCharts({status: {health, as_of}, history}, which) {
     {name: 'oldest waiting', ink: 'second', dash: DASHED, of: p => p.oldest},
     {name: 'deadline', ink: 'ink', dash: DOTTED, of: () => health.deadline_s},
   ]);
+}
+
+function linkUse({name, live_rate: live, backfill_rate: backfill, link_capacity: capacity}) {
+  const use = capacity ? `, ${percent(Math.min((live + backfill) / capacity, 1))} of ${size(capacity)}/s` : '';
+  return `${title(name)} ${size(live + backfill)}/s${use}`;
 }
 
 function buffers({buffers: all, refusing}) {

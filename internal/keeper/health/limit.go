@@ -1,0 +1,232 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/strain"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+)
+
+// This file says what limits the cluster, as a function of its traffic alone. See journal/what-limits-the-cluster.md.
+// There are two rules. A queue that frames are late in is limited by what it waits for most of the time. And a machine
+// is slow if one of its figures is over twice the median of its peers', by a margin that is worth anyone's notice.
+const (
+	most, slowFactor = 0.5, 2
+	// ageMargin is that margin for a mean age, in seconds. Each frame then takes about a second longer.
+	ageMargin = 0.5
+	// shareMargin is that for a share of the time.
+	shareMargin = 0.2
+)
+
+// bottlenecks lists what holds up the whole readout, a whole site, or all processing. It is given the slow machines.
+func (t traffic) bottlenecks(slow []client.Limit) (all []client.Limit) {
+	worse, better := t.sites[0], t.sites[1]
+	if better.DebtBytes > worse.DebtBytes {
+		worse, better = better, worse
+	}
+	for _, l := range []client.Limit{t.bottleneckAt(worse, better, slow), t.bottleneckAt(better, worse, slow)} {
+		if l.Kind != "" && !slices.Contains(all, l) {
+			all = append(all, l)
+		}
+	}
+	// Until their windows have grown, short uplinks look like two short links that show no queue. Both are then named.
+	if late(t.buffers) && (worse.starved() || better.starved()) && !worse.congested() && !better.congested() {
+		all = append(all, client.Limit{Kind: client.LimitBuffer, Detail: fmt.Sprintf(
+			"At most buffers a frame waits %s to reach a site, though the stores could take more.",
+			span(median(t.buffers, delay)))})
+	}
+	if t.slots > 0 && t.slotsFull && float64(t.queued) > t.finished*timing.FrameLate.Seconds() {
+		all = append(all, client.Limit{Kind: client.LimitWorkers, Detail: fmt.Sprintf(
+			"There is no free slot among %s, and the queue has %s or more.", number(t.slots), count(t.queued, "task"))})
+	}
+	return all
+}
+
+// bottleneckAt is the zero Limit if the site keeps up, or if nothing holds most of its stores up.
+func (t traffic) bottleneckAt(site, other siteTraffic, slow []client.Limit) client.Limit {
+	switch {
+	case site.rate() == 0 || !site.Behind && !late(site.stores):
+		return client.Limit{}
+	case site.busy():
+		return site.ownStores()
+	case !site.starved():
+		return client.Limit{}
+	case site.queues():
+		return site.link(false)
+	// The link's measured rate follows whatever arrives, so copies that wait for one slow machine look like a full
+	// link.
+	case slices.ContainsFunc(slow, site.dependsOn):
+		return client.Limit{}
+	case site.waits(strain.Credit) > site.waits(strain.Source):
+		return site.link(slowFactor*site.rate() < site.LinkCapacity)
+	// The stores have asked for bytes, and these come slowly. It is the link only if their sources are not to blame.
+	case late(t.buffers):
+		return client.Limit{}
+	case other.busy():
+		return other.ownStores()
+	case site.rate() > (1-shareMargin)*site.LinkCapacity:
+		return site.link(false)
+	}
+	return client.Limit{}
+}
+
+func late(machines []machine) bool { return median(machines, delay) > timing.FrameLate.Seconds() }
+
+func (s siteTraffic) rate() float64 { return s.LiveRate + s.BackfillRate }
+
+// waits is the share of the time for which the site's stores wait for any of these.
+func (s siteTraffic) waits(causes ...strain.Cause) (share float64) {
+	for _, m := range s.stores {
+		for _, cause := range causes {
+			share += float64(m.Waits[cause]) / float64(len(s.stores))
+		}
+	}
+	return share
+}
+
+// busy reports whether the stores mostly wait for themselves, and starved whether they mostly wait for others.
+func (s siteTraffic) busy() bool { return s.waits(strain.Disk, strain.Network) > most }
+func (s siteTraffic) starved() bool {
+	return s.rate() > 0 && s.waits(strain.Credit, strain.Source) > most
+}
+
+// queues reports whether the link's queue mostly shows as delay, which proves that it is full.
+func (s siteTraffic) queues() bool {
+	return median(s.stores, func(m machine) float32 { return m.LinkQueues }) > most
+}
+
+// dependsOn reports whether a slow machine is a buffer, or one of the site's stores.
+func (s siteTraffic) dependsOn(slow client.Limit) bool {
+	isStore := func(m machine) bool { return m.name == slow.Name }
+	return slow.Kind == client.LimitBuffer || slices.ContainsFunc(s.stores, isStore)
+}
+
+func (s siteTraffic) congested() bool { return s.busy() || s.queues() }
+
+func (s siteTraffic) ownStores() client.Limit {
+	kind, cause, what := client.LimitStoreDisk, strain.Disk, "disks"
+	if s.waits(strain.Network) > s.waits(strain.Disk) {
+		kind, cause, what = client.LimitStoreNetwork, strain.Network, "own networks or processors"
+	}
+	worst := slices.MaxFunc(s.stores, func(a, b machine) int { return cmp.Compare(a.Waits[cause], b.Waits[cause]) })
+	return client.Limit{Kind: kind, Name: s.Name, Detail: fmt.Sprintf(
+		"The stores at %s wait %.0f%% of the time for their %s, and %s the most.",
+		title(s.Name), 100*s.waits(cause), what, worst.name)}
+}
+
+// link blames the site's link, or if that is underused, the window which rations it.
+func (s siteTraffic) link(underused bool) client.Limit {
+	kind, what := client.LimitLink, "its link"
+	if underused {
+		kind, what = client.LimitWindow, "room in its window"
+	} else if s.queues() {
+		what = "its link, whose queue shows as delay"
+	}
+	return client.Limit{Kind: kind, Name: s.Name, Detail: fmt.Sprintf(
+		"Copies to %s wait for %s. It takes %s/s, and its link was measured at %s/s.",
+		title(s.Name), what, size(int64(s.rate())), size(int64(s.LinkCapacity)))}
+}
+
+// slowMachines lists those that are much slower than their peers.
+func (t traffic) slowMachines() (all []client.Limit) {
+	delays := make(map[string]float32, len(t.buffers))
+	for _, b := range t.buffers {
+		delays[b.name] = b.Delay
+	}
+	// A slow store makes its buffers late, and a slow buffer its stores. Those are not named as well.
+	heldUp := map[string]bool{}
+	for _, site := range t.sites {
+		usual := usualOf(site.stores)
+		for _, m := range site.stores {
+			if kind, why := usual.slowStore(m, delays[m.From]); kind != "" {
+				all, heldUp[m.From] = append(all, slow(kind, m.name, why)), true
+			}
+		}
+	}
+	usual := usualOf(t.buffers)
+	for _, b := range t.buffers {
+		if kind, why := usual.slowBuffer(b, heldUp[b.name]); kind != "" {
+			all = append(all, slow(kind, b.name, why))
+		}
+	}
+	for _, name := range t.slowWorkers {
+		all = append(all, slow(client.LimitWorkers, name, "its tasks take over twice as long as the others'"))
+	}
+	return all
+}
+
+func slow(kind, name, why string) client.Limit {
+	l := client.Limit{Kind: kind, Name: name, Slow: true}
+	l.Detail = fmt.Sprintf("%s is slow: %s.", culprit(l), why)
+	return l
+}
+
+func culprit(l client.Limit) string {
+	if l.Kind == client.LimitSender {
+		return "A sender to " + l.Name
+	}
+	return l.Name
+}
+
+// usual is the medians of some peers' figures.
+type usual struct{ delay, upload, stopped, diskWait, diskRate float64 }
+
+func delay(m machine) float32 { return m.Delay }
+
+func usualOf(peers []machine) usual {
+	return usual{
+		delay:    median(peers, delay),
+		upload:   median(peers, func(m machine) float32 { return m.Upload }),
+		stopped:  median(peers, func(m machine) float32 { return m.Stopped }),
+		diskWait: median(peers, func(m machine) float32 { return m.Waits[strain.Disk] }),
+		diskRate: -median(peers, func(m machine) float32 { return -m.DiskRate }), // of two, the quicker
+	}
+}
+
+func standsOut(figure float32, usual, margin float64) bool {
+	return float64(figure) > slowFactor*usual+margin
+}
+
+// slowStore is given the delay of the buffer whose copies take the store longest.
+func (u usual) slowStore(m machine, buffersDelay float32) (kind, why string) {
+	ownDelay := standsOut(m.Delay, max(u.delay, float64(buffersDelay)), ageMargin)
+	slowDisk := slowFactor*float64(m.DiskRate) < u.diskRate
+	switch waits := m.Waits; {
+	case standsOut(m.Stopped, u.stopped, shareMargin):
+		return client.LimitStoreNetwork, stopped(m)
+	case slowDisk && (ownDelay || standsOut(waits[strain.Disk], u.diskWait, shareMargin)):
+		return client.LimitStoreDisk, fmt.Sprintf("a disk writes %s/s, where the others' write %s/s",
+			size(int64(m.DiskRate)), size(int64(u.diskRate)))
+	case !ownDelay || waits[strain.Credit] > most: // on a full link, some store is always last
+		return "", ""
+	case waits[strain.Disk] > waits[strain.Network]+waits[strain.Source]:
+		return client.LimitStoreDisk, waited("for its disks", m.Delay, u.delay)
+	}
+	return client.LimitStoreNetwork, waited("for its network", m.Delay, u.delay)
+}
+
+func (u usual) slowBuffer(m machine, heldUp bool) (kind, why string) {
+	slowUploads := standsOut(m.Upload, u.upload, ageMargin)
+	switch {
+	case standsOut(m.Stopped, u.stopped, shareMargin):
+		return client.LimitBuffer, stopped(m)
+	case slowUploads && m.Waits[strain.Disk] > m.Waits[strain.Source]:
+		return client.LimitBuffer, waited("for its disk", m.Upload, u.upload)
+	case standsOut(m.Delay, u.delay, ageMargin) && !heldUp:
+		return client.LimitBuffer, waited("to reach a site", m.Delay, u.delay)
+	case slowUploads:
+		return client.LimitSender, waited("for their bytes", m.Upload, u.upload)
+	}
+	return "", ""
+}
+
+func stopped(m machine) string {
+	return fmt.Sprintf("it is stopped or lacks a processor for at least %.0f%% of the time", 100*m.Stopped)
+}
+
+func waited(what string, seconds float32, usual float64) string {
+	return fmt.Sprintf("frames wait %.1f s %s, and %.1f s at the others", seconds, what, usual)
+}

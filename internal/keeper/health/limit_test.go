@@ -1,0 +1,190 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/strain"
+)
+
+// soundTraffic has the figures of links that are 70% used, with so many machines in each location.
+func soundTraffic(machines int) traffic {
+	t := traffic{working: true, slots: 100, finished: 10}
+	for i := range machines {
+		t.buffers = append(t.buffers, machine{fmt.Sprint("b", i), strain.Figures{Delay: 0.4, Upload: 0.01}})
+		for site, name := range []string{"ridgeway", "corbel"} {
+			f := strain.Figures{Delay: 0.4, From: fmt.Sprint("b", i), DiskRate: 100}
+			f.Waits[strain.Credit], f.Waits[strain.Source] = 0.2, 0.7
+			t.sites[site].stores = append(t.sites[site].stores, machine{fmt.Sprint(name[:1], i), f})
+			t.sites[site].SiteHealth = client.SiteHealth{Name: name, LiveRate: 70, LinkCapacity: 100}
+		}
+	}
+	return t
+}
+
+func (m *machine) waitFor(cause strain.Cause) {
+	m.Waits = [strain.Causes]float32{}
+	m.Waits[cause] = 1
+}
+
+func (s *siteTraffic) fallBehind(cause strain.Cause, rate float64) {
+	s.Behind, s.LiveRate = true, rate
+	for i := range s.stores {
+		s.stores[i].waitFor(cause)
+	}
+}
+
+func (t *traffic) delayBuffers() {
+	for i := range t.buffers {
+		t.buffers[i].Delay = 9
+	}
+}
+
+func TestWhatLimitsTheCluster(t *testing.T) {
+	type site = *siteTraffic
+	for _, test := range []struct {
+		name, want string
+		change     func(t *traffic, ridgeway, corbel site)
+	}{
+		{"sound", "", func(*traffic, site, site) {}},
+		{"behind beside an idle link", "", func(_ *traffic, _, c site) { c.Behind = true }},
+		{"cut off", "", func(t *traffic, r, c site) {
+			t.delayBuffers()
+			r.fallBehind(strain.Source, 0)
+			c.fallBehind(strain.Credit, 0)
+		}},
+		{"full link", "link corbel", func(_ *traffic, _, c site) { c.fallBehind(strain.Credit, 95) }},
+		{"full link, wide window", "link corbel", func(_ *traffic, _, c site) { c.fallBehind(strain.Source, 95) }},
+		{"small window", "window corbel", func(_ *traffic, _, c site) { c.fallBehind(strain.Credit, 30) }},
+		{"all disks", "store_disk corbel", func(_ *traffic, _, c site) { c.fallBehind(strain.Disk, 30) }},
+		{"the repaying site's networks", "store_network ridgeway", func(_ *traffic, r, c site) {
+			r.fallBehind(strain.Network, 70)
+			c.fallBehind(strain.Source, 95)
+		}},
+		{"all uplinks", "buffer", func(t *traffic, r, c site) {
+			t.delayBuffers()
+			r.fallBehind(strain.Source, 95)
+			c.fallBehind(strain.Source, 95)
+		}},
+		{"two links with queues", "link ridgeway, link corbel", func(t *traffic, r, c site) {
+			t.delayBuffers()
+			for _, s := range []site{r, c} {
+				s.fallBehind(strain.Source, 95)
+				for i := range s.stores {
+					s.stores[i].LinkQueues = 1
+				}
+			}
+		}},
+		{"too few slots", "workers", func(t *traffic, _, _ site) { t.slotsFull, t.queued = true, 30 }},
+		{"a queue beside free slots", "", func(t *traffic, _, _ site) { t.queued = 30 }},
+		{"a stopped store", "store_network c1", func(_ *traffic, _, c site) { c.stores[1].Stopped = 0.7 }},
+		{"a stopped buffer", "buffer b1", func(t *traffic, _, _ site) { t.buffers[1].Stopped = 0.7 }},
+		{"a busy disk", "", func(_ *traffic, _, c site) { c.stores[1].Waits[strain.Disk] = 0.4 }},
+		{"a slow disk", "store_disk c1", func(_ *traffic, _, c site) {
+			c.stores[1].Waits[strain.Disk], c.stores[1].DiskRate = 0.4, 10
+		}},
+		{"a slow store is not its buffer's fault", "store_network c1", func(t *traffic, _, c site) {
+			c.stores[1].Delay, t.buffers[1].Delay = 5, 2
+		}},
+		{"a slow buffer is not its store's fault", "buffer b1", func(t *traffic, _, c site) {
+			c.stores[1].Delay, t.buffers[1].Delay = 5, 5
+		}},
+		{"a slow buffer is not the link's fault", "buffer b1", func(t *traffic, _, c site) {
+			t.buffers[1].Delay = 5
+			c.fallBehind(strain.Source, 95)
+		}},
+		{"a slow sender", "sender b1", func(t *traffic, _, _ site) {
+			t.buffers[1].Upload = 2
+			t.buffers[1].waitFor(strain.Source)
+		}},
+		{"a buffer's disk", "buffer b1", func(t *traffic, _, _ site) {
+			t.buffers[1].Upload = 2
+			t.buffers[1].waitFor(strain.Disk)
+		}},
+	} {
+		for _, machines := range []int{2, 5} {
+			traffic := soundTraffic(machines)
+			test.change(&traffic, &traffic.sites[0], &traffic.sites[1])
+			var got []string
+			for _, l := range slices.Concat(traffic.bottlenecks(traffic.slowMachines()), traffic.slowMachines()) {
+				if got = append(got, l.String()); l.Slow != strings.Contains(l.Detail, l.Name+" is slow") {
+					t.Errorf("%s: %+v", test.name, l)
+				}
+			}
+			if strings.Join(got, ", ") != test.want {
+				t.Errorf("%s, with %d machines: got %q, want %q", test.name, machines, got, test.want)
+			}
+		}
+	}
+}
+
+func TestAMachineIsNamedOnlyWhileItKeepsBeingSlow(t *testing.T) {
+	w, stopped := newWorld(t), float32(0)
+	w.alter = func(s *Sample) {
+		peer := client.NodeStatus{Name: "corbel-1", Location: "corbel", Role: "store", Up: true, CapacityBytes: 1e9}
+		s.Status.Nodes, s.Strains = append(
+			s.Status.Nodes,
+			peer,
+		), map[string]strain.Figures{
+			peer.Name: {Stopped: stopped},
+		}
+	}
+	w.pass(5)
+	stopped = 0.8
+	w.pass(slowSamples - 1)
+	w.troubles()
+	w.pass(1)
+	w.troubles("warning: corbel-1 is slow")
+	stopped = 0
+	w.pass(15)
+	w.says("corbel-1 is slow: it is stopped")
+	w.pass(15)
+	w.troubles()
+}
+
+func TestASiteThatIsBehindGetsTheAdviceForItsLimit(t *testing.T) {
+	w, figures := newWorld(t), strain.Figures{}
+	w.alter = func(s *Sample) {
+		s.Strains = map[string]strain.Figures{"corbel-0": figures}
+		s.Debt.Sites[1].Frames = 50
+	}
+	advice := func() string {
+		w.pass(40)
+		isSites := func(v client.Verdict) bool { return v.Topic == "sites" }
+		return w.health.Verdicts[slices.IndexFunc(w.health.Verdicts, isSites)].Action
+	}
+	if got := advice(); strings.Contains(got, "link") || strings.Contains(got, "keepers") {
+		t.Errorf("with no limit, the advice is %q", got)
+	}
+	figures.Waits[strain.Disk] = 1
+	if got := advice(); !strings.HasPrefix(got, "Corbel's disks are the limit.") {
+		t.Errorf("with slow disks, the advice is %q", got)
+	}
+}
+
+// BenchmarkLimits is the work of one second, with 720 buffers and stores.
+func BenchmarkLimits(b *testing.B) {
+	config := cluster.Defaults()
+	config.Sites = [2]string{"ridgeway", "corbel"}
+	m, s, t := New(config), Sample{Strains: map[string]strain.Figures{}}, soundTraffic(240)
+	for location, machines := range map[string][]machine{
+		cluster.Readout: t.buffers, "ridgeway": t.sites[0].stores, "corbel": t.sites[1].stores,
+	} {
+		for _, one := range machines {
+			s.Status.Nodes = append(s.Status.Nodes, client.NodeStatus{Name: one.name, Location: location, Up: true})
+			s.Strains[one.name] = one.Figures
+		}
+	}
+	var h client.Health
+	for second := range int64(20) {
+		h = m.Observe(time.Unix(1e9+second, 0), s)
+	}
+	for h.IntakeRate = 1; b.Loop(); h.Machines = nil {
+		m.limits(m.traffic(s, &h), false)
+	}
+}

@@ -1,0 +1,42 @@
+# Naming what limits the cluster
+
+**Problem.** A store that was stopped nine tenths of the time was named in none of 111 looks at the status. A site that fell behind got one piece of advice, whatever the cause: call the network's operators, or else look at the keepers. Two plays at full size had failed without saying why.
+
+## Where the figures come from
+
+| Option | Outcome |
+|---|---|
+| Each buffer reports the speeds by which it chooses stores | Not built. A buffer leaves a slow store after one or two orders, and its figure then fades, so there would be little to report. It is a ratio with no cause, and 240 buffers' opinions would need a vote |
+| Time every copy in every stage | Not built. It adds work to each frame's path, and shows nothing of a copy that never ends |
+| **Each machine looks at its own queue every 220 ms** | Chosen. It notes the oldest frame's age, and what the queue waits for: its disk, its network, credit or its source. Those are the tests by which the store's queue itself holds copies back. The averages ride on the answers that keepers get anyway |
+
+One figure is not the scheduler's: how late the look itself wakes. A stopped store gets no frames, so nothing else goes on showing it. The interval is 220 ms because one of 200 would always wake in the running part of a processor's quota.
+
+For workers the verdict repeats the dispatcher's own finding. It asks for two slow tasks in a row, since one long frame marks a worker for minutes.
+
+## The rules
+
+These are the shares of the time for which a store waited, in the simulation with 12 streams of 50 MB and four stores a site.
+
+| | Disk | Network | Credit | Source | Mean age of the oldest copy |
+|---|---|---|---|---|---|
+| Sound, links of 1.5 | 0 | 0 | 0.2 | 0.7 | 0.4 s |
+| A sag, or a catch-up | 0 | 0 | 1.0 | 0 | 0.7 to 4 s |
+| All disks at the data rate | 1.0 | 0 | 0 | 0 | 3 to 6 s |
+| All stores' networks at 1.7 | 0 | 1.0 | 0 | 0 | 1 s, and it keeps up |
+| All uplinks at 0.9, after 30 s | 0 | 0 | 0.1 | 0.9 | 8 s |
+| One disk at a tenth | 0.3 | 0 | 0.1 | 0.3 | 0.5 to 1.7 s |
+
+So a site that is late is limited by what takes over half of its stores' time. A machine is slow if a figure is over twice its peers' median, plus half a second or a fifth of the time. It is named after ten such seconds in 32. With 720 buffers and stores that costs a keeper under a millisecond a second (`BenchmarkLimits`).
+
+## Wrong guesses
+
+- **That a full link always shows as a wait for credit.** In one play of a sag the link went unnamed from 48 s on. Stores that wait for their sources now count too, if the link carries four fifths of its measured rate and the buffers are on time.
+- **That a slow store has old copies.** Buffers avoid it, so its mean age was hardly above the others'. Its age now fades slowly while it gets no frames, and its disk's rate is compared directly.
+- **That an old copy is its store's fault.** A cut of the readout had one store at each site named for 40 s. A copy counts only while bytes are on their way, and a store must be twice as late as the buffer that it waits for.
+- **That late buffers mean short uplinks.** Two sagging links make them late too. Naming the buffers first was wrong throughout those plays, whereas naming the links first is wrong for the first 15 to 60 s of short uplinks. The links come first.
+- **That the measured rate is the link's.** It follows whatever arrives. In a drill, one buffer with a slow network had both links named for 20 s. Beside a slow buffer or store, a link is now named only if its queue shows as delay.
+
+## What it shows of the scheduler
+
+When all uplinks are short from the start, the stores wait for credit four fifths of the time for 15 to 60 s, while each site takes under half of the data rate and its link has room for three times that. The window follows what the buffers give, and so leaves out the copies from the other site. The verdict calls that `link`, since the measured rate has followed the window down. `window` has been seen only for a moment after a cut.
