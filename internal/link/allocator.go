@@ -69,6 +69,7 @@ type Allocator struct {
 	stores []storeState
 	line   line
 	window window
+	ping   ping
 	// quickest is the depth of the site's quickest connection to each location.
 	quickest map[string]int64
 }
@@ -87,9 +88,12 @@ func (a *Allocator) Window() int64 { return a.window.size() }
 // WantsPing reports whether a call of Pinged would help now.
 func (a *Allocator) WantsPing() bool { return a.window.queue.step.full }
 
-// Pinged says how long a small call to the other site took. If all of the window is
-// being fetched from busy machines, only this shows that the link itself has room.
-func (a *Allocator) Pinged(now time.Time, took time.Duration) { a.window.sample(now, "a keeper", took) }
+// Pinged says how long a small call to a keeper of the other site took, and how long its answer did by the two clocks.
+// If all of the window is being fetched from busy machines, or over a full way out, only this shows that the link has
+// room.
+func (a *Allocator) Pinged(now time.Time, keeper string, took, back time.Duration) {
+	a.window.sample(now, "a keeper", a.ping.see(now, keeper, took, back))
+}
 
 // Allocate takes a store's report, and gives it its credit.
 func (a *Allocator) Allocate(now time.Time, store string, r Report) Grant {

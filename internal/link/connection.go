@@ -18,8 +18,9 @@ const (
 	// firstDepth is about what TCP sends in a connection's first round trip.
 	firstDepth = 32 * frame.KiB
 	// A connection's depth lasts it two round trips and slack, which is for busy machines. A wait beyond
-	// maxRoundTrip, about that to the other side of the world, is a queue, which more bytes would only lengthen.
-	slack, maxRoundTrip = 100 * time.Millisecond, 300 * time.Millisecond
+	// farRoundTrip, about that to the other side of the world, is a queue, which more bytes would only lengthen. Only
+	// if no answer has lately been quicker does it count, up to maxRoundTrip.
+	slack, farRoundTrip, maxRoundTrip = 100 * time.Millisecond, 300 * time.Millisecond, time.Second
 
 	// maxDepth is twice what Linux lets a connection have in flight. More would only wait at the source, and overtake the other connections' pieces.
 	maxDepth = 8 * frame.MiB
@@ -78,7 +79,7 @@ func (s *source[T]) mayWant() int64 {
 	lasts := wantTime
 	if s.scarce && s.outpaced {
 		// Its own uplink is the limit, so it would fill the window and not the link. This still lets it speed up.
-		lasts = 2 * s.depthTime()
+		lasts = min(2*s.depthTime(), lasts)
 	}
 	return max(int64(s.rate*lasts.Seconds()), firstDepth)
 }
@@ -101,10 +102,15 @@ func (s *source[T]) carry(size, sitesQuickest int64) int64 {
 }
 
 // depthTime is how long a connection's depth should last it.
-func (s *source[T]) depthTime() time.Duration { return depthTimeAt(s.roundTrip) }
+func (s *source[T]) depthTime() time.Duration { return s.depthTimeAt(s.roundTrip) }
 
-func depthTimeAt(roundTrip time.Duration) time.Duration {
-	return 2*min(roundTrip, maxRoundTrip) + slack
+func (s *source[T]) depthTimeAt(roundTrip time.Duration) time.Duration {
+	return 2*s.unqueued(roundTrip) + slack
+}
+
+// unqueued is as much of a round trip as may be the route's own.
+func (s *source[T]) unqueued(roundTrip time.Duration) time.Duration {
+	return min(roundTrip, max(farRoundTrip, s.quickest.route.least()), maxRoundTrip)
 }
 
 // stalled reports whether all the pieces that it owes are on connections that have fallen silent.
@@ -210,7 +216,7 @@ func (c *Connection[T]) learn(now time.Time, p Piece[T]) {
 	}
 	c.depth = min(max(depth, piecesInDepth*minPiece), maxDepth)
 	quickest := c.source.quickest
-	proven := c.pace.rate() * depthTimeAt(quickest.route.least()).Seconds()
+	proven := c.pace.rate() * c.source.depthTimeAt(quickest.route.least()).Seconds()
 	quickest.see(now, min(depth, int64(hope*proven)))
 	c.source.rate = max(c.source.rate, rate)
 }

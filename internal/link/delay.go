@@ -59,6 +59,31 @@ func (r *route) see(now time.Time, took, memory time.Duration) {
 
 func (r *route) least() time.Duration { return min(r.earlier, r.latest) }
 
+// longestRoute is the least round trip to the furthest place.
+func (l *queueLimit) longestRoute() (longest time.Duration) {
+	for _, r := range l.routes {
+		longest = max(longest, r.least())
+	}
+	return longest
+}
+
+// A ping is what calls to one keeper of the other site have shown. A queue on their way out says nothing of the link's
+// way in, so only the way back is timed. The two clocks' difference is in all those times alike, and drops out.
+type ping struct {
+	keeper          string
+	roundTrip, back route
+}
+
+// see takes in a call, and returns its round trip as if nothing had delayed it on its way out.
+func (p *ping) see(now time.Time, keeper string, took, back time.Duration) time.Duration {
+	if keeper != p.keeper {
+		*p = ping{keeper: keeper}
+	}
+	p.roundTrip.see(now, took, routeMemory)
+	p.back.see(now, back, routeMemory)
+	return min(p.roundTrip.least()+back-p.back.least(), took) // it is more only if a clock has been set
+}
+
 // sample takes in how long something took to go to a place and back. Each place has a route of its own, since one may be far nearer than another.
 func (w *window) sample(now time.Time, place string, took time.Duration) {
 	// What has waited out a cut tells nothing of the route or its queue.

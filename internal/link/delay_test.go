@@ -47,7 +47,7 @@ func TestBusyStoresDoNotTakeSlowConnectionsForQuick(t *testing.T) {
 	m.stalled = 150 * time.Millisecond
 	m.backlog(40, 4*megabyte)
 	m.run(10 * time.Second)
-	depth := m.connection * depthTimeAt(m.roundTrip).Seconds()
+	depth := m.connection * (2*m.roundTrip + slack).Seconds()
 	if times := float64(m.allocator.quickest[cluster.Readout]) / depth; times > 1.1*hope {
 		t.Errorf("connections are taken for %.1f times as quick as they are", times)
 	}
@@ -120,10 +120,26 @@ func TestOthersUnsteadyQueueDoesNotCloseTheWindow(t *testing.T) {
 	route, use := m.roundTrip, 0.0
 	for turn := range time.Duration(75) {
 		m.roundTrip = route + 15*time.Millisecond*(1+turn%3)
+		m.wayOut = m.roundTrip - route + m.late
 		use += m.run(200*time.Millisecond) / 75
 	}
 	if use < 0.7 {
-		t.Skipf("expected to fail: %.2f of the link is used; see journal/bug-3301-others-delay-closes-the-window.md",
-			use)
+		t.Errorf("%.2f of the link is used", use)
+	}
+}
+
+// Bug 6300.
+func TestALinkWithALongRoundTripIsFilled(t *testing.T) {
+	t.Parallel()
+	for _, rerouted := range []bool{false, true} {
+		m := newModel(16*megabyte, 80*megabyte, 3)
+		if m.backlog(4, megabyte); rerouted {
+			m.run(3 * time.Second)
+		}
+		m.roundTrip = 800 * time.Millisecond
+		m.run(15 * time.Second)
+		if use := m.run(10 * time.Second); use < 0.9 {
+			t.Errorf("%.2f of the link is used; rerouted: %t", use, rerouted)
+		}
 	}
 }

@@ -24,6 +24,8 @@ type model struct {
 	speeds map[*cluster.Node]float64
 	// Busy sources answer late. Busy stores read nothing for stalled, and then work for as long.
 	late, stalled time.Duration
+	// wayOut is the part of the round trip and of late that is a delay before an answer leaves.
+	wayOut time.Duration
 
 	allocator   Allocator
 	stores      []*Queue[*copyInModel]
@@ -95,7 +97,8 @@ func (m *model) run(d time.Duration) float64 {
 			}
 		}
 		if m.now.UnixMilli()%m.roundTrip.Milliseconds() == 0 && m.allocator.WantsPing() {
-			m.allocator.Pinged(m.now, m.roundTrip+m.late+max(m.busyUntil.Sub(m.now), 0))
+			took := m.roundTrip + m.late + max(m.busyUntil.Sub(m.now), 0)
+			m.allocator.Pinged(m.now, "far", took, took-m.wayOut-time.Hour) // the far clock is an hour ahead
 		}
 		spent := map[*cluster.Node]float64{}
 		for i := range m.connections {

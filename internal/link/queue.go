@@ -320,8 +320,8 @@ func (q *Queue[T]) Answered(now time.Time, c *Connection[T], finding time.Durati
 		return
 	}
 	took := now.Sub(p.asked)
-	s.roundTrip = cmp.Or(s.roundTrip, min(took, maxRoundTrip))
-	s.roundTrip += (min(took, maxRoundTrip) - s.roundTrip) / smoothing
+	s.roundTrip = cmp.Or(s.roundTrip, s.unqueued(took))
+	s.roundTrip += (s.unqueued(took) - s.roundTrip) / smoothing
 
 	q.Timed(now, c, max(took-finding, time.Microsecond))
 }

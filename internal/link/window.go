@@ -59,7 +59,11 @@ type window struct {
 }
 
 // ceiling is the window's size with no queueLimit and no probe.
-func (w *window) ceiling() float64 { return w.best * horizon.Seconds() * w.stretch.factor() }
+func (w *window) ceiling() float64 {
+	// A window that lasted less than a round trip would bring less than the rate that it was made from.
+	lasts := max(horizon, 2*min(w.queue.longestRoute(), maxRoundTrip))
+	return w.best * lasts.Seconds() * w.stretch.factor()
+}
 
 func (w *window) size() int64 {
 	size := cmp.Or(w.ceiling(), startWindow)

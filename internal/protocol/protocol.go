@@ -52,6 +52,7 @@ import (
 var (
 	Take    = method[TakeRequest, Taken]("take", cluster.Keeper)
 	Credit  = method[link.Report, link.Grant]("credit", cluster.Store)
+	Time    = method[Done, int64]("time", cluster.Keeper) // in microseconds since 1970
 	Watch   = method[WatchRequest, inventory.Update]("watch", cluster.Keeper)
 	Note    = method[inventory.Records, Done]("note", cluster.Keeper)
 	Found   = method[inventory.Incarnation, Done]("found", cluster.Keeper)

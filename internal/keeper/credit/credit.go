@@ -33,6 +33,9 @@ type server struct {
 func Serve(life context.Context, n *node.Node) {
 	s := &server{Node: n, life: life}
 	protocol.Credit.Serve(n.Server, s.giveCredit)
+	protocol.Time.Serve(n.Server, func(context.Context, wire.Peer, protocol.Done) (int64, error) {
+		return time.Now().UnixMicro(), nil
+	})
 	promauto.With(n.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "butterfly_keeper_link_window_bytes", Help: "How much may be on its way over the site's link.",
 	}, func() float64 {
@@ -58,8 +61,8 @@ func (s *server) giveCredit(_ context.Context, from wire.Peer, report link.Repor
 // ping times one call across the link.
 func (s *server) ping(far *cluster.Node) {
 	began := time.Now()
-	_, err := protocol.Hello.Call(s.life, s.Client, far, protocol.Heard{})
-	took := time.Since(began)
+	answered, err := protocol.Time.Call(s.life, s.Client, far, protocol.Done{})
+	took, back := time.Since(began), time.Since(time.UnixMicro(answered))
 	if err != nil {
 		clock.Sleep(s.life, protocol.Redial)
 	} else {
@@ -71,6 +74,6 @@ func (s *server) ping(far *cluster.Node) {
 	if err != nil {
 		s.pingFailures++
 	} else {
-		s.allocator.Pinged(time.Now(), took)
+		s.allocator.Pinged(time.Now(), far.Name, took, back)
 	}
 }

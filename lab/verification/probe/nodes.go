@@ -28,6 +28,7 @@ var (
 	calls   = []call{
 		{"take", stores, keepers},
 		{"credit", keepers, stores},
+		{"time", keepers, keepers},
 		{"watch", holders, keepers},
 		{"note", holders, keepers},
 		{"found", holders, keepers},
