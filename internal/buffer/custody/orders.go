@@ -179,7 +179,7 @@ func (c *Custody) waitsForItsStore(now time.Time, o *Order) bool {
 	switch o.kind {
 	case spareCopy: // any other copy may overtake it
 		if o.From != nil { // the buffer cannot see whether it has begun
-			return waited > timing.FrameLate && c.slow(now, o.To) && !o.slot.frame.overdue(now)
+			return waited > timing.FrameLate && c.slow(now, o.To)
 		}
 		return waited > timing.FrameLate && c.busy(now, o.To) && !o.slot.frame.overdue(now)
 	case extraCopy: // it may have begun, and would be written twice unless its store has fallen silent

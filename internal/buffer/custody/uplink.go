@@ -110,12 +110,13 @@ func (c *Custody) noteFullStores(now time.Time) {
 }
 
 // decideOnce says whether a frame is to leave the buffer only once. That is too late when both sites are reading it.
+// A site that comes back lacks several seconds of frames, and a scarce uplink would take long to make up for those.
 func (c *Custody) decideOnce(now time.Time, e *entry) {
 	begun := func(site int) bool { return c.at(e, site) || e.primary[site].crossing(now) }
 	switch u := &c.uplink; {
 	case !c.bothAnswer(), !u.scarce() && u.storesAreTheLimit(now):
 		e.once = false
-	case u.late && (!begun(0) || !begun(1)):
+	case (u.late || u.scarce() && c.leftByOutage(e)) && (!begun(0) || !begun(1)):
 		e.once = true
 	}
 }

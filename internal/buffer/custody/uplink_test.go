@@ -138,3 +138,16 @@ func TestTheDetectorDoesNotWaitLongForASecondSiteToFetchARelayedFrame(t *testing
 	s.wait(timing.FrameLate + moment)
 	s.hasOnOrder(1, "corbel second, ridgeway extra")
 }
+
+func TestASiteThatComesBackDoesNotTakeWhatItMissedFromAScarceUplink(t *testing.T) {
+	s := withoutPins(t)
+	s.lateForAWhile()
+	s.siteIs("corbel", 0)
+	s.frame(1, 1)
+	s.lands(1, "ridgeway", frame.Primary)
+	s.siteIs("corbel", 1)
+	s.wait(moment)
+	if s.order(1, "corbel", frame.Primary).From == nil {
+		t.Error("it comes from the buffer")
+	}
+}
