@@ -20,7 +20,6 @@ func (r *round) floor(ctx context.Context, dir string) (cost, error) {
 	if err != nil {
 		return cost{}, err
 	}
-	// What is not timed: starting the processes, and the checksums to compare theirs with.
 	roles := map[int]string{}
 	addrs := map[string][]string{}
 	receivers := []struct{ role, dir, next string }{
@@ -29,8 +28,9 @@ func (r *round) floor(ctx context.Context, dir string) (cost, error) {
 	if !r.whole {
 		receivers = receivers[1:]
 	}
+	reserve := r.bytes * 3 / 2 / int64(len(r.sources)) // with the warm-up
 	for _, at := range receivers {
-		spec := floor.Spec{Identity: id, Dir: at.dir, Reserve: r.bytes / int64(len(r.sources)), Next: addrs[at.next]}
+		spec := floor.Spec{Identity: id, Dir: at.dir, Reserve: reserve, Next: addrs[at.next]}
 		cmd := exec.CommandContext(ctx, r.Lab, r.FloorArgs...)
 		addr, stop, err := startReceiver(cmd, spec)
 		if err != nil {
@@ -39,23 +39,34 @@ func (r *round) floor(ctx context.Context, dir string) (cost, error) {
 		defer stop()
 		roles[cmd.Process.Pid], addrs[at.role] = at.role, append(addrs[at.role], addr)
 	}
-	conns, want := make([]*floor.Conn, len(r.sources)), make([]frame.Hasher, len(r.sources))
+	conns := make([]*floor.Conn, len(r.sources))
 	for i := range conns {
 		if conns[i], err = floor.Dial(id, addrs["buffer"][0]); err != nil {
 			return cost{}, err
 		}
 		defer conns[i].Close()
-		want[i] = frame.NewHasher()
 	}
-	err = r.eachFrame(ctx, func(_ context.Context, sender, _ int, data []byte) error {
+	half := r.firstHalf()
+	if err := half.sendToFloor(ctx, conns, half.sums(ctx)); err != nil {
+		return cost{}, fmt.Errorf("warming up: %w", err)
+	}
+	want := r.sums(ctx)
+	return measure(r.bytes, roles, func() error { return r.sendToFloor(ctx, conns, want) })
+}
+
+// sums gives each sender's checksum of its frames' checksums.
+func (r *round) sums(ctx context.Context) []frame.Hasher {
+	all := make([]frame.Hasher, len(r.sources))
+	for i := range all {
+		all[i] = frame.NewHasher()
+	}
+	// Sending fails too if ctx has ended.
+	_ = r.eachFrame(ctx, func(_ context.Context, sender, _ int, data []byte) error {
 		sum := frame.SumOf(data)
-		_, err := want[sender].Write(sum[:])
+		_, err := all[sender].Write(sum[:])
 		return err
 	})
-	if err != nil {
-		return cost{}, err
-	}
-	return measure(r.bytes, roles, func() error { return r.sendToFloor(ctx, conns, want) })
+	return all
 }
 
 func (r *round) sendToFloor(ctx context.Context, conns []*floor.Conn, want []frame.Hasher) error {

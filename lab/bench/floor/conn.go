@@ -1,7 +1,7 @@
 package floor
 
 import (
-	"bufio"
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -12,11 +12,10 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/wire/batch"
+	"github.com/halcyon-daq/butterfly/internal/wire/tlsrecord"
 )
-
-// batchSize is how many bytes of TLS records go into one system call. Left to
-// itself crypto/tls makes one for every 16 KiB.
-const batchSize = 256 << 10
 
 const serverName = "floor"
 
@@ -53,25 +52,8 @@ func (id Identity) config() (*tls.Config, error) {
 	}, nil
 }
 
-type readAhead struct {
-	net.Conn
-	reader *bufio.Reader
-}
-
-func (c readAhead) Read(p []byte) (int, error) { return c.reader.Read(p) }
-
-type writeBehind struct {
-	net.Conn
-	writer io.Writer
-}
-
-func (c *writeBehind) Write(p []byte) (int, error) { return c.writer.Write(p) }
-
 // A Conn sends frames to a receiver.
-type Conn struct {
-	tls   *tls.Conn
-	batch *bufio.Writer
-}
+type Conn struct{ tls net.Conn }
 
 // Dial connects to a receiver.
 func Dial(id Identity, addr string) (*Conn, error) {
@@ -79,18 +61,16 @@ func Dial(id Identity, addr string) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	raw, err := net.Dial("tcp", addr)
+	raw, err := batch.Dial(wire.TCP{})(context.Background(), "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	under := &writeBehind{raw, raw}
-	c := &Conn{tls.Client(under, config), bufio.NewWriterSize(raw, batchSize)}
-	if err := c.tls.Handshake(); err != nil {
+	secure, err := tlsrecord.Client(context.Background(), raw, config)
+	if err != nil {
 		_ = raw.Close()
 		return nil, err
 	}
-	under.writer = c.batch
-	return c, nil
+	return &Conn{secure}, nil
 }
 
 // Send sends a frame, which must not be empty. It waits only for room in the socket.
@@ -104,13 +84,11 @@ func (c *Conn) Send(data []byte) error {
 func (c *Conn) begin(size uint64) error { return binary.Write(c.tls, binary.LittleEndian, size) }
 
 func (c *Conn) write(data []byte) error {
-	if _, err := c.tls.Write(data); err != nil {
-		return err
-	}
-	return c.batch.Flush()
+	_, err := c.tls.Write(data)
+	return err
 }
 
-// Finish waits until every frame is durable, and returns the checksum of their checksums.
+// Finish waits until every frame is durable, and returns the checksum of their checksums. More may follow.
 func (c *Conn) Finish() (frame.Sum, error) {
 	var sum frame.Sum
 	if err := c.Send(nil); err != nil {
@@ -121,4 +99,4 @@ func (c *Conn) Finish() (frame.Sum, error) {
 }
 
 // Close ends the connection.
-func (c *Conn) Close() error { return c.tls.NetConn().Close() }
+func (c *Conn) Close() error { return c.tls.Close() }

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	writeSize = 4 << 20
+	writeSize = 8 << 20
 	blockSize = 4096
 )
 

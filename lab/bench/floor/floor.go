@@ -7,7 +7,8 @@
 // The worker belongs to the whole job, and only takes a checksum.
 // Each receiver is a process. There is no HTTP, no index and no acknowledgement
 // for each frame; bytes are passed on while they are in the cache; and each
-// connection appends to one preallocated file, past the page cache.
+// connection appends to one preallocated file, past the page cache. The sockets,
+// the TLS records and the cipher are Butterfly's own.
 //
 // On a connection a frame is its length, in 8 bytes, and its bytes. A length of
 // zero ends them, and is answered with a checksum of their checksums once all
@@ -15,8 +16,7 @@
 package floor
 
 import (
-	"bufio"
-	"crypto/tls"
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -26,6 +26,9 @@ import (
 	"os"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/wire/batch"
+	"github.com/halcyon-daq/butterfly/internal/wire/tlsrecord"
 )
 
 // A Spec tells a receiver what to do.
@@ -46,7 +49,7 @@ func Receive(in io.Reader, out io.Writer) error {
 	if err := json.NewDecoder(in).Decode(&spec); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := wire.Listen(context.Background(), "127.0.0.1:0")
 	if err != nil {
 		return err
 	}
@@ -56,7 +59,7 @@ func Receive(in io.Reader, out io.Writer) error {
 	}
 	go func() {
 		for {
-			raw, err := listener.Accept()
+			raw, err := batch.Listener{Listener: listener}.Accept()
 			if err != nil {
 				return
 			}
@@ -74,7 +77,7 @@ func Receive(in io.Reader, out io.Writer) error {
 
 // A receiver is one connection's end.
 type receiver struct {
-	conn *tls.Conn
+	conn net.Conn
 	disk *disk
 	next []*Conn
 }
@@ -84,7 +87,10 @@ func (s Spec) serve(raw net.Conn) (err error) {
 	if err != nil {
 		return err
 	}
-	r := receiver{conn: tls.Server(readAhead{raw, bufio.NewReaderSize(raw, batchSize)}, config)}
+	var r receiver
+	if r.conn, err = tlsrecord.Server(context.Background(), raw, config); err != nil {
+		return err
+	}
 	if r.disk, err = newDisk(s.Dir, s.Reserve); err != nil {
 		return err
 	}
@@ -97,9 +103,16 @@ func (s Spec) serve(raw net.Conn) (err error) {
 		defer next.Close()
 		r.next = append(r.next, next)
 	}
-	return r.run()
+	for err == nil {
+		err = r.run()
+	}
+	if err == io.EOF { //nolint:errorlint // only the bare EOF is a clean end
+		return nil
+	}
+	return err
 }
 
+// run takes frames up to the next length of zero.
 func (r *receiver) run() error {
 	all := frame.NewHasher()
 	for {
@@ -124,11 +137,11 @@ func (r *receiver) frame(size uint64) (frame.Sum, error) {
 			return frame.Sum{}, err
 		}
 	}
-	hasher := frame.NewHasher()
+	hasher, body := frame.NewHasher(), batch.Under(r.conn).Reader(r.conn, int64(size))
 	for size > 0 {
-		chunk := r.disk.next(int(min(size, batchSize)))
+		chunk := r.disk.next(int(min(size, batch.Size)))
 		size -= uint64(len(chunk))
-		if _, err := io.ReadFull(r.conn, chunk); err != nil {
+		if _, err := io.ReadFull(body, chunk); err != nil {
 			return frame.Sum{}, err
 		}
 		_, _ = hasher.Write(chunk) // never fails
