@@ -155,6 +155,9 @@ func (c *Conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(p) >= Large || c.gathered+len(p) > len(Buffer{}) {
+		if s, ok := c.Conn.(interface{ moreFollows() }); ok && c.behind != nil && len(p) >= Large {
+			s.moreFollows()
+		}
 		c.send()
 	}
 	if c.err != nil {

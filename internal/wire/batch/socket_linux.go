@@ -22,6 +22,8 @@ type quietSocket struct {
 	raw syscall.RawConn
 	// A read waits until wanted bytes have come. The kernel has last been told mark.
 	wanted, mark int
+	// sendFlags are for the next write.
+	sendFlags uintptr
 }
 
 func newSocket(conn net.Conn) net.Conn {
@@ -42,7 +44,7 @@ func (s *quietSocket) Read(p []byte) (n int, err error) {
 	}
 	var errno unix.Errno
 	err = s.raw.Read(func(fd uintptr) (done bool) {
-		if n, errno = move(unix.SYS_READ, fd, p); errno == unix.EAGAIN && s.mark != s.wanted {
+		if n, errno = move(unix.SYS_RECVFROM, fd, p, 0); errno == unix.EAGAIN && s.mark != s.wanted {
 			s.setMark(int(fd))
 		}
 		return errno != unix.EAGAIN
@@ -70,12 +72,17 @@ func (s *quietSocket) setMark(fd int) {
 
 var countsBytes atomic.Bool
 
+// moreFollows says that the next write is followed at once by another, with which it can share a packet.
+func (s *quietSocket) moreFollows() { s.sendFlags = unix.MSG_MORE }
+
 func (s *quietSocket) Write(p []byte) (written int, err error) {
+	flags := s.sendFlags | unix.MSG_NOSIGNAL
+	s.sendFlags = 0
 	var errno unix.Errno
 	err = s.raw.Write(func(fd uintptr) (done bool) {
 		for errno = 0; errno == 0 && written < len(p); {
 			var n int
-			n, errno = move(unix.SYS_WRITE, fd, p[written:])
+			n, errno = move(unix.SYS_SENDTO, fd, p[written:], flags)
 			written += n
 		}
 		return errno != unix.EAGAIN
@@ -83,9 +90,9 @@ func (s *quietSocket) Write(p []byte) (written int, err error) {
 	return written, s.explain("write", err, errno)
 }
 
-func move(call, fd uintptr, p []byte) (int, unix.Errno) {
+func move(call, fd uintptr, p []byte, flags uintptr) (int, unix.Errno) {
 	for {
-		n, _, errno := unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))
+		n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), flags, 0, 0)
 		if errno == 0 {
 			return int(n), 0
 		}
