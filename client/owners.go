@@ -15,6 +15,9 @@ type Owner struct {
 	Unfinished int `json:"unfinished"`
 	// OutputBytes is the size of one copy of each of their outputs that the stores have.
 	OutputBytes int64 `json:"output_bytes"`
+	// CPUSeconds is the sum of its passes', and PeakMemory the highest of theirs.
+	CPUSeconds float64 `json:"cpu_s,omitempty"`
+	PeakMemory int64   `json:"peak_memory,omitempty"`
 	// MaxOwnPasses is its quota in one run, and MaxOutputBytes that in all. Each is 0 if it has none.
 	MaxOwnPasses   int   `json:"max_own_passes,omitempty"`
 	MaxOutputBytes int64 `json:"max_output_bytes,omitempty"`
@@ -24,10 +27,12 @@ type Owner struct {
 
 // An OwnedPass is one of an Owner's passes, and the room that it takes.
 type OwnedPass struct {
-	Run         uint64 `json:"run"`
-	Name        string `json:"name"`
-	State       string `json:"state"`
-	OutputBytes int64  `json:"output_bytes"`
+	Run         uint64  `json:"run"`
+	Name        string  `json:"name"`
+	State       string  `json:"state"`
+	OutputBytes int64   `json:"output_bytes"`
+	CPUSeconds  float64 `json:"cpu_s,omitempty"`
+	PeakMemory  int64   `json:"peak_memory,omitempty"`
 }
 
 // Owners lists those who own passes, by name. Unless name is empty, it lists only that one, if it owns any.

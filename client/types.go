@@ -165,6 +165,9 @@ type Result struct {
 	Closed      time.Time `json:"closed,omitzero"`
 	Committed   time.Time `json:"committed,omitzero"`
 	WorkSeconds float64   `json:"work_s"`
+	// CPUSeconds and PeakMemory, in bytes, are what the worker measured of the attempt's processes, or 0.
+	CPUSeconds float64 `json:"cpu_s,omitempty"`
+	PeakMemory int64   `json:"peak_memory,omitempty"`
 
 	// Files has the very output that the task was given for each file of the form newest:PASS.
 	Files map[string]Input `json:"files,omitempty"`
@@ -266,6 +269,9 @@ type Pass struct {
 	// OutputsUnreadable counts the outputs that no store can serve now, and that have no replacement.
 	// It leaves out those whose frames are lost too.
 	OutputsUnreadable int `json:"outputs_unreadable"`
+	// CPUSeconds is the sum of its results', and PeakMemory the highest of theirs.
+	CPUSeconds float64 `json:"cpu_s,omitempty"`
+	PeakMemory int64   `json:"peak_memory,omitempty"`
 	// Complete says that the run has ended, every frame has a result or is lost, and no output is unreadable.
 	// Otherwise Incomplete says why not. Client.Whole also asks whether any result awaits a redo.
 	Complete   bool   `json:"complete"`

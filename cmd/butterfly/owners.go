@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,7 +34,7 @@ the largest first. "butterfly pass discard" gives a pass's bytes back.`,
 }
 
 func printOwners(w io.Writer, owners []client.Owner) {
-	cli.Row(w, "OWNER", "WEIGHT", "PASSES", "UNFINISHED", "OUTPUTS")
+	cli.Row(w, "OWNER", "WEIGHT", "PASSES", "UNFINISHED", "OUTPUTS", "CPU", "PEAK MEMORY")
 	for _, o := range owners {
 		passes, outputs := fmt.Sprint(o.Passes), cli.Size(o.OutputBytes)
 		if o.MaxOwnPasses > 0 {
@@ -42,13 +43,34 @@ func printOwners(w io.Writer, owners []client.Owner) {
 		if o.MaxOutputBytes > 0 {
 			outputs += " of " + cli.Size(o.MaxOutputBytes)
 		}
-		cli.Row(w, firstLine(o.Name), o.Weight, passes, o.Unfinished, outputs)
+		cli.Row(
+			w,
+			firstLine(o.Name),
+			o.Weight,
+			passes,
+			o.Unfinished,
+			outputs,
+			cpuTime(o.CPUSeconds),
+			cli.Size(o.PeakMemory),
+		)
 		if len(o.Largest) > 0 {
 			fmt.Fprintln(w)
-			cli.Row(w, "RUN", "PASS", "STATE", "OUTPUTS")
+			cli.Row(w, "RUN", "PASS", "STATE", "OUTPUTS", "CPU", "PEAK MEMORY")
 		}
 		for _, p := range o.Largest {
-			cli.Row(w, p.Run, p.Name, p.State, cli.Size(p.OutputBytes))
+			cli.Row(w, p.Run, p.Name, p.State, cli.Size(p.OutputBytes), cpuTime(p.CPUSeconds), cli.Size(p.PeakMemory))
 		}
 	}
+}
+
+func cpuTime(seconds float64) string {
+	if seconds >= time.Hour.Seconds() {
+		return fmt.Sprintf("%.1fh", seconds/time.Hour.Seconds())
+	}
+	return fmt.Sprintf("%.2fs", seconds)
+}
+
+// describeUsage is for one task, or for all of a pass's.
+func describeUsage(cpuSeconds float64, peakMemory int64) string {
+	return fmt.Sprintf("%s of CPU, and at most %s of memory", cpuTime(cpuSeconds), cli.Size(peakMemory))
 }

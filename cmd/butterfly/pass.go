@@ -118,6 +118,9 @@ func (s *session) printPass(p client.Pass, err error) error {
 		if p.ProgramID != "" {
 			cli.Row(w, "build", p.ProgramID)
 		}
+		if p.CPUSeconds > 0 {
+			cli.Row(w, "used", describeUsage(p.CPUSeconds, p.PeakMemory)+" for a task")
+		}
 		printDoubts(w, p)
 		for _, build := range slices.Sorted(maps.Keys(p.Builds)) {
 			cli.Row(w, "installed", fmt.Sprintf("%s, on %d workers", build, p.Builds[build]))

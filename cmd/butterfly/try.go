@@ -103,6 +103,7 @@ func deliverTrial(outcome worker.Outcome, dir string, out, notes io.Writer) erro
 			return err
 		}
 	}
+	fmt.Fprintf(notes, "The task used %s.\n", describeUsage(outcome.Used.CPUSeconds(), outcome.Used.PeakBytes()))
 	_, err := out.Write(outcome.Output)
 	return err
 }

@@ -63,6 +63,9 @@ func printStory(w io.Writer, story client.Story) {
 			fmt.Fprintln(w, "waiting:", p.Waiting)
 		} else {
 			fmt.Fprintf(w, "%s by attempt %s on %s, in %.1fs: %s\n", r.Status, r.Attempt, cmp.Or(r.Worker, r.Site), r.WorkSeconds, outcome(*r))
+			if r.CPUSeconds > 0 {
+				fmt.Fprintln(w, "  used:", describeUsage(r.CPUSeconds, r.PeakMemory))
+			}
 			_, lastWords, _ := strings.Cut(r.Error, "\n")
 			for line := range strings.Lines(cmp.Or(r.Stderr, lastWords)) {
 				fmt.Fprintln(w, "  stderr:", firstLine(line))

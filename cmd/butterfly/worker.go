@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -16,9 +19,13 @@ import (
 func init() {
 	var slots uint16
 	var idleExit time.Duration
+	var resources []string
 	cmd := addRole(cluster.Worker, "Run a worker, which processes leased frames", func(ctx context.Context, n *node.Node) error {
 		if slots > 0 {
 			n.Self.Slots = int(slots)
+		}
+		if err := setResources(n.Self, resources); err != nil {
+			return err
 		}
 		if n.Env.IdleExit = idleExit; idleExit < 0 {
 			return errors.New("--idle-exit must not be negative")
@@ -34,6 +41,24 @@ func init() {
 	})
 	cmd.Flags().DurationVar(&idleExit, "idle-exit", 0, "exit with status 0 after `TIME` without a task, such as 10m")
 	cmd.Flags().Uint16Var(&slots, "slots", 0, "process `N` frames at once, as far as the cluster file allows")
+	cmd.Flags().StringArrayVar(&resources, "resource", nil, "use these in place of the cluster file's, as `KIND=ID,ID`")
+}
+
+// setResources is for a batch job, which learns only as it starts which devices it has.
+func setResources(self *cluster.Node, given []string) error {
+	resources := cluster.Resources{}
+	maps.Copy(resources, self.Resources)
+	for _, text := range given {
+		kind, ids, found := strings.Cut(text, "=")
+		resources[kind] = strings.FieldsFunc(ids, func(r rune) bool { return r == ',' })
+		if problem := resources.Problem(); !found || problem != "" {
+			return fmt.Errorf("--resource %s: %s", text, cmp.Or(problem, "must be KIND=ID,ID"))
+		}
+	}
+	if len(given) > 0 {
+		self.Resources = resources
+	}
+	return nil
 }
 
 // stopAhead is how long before its credential expires a job stops, so that it can still hand its leases back.

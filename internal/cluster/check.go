@@ -20,7 +20,7 @@ var roleKeys = map[Role]struct{ required, optional []string }{
 	Store:  {required: []string{"addr"}, optional: []string{"dir", "disks", "draining"}},
 	Keeper: {required: []string{"addr", "dir"}},
 	Ledger: {required: []string{"addr", "dir", "etcd_peer", "etcd_client"}},
-	Worker: {optional: []string{"addr", "dir", "slots", "max_slots"}},
+	Worker: {optional: []string{"addr", "dir", "slots", "max_slots", "memory", "resources"}},
 }
 
 // index is the key of an item of a list.
@@ -99,6 +99,7 @@ func (c checker) program(key, name string) {
 	p := c.config.Programs[name]
 	c.name(key, name)
 	c.declarations(key, p)
+	c.needs(key, p)
 	c.must(c.config.MaxOutput(name) <= int64(c.config.MaxFrame), key+".max_output", "must be at most max_frame")
 	c.must(p.ID == "" || programID.MatchString(p.ID), key+".id", "must be a program_id, of 16 hexadecimal digits")
 	c.must(p.Timeout >= 0, key+".timeout", "must not be negative")
@@ -156,6 +157,7 @@ func (c checker) node(key string, n *Node) {
 	case Worker:
 		c.must(n.Slots > 0, key+".slots", "must be more than 0")
 		c.must(n.SlotsInAll() >= n.Slots, key+".max_slots", "must be at least slots, which is %d", n.Slots)
+		c.must(n.Resources.Problem() == "", key+".resources", "%s", n.Resources.Problem())
 	}
 	c.must(slices.Contains(locations, n.Location), key+".location", "a %s is at %s, not at %q", n.Role, strings.Join(locations, " or "), n.Location)
 	c.address(key+".addr", n.Addr)

@@ -126,6 +126,10 @@ type Node struct {
 	Slots int `yaml:"slots,omitempty"`
 	// MaxSlots, if set, bounds the slots of all the processes that run as this worker. See SlotsInAll.
 	MaxSlots int `yaml:"max_slots,omitempty"`
+	// Memory is what the tasks of a worker's process may use together. By default it is the machine's or the cgroup's.
+	Memory Size `yaml:"memory,omitempty"`
+	// Resources are those of each of a worker's processes.
+	Resources Resources `yaml:"resources,flow,omitempty"`
 	// EtcdPeer and EtcdClient are the host and port of a ledger member's two etcd listeners.
 	EtcdPeer   string `yaml:"etcd_peer,omitempty"`
 	EtcdClient string `yaml:"etcd_client,omitempty"`
@@ -193,6 +197,8 @@ type Program struct {
 	// Timeout and Memory, if set, bound the time that one task runs and the memory that its processes use together.
 	Timeout time.Duration `yaml:"timeout,omitempty"`
 	Memory  Size          `yaml:"memory,omitempty"`
+	// Needs says how many of each of a worker's Resources one task has to itself.
+	Needs map[string]int `yaml:"needs,flow,omitempty"`
 }
 
 // OIDC says whose JSON Web Tokens are accepted.

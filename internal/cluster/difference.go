@@ -190,7 +190,8 @@ func describe(what, before, after string) string {
 
 // delay says when a change takes effect, unless it does so at once. A node listens, and counts its slots, as it starts.
 func (at setting) delay(who string) string {
-	if slices.Contains(ownKeys, at.key) || at.key == "addr" || at.key == "slots" {
+	if slices.Contains(ownKeys, at.key) || slices.Contains([]string{"addr", "slots", "memory"}, at.key) ||
+		strings.HasPrefix(at.key, "resources.") {
 		return " (once " + who + " starts with this file)"
 	}
 	return ""

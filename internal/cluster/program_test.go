@@ -55,6 +55,9 @@ func TestWhatAProgramMayDeclare(t *testing.T) {
 		`{script: a, dir: d, link: [/etc]}`:                                 "not below dir",
 		`{script: a, dir: d, link: [.]}`:                                    "not dir itself",
 		`{script: a, dir: d, copy: [a/b], link: [a]}`:                       "already given",
+		`{script: a, needs: {gpu: 1}}`:                                      "no worker has",
+		`{script: a, needs: {gpu: 0}}`:                                      "more than 0",
+		`{script: a, needs: {gpu: 1}, shared: true}`:                        "resident",
 		`{script: a, stdin: tty}`:                                           "file or pipe",
 		`{script: a, stdin: pipe, resident: true}`:                          "for each task",
 	} {

@@ -50,6 +50,8 @@ type PollAnswer struct {
 	Weight Weight
 	// Permits answers Renew, by attempt.
 	Permits map[string]permit.Token `cbor:",omitempty"`
+	// Load has the worker load a run's program ahead of its tasks. Its lease names only the run and the pass.
+	Load *Job `cbor:",omitempty"`
 }
 
 // A Job is a lease, what to run, and where the bytes are to come from and go to.

@@ -31,6 +31,9 @@ const MaxProgramID = 64
 // MaxSlots bounds the slots of one worker process.
 const MaxSlots = 1 << 16
 
+// MaxKinds bounds the kinds of a worker's Amounts.
+const MaxKinds = 64
+
 const (
 	maxReports    = 1 << 17 // a worker's slots, and the outputs that wait for a commit
 	maxAttemptLen = 96
@@ -100,6 +103,8 @@ type Report struct {
 	Held bool
 	// Annex is set if the attempt has a log or files.
 	Annex *annex.Layout
+	// Used is set if the program has run.
+	Used Usage
 }
 
 // A Heartbeat is all that a worker holds, and Orders are all that should change
@@ -120,6 +125,11 @@ type Heartbeat struct {
 	Moved bool
 	// Machine is its host's name, if it knows that.
 	Machine string `cbor:",omitempty"`
+	// Has is all its memory and resources, whether or not they are in use.
+	Has Amounts `cbor:",omitempty"`
+	// Loading is the last run for which it was told to load a program. Loaded is the last for which it has done so,
+	// or has given up.
+	Loading, Loaded uint64 `cbor:",omitempty"`
 }
 
 // Orders answer a Heartbeat.
@@ -138,6 +148,11 @@ func (h Heartbeat) Check() error {
 	}
 	if len(h.Machine) > maxMachine {
 		return errors.New("the machine's name is too long")
+	}
+	for kind, amount := range h.Has {
+		if len(h.Has) > MaxKinds || len(kind) > maxMachine || amount < 0 {
+			return errors.New("its resources are out of bounds")
+		}
 	}
 	if len(h.Programs) > maxPrograms {
 		return fmt.Errorf("%d programs are too many", len(h.Programs))
@@ -159,7 +174,8 @@ func (r Report) check() error {
 	switch {
 	case r.State < Running || r.State > Returned:
 		return errors.New("no such state")
-	case len(r.Attempt) > maxAttemptLen || len(r.Error) > MaxError || len(r.ProgramID) > MaxProgramID:
+	case len(r.Attempt) > maxAttemptLen || len(r.Error) > MaxError || len(r.ProgramID) > MaxProgramID,
+		max(r.Used.CPUMillis, r.Used.PeakKiB) > maxUsage:
 		return errors.New("out of bounds")
 	case r.State == Finished && len(r.Error) > MaxStderr:
 		return errors.New("too much of standard error")

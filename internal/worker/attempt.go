@@ -104,13 +104,14 @@ func (w *worker) keep(ctx context.Context, l *lease, job protocol.Job, object []
 
 // produce fetches a task's inputs, runs the program once, and gives the object to store.
 // It gives a report with an error too.
-func (w *worker) produce(ctx context.Context, l *lease, job protocol.Job) ([]byte, work.Report, error) {
+func (w *worker) produce(ctx context.Context, l *lease, job protocol.Job) (_ []byte, report work.Report, _ error) {
 	t := &task{Frame: program.Frame{
 		Run: job.Lease.Key.Run, Stream: job.Lease.Key.Stream, N: job.First,
 		Pass: job.Pass, Attempt: job.Lease.Attempt, Parameters: job.Parameters,
 	}}
 	t.given = l.given
 	defer w.clear(t)
+	defer func() { report.Used = t.used }()
 	err := w.gather(ctx, l, job, t)
 	t.lackedRoom = isFull(err)
 	if err = w.whyUnfetched(ctx, l, job, t, err); errors.Is(err, errTooLarge) {
@@ -128,7 +129,7 @@ func (w *worker) produce(ctx context.Context, l *lease, job protocol.Job) ([]byt
 		if t.lackedRoom = isFull(err) || mayLackRoom && w.crowdedOut(ctx, l, job, t); t.lackedRoom {
 			err = fmt.Errorf("%w: %w", errNoRoom, err)
 		}
-		report := ended(job.Lease, build, err)
+		report = ended(job.Lease, build, err)
 		if output = nil; report.State == work.Failed || report.Cause == work.Signalled { // a keeper may commit these
 			output, report.Annex = w.packFailure(job, t.log)
 		}
@@ -136,7 +137,7 @@ func (w *worker) produce(ctx context.Context, l *lease, job protocol.Job) ([]byt
 	}
 	l.madeBy = t.process
 	w.metrics.workSeconds.Observe(time.Since(start).Seconds())
-	report := work.Report{Lease: job.Lease, State: work.Finished, ProgramID: build}
+	report = work.Report{Lease: job.Lease, State: work.Finished, ProgramID: build}
 	log := t.log
 	if report.Error = lastBytes(lastWords(t.log), work.MaxStderr); string(t.log) == work.ShortLog(report.Error) {
 		log = nil

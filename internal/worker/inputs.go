@@ -17,6 +17,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/handover"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 	"github.com/halcyon-daq/butterfly/program"
@@ -49,6 +50,9 @@ type task struct {
 	unfinished string
 	// files are those of its pass that it is using.
 	files []givenFile
+	// share is what it has of the worker's stock, and used what its processes were measured to use.
+	share share
+	used  work.Usage
 	// lackedRoom says that scratch filled up during its attempt.
 	lackedRoom bool
 	room       taskRoom

@@ -47,7 +47,7 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 		return nil, fmt.Errorf("%w: making its standard input: %w", errEnvironment, err)
 	}
 	defer endInput()
-	cmd := p.command(command, environment(t.Frame, paths)...)
+	cmd := p.command(command, t.share, environment(t.Frame, paths)...)
 	cmd.Stdin = input
 	proc, err := p.start(in, t.space, cmd, func(*process) {})
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/program"
 )
@@ -43,11 +44,7 @@ func (p *programs) tasksAtOnce(in *installation) int {
 
 // runResident gives a task to an idle process, or to a fresh one if there is none or that seems spent.
 func (p *programs) runResident(ctx context.Context, in *installation, t *task) ([]byte, error) {
-	// One that died or spoke while idle is passed over, so that this is not held against a frame.
-	r := p.takeIdle(in.name, t)
-	for ; r != nil && !(r.ready() && p.fit(in, r.process, t)); r = p.takeIdle(in.name, t) {
-		r.stop()
-	}
+	r := p.takeReady(in, t)
 	spent := false
 	if r != nil {
 		output, err := p.feed(ctx, in.name, r, t)
@@ -72,14 +69,32 @@ func (p *programs) feed(ctx context.Context, name string, r *resident, t *task) 
 	output, err := r.feed(ctx, t, p.maxOutput(name))
 	err = r.checkWear(r.checkEnd(t, r.family.Losses(), err))
 	t.process, t.log, err = r.process, r.stderr.take(), p.judge(r.process, t, err)
-	if !r.alive() || errors.Is(err, errSpent) || errors.Is(err, errMemory) {
+	if t.takeUsage(); !r.alive() || errors.Is(err, errSpent) || errors.Is(err, errMemory) {
 		r.stop() // it may have left others behind
 		return output, err
 	}
+	p.putIdle(name, r)
+	return output, err
+}
+
+// putIdle keeps a process for later tasks. One that is still loading is the last to get one.
+func (p *programs) putIdle(name string, r *resident) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	r.idleSince, p.idle[name] = time.Now(), append(p.idle[name], r)
-	return output, err
+	place := 0
+	if clock.Signalled(r.loaded) {
+		place = len(p.idle[name])
+	}
+	r.idleSince, p.idle[name] = time.Now(), slices.Insert(p.idle[name], place, r)
+}
+
+// takeReady is takeIdle. It passes over a process that died or spoke while idle, so that no frame is blamed for that.
+func (p *programs) takeReady(in *installation, t *task) *resident {
+	r := p.takeIdle(in.name, t)
+	for ; r != nil && !(r.ready() && p.fit(in, r.process, t)); r = p.takeIdle(in.name, t) {
+		r.stop()
+	}
+	return r
 }
 
 // takeIdle returns nil if the program has no idle process for a task.
@@ -88,7 +103,7 @@ func (p *programs) takeIdle(name string, t *task) *resident {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, r := range slices.Backward(p.idle[name]) {
-		if !r.hasSetup || r.settings == settings() {
+		if r.accepts(settings) && slices.Equal(r.share.devices, t.share.devices) {
 			p.idle[name] = slices.Delete(p.idle[name], i, i+1)
 			return r
 		}

@@ -79,9 +79,9 @@ type process struct {
 }
 
 // command prepares a program's process, with some more variables in its environment.
-func (p *programs) command(command []string, env ...string) *exec.Cmd {
+func (p *programs) command(command []string, given share, env ...string) *exec.Cmd {
 	cmd := exec.Command(command[0], command[1:]...)
-	cmd.Env, cmd.SysProcAttr = slices.Concat(p.env, env), sandbox.OwnGroup()
+	cmd.Env, cmd.SysProcAttr = slices.Concat(p.env, p.stock.variables(given), env), sandbox.OwnGroup()
 	return cmd
 }
 
@@ -141,6 +141,9 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 		stopped(proc)
 	})
 	go proc.startAgainAt(hang)
+	if !in.spec.Shared { // whose processes together are no one task's
+		go proc.measure()
+	}
 	if proc.watched {
 		proc.watchesReads = proc.build.readsSignals.Load()
 		extra := watch.Extra{Reads: proc.watchesReads, Seeks: proc.pipesOutput}
@@ -234,6 +237,13 @@ func (p *process) follow(hangUp, stopped func()) {
 			p.killAll() // its children must not keep the output open
 		}
 	}()
+}
+
+// measure finds the peak of memory that several processes hold together.
+func (p *process) measure() {
+	for clock.Sleep(p.doomed, time.Second) {
+		p.family.MeasurePeak()
+	}
 }
 
 // hearLauncher keeps the failure of a launcher that has exited from being taken for the program's.

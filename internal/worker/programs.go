@@ -29,6 +29,7 @@ type programs struct {
 	node          *node.Node
 	installations atomic.Pointer[map[string]*installation] // see allowed
 	env           []string
+	stock         *stock
 	sandbox       *sandbox.Sandbox
 	scratch       *scratch      // nil in a simulation
 	signals       atomic.Uint64 // see hearSignals
@@ -54,6 +55,7 @@ func newPrograms(n *node.Node) *programs {
 	p := &programs{
 		node:      n,
 		env:       commonEnvironment(n.Self),
+		stock:     newStock(n.Self, n.Env.RunProgram != nil),
 		maxOutput: func(name string) int64 { return n.Config.Now().MaxOutput(name) },
 		deadline:  func() time.Duration { return n.Config.Now().Deadline },
 		log:       n.Log,
@@ -191,6 +193,10 @@ func (p *programs) runBuild(ctx context.Context, name, wanted string, t *task) (
 	if before.refusal != nil {
 		return nil, "", &handBack{work.LargeDir, before.refusal.Error()}
 	}
+	if t.share, err = p.stock.take(ctx, in.spec, func() map[device]int { return p.holdersFor(in, t) }); err != nil {
+		return nil, "", err
+	}
+	defer p.stock.release(t.share)
 	output, err = p.runInTime(ctx, name, t)
 	if after, _ := in.look(); after != before {
 		return nil, "", fmt.Errorf("%w: the program's files changed while it ran%s", errEnvironment, before.blame())
@@ -210,10 +216,20 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 	t.room = taskRoom{foundFull: p.scratch.foundFull.Load()}
 	t.room.before, _ = p.scratch.measure() // if it fails now, it does so in noteRoom too
 	if in.spec.Shared {
+		defer t.takeUsage()
 		return p.runShared(ctx, in, t)
 	}
 	if !in.spec.Resident {
+		p.evictIdle(t.share)
+		defer t.takeUsage()
 		return p.runOnce(ctx, in, t)
 	}
 	return p.runResident(ctx, in, t)
+}
+
+// takeUsage is called when a task's process is done with it, and before that has another's to itself.
+func (t *task) takeUsage() {
+	if t.process != nil {
+		t.used = t.used.Plus(work.UsageOf(t.process.family.TakeUsage()))
+	}
 }

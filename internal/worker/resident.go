@@ -31,10 +31,12 @@ type resident struct {
 	answers   *bufio.Reader
 	pipe      *os.File // the one that answers reads: standard output, or the outlet
 	idleSince time.Time
-	idleKept  int       // how many idle processes its program may have
-	tasks     int       // it has been given
-	settings  [2]string // of its first task
-	hasSetup  bool      // so it takes only tasks with those
+	idleKept  int           // how many idle processes its program may have
+	tasks     int           // it has been given
+	settings  [2]string     // of its first task
+	hasSetup  bool          // so it takes only tasks with those
+	share     share         // of its first task; it keeps the devices open
+	loaded    chan struct{} // closed by awaitLoad
 }
 
 var errSurplus = errors.New("the program wrote more than its answer to a frame")
@@ -44,22 +46,26 @@ type refusal string
 
 func (r refusal) Error() string { return summarize(string(r)) }
 
-// startResident starts a process, whose first task must be this one.
+// startResident starts a process for a task's settings and devices, and lets it load.
 func (p *programs) startResident(in *installation, t *task) (*resident, error) {
+	p.evictIdle(t.share)
 	settings := t.settings()
-	proc, err := p.startServer(
-		in,
-		p.command(in.spec.Command, "BUTTERFLY_RESIDENT=1", settings[0], settings[1]),
-		1,
-		func() {},
-	)
+	cmd := p.command(in.spec.Command, t.share, "BUTTERFLY_RESIDENT=1", settings[0], settings[1])
+	proc, err := p.startServer(in, cmd, 1, func() {})
 	if err != nil {
 		return nil, err
 	}
-	return &resident{
+	r := &resident{
 		process: proc, answers: bufio.NewReader(proc.stdout), pipe: proc.stdout, settings: settings,
-		idleKept: max(minIdleKept, 2*p.tasksAtOnce(in)),
-	}, nil
+		idleKept: max(minIdleKept, 2*p.tasksAtOnce(in)), share: t.share, loaded: make(chan struct{}),
+	}
+	go r.awaitLoad()
+	return r, nil
+}
+
+// accepts reports whether the process may have a task with some settings. Only an answer shows that it has no setup.
+func (r *resident) accepts(settings func() [2]string) bool {
+	return r.tasks > 0 && !r.hasSetup || r.settings == settings()
 }
 
 // feed has the process work on one frame. After anything but exactly one answer, the process is dead.
@@ -71,7 +77,7 @@ func (r *resident) feed(ctx context.Context, t *task, maxOutput int64) ([]byte, 
 	spared := context.AfterFunc(ctx, r.stop)
 	line, fresh := t.line(), r.tasks == 0
 	if r.tasks++; fresh {
-		t.whileLoading(func() { r.awaitLoad(line[:1]) })
+		t.whileLoading(func() { <-r.loaded })
 		line = line[1:]
 	}
 	send := sync.OnceValue(func() *handover.Delivery { return handover.Send(r.stdin, line, t.Data, t.memory) })
@@ -126,10 +132,11 @@ func (r *resident) stopUnanswered(ctx context.Context, err error, fresh bool) er
 	return r.explain(err)
 }
 
-// awaitLoad gives a fresh process the beginning of its first task, and waits until it has read that. Nothing that it
-// prints until then can be an answer, so that goes to the log.
-func (r *resident) awaitLoad(beginning []byte) {
-	_, _ = r.stdin.Write(beginning) // if the process has gone, reading its answer says how
+// awaitLoad gives a fresh process the brace with which every task begins, and waits until it has read that. Nothing
+// that it prints until then can be an answer, so that goes to the log.
+func (r *resident) awaitLoad() {
+	defer close(r.loaded)
+	_, _ = r.stdin.WriteString("{") // if the process has gone, reading its answer says how
 	var printed []byte
 	await(r.doomed, func() bool {
 		loaded := unread(r.stdin) == 0 || !r.alive()
@@ -155,7 +162,9 @@ func (r *resident) turnToOutlet(line []byte) bool {
 	return true
 }
 
-func (r *resident) usable() bool { return r.alive() && !hasSurplus(r.answers, r.pipe) }
+func (r *resident) usable() bool {
+	return r.alive() && (r.tasks == 0 || !hasSurplus(r.answers, r.pipe))
+}
 
 // ready reports whether an idle process has done nothing that could spoil another task.
 func (r *resident) ready() bool {

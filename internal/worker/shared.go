@@ -250,7 +250,7 @@ func (p *programs) startShared(in *installation, t *task, tasks int) (*sharedPro
 		control: control.(*net.UnixConn), settings: t.settings(), started: time.Now(), answered: time.Now(),
 		greeted: make(chan struct{}), loaded: make(chan struct{}),
 	}
-	cmd := p.command(in.spec.Command, "BUTTERFLY_SHARED=1", h.settings[0], h.settings[1])
+	cmd := p.command(in.spec.Command, share{}, "BUTTERFLY_SHARED=1", h.settings[0], h.settings[1])
 	cmd.ExtraFiles = []*os.File{theirs}
 	if h.process, err = p.startServer(in, cmd, tasks, func() { control.Close() }); err != nil {
 		control.Close()

@@ -194,6 +194,7 @@ func (s *site) Group(frame.Series) tasks.Group { return tasks.Group{} }
 
 func (s *site) Inputs(context.Context, tasks.Plan, work.Lease) []protocol.Input { return nil }
 
+func (s *site) Live() uint64                { return 0 }
 func (s *site) Urgent() []uint64            { return nil }
 func (s *site) Halts(uint64, string) string { return "" }
 

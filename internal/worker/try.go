@@ -8,12 +8,14 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/annex"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -33,9 +35,10 @@ type Outcome struct {
 	Output, Log []byte
 	Files       []annex.File
 	ProgramID   string
+	Used        work.Usage
 }
 
-// Try runs a task as the cluster file's first worker would, but with no keeper and no store.
+// Try runs a task as the cluster file's first worker that has its `needs` would, but with no keeper and no store.
 // It fails unless the task would succeed.
 func Try(ctx context.Context, config *cluster.Config, trial Trial) (Outcome, error) {
 	spec, known := config.Programs[trial.Program]
@@ -43,9 +46,11 @@ func Try(ctx context.Context, config *cluster.Config, trial Trial) (Outcome, err
 		return Outcome{}, fmt.Errorf("the cluster file has no program named %q", trial.Program)
 	}
 	only, self := *config, cluster.Node{Name: "try", Location: config.Sites[0], Role: cluster.Worker}
-	if workers := config.Select("", cluster.Worker); len(workers) > 0 {
-		self = *workers[0]
+	workers := config.Select("", cluster.Worker)
+	if i := slices.IndexFunc(workers, func(n *cluster.Node) bool { return n.Resources.Meet(spec.Needs) }); i >= 0 {
+		self = *workers[i]
 	}
+	self.Memory = max(self.Memory, spec.Memory) // this machine may be smaller than the workers
 	only.Programs, self.Dir = map[string]cluster.Program{trial.Program: spec}, ""
 	w := &worker{node: &node.Node{Config: cluster.NewLive(&only), Self: &self, Log: slog.New(slog.DiscardHandler)}}
 	w.programs = newPrograms(w.node)
@@ -75,7 +80,7 @@ func (w *worker) tryOnce(ctx context.Context, trial Trial) (Outcome, error) {
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return Outcome{Log: t.log}, err
 	}
-	return Outcome{output, t.log, t.made, id}, nil
+	return Outcome{output, t.log, t.made, id, t.used}, nil
 }
 
 // stage does for a trial what gather does for a lease.

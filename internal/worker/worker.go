@@ -44,9 +44,10 @@ type worker struct {
 	attempts     sync.WaitGroup
 	keeper       atomic.Pointer[contact] // nil while none answers
 
-	mu     sync.Mutex
-	seq    uint64
-	leases map[string]*lease // by attempt, until a keeper says to drop it
+	mu              sync.Mutex
+	seq             uint64
+	loading, loaded uint64            // runs; see work.Heartbeat
+	leases          map[string]*lease // by attempt, until a keeper says to drop it
 }
 
 type lease struct {
@@ -132,6 +133,7 @@ func (w *worker) heartbeat() work.Heartbeat {
 	w.seq++
 	beat := work.Heartbeat{Seq: w.seq, Slots: cap(w.slots), Map: w.programs.mapRead.Load()}
 	beat.Programs, beat.Machine = w.programs.offered(), w.node.Env.Machine
+	beat.Has, beat.Loading, beat.Loaded = w.programs.stock.has, w.loading, w.loaded
 	for _, l := range w.leases {
 		beat.Reports = append(beat.Reports, l.report)
 	}
@@ -153,6 +155,7 @@ func (w *worker) obey(ctx context.Context, answer protocol.PollAnswer) {
 			l.permit.receive(token)
 		}
 	}
+	w.beginLoad(ctx, answer.Load)
 	now, together := time.Now(), convoys{}
 	defer func() { w.dispatch(ctx, together) }()
 	for _, job := range answer.Start {

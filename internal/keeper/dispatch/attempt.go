@@ -32,6 +32,7 @@ type attempt struct {
 	pass    *pass
 	item    *item // nil for a canary
 	started time.Time
+	needs   work.Amounts  // its pass's, when it began
 	ran     time.Duration // until its last report
 	moving  time.Duration // the part of that which it spent on transfers
 	adopted bool          // it started under another keeper, so its time here says nothing
@@ -95,7 +96,8 @@ func (t *Table) offer(w *worker, p *pass, lease work.Lease) *attempt {
 // begin records a new attempt, which takes up some of its worker's slots.
 func (t *Table) begin(w *worker, p *pass, r work.Report) *attempt {
 	r.ProgramID = w.programs[p.program] // until the worker says which build it ran
-	a := &attempt{Report: r, worker: w, pass: p, started: t.now}
+	a := &attempt{Report: r, worker: w, pass: p, started: t.now, needs: p.needs}
+	w.inUse.Add(a.needs, 1)
 	w.attempts, w.byName[a.Attempt] = append(w.attempts, a), a
 	p.running = append(p.running, a)
 	p.slots, p.granted = p.slots+p.width, t.now
@@ -248,6 +250,7 @@ func (t *Table) vacate(a *attempt) {
 	}
 	a.vacated = t.now
 	a.pass.slots -= a.pass.width
+	a.worker.inUse.Add(a.needs, -1)
 	t.resize(a.worker, a.worker.slots, a.worker.busy-a.pass.width)
 }
 

@@ -15,7 +15,7 @@ func (t *Table) Configure(config Config) {
 		t.places[node] = uint32(i)
 	}
 	for _, p := range t.passes {
-		p.held = slices.Contains(config.Held, p.program)
+		p.held, p.needs = slices.Contains(config.Held, p.program), config.Needs[p.program]
 	}
 	for _, w := range t.roster {
 		t.dropOldOffers(w)

@@ -53,7 +53,7 @@ func (t *Table) evictFor(p *pass) {
 // The canary is sent in the same Step, before any later pass has its turn.
 func (t *Table) evictForCanary(p *pass) {
 	awaits := func(w *worker) bool { return t.awaitsCanary(w, p) }
-	fits := func(w *worker) bool { return awaits(w) && w.busy+p.width <= w.slots }
+	fits := func(w *worker) bool { return awaits(w) && w.hasRoomFor(p) }
 	if slices.ContainsFunc(t.roster, awaits) && !slices.ContainsFunc(t.roster, fits) {
 		p.canaryWanted = t.now
 		t.evict(p, 1, awaits)
@@ -93,14 +93,23 @@ func (t *Table) evict(p *pass, count int, willDo func(*worker) bool) {
 // their worker. If there are too few that it may stop, it stops none. It returns how many more fit.
 func (t *Table) makeRoom(p *pass, first *attempt) int {
 	w, victims := first.worker, []*attempt{first}
-	freed := max(w.slots-w.busy, 0)%p.width + first.pass.width
+	gain := func() int {
+		return w.fitWithout(p, func(a *attempt) bool { return slices.Contains(victims, a) }) - w.fit(p, w.slots-w.busy)
+	}
 	for _, a := range slices.Backward(w.attempts) {
-		if freed < p.width && a != first && a.occupying() && a.pass.priority > p.priority {
-			victims, freed = append(victims, a), freed+a.pass.width
+		if gain() == 0 && a != first && a.occupying() && a.pass.priority > p.priority {
+			victims = append(victims, a)
 		}
 	}
-	if freed < p.width {
+	gained := gain()
+	if gained == 0 {
 		return 0
+	}
+	for i := len(victims) - 1; i >= 0 && len(p.needs) > 0; i-- { // some may have none of what it lacks
+		all := victims
+		if victims = slices.Delete(slices.Clone(all), i, i+1); gain() < gained {
+			victims = all
+		}
 	}
 	for _, a := range victims {
 		t.stop(a, work.Returned, "a more urgent pass needed the slot")
@@ -108,5 +117,5 @@ func (t *Table) makeRoom(p *pass, first *attempt) int {
 			t.giveBack(a.item)
 		}
 	}
-	return freed / p.width
+	return gained
 }

@@ -41,7 +41,7 @@ func (t *Table) reviewOutbreak(p *pass) {
 	if !p.contained || !t.probeIsDue(p) {
 		return
 	}
-	free := func(w *worker) bool { return w.runs(p) && t.available(w) && w.busy+p.width <= w.slots }
+	free := func(w *worker) bool { return w.runs(p) && t.available(w) && w.hasRoomFor(p) }
 	watched := func(w *worker) bool { return free(w) && w.probations[p] != nil }
 	if i := slices.IndexFunc(t.roster, free); i >= 0 && !slices.ContainsFunc(t.roster, watched) {
 		t.beginProbation(t.roster[i], p)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // stallAfter is how long a pass may go without a result before a keeper says that it is stalled.
@@ -17,11 +18,13 @@ const stallAfter = 5 * time.Second
 type pass struct {
 	id         PassID
 	program    string
-	held       bool     // its program is among Config.Held
-	width      int      // the slots that each attempt takes
-	build      string   // the only one that it takes, or empty until that is chosen
-	fixedBuild string   // see Facts.ProgramID
-	streams    []string // today's, and any other in which it has had work
+	held       bool         // its program is among Config.Held
+	width      int          // the slots that each attempt takes
+	needs      work.Amounts // and all else that it takes
+	hasLoaded  bool         // see loading.go
+	build      string       // the only one that it takes, or empty until that is chosen
+	fixedBuild string       // see Facts.ProgramID
+	streams    []string     // today's, and any other in which it has had work
 	priority   priority
 	calibrates bool // see Config.Calibrates
 	owner      *owner
@@ -115,7 +118,7 @@ func (t *Table) pass(s *series) *pass {
 		p.build, p.fixedBuild = s.facts.ProgramID, s.facts.ProgramID
 		p.retries, p.owner = s.facts.Retries, t.ownerNamed(s.facts.Owner)
 		p.calibrates = t.config.Calibrates != nil && t.config.Calibrates(id)
-		p.held = slices.Contains(t.config.Held, p.program)
+		p.held, p.needs = slices.Contains(t.config.Held, p.program), t.config.Needs[p.program]
 		p.width, p.longestOf = max(t.config.Widths[p.program], 1), map[shape]time.Duration{}
 		t.passes = slices.Insert(t.passes, i, p)
 	}
@@ -271,8 +274,8 @@ func (t *Table) whyStalled(p *pass) string {
 	if v := t.self.Votes[p.program]; p.build == "" && v.Build != "" {
 		return t.whyUndecided(p, v)
 	}
-	if p.width > 1 && slices.ContainsFunc(t.roster, func(w *worker) bool { return w.runs(p) }) {
-		return fmt.Sprintf("program %q needs %d slots, and no worker that has it has so many", p.program, p.width)
+	if i := slices.IndexFunc(t.roster, func(w *worker) bool { return w.runs(p) && !p.fitsAnySlot() }); i >= 0 {
+		return fmt.Sprintf("program %q needs %s", p.program, t.roster[i].whatItLacks(p))
 	}
 	for _, w := range t.roster {
 		if build, installed := w.programs[p.program]; installed && w.slots > 0 {

@@ -151,7 +151,7 @@ func (t *Table) sendCanaries(p *pass, slots *budget) {
 			needed = t.probeIsDue(p)
 		}
 		due := needed && !d.hasCanary() && !t.now.Before(d.canaryAt)
-		if !due || !t.available(d.worker) || d.worker.busy+p.width > d.worker.slots || slots.spare(t)+slots.reserve <= 0 {
+		if !due || !t.available(d.worker) || !d.worker.hasRoomFor(p) || slots.spare(t)+slots.reserve <= 0 {
 			continue
 		}
 		d.canaryAt = t.now.Add(retryAfter)

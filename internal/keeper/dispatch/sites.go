@@ -29,6 +29,8 @@ type Report struct {
 	Repairing bool
 	// Builds has "program build" for each that its workers offer. It is empty if the keeper cannot claim frames.
 	Builds map[string]bool
+	// Loaded is the live run, if one of its workers has loaded that run's program.
+	Loaded uint64 `cbor:",omitempty"`
 	// Unfit is the passes for which none of its workers will do all the same.
 	Unfit     []PassID
 	Referrals []Referral
@@ -71,6 +73,7 @@ func (t *Table) Report() Report {
 	if !t.self.Ledger {
 		return r
 	}
+	r.Loaded = t.loadedRun()
 	for build := range t.Census().Slots {
 		r.Builds[build] = true
 	}

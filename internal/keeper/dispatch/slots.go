@@ -41,13 +41,14 @@ func (t *Table) stopExcess(w *worker) (stopped []string) {
 	return stopped
 }
 
-// saveUp gives each background pass that waits for several slots the worker that has the most free.
+// saveUp gives each background pass that waits for more than a slot the worker that has the most free.
 // Slots come free one at a time, so a pass that takes them singly would otherwise get them all.
 // Nothing is saved for a task that could not start even if all later passes stood back.
 func (t *Table) saveUp() {
 	t.savers = t.savers[:0]
 	for _, p := range t.passes {
-		if p.width == 1 || p.priority != background || p.restrained() || len(p.backlog) == 0 && !slices.ContainsFunc(p.waiting, (*item).needsAttempt) {
+		if p.fitsAnySlot() || p.priority != background || p.restrained() ||
+			len(p.backlog) == 0 && !slices.ContainsFunc(p.waiting, (*item).needsAttempt) {
 			continue
 		}
 		if p.saving = nil; p.width > t.leftToLaterPasses() {
@@ -55,7 +56,7 @@ func (t *Table) saveUp() {
 		}
 		for e := t.ready.Front(); e != nil; e = e.Next() {
 			w := e.Value.(*worker)
-			fits := t.available(w) && w.suits(p) && w.leftToLaterPasses() >= p.width
+			fits := t.available(w) && w.suits(p) && w.couldSaveUp(p)
 			if fits && (p.saving == nil || w.slots-w.busy > p.saving.slots-p.saving.busy) {
 				p.saving = w
 			}
@@ -75,14 +76,12 @@ func (t *Table) leftToLaterPasses() int {
 	return left - reserve
 }
 
-func (w *worker) leftToLaterPasses() int {
-	left := w.slots
-	for _, a := range w.attempts {
-		if a.occupying() && a.pass.priority < background {
-			left -= a.pass.width
-		}
-	}
-	return left
+// couldSaveUp reports whether one more of a pass's tasks would fit a worker once the later passes' attempts had ended.
+// If its own attempts have all the memory or the devices, it would keep slots empty for nothing.
+func (w *worker) couldSaveUp(p *pass) bool {
+	return w.fitWithout(p, func(a *attempt) bool {
+		return a.pass.priority == background && (a.pass != p || len(p.needs) == 0)
+	}) > 0
 }
 
 // reserve is the slots of the headroom.
@@ -98,7 +97,7 @@ func (t *Table) savedFrom(w *worker, p *pass) bool {
 // keepFor keeps free, for the rest of this Step, the slots into which a prompt pass's waiting tasks fit. The budget only counts slots,
 // which is enough for tasks of one. A wider task needs them on one worker, where a single attempt of a later pass would spoil the fit.
 func (t *Table) keepFor(p *pass) {
-	if p.width == 1 || !t.self.Ledger {
+	if p.fitsAnySlot() || !t.self.Ledger {
 		return
 	}
 	tasks := 0
@@ -112,7 +111,7 @@ func (t *Table) keepFor(p *pass) {
 	}
 	for e := t.ready.Front(); e != nil && tasks > 0; e = e.Next() {
 		if w := e.Value.(*worker); t.readyFor(w, p) {
-			fit := min(t.free(w)/p.width, tasks)
+			fit := min(w.fit(p, t.free(w)), tasks)
 			t.kept[w], tasks = t.kept[w]+fit*p.width, tasks-fit
 		}
 	}

@@ -28,6 +28,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 const (
@@ -72,6 +73,8 @@ type Config struct {
 	JobSlots func(node string) int
 	// Widths has the slots that one attempt of a program takes, if that is more than one.
 	Widths map[string]int
+	// Needs has all else that one attempt of a program takes of its worker, if anything.
+	Needs map[string]work.Amounts
 	// Timeouts has the time that a program's tasks are allowed, if it names one. Workers enforce it.
 	Timeouts map[string]time.Duration
 	// Builds has the ID of the build that a program's new passes take, if the cluster file names one.
@@ -107,6 +110,8 @@ type KeeperState struct {
 	Repairing bool
 	// Urgent is the runs whose prompt passes go first; see the function Urgent.
 	Urgent []uint64
+	// Load is the run for which workers are told to load a program, or 0; see loading.go.
+	Load uint64
 	// Votes has the commonest build of each program, among the workers of all keepers.
 	Votes map[string]Vote
 	// Reports are the latest of the other keepers that answer, and this keeper's own from before its restart.
@@ -189,6 +194,7 @@ func (t *Table) Step(now time.Time, self KeeperState) Actions {
 	t.stepped = now
 	for _, p := range t.passes {
 		t.chooseBuild(p)
+		t.reviewLoading(p)
 	}
 	t.prioritize()
 	if now.Sub(t.swept) >= sweepEvery {

@@ -21,6 +21,9 @@ type worker struct {
 	connection Connection        // the one on which it was last heard, if known
 	programs   map[string]string // see Heartbeat
 
+	has, inUse work.Amounts // see fit.go
+	loaded     uint64       // see Heartbeat
+
 	slots, busy int
 	allotted    int           // its share of Table.allotted
 	refused     int           // the slots that it offers in vain
@@ -65,13 +68,14 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat work.Heartbeat) bool {
 	w := t.workers[id]
 	if w == nil {
 		w = &worker{id: id, joined: now, byName: map[string]*attempt{}, revoked: map[string]bool{}, probations: map[*pass]*probation{}}
-		w.later = map[*owner]*pause{}
+		w.later, w.inUse = map[*owner]*pause{}, work.Amounts{}
 		w.machine = beat.Machine
 		t.workers[id], t.roster = w, append(t.roster, w)
 	} else if beat.Seq <= w.seq {
 		return false
 	}
 	w.seq, w.heard, w.programs, w.offersAsOf = beat.Seq, now, beat.Programs, beat.Map
+	w.has, w.loaded = beat.Has, beat.Loaded
 	t.dropOldOffers(w)
 	t.resize(w, min(beat.Slots, t.room(w)), w.busy)
 	w.refused = beat.Slots - w.slots
@@ -252,7 +256,7 @@ func (t *Table) available(w *worker) bool {
 // suits reports whether a worker may be given a pass's frames.
 func (w *worker) suits(p *pass) bool {
 	d := w.probations[p]
-	return w.slots >= p.width && (d == nil || !d.quarantined()) && w.runs(p)
+	return w.isLargeEnough(p) && (d == nil || !d.quarantined()) && w.runs(p)
 }
 
 // readyFor reports whether a worker can be given one of a pass's frames now.
@@ -261,7 +265,8 @@ func (t *Table) readyFor(w *worker, p *pass) bool {
 	if later := w.later[p.owner]; later != nil && p.priority == background && t.now.Before(later.until) {
 		return false
 	}
-	return t.available(w) && t.free(w) >= p.width && w.runs(p) && (d == nil || !d.onlyCanaries()) && !t.savedFrom(w, p)
+	return t.available(w) && w.fit(p, t.free(w)) > 0 && w.runs(p) && !w.isLoading(p) &&
+		(d == nil || !d.onlyCanaries()) && !t.savedFrom(w, p)
 }
 
 // runs reports whether a worker has a build of a pass's program that the pass takes.
@@ -278,7 +283,7 @@ func (t *Table) freeFor(p *pass, limit int) int {
 	free := 0
 	for e := t.ready.Front(); e != nil && free < limit; e = e.Next() {
 		if w := e.Value.(*worker); t.readyFor(w, p) && w.worthClaiming(p) {
-			free += t.free(w) / p.width
+			free += w.fit(p, t.free(w))
 		}
 	}
 	return min(free, limit)

@@ -86,6 +86,8 @@ type process struct {
 	keeper   *keeper
 	machine  string
 	slots    int
+	has      work.Amounts
+	loaded   uint64
 	programs map[string]string
 	seq      uint64
 	spoke    time.Time
@@ -336,6 +338,7 @@ func (w *world) control(id PassID, change func(*Facts)) {
 func (p *process) heartbeat() work.Heartbeat {
 	p.seq++
 	beat := work.Heartbeat{Seq: p.seq, Slots: p.slots, Programs: p.programs, Machine: p.machine}
+	beat.Has, beat.Loaded = p.has, p.loaded
 	for _, name := range slices.Sorted(maps.Keys(p.held)) {
 		beat.Reports = append(beat.Reports, *p.held[name])
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // configure tells the table what the cluster's map says, if that has changed. The caller holds mu.
@@ -21,7 +22,9 @@ func (d *Dispatcher) configure() {
 	c.Workers, c.Programs = cluster.Names(config.Select("", cluster.Worker)), slices.Sorted(maps.Keys(config.Programs))
 	c.Streams, c.Deadline = config.Streams(), config.Deadline
 	c.Widths, c.Timeouts, c.Builds = map[string]int{}, map[string]time.Duration{}, map[string]string{}
+	c.Needs = map[string]work.Amounts{}
 	for name, program := range config.Programs {
+		c.Needs[name] = program.Amounts()
 		c.Widths[name], c.Timeouts[name], c.Builds[name] = program.Slots, program.Timeout, program.ID
 	}
 	inAll, ofJob := map[string]int{}, map[string]int{}

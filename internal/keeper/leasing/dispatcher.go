@@ -69,6 +69,8 @@ type Site interface {
 	Chain(run uint64) (_ []results.Pass, opened bool)
 	// Urgent is the runs that dispatch.Urgent picks.
 	Urgent() []uint64
+	// Live is the newest run unless it has ended, or else 0.
+	Live() uint64
 	// Votes has the commonest build of each program, among the workers of all keepers.
 	Votes() map[string]dispatch.Vote
 	// Reports are the latest of the other keepers that answer.
@@ -133,6 +135,7 @@ type summary struct {
 	stalled      map[dispatch.PassID]string
 	ledger       bool
 	missedStores int
+	load         uint64 // see runToLoad
 }
 
 // New registers a dispatcher's calls on the node's server.
@@ -222,7 +225,9 @@ func (d *Dispatcher) step(ctx context.Context) {
 	for _, c := range actions.Commit {
 		d.calls.Go(func() { d.commit(ctx, c) })
 	}
-	d.publish(&summary{d.table.Counts(), d.table.Stalled(), keeperState.Ledger, d.site.MissedStores()})
+	d.publish(
+		&summary{d.table.Counts(), d.table.Stalled(), keeperState.Ledger, d.site.MissedStores(), keeperState.Load},
+	)
 }
 
 func (d *Dispatcher) keeperState() dispatch.KeeperState {
@@ -232,6 +237,7 @@ func (d *Dispatcher) keeperState() dispatch.KeeperState {
 		Keeper:  slices.IndexFunc(keepers, func(k *cluster.Node) bool { return k.Name == self.Name }),
 		Keepers: len(keepers),
 		Urgent:  d.site.Urgent(),
+		Load:    d.runToLoad(),
 		Votes:   d.site.Votes(),
 		Reports: d.site.Reports(),
 		Ledger:  d.resultDB.Problem() == nil,

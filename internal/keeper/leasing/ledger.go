@@ -108,7 +108,7 @@ func serialOf(c dispatch.Commit) int64 { return min(c.Serial, dispatch.SerialOf(
 func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (dispatch.Outcome, error) {
 	r := results.Result{
 		Key: c.Key, Attempt: c.Attempt, Site: d.node.Self.Location, Worker: c.Worker.Name(), ProgramID: c.ProgramID,
-		Work: c.Work, Error: c.Error, Scope: c.Scope, Serial: serialOf(c), Annex: c.Annex,
+		Work: c.Work, Error: c.Error, Scope: c.Scope, Serial: serialOf(c), Annex: c.Annex, Used: c.Used,
 	}
 	closed := make(chan int64, 1)
 	d.calls.Go(func() { closed <- d.site.Closed(ctx, d.lastInput(c.Lease)) })

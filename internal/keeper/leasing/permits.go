@@ -31,12 +31,18 @@ func (d *Dispatcher) permit(to wire.Peer, job protocol.Job) permit.Token {
 	})
 }
 
-// readBy is all that a job reads: of each series, one range. That keeps a permit short, however scattered the missing inputs are.
-func readBy(job protocol.Job) (inputs []permit.Input) {
+func filesOf(job protocol.Job) (inputs []permit.Input) {
 	for _, name := range slices.Sorted(maps.Keys(job.Files)) {
 		key := job.Files[name].Key
 		inputs = append(inputs, permit.Input{Series: key.Series(), Frames: frame.SetOf(key.N)})
 	}
+	return inputs
+}
+
+// readBy is all that a job reads: of each series, one range. That keeps a permit short, however scattered the missing
+// inputs are.
+func readBy(job protocol.Job) []permit.Input {
+	inputs := filesOf(job)
 	if key := job.Lease.Key; len(job.Inputs) == 0 {
 		return append(inputs, permit.Input{Series: key.Series().InPass(""), Frames: frame.SetOf(key.N)})
 	}

@@ -80,7 +80,7 @@ func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.Poll
 		orders.Start, renewed = nil, nil // the worker asks again
 	}
 	answer := d.brief(ctx, from, orders)
-	answer.Permits = d.renew(ctx, from, renewed)
+	answer.Permits, answer.Load = d.renew(ctx, from, renewed), d.loadOrder(ctx, from, req.Heartbeat)
 	return answer, nil
 }
 

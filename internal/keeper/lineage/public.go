@@ -25,7 +25,7 @@ func (q *Inquiry) Public(ctx context.Context, r results.Result) (client.Result, 
 		Stream: r.Key.Stream, Frame: plan.First(r.Key.N), Missing: r.Scope.Missing().Len(), Status: client.Failed,
 		Attempt: r.Attempt, Site: r.Site, Worker: r.Worker, ProgramID: r.ProgramID, Error: r.Error,
 		Closed: watch.MilliTime(r.Closed), Committed: watch.MilliTime(r.Committed), WorkSeconds: r.Work.Seconds(),
-		LogSize: r.Layout().LogSize,
+		LogSize: r.Layout().LogSize, CPUSeconds: r.Used.CPUSeconds(), PeakMemory: r.Used.PeakBytes(),
 	}
 	if !r.Failed {
 		result.Error, result.Stderr = "", r.Error

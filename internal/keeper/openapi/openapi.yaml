@@ -356,6 +356,8 @@ components:
         awaited: {type: string, description: "As the catalog's, once that machine has long been silent and the pass lacks nothing else"}
         outputs_lost: {$ref: "#/components/schemas/Count"}
         outputs_unreadable: {$ref: "#/components/schemas/Count", description: "Outputs that no store can serve now, and that have no replacement"}
+        cpu_s: {type: number, description: "The sum of its results' cpu_s"}
+        peak_memory: {type: integer, description: "The highest peak_memory of its results"}
         complete: {type: boolean, description: "The run has ended, every frame has a result or is lost, and no output is unreadable. The pass is whole if, besides, no result has `redo`"}
         incomplete: {type: string, description: Why it is not complete}
         distrusted: {type: boolean, description: "A worker was distrusted after the pass began, so even the result of one frame may be incomplete"}
@@ -379,6 +381,8 @@ components:
         unfinished: {$ref: "#/components/schemas/Count", description: Those that are neither complete nor cancelled}
         output_bytes: {type: integer, description: One copy of each of their outputs that the stores have}
         max_own_passes: {type: integer, description: "Its quota of passes in one run, if it has one"}
+        cpu_s: {type: number, description: "The sum of its passes' cpu_s"}
+        peak_memory: {type: integer, description: "The highest peak_memory of its passes"}
         max_output_bytes: {type: integer, description: "Its quota of output_bytes, if it has one"}
         largest: {type: array, items: {$ref: "#/components/schemas/OwnedPass"}, description: "Up to 1,000 of its passes, the largest first"}
 
@@ -389,6 +393,8 @@ components:
         run: {$ref: "#/components/schemas/RunNumber"}
         name: {$ref: "#/components/schemas/Name"}
         state: {enum: [running, paused, stalled, cancelled, complete]}
+        cpu_s: {type: number, description: "As the pass's"}
+        peak_memory: {type: integer, description: "As the pass's"}
         output_bytes: {type: integer}
 
     BuildSwitch:
@@ -439,6 +445,8 @@ components:
         provisional: {type: boolean, description: "That replacement only stands in for an output that is out of reach, and is withdrawn if that comes back"}
         closed: {$ref: "#/components/schemas/Time", description: When the task's last frame reached its buffer}
         committed: {$ref: "#/components/schemas/Time"}
+        cpu_s: {type: number, description: "User and system time of the attempt's processes, as its worker measured it"}
+        peak_memory: {type: integer, description: "The most bytes that they had resident at once"}
         work_s: {type: number, description: For how long the attempt ran}
         cursor: {type: string, description: "Given as `after` to either site, it resumes a listing behind this result"}
 

@@ -22,6 +22,8 @@ func (tr *Tracker) Owners(wanted func(name string) bool) map[string]client.Owner
 				continue
 			}
 			o, owned := owners[p.Owner], client.OwnedPass{Run: p.Run, Name: p.Name, State: p.State}
+			owned.CPUSeconds, owned.PeakMemory = p.CPUSeconds, p.PeakMemory
+			o.CPUSeconds, o.PeakMemory = o.CPUSeconds+p.CPUSeconds, max(o.PeakMemory, p.PeakMemory)
 			if !p.Discarded {
 				owned.OutputBytes = sizes()[p.Name]
 			}

@@ -37,6 +37,8 @@ func (tr *Tracker) count(view *catalog.Facts, p results.Pass) client.Pass {
 		PassSpec: p.PassSpec, Notes: tr.notes(view, p),
 	}
 	pass.Only = nil // see getPass
+	used := tr.db.Used(p.Run, p.Name)
+	pass.CPUSeconds, pass.PeakMemory = used.CPUSeconds(), used.PeakBytes()
 
 	if err := tr.tasks.SetAside(tr.db.PlanOf(p), record); err != nil {
 		return setAsideAs(pass, control, err)

@@ -9,6 +9,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // Done is the frames that have a result, and those of them that failed.
@@ -16,6 +17,13 @@ func (db *DB) Done(s frame.Series) (done, failed frame.Set) {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
 	return db.core.Done(s)
+}
+
+// Used is the total of a pass's results.
+func (db *DB) Used(run uint64, pass string) work.Usage {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	return db.core.Used(run, pass)
 }
 
 // Claims is the unfinished frames that this keeper has claimed, and those that

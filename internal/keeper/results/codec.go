@@ -70,6 +70,7 @@ type table struct {
 	Places    []byte `cbor:"5,keyasint,omitempty"` // deflated, each less the one before; not in new entries
 	Suspects  []byte `cbor:"6,keyasint,omitempty"` // deflated
 	Annexes   []byte `cbor:"7,keyasint,omitempty"` // deflated
+	Usages    []byte `cbor:"8,keyasint,omitempty"` // deflated
 }
 
 // columns puts like with like, and small differences in place of large numbers.
@@ -97,6 +98,7 @@ func encodeResults(results []*Result) []byte {
 	var places []Place
 	var suspects []bool
 	var annexes []*annex.Layout
+	var usages []work.Usage
 	previous := &Result{}
 	for _, r := range results {
 		t.Checksums = binary.BigEndian.AppendUint32(append(t.Checksums, r.Sum[:]...), r.Adler)
@@ -114,13 +116,13 @@ func encodeResults(results []*Result) []byte {
 		c.Wait = append(c.Wait, r.Committed-r.Closed-r.Work.Milliseconds())
 		scopes, suspects = append(scopes, r.Scope), append(suspects, r.Suspect)
 		serials, places = append(serials, r.Serial), append(places, r.Place-previous.Place)
-		annexes, previous = append(annexes, r.Annex), r
+		annexes, usages, previous = append(annexes, r.Annex), append(usages, r.Used), r
 	}
 	if slices.ContainsFunc(scopes, func(s work.Scope) bool { return s != work.Scope{} }) {
 		t.Scopes = deflate(scopes)
 	}
 	t.Columns, t.Serials, t.Places = deflate(c), deflateColumn(serials), deflateColumn(places)
-	t.Suspects, t.Annexes = deflateColumn(suspects), deflateColumn(annexes)
+	t.Suspects, t.Annexes, t.Usages = deflateColumn(suspects), deflateColumn(annexes), deflateColumn(usages)
 	return encode(t)
 }
 
@@ -159,7 +161,8 @@ func decodeResults(pass passID, data []byte) ([]*Result, error) {
 	places, badPlaces := inflateColumn[Place](t.Places, len(c.Stream))
 	suspects, badSuspects := inflateColumn[bool](t.Suspects, len(c.Stream))
 	annexes, badAnnexes := inflateColumn[*annex.Layout](t.Annexes, len(c.Stream))
-	if err := cmp.Or(badScopes, badSerials, badPlaces, badSuspects, badAnnexes); err != nil {
+	usages, badUsages := inflateColumn[work.Usage](t.Usages, len(c.Stream))
+	if err := cmp.Or(badScopes, badSerials, badPlaces, badSuspects, badAnnexes, badUsages); err != nil {
 		return nil, err
 	}
 	if !c.allOfLength(len(c.Stream)) || len(t.Checksums) != len(c.Stream)*checksumBytes {
@@ -177,7 +180,7 @@ func decodeResults(pass passID, data []byte) ([]*Result, error) {
 		results[i] = &Result{
 			Key: pass.series(stream).At(uint32(n)), Failed: c.Failed[i], Error: c.Error[i], Scope: scopes[i],
 			Attempt: c.Attempt[i], Site: c.Site[i], Worker: c.Worker[i], ProgramID: c.ProgramID[i],
-			Serial: serials[i], Place: place, Suspect: suspects[i], Annex: annexes[i],
+			Serial: serials[i], Place: place, Suspect: suspects[i], Annex: annexes[i], Used: usages[i],
 			Sum: frame.Sum(checksums), Adler: binary.BigEndian.Uint32(checksums[len(frame.Sum{}):]), Size: c.Size[i],
 			Closed: committed - c.Work[i] - c.Wait[i], Committed: committed, Work: time.Duration(c.Work[i]) * time.Millisecond,
 		}

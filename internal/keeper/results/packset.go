@@ -3,7 +3,10 @@ package results
 import (
 	"sort"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // A doneSet is which frames some results are for, stream by stream.
@@ -15,10 +18,16 @@ type outcomes struct {
 	// Annexed reaches from the first result that has an annex to the last, and Filed likewise for those with files.
 	// Exact sets could be as scattered as a program's warnings.
 	Annexed, Filed frame.Set
+	// Used is their total. Unlike the sets, it would be wrong if a result were added twice.
+	Used work.Usage
 }
 
-// MarshalCBOR writes an array of the sets. It leaves out empty ones at the end, but for the first two.
+// MarshalCBOR writes an array of the sets and then the usage. It leaves out what is empty at the end, but for the
+// first two sets.
 func (o outcomes) MarshalCBOR() ([]byte, error) {
+	if o.Used != (work.Usage{}) {
+		return encoding.Marshal([]any{o.Done, o.Failed, o.Suspect, o.Annexed, o.Filed, o.Used})
+	}
 	sets := []frame.Set{o.Done, o.Failed, o.Suspect, o.Annexed, o.Filed}
 	for len(sets) > 2 && sets[len(sets)-1].Empty() {
 		sets = sets[:len(sets)-1]
@@ -27,9 +36,13 @@ func (o outcomes) MarshalCBOR() ([]byte, error) {
 }
 
 func (o *outcomes) UnmarshalCBOR(data []byte) error {
-	var sets [5]frame.Set
-	err := decoding.Unmarshal(data, &sets)
-	*o = outcomes{sets[0], sets[1], sets[2], sets[3], sets[4]}
+	var values []cbor.RawMessage
+	err := decoding.Unmarshal(data, &values)
+	*o = outcomes{}
+	fields := []any{&o.Done, &o.Failed, &o.Suspect, &o.Annexed, &o.Filed, &o.Used}
+	for i := 0; i < min(len(values), len(fields)) && err == nil; i++ {
+		err = decoding.Unmarshal(values[i], fields[i])
+	}
 	return err
 }
 
@@ -44,7 +57,9 @@ func hull(a, b frame.Set) frame.Set {
 func doneSetOf(results []*Result) doneSet {
 	done, failed, suspect := map[string][]uint32{}, map[string][]uint32{}, map[string][]uint32{}
 	annexed, filed := map[string]frame.Set{}, map[string]frame.Set{}
+	used := map[string]work.Usage{}
 	for _, r := range results {
+		used[r.Key.Stream] = used[r.Key.Stream].Plus(r.Used)
 		done[r.Key.Stream] = append(done[r.Key.Stream], r.Key.N)
 		if r.Failed {
 			failed[r.Key.Stream] = append(failed[r.Key.Stream], r.Key.N)
@@ -63,7 +78,7 @@ func doneSetOf(results []*Result) doneSet {
 	for stream, numbers := range done {
 		c[stream] = outcomes{
 			frame.SetOf(numbers...), frame.SetOf(failed[stream]...), frame.SetOf(suspect[stream]...),
-			annexed[stream], filed[stream],
+			annexed[stream], filed[stream], used[stream],
 		}
 	}
 	return c
@@ -74,7 +89,7 @@ func (c doneSet) add(more doneSet) {
 		had := c[stream]
 		c[stream] = outcomes{
 			had.Done.Union(o.Done), had.Failed.Union(o.Failed), had.Suspect.Union(o.Suspect),
-			hull(had.Annexed, o.Annexed), hull(had.Filed, o.Filed),
+			hull(had.Annexed, o.Annexed), hull(had.Filed, o.Filed), had.Used.Plus(o.Used),
 		}
 	}
 }
@@ -88,6 +103,16 @@ func (c doneSet) addDeflated(data []byte) error {
 }
 
 func (c doneSet) has(k frame.Key) bool { return c[k.Stream].Done.Has(k.N) }
+
+// Used is the total of a pass's results.
+func (c *Core) Used(run uint64, pass string) (total work.Usage) {
+	if s := c.passStates[passID{run, pass}]; s != nil {
+		for _, o := range s.done {
+			total = total.Plus(o.Used)
+		}
+	}
+	return total
+}
 
 // frames is the numbers that any stream has.
 func (c doneSet) frames() frame.Set {

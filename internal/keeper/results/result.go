@@ -64,6 +64,7 @@ type Result struct {
 
 	Closed, Committed int64         // Unix milliseconds. Closed is zero if unknown. Commit fills in Committed if it is zero
 	Work              time.Duration // kept to the millisecond
+	Used              work.Usage    // as its worker says
 }
 
 // maxText bounds each of a result's strings.
@@ -118,6 +119,9 @@ func checkResultKey(k frame.Key) error {
 // weight is more than the bytes that the result adds to a table.
 func (r Result) weight() int {
 	fixed := 99
+	if r.Used != (work.Usage{}) {
+		fixed += 20
+	}
 	if r.Annex != nil {
 		fixed += 80
 	}

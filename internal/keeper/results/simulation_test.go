@@ -14,6 +14,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/lab/resultstest"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 const (
@@ -163,6 +164,7 @@ func (w *world) renew(k *keeper) {
 
 func (w *world) offer(k *keeper, key frame.Key) {
 	r := results.Result{Key: key, Attempt: w.name(), Site: k.name, Failed: w.rng.IntN(8) == 0, Committed: w.now.UnixMilli()}
+	r.Used = work.Usage{CPUMillis: uint64(w.names), PeakKiB: uint64(w.names % 97)}
 	k.offers = append(k.offers, offer{k.Commit(r), r})
 }
 
@@ -343,6 +345,13 @@ func (w *world) judge() {
 			for n := range uint32(simFrames) {
 				w.lookup(k, simSeries(s).At(n))
 			}
+		}
+		var want work.Usage
+		for _, r := range w.shown {
+			want = want.Plus(r.Used)
+		}
+		if got := k.Used(simSeries(0).Run, simSeries(0).Pass); got != want {
+			w.Fatalf("%s counts %+v for results that used %+v", k.name, got, want)
 		}
 	}
 	if len(w.order) != simStreams*simFrames {

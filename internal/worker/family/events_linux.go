@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/halcyon-daq/butterfly/internal/worker/memory"
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
 
@@ -26,10 +27,12 @@ func (f *Family) Note(e watch.Event) {
 		f.noteOutput(e.Thread)
 		f.notePipes(e.Thread)
 	case watch.Exits:
+		f.peak = max(f.peak, memory.Peak(e.Thread))
 		f.noteExit(e.Thread, e.Status)
 	case watch.LosesReader:
 		f.dismissed[f.processOf(e.Thread)] = true
 	case watch.Ends:
+		f.noteSpent(e.Thread)
 		f.noteOrphans(e.Thread, f.reap())
 		delete(f.aside, e.Thread)
 		delete(f.outputs, e.Thread)
@@ -37,8 +40,10 @@ func (f *Family) Note(e watch.Event) {
 		delete(f.substitutes, e.Thread)
 		delete(f.present, e.Thread)
 	case watch.Appears:
-		f.noteJob(e.Thread)
-		f.noteSubstitute(e.Thread)
+		if f.noteJob(e.Thread); isProcess(e.Thread) {
+			f.living[e.Thread] = true
+			f.noteSubstitute(e.Thread)
+		}
 	case watch.Dies:
 		f.noteDeath(e.Thread, e.Signal)
 	case watch.IsStopped:

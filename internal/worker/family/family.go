@@ -40,6 +40,7 @@ type Family struct {
 	mishaps
 	stages
 	jobs
+	usage
 }
 
 type handler struct {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/watch"
 )
@@ -36,7 +37,16 @@ func (f *Family) Orphans() (left string, failure error) {
 	return "", nil
 }
 
-type stages struct{}
+type (
+	stages struct{}
+	usage  struct{}
+)
+
+// TakeUsage is not known here.
+func (*Family) TakeUsage() (cpu time.Duration, peak int64) { return 0, 0 }
+
+// MeasurePeak does nothing here.
+func (*Family) MeasurePeak() {}
 
 // HiddenFailure knows of none here.
 func (*Family) HiddenFailure() error { return nil }

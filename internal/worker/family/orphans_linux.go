@@ -44,7 +44,7 @@ func New() *Family {
 			piped: map[string]bool{}, outputs: map[int]string{}, dismissed: map[int]bool{},
 			substitutions: map[string]bool{}, substitutes: map[int]bool{},
 		},
-		mishaps: mishaps{orphans: map[int][]*Losses{}},
+		mishaps: mishaps{orphans: map[int][]*Losses{}}, usage: usage{living: map[int]bool{}},
 	}
 }
 
@@ -57,6 +57,7 @@ func (f *Family) Start(cmd *exec.Cmd) error {
 	}
 	f.first, f.reapFirst = cmd.Process.Pid, sync.OnceFunc(func() { f.wait(cmd) })
 	f.counters, _ = os.Open(fmt.Sprintf("/proc/%d/io", f.first)) // later only root could; nil counts nothing
+	f.living[f.first] = true
 	families.Store(f, nil)
 	return nil
 }
@@ -76,7 +77,11 @@ func (f *Family) wait(cmd *exec.Cmd) {
 	f.mu.Lock()
 	f.countWritten()
 	f.counters.Close()
+	f.noteSpent(f.first)
 	_ = cmd.Wait() // ProcessState says more
+	if state := cmd.ProcessState; !f.Watched && state != nil {
+		f.spent = state.UserTime() + state.SystemTime() // with the children that it has waited for
+	}
 	f.ended = true
 	f.mu.Unlock()
 	_, _ = f.Orphans() // to note which of them outlive it

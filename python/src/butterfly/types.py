@@ -154,6 +154,8 @@ class Result(Struct, frozen=True):
     conflict: bool = False
     files: dict[str, ResultInput] = {}
     doubt: str | None = None
+    cpu_s: float = 0.0
+    peak_memory: int = 0
 
 
 class Newest(Struct, frozen=True):
@@ -171,6 +173,8 @@ class OwnedPass(Struct, frozen=True):
     name: str
     state: str
     output_bytes: int
+    cpu_s: float = 0.0
+    peak_memory: int = 0
 
 
 class Owner(Struct, frozen=True):
@@ -184,6 +188,8 @@ class Owner(Struct, frozen=True):
     max_own_passes: int | None = None
     max_output_bytes: int | None = None
     largest: list[OwnedPass] = []
+    cpu_s: float = 0.0
+    peak_memory: int = 0
 
 
 class Pass(Struct, frozen=True):
@@ -224,6 +230,8 @@ class Pass(Struct, frozen=True):
     doubt: str | None = None
     newest: dict[str, Newest] = {}
     notes: list[str] = []
+    cpu_s: float = 0.0
+    peak_memory: int = 0
 
 
 class Recall(Struct, frozen=True):
