@@ -1,4 +1,6 @@
-# Bug 4081: a wide later pass waits for the live run's end beside an idle worker (open)
+# Bug 4081: a wide later pass waits for the live run's end beside an idle worker
+
+**Ended:** see [placing tasks](placing-tasks.md).
 
 **Who found it.** A reading of the documents against the promises. The manual had it as a rule, but every pass is promised its results within 15 minutes if a site has capacity.
 

@@ -111,6 +111,7 @@ func (t *Table) makeRoom(p *pass, first *attempt) int {
 			victims = all
 		}
 	}
+	t.evicted = t.now
 	for _, a := range victims {
 		t.stop(a, work.Returned, "a more urgent pass needed the slot")
 		if a.item != nil {

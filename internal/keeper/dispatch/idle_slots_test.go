@@ -34,12 +34,43 @@ func TestAWidePassGetsResultsBesideALiveRunThatLeavesAWorkerIdle(t *testing.T) {
 	w.detect(10)
 	w.programs["wide"] = "wide"
 	w.detect(15 * 60)
-	beside := w.resultsOf("wide")
-	if w.wait(15 * time.Minute); w.resultsOf("wide") == 0 {
-		t.Fatal("it has no result once the detector has stopped")
+	// One worker could do 450 of its tasks in that time.
+	if w.resultsOf("wide") < 300 {
+		t.Errorf("it has %d results after 15 minutes", w.resultsOf("wide"))
 	}
-	if beside == 0 {
-		t.Skip("expected to fail: bug 4081: it had no result in 15 minutes")
+	w.expectPromptWithin(3 * time.Second)
+}
+
+// The first keeper has idle slots, but cannot read the new frames.
+func TestAWidePassGivesWayToFramesThatNoOtherKeeperTakes(t *testing.T) {
+	w := newWorld(t, 1, 1, 0)
+	for _, k := range w.keepers {
+		k.config.Widths = map[string]int{"wide": 8}
+		w.hire(k, 8).programs["wide"] = "v1"
+	}
+	w.program = func(_ *process, l work.Lease) (time.Duration, work.State) {
+		if l.Key.Pass == "wide" {
+			return forever, work.Finished
+		}
+		return 2 * time.Second, work.Finished
+	}
+	w.keepers[0].lacking = frame.Span(20, 1000)
+	w.detect(10)
+	w.programs["wide"] = "wide"
+	w.detect(200)
+	w.wait(3 * time.Second)
+	if w.resultsOf(frame.Prompt) != 210 {
+		t.Errorf("the live run has %d of 210 results", w.resultsOf(frame.Prompt))
+	}
+	w.expectPromptWithin(w.keepers[0].config.Deadline/10 + 5*time.Second)
+}
+
+func (w *world) expectPromptWithin(limit time.Duration) {
+	w.Helper()
+	for key, r := range w.results {
+		if wait := r.at.Sub(w.closed[key.InPass("")]); key.Pass == frame.Prompt && wait > limit {
+			w.Fatalf("%s had its result after %s", key, wait)
+		}
 	}
 }
 

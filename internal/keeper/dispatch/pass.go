@@ -48,6 +48,7 @@ type pass struct {
 	claimed  time.Time // when it last had its share
 	granted  time.Time // and when its last attempt began
 	saving   *worker   // see saveUp
+	relieved bool      // it may have the slots of more urgent passes too; see relief.go
 
 	running     []*attempt // in order of start; some have ended
 	overdue     []*attempt

@@ -121,7 +121,7 @@ func (t *Table) share(later []*pass, slots *budget) {
 		if p.owner.load() >= level {
 			continue
 		}
-		slots.resume(p)
+		slots.resume(t, p)
 		slots.borrows = lender != nil && unpromised+lender.soonFree() > 0 && lender.lendsTo(p)
 		t.claim(p, slots, t.partOf(p, slots.spare(t)))
 		if claimed := slots.own - p.claiming; claimed > 0 {

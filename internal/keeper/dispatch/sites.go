@@ -23,6 +23,8 @@ const (
 // A Report is what a keeper tells the others of failures.
 type Report struct {
 	Site int
+	// Idle is as idleForUrgent gives it. If that is not 0, Keeper is as in KeeperState.
+	Idle, Keeper int `cbor:",omitempty"`
 	// Unheard stands in for the report of a keeper that is silent, yet reaches the ledger. It may have any workers.
 	Unheard bool
 	// Repairing is as in KeeperState.
@@ -73,7 +75,9 @@ func (t *Table) Report() Report {
 	if !t.self.Ledger {
 		return r
 	}
-	r.Loaded = t.loadedRun()
+	if r.Loaded, r.Idle = t.loadedRun(), t.idleForUrgent(); r.Idle > 0 {
+		r.Keeper = t.self.Keeper
+	}
 	for build := range t.Census().Slots {
 		r.Builds[build] = true
 	}

@@ -43,16 +43,19 @@ func (t *Table) stopExcess(w *worker) (stopped []string) {
 
 // saveUp gives each background pass that waits for more than a slot the worker that has the most free.
 // Slots come free one at a time, so a pass that takes them singly would otherwise get them all.
-// Nothing is saved for a task that could not start even if all later passes stood back.
+// Nothing is saved for a task that could not start even if all later passes stood back, unless the keeper is relieved.
 func (t *Table) saveUp() {
 	t.savers = t.savers[:0]
 	for _, p := range t.passes {
+		p.relieved = false
 		if p.fitsAnySlot() || p.priority != background || p.restrained() ||
 			len(p.backlog) == 0 && !slices.ContainsFunc(p.waiting, (*item).needsAttempt) {
 			continue
 		}
 		if p.saving = nil; p.width > t.leftToLaterPasses() {
-			continue
+			if p.relieved = isWideAndLater(p) && t.isRelieved(p); !p.relieved {
+				continue
+			}
 		}
 		for e := t.ready.Front(); e != nil; e = e.Next() {
 			w := e.Value.(*worker)
@@ -80,7 +83,7 @@ func (t *Table) leftToLaterPasses() int {
 // If its own attempts have all the memory or the devices, it would keep slots empty for nothing.
 func (w *worker) couldSaveUp(p *pass) bool {
 	return w.fitWithout(p, func(a *attempt) bool {
-		return a.pass.priority == background && (a.pass != p || len(p.needs) == 0)
+		return (a.pass.priority == background || p.relieved) && (a.pass != p || len(p.needs) == 0)
 	}) > 0
 }
 
@@ -89,7 +92,10 @@ func (t *Table) reserve() int { return (t.counts.Slots + headroom/2) / headroom 
 
 // savedFrom reports whether a worker is being saved up by a pass whose turn comes before this one's.
 func (t *Table) savedFrom(w *worker, p *pass) bool {
-	return p.priority == background && slices.ContainsFunc(t.savers, func(saver *pass) bool {
+	return slices.ContainsFunc(t.savers, func(saver *pass) bool {
+		if p.priority < background {
+			return saver.saving == w && saver.relieved
+		}
 		return saver.saving == w && compareGrants(saver, p) < 0
 	})
 }

@@ -132,6 +132,7 @@ type Table struct {
 	awake   time.Time // since when Steps have come regularly
 	stepped time.Time
 	swept   time.Time
+	evicted time.Time // when an attempt was last stopped for a more urgent pass
 	serial  uint64
 
 	passes []*pass // by run and name
@@ -272,21 +273,27 @@ type budget struct {
 
 // next moves the budget on to the next pass, in order of priority.
 func (b *budget) next(t *Table, p *pass) {
-	b.earlier, b.own, b.width, b.reserve = b.earlier+b.kept()*b.width, 0, p.width, 0
+	b.earlier, b.own, b.width = b.earlier+b.kept()*b.width, 0, p.width
 	b.ahead, b.queued = p.turnover.count(t.now), 0
 	if b.first == nil {
 		b.first = p
 	}
-	if p.priority > b.first.priority {
-		b.reserve = t.reserve()
+	b.reserve = b.reserveOf(t, p)
+}
+
+func (b *budget) reserveOf(t *Table, p *pass) int {
+	switch {
+	case p.priority <= b.first.priority || p.relieved:
+		return 0
+	case p.priority == calibrating: // the frames that the headroom is for may be waiting for it
+		return t.reserve() / 2
 	}
-	if p.priority == calibrating { // the frames that the headroom is for may be waiting for it
-		b.reserve /= 2
-	}
+	return t.reserve()
 }
 
 // resume moves the budget back to a pass that had its turn earlier in this Step.
-func (b *budget) resume(p *pass) {
+func (b *budget) resume(t *Table, p *pass) {
+	b.reserve = b.reserveOf(t, p)
 	b.earlier += b.kept() * b.width
 	b.own, b.width, b.ahead, b.queued = p.claiming, p.width, len(p.turnover), p.queued
 	b.earlier -= b.kept() * b.width
