@@ -238,8 +238,13 @@ func readAnswerTo(attempt string, from *bufio.Reader, maxOutput int64) (output [
 	return output, answer, nil
 }
 
-// dismiss tells an idle process that there are no more frames.
-func (r *resident) dismiss() { r.dismissBy(r.stdin) }
+// dismiss tells an idle process that there are no more frames. One that has had none would find a broken line.
+func (r *resident) dismiss() {
+	if r.tasks == 0 {
+		r.stop()
+	}
+	r.dismissBy(r.stdin)
+}
 
 // dismissBy closes the program's source of frames, and kills it if it does not then exit by itself.
 func (p *process) dismissBy(frames io.Closer) {
