@@ -15,6 +15,8 @@ Both are one map of amounts. A heartbeat says what a worker has, and the keeper 
 
 Two details came from reading the old rules. Saving up a worker for a pass whose own attempts had all its GPUs would have kept the other slots empty for nothing. And eviction took the youngest attempts until a task fitted, which would have stopped many that had no GPU. So it now spares each victim without which the task still fits.
 
+The headroom was at first only slots. A later pass then took all the memory between two live frames, and the next frame waited a tenth of `deadline` for an eviction. So the memory and devices of a tenth of the live pass's tasks are kept too.
+
 An idle shared process's memory is not counted. No real GPU was at hand, so only the variables and the exclusion were tested.
 
 ## Loading

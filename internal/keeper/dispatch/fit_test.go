@@ -95,6 +95,28 @@ func TestTheLiveRunTakesADeviceFromALaterPassAndStopsNothingElse(t *testing.T) {
 	}
 }
 
+func TestALaterPassLeavesMemoryForTheLiveRun(t *testing.T) {
+	need, has := work.Amounts{"memory": 1}, work.Amounts{"memory": 6}
+	w := needing(t, map[string]work.Amounts{"prompt": need, "heavy": need}, has, has)
+	w.program = func(_ *process, l work.Lease) (time.Duration, work.State) {
+		if l.Key.Pass == frame.Prompt {
+			return moment, work.Finished
+		}
+		return forever, work.Finished
+	}
+	w.detect(20)
+	w.programs["heavy"] = "heavy"
+	w.detect(30)
+	if w.wait(time.Second); w.resultsOf(frame.Prompt) != 50 || w.mostAtOnce(w.workers[0], "heavy") != 5 {
+		t.Errorf(
+			"the live run has %d results, beside %d",
+			w.resultsOf(frame.Prompt),
+			w.mostAtOnce(w.workers[0], "heavy"),
+		)
+	}
+	w.expectPromptWithin(time.Second)
+}
+
 func TestAPassThatNeedsADeviceNeitherStarvesNorIdlesOtherSlots(t *testing.T) {
 	gpu := work.Amounts{"gpu": 1}
 	w := needing(t, map[string]work.Amounts{"heavy": gpu}, gpu, gpu)

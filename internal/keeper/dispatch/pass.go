@@ -41,6 +41,7 @@ type pass struct {
 	items                  int
 	waiting                []*item // those that need something of this keeper
 
+	headroom int       // tasks; see reviewHeadroom
 	slots    int       // those that its attempts fill
 	claiming int       // the attempts that wait for its claims to come back, in this Step
 	queued   int       // and the frames that wait for a slot

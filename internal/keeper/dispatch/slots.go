@@ -102,11 +102,15 @@ func (t *Table) savedFrom(w *worker, p *pass) bool {
 
 // keepFor keeps free, for the rest of this Step, the slots into which a prompt pass's waiting tasks fit. The budget only counts slots,
 // which is enough for tasks of one. A wider task needs them on one worker, where a single attempt of a later pass would spoil the fit.
+// It keeps their memory and devices likewise, and those of the headroom if the pass is the first.
 func (t *Table) keepFor(p *pass) {
 	if p.fitsAnySlot() || !t.self.Ledger {
 		return
 	}
 	tasks := 0
+	if p == t.order[0] {
+		tasks = p.headroom
+	}
 	for _, s := range p.backlog {
 		tasks += s.wanted.Len()
 	}
@@ -119,8 +123,32 @@ func (t *Table) keepFor(p *pass) {
 		if w := e.Value.(*worker); t.readyFor(w, p) {
 			fit := min(w.fit(p, t.free(w)), tasks)
 			t.kept[w], tasks = t.kept[w]+fit*p.width, tasks-fit
+			w.kept.Add(p.needs, fit)
+			w.inUse.Add(p.needs, fit)
 		}
 	}
+}
+
+// releaseKept ends a Step.
+func (t *Table) releaseKept() {
+	for w := range t.kept {
+		w.inUse.Add(w.kept, -1)
+		clear(w.kept)
+	}
+	clear(t.kept)
+}
+
+// reviewHeadroom counts a tenth of the tasks that the workers' memory and devices allow a prompt pass.
+func (t *Table) reviewHeadroom(p *pass) {
+	if p.headroom = 0; len(p.needs) == 0 || p.priority == background {
+		return
+	}
+	for _, w := range t.roster {
+		if w.suits(p) {
+			p.headroom += w.has.Fit(p.needs, nil, w.slots/p.width)
+		}
+	}
+	p.headroom = (p.headroom + headroom/2) / headroom
 }
 
 // free is those of a worker's slots that are neither busy nor kept for an earlier pass.

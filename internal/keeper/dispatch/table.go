@@ -220,7 +220,7 @@ func (t *Table) Step(now time.Time, self KeeperState) Actions {
 		}
 	}
 	t.share(later, &slots)
-	clear(t.kept)
+	t.releaseKept()
 	actions := t.actions
 	t.actions = Actions{}
 	return actions
@@ -246,6 +246,7 @@ func (t *Table) sweep() {
 		t.reviewTrusted(p)
 		t.reviewOutbreak(p)
 		t.reviewDeadly(p)
+		t.reviewHeadroom(p)
 		t.evictFor(p)
 		t.reviewBreakdown(p)
 		t.countWaits(p)

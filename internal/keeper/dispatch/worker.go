@@ -22,6 +22,7 @@ type worker struct {
 	programs   map[string]string // see Heartbeat
 
 	has, inUse work.Amounts // see fit.go
+	kept       work.Amounts // the part of inUse that is only kept free for one Step; see keepFor
 	loaded     uint64       // see Heartbeat
 
 	slots, busy int
@@ -68,7 +69,7 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat work.Heartbeat) bool {
 	w := t.workers[id]
 	if w == nil {
 		w = &worker{id: id, joined: now, byName: map[string]*attempt{}, revoked: map[string]bool{}, probations: map[*pass]*probation{}}
-		w.later, w.inUse = map[*owner]*pause{}, work.Amounts{}
+		w.later, w.inUse, w.kept = map[*owner]*pause{}, work.Amounts{}, work.Amounts{}
 		w.machine = beat.Machine
 		t.workers[id], t.roster = w, append(t.roster, w)
 	} else if beat.Seq <= w.seq {
