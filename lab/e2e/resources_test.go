@@ -68,7 +68,8 @@ import importlib.util as util
 spec = util.spec_from_file_location("program", %q)
 spec.loader.exec_module(program := sys.modules.setdefault("program", util.module_from_spec(spec)))
 def setup(settings):
-    loaded = f"{os.environ['BUTTERFLY_SITE']}-{settings.parameters['mode']}-{settings.file('gains').read_text()}-{os.getpid()}"
+    gains = settings.file("gains").read_text()
+    loaded = f"{os.environ['BUTTERFLY_SITE']}-{settings.parameters['mode']}-{gains}-{os.getpid()}"
     pathlib.Path(%q, loaded).touch()
     return loaded
 program.serve(lambda task: task.loaded.encode(), setup=setup)`,

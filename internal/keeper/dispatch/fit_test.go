@@ -38,9 +38,9 @@ func TestATaskIsLeasedOnlyWhereAllThatItNeedsIsFree(t *testing.T) {
 		needs, first, second work.Amounts
 		want                 [2]int
 	}{
-		"memory":         {work.Amounts{"memory": 4}, work.Amounts{"memory": 13}, work.Amounts{"memory": 3}, [2]int{3, 0}},
-		"unknown memory": {work.Amounts{"memory": 4}, nil, work.Amounts{"memory": 4}, [2]int{8, 1}},
-		"devices":        {work.Amounts{"gpu": 2}, nil, work.Amounts{"gpu": 5}, [2]int{0, 2}},
+		"memory":  {work.Amounts{"memory": 4}, work.Amounts{"memory": 13}, work.Amounts{"memory": 3}, [2]int{3, 0}},
+		"unknown": {work.Amounts{"memory": 4}, nil, work.Amounts{"memory": 4}, [2]int{8, 1}},
+		"devices": {work.Amounts{"gpu": 2}, nil, work.Amounts{"gpu": 5}, [2]int{0, 2}},
 	} {
 		w := needing(t, map[string]work.Amounts{"prompt": c.needs}, c.first, c.second)
 		w.emit(40)
