@@ -122,3 +122,63 @@ func TestMemoryIsBoundedAndOutlivesNoConnection(t *testing.T) {
 		t.Errorf("%d buffers never came back", lent.Load())
 	}
 }
+
+// A markedSocket notes the memory of its latest call, and how many bytes a read was to wait for.
+type markedSocket struct {
+	socket
+	memory *byte
+	mark   int
+}
+
+func (s *markedSocket) wakeAt(bytes int) { s.mark = bytes }
+
+func (s *markedSocket) Read(p []byte) (int, error) {
+	s.memory = &p[0]
+	return s.socket.Read(p)
+}
+
+func (s *markedSocket) Write(p []byte) (int, error) {
+	s.memory = &p[0]
+	return s.socket.Write(p)
+}
+
+func TestLargeCallsAreNotCopied(t *testing.T) {
+	s, p := &markedSocket{}, make([]byte, Large)
+	c := &Conn{Conn: s}
+	defer c.Close()
+	c.Hold()
+	defer c.Flush()
+	for range 8 {
+		if c.Write(p); s.memory != &p[0] {
+			t.Fatal("a write was copied")
+		}
+	}
+	for _, size := range []int{Large, record, Large, record, record, Large} { // small ones between them read no batch
+		s.memory = nil
+		if c.Read(p[:size]); s.memory != &p[0] {
+			t.Fatalf("a read of %d bytes was copied", size)
+		}
+	}
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+// net/http begins to wait for the next request while the body's last Read is still returning.
+func TestAReadThatFollowsABodyAtOnceWaitsForOneByte(t *testing.T) {
+	s := &markedSocket{}
+	c := &Conn{Conn: s}
+	c.Write(make([]byte, Size))
+	body := readerFunc(func(p []byte) (int, error) {
+		n, err := c.Read(p)
+		if s.mark < Large {
+			t.Errorf("the body's read would wake for %d bytes", s.mark)
+		}
+		c.Read([]byte{0})
+		return n, err
+	})
+	if c.Reader(body, Size).Read(make([]byte, Size)); s.mark != 1 {
+		t.Errorf("the next read would wait for %d bytes", s.mark)
+	}
+}

@@ -135,7 +135,7 @@ func FuzzRead(f *testing.F) {
 	f.Add([]byte(strings.Repeat("\x04\x50\xff\x00"+strings.Repeat("0123456789", 8), 40)), 90_000, 70_000)
 	f.Fuzz(func(t *testing.T, input []byte, step, readSize int) {
 		whole, cut := newScript(), newScript()
-		data, sure := play(whole, input)
+		data, sure := play(whole, input[:min(len(input), 4<<10)]) // that can make a megabyte
 		cut.raw(whole.in.Bytes()...).step = 1 + int(uint(step)%(1<<20))
 		want, wantErr := io.ReadAll(whole.client())
 		var got bytes.Buffer
