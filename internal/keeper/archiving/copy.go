@@ -157,9 +157,8 @@ func describe(a inventory.Archived, name frame.Series, m bundle.Manifest) invent
 // plan is the stream's last manifest, and its next. That has every copy that was gathered, and every one that the last
 // had. If the stores have the whole stream, its bundles are those that `butterfly bundles` lists.
 func (v *visit) plan(ctx context.Context, sh *shipment) (last, next bundle.Manifest, err error) {
-	v.watch.Lock()
-	expected, overdue := v.watch.View.Summary(sh.name).Expected(), v.watch.View.Overdue(sh.name)
-	v.watch.Unlock()
+	view := v.watch.Snapshot(sh.name.Run)
+	expected, overdue := view.Summary(sh.name).Expected(), view.Overdue(sh.name)
 	sh.Contents = sh.WithUnknown(overdue)
 	cut := func(copies []frame.Copy) bundle.Manifest {
 		return bundle.Manifest{Bundles: sh.Of(copies, expected).Cut(int64(v.Config.Now().BundleSize))}

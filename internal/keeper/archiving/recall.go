@@ -12,6 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -90,7 +91,7 @@ func otherBytes(m bundle.Manifest, copies []frame.Copy) frame.Set {
 func (v *visit) keepBoth(ctx context.Context, st stream, m bundle.Manifest, frames frame.Set) error {
 	v.Log.Warn("other bytes were sent under archived names, and are kept as conflicts", "stream", st.name,
 		"frames", fmt.Sprintf("%.100s", frames))
-	v.watch.Change(func() { v.watch.View.RecordConflicts(st.name, frames, clock.Now()) })
+	v.watch.Change(func(view *catalog.View) { view.RecordConflicts(st.name, frames, clock.Now()) })
 	return v.retrieveFrames(ctx, m, frames.Minus(st.archived.Lacks))
 }
 
@@ -119,8 +120,8 @@ func (s *Service) noteCompared(st stream) {
 	if st.doubts.Empty() {
 		return
 	}
-	s.watch.Lock()
-	defer s.watch.Unlock()
+	s.surveying.Lock()
+	defer s.surveying.Unlock()
 	delete(s.surveyed, st.name.Run)
 	s.mu.Lock()
 	defer s.mu.Unlock()

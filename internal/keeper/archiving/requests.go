@@ -79,11 +79,11 @@ func (s *Service) GetRecall(w http.ResponseWriter, r *http.Request, t request.Ta
 		return err
 	}
 	progress, recalled := client.Recall{Site: s.Self.Location}, s.watch.RunRecord(t.Run).Retention.Recalled
-	s.watch.Lock()
+	view := s.watch.Snapshot(t.Run)
 	for _, stream := range streams {
 		name := frame.Series{Run: t.Run, Stream: stream}
-		here, there := s.watch.View.Archived(name)
-		sum := s.watch.View.Summary(name)
+		here, there := view.Archived(name)
+		sum := view.Summary(name)
 		missing := here.Frames.Union(there.Frames).Minus(sum.Here)
 		if progress.Missing += missing.Len(); here.Evicted && here.Spent == recalled[stream] {
 			progress.Problem = fmt.Sprintf("recalling run %d: it is evicted, and has not been recalled since", t.Run)
@@ -91,14 +91,13 @@ func (s *Service) GetRecall(w http.ResponseWriter, r *http.Request, t request.Ta
 		if !missing.Minus(here.Has()).Minus(there.Has()).Minus(sum.There).Empty() {
 			progress.Problem = fmt.Sprintf("recalling run %d: no archive has all of %s", t.Run, stream)
 		}
-		for _, h := range s.watch.View.Holders(name) {
-			if h.Up && h.Location == s.watch.View.OtherSite() {
+		for _, h := range view.Holders(name) {
+			if h.Up && h.Location == view.OtherSite() {
 				missing = missing.Minus(h.Good().Minus(sum.EvictedThere))
 			}
 		}
 		progress.Unreadable += missing.Len()
 	}
-	s.watch.Unlock()
 	delay := s.delayOf(t.Run)
 	progress.Problem, progress.Waiting = cmp.Or(progress.Problem, delay.Problem), delay.Waiting
 	return wire.WriteJSON(w, http.StatusOK, progress)
@@ -154,9 +153,7 @@ func (s *Service) verify(ctx context.Context, run uint64, streams []string, foun
 	for len(streams) > 0 {
 		streams = slices.DeleteFunc(streams, func(stream string) bool {
 			name := frame.Series{Run: run, Stream: stream}
-			s.watch.Lock()
-			frames, err := s.watch.View.Summary(name).ArchivedHere, unclaimed
-			s.watch.Unlock()
+			frames, err := s.watch.Snapshot(run).Summary(name).ArchivedHere, unclaimed
 			if frames.Empty() {
 				return true
 			} else if v != nil {

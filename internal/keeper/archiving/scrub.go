@@ -23,11 +23,9 @@ func (s *Service) toScrub(now site) (due []run) {
 	if !now.hasArchive {
 		return nil
 	}
-	s.watch.Lock()
-	defer s.watch.Unlock()
 	ages := map[uint64]time.Duration{}
-	for _, id := range s.watch.View.Runs() {
-		record, _ := s.watch.View.Run(id)
+	for _, id := range s.watch.Runs() {
+		record := s.watch.RunRecord(id)
 		age := clock.Now().Sub(time.UnixMilli(record.Retention.Scrubbed[s.Self.Location])).Abs()
 		if record.Retention.Archived[s.Self.Location] != nil && !record.Purged() && age >= s.Config.Now().ScrubPeriod {
 			due, ages[id] = append(due, run{id: id}), age
@@ -92,9 +90,8 @@ type unreadRun struct {
 func (v *visit) scrubDepth(id uint64) depth {
 	capacity, now := v.survey().capacity, clock.Now()
 	var runs []unreadRun
-	v.watch.Lock()
-	for _, id := range v.watch.View.Runs() {
-		if record, _ := v.watch.View.Run(id); !record.Purged() {
+	for _, id := range v.watch.Runs() {
+		if record := v.watch.RunRecord(id); !record.Purged() {
 			last, reread := record.Retention.Reread[v.Self.Location]
 			if !reread { // it was read back when it was copied, which was after it was opened
 				last = record.Opened
@@ -106,7 +103,6 @@ func (v *visit) scrubDepth(id uint64) depth {
 			runs = append(runs, r)
 		}
 	}
-	v.watch.Unlock()
 	switch {
 	case !slices.Contains(toReread(runs, v.Config.Now().ScrubPeriod, capacity), id):
 		return unproven

@@ -35,8 +35,9 @@ type Service struct {
 	runs     *runs.Manager
 	progress *progress.Tracker
 
-	checking transfers           // see CheckArchive
-	surveyed map[uint64]surveyed // guarded by the view's lock
+	checking  transfers  // see CheckArchive
+	surveying sync.Mutex // guards surveyed, and is taken before mu
+	surveyed  map[uint64]surveyed
 
 	// Evictions of streams in one location take turns, from their last look at the room until their copies have gone.
 	freeing sync.Mutex

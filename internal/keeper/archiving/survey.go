@@ -12,6 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
@@ -38,13 +39,10 @@ func (s *Service) survey() site {
 	now := site{evictAbove: settings.EvictAbove, otherHeard: true}
 	now.hasArchive = settings.Archives[s.Self.Location] != nil
 	now.lapsedBefore = time.Now().Add(-settings.KeepRecalled)
-	s.watch.Lock()
-	for _, m := range s.watch.View.Sources() {
+	for _, m := range s.watch.Sources() {
 		now.count(m, m.Location == s.Self.Location)
 	}
-	ids := s.watch.View.Runs()
-	s.watch.Unlock()
-	for _, id := range ids {
+	for _, id := range s.watch.Runs() {
 		if r := s.surveyRun(id); len(r.streams)+len(r.unproven) > 0 {
 			r.heldUp = s.heldUp(chore{evicting, id})
 			now.runs = append(now.runs, s.withPasses(r))
@@ -84,9 +82,10 @@ func (s *site) count(m *catalog.Source, here bool) {
 }
 
 func (s *Service) surveyRun(id uint64) run {
-	s.watch.Lock()
-	defer s.watch.Unlock()
-	record, version := s.watch.View.Run(id)
+	s.surveying.Lock()
+	defer s.surveying.Unlock()
+	view := s.watch.Snapshot(id)
+	record, version := view.Run(id)
 	if record.Purged() || !record.Ended && record.Retention.Archived == nil {
 		delete(s.surveyed, id)
 		return run{}
@@ -96,10 +95,10 @@ func (s *Service) surveyRun(id uint64) run {
 	last, proves := s.surveyed[id], s.provesTape()
 	if last.version != version || last.place != place || last.proves != proves || !slices.Equal(last.gone, gone) {
 		var streams, unproven []stream
-		names := s.watch.View.Series(id, "")
+		names := view.Series(id, "")
 		for _, name := range names {
-			st := s.surveyStream(name, record)
-			st.described = s.description(name, record.Frames, record.Corrections, len(names), begun)
+			st := s.surveyStream(view, name, record)
+			st.described = description(view, name, record.Frames, record.Corrections, len(names), begun)
 			if st.awaitsTape = proves && st.archived.AwaitsTape(); st.needsProof(record.Deleted()) {
 				unproven = append(unproven, st)
 			}
@@ -108,14 +107,15 @@ func (s *Service) surveyRun(id uint64) run {
 		if record.Deleted() {
 			streams = toRepair(streams)
 		} else {
-			s.noteReaders(id, streams)
+			s.noteReaders(view, id, streams)
 		}
 		s.surveyed[id] = surveyed{version, place, gone, proves, slices.DeleteFunc(streams, stream.atRest), unproven}
 	}
+	receiving := watch.Read(s.watch, func(view *catalog.View) bool { return view.Receiving(id, time.Now()) })
 	return run{
 		id: id, begun: begun, sequence: record.Sequence, ended: record.Ended,
-		settled:   record.Settled || s.watch.View.SettledButForOverdue(id),
-		receiving: s.watch.View.Receiving(id, time.Now()), streams: s.surveyed[id].streams,
+		settled:   record.Settled || view.SettledButForOverdue(id),
+		receiving: receiving, streams: s.surveyed[id].streams,
 		unproven: s.surveyed[id].unproven,
 	}
 }
@@ -133,11 +133,11 @@ func toRepair(streams []stream) (damaged []stream) {
 	return damaged
 }
 
-// description is a checksum of what a stream's bundles say besides their frames. It needs the view's lock.
-func (s *Service) description(name frame.Series, ofRun ...any) uint32 {
-	sum := s.watch.View.Summary(name)
+// description is a checksum of what a stream's bundles say besides their frames.
+func description(view *catalog.Facts, name frame.Series, ofRun ...any) uint32 {
+	sum := view.Summary(name)
 	all := append(ofRun, sum.Known, sum.Lost)
-	if overdue := s.watch.View.Overdue(name); !overdue.Empty() {
+	if overdue := view.Overdue(name); !overdue.Empty() {
 		all = append(all, overdue)
 	}
 	return checksum(all...)
@@ -146,9 +146,8 @@ func (s *Service) description(name frame.Series, ofRun ...any) uint32 {
 // checksum is never 0.
 func checksum(values ...any) uint32 { return max(crc32.ChecksumIEEE(fmt.Appendln(nil, values...)), 1) }
 
-// surveyStream needs the view's lock.
-func (s *Service) surveyStream(name frame.Series, record inventory.RunRecord) stream {
-	view, sum := s.watch.View, s.watch.View.Summary(name)
+func (s *Service) surveyStream(view *catalog.Facts, name frame.Series, record inventory.RunRecord) stream {
+	sum := view.Summary(name)
 	here, there := view.Archived(name)
 	var stored, silent, buffered frame.Set
 	for _, h := range view.Holders(name) {
@@ -186,17 +185,17 @@ func (s *Service) surveyStream(name frame.Series, record inventory.RunRecord) st
 	return st
 }
 
-// noteReaders finds the frames that passes have yet to read. It needs the view's lock.
-func (s *Service) noteReaders(id uint64, streams []stream) {
+// noteReaders finds the frames that passes have yet to read.
+func (s *Service) noteReaders(view *catalog.Facts, id uint64, streams []stream) {
 	for _, pass := range s.db.PassesWithPrompt(id) {
 		control := s.db.Control(id, pass.Name)
 		if control.Cancelled || pass.Input != "" {
 			continue
 		}
-		plan := s.db.PlanOf(pass).WithStreams(s.watch.View.Streams(id))
+		plan := s.db.PlanOf(pass).WithStreams(view.Streams(id))
 		for i := range streams {
 			st := &streams[i]
-			inRun := st.saved.Minus(s.watch.View.Summary(st.name).BeyondEnd)
+			inRun := st.saved.Minus(view.Summary(st.name).BeyondEnd)
 			frames, group := plan.Reads(st.name.Stream, inRun)
 			done, _ := s.db.Done(frame.Series{Run: id, Pass: pass.Name, Stream: group})
 			frames = frames.Minus(plan.Spans(done))

@@ -91,10 +91,8 @@ func (v *visit) claim(ctx context.Context) error {
 // knownIdentities lists those that the site's records name, and the last that its archive had.
 func (s *Service) knownIdentities() []uint64 {
 	known := map[uint64]bool{s.lastFound().own: true}
-	s.watch.Lock()
-	defer s.watch.Unlock()
-	for _, id := range s.watch.View.Runs() {
-		if record, _ := s.watch.View.Run(id); !record.Purged() {
+	for _, id := range s.watch.Runs() {
+		if record := s.watch.RunRecord(id); !record.Purged() {
 			for _, a := range record.Retention.Archived[s.Self.Location] {
 				known[a.Identity] = true
 			}

@@ -21,10 +21,7 @@ func (s *Service) keepWitnesses(ctx context.Context) {
 		if s.place() == 0 || !s.minds(ctx) {
 			continue
 		}
-		s.watch.Lock()
-		ids := s.watch.View.Runs()
-		s.watch.Unlock()
-		for _, id := range ids {
+		for _, id := range s.watch.Runs() {
 			if err := s.witnessRun(ctx, id); err != nil && !passing(err) && ctx.Err() == nil {
 				s.Log.Warn("cannot yet have a store confirm an evicted run", "run", id, "error", err)
 			}
@@ -34,15 +31,14 @@ func (s *Service) keepWitnesses(ctx context.Context) {
 
 // storedOnlyThere is, by stream, the frames of a run that this site has evicted, and that the other's stores keep.
 func (s *Service) storedOnlyThere(id uint64) map[string]frame.Set {
-	s.watch.Lock()
-	defer s.watch.Unlock()
-	record, _ := s.watch.View.Run(id)
-	kept, there := map[string]frame.Set{}, record.Retention.Archived[s.watch.View.OtherSite()]
+	view := s.watch.Snapshot(id)
+	record, _ := view.Run(id)
+	kept, there := map[string]frame.Set{}, record.Retention.Archived[view.OtherSite()]
 	for stream, here := range record.Retention.Archived[s.Self.Location] {
 		if !here.Evicted || there[stream].Evicted || record.Purged() {
 			continue
 		}
-		sum := s.watch.View.Summary(frame.Series{Run: id, Stream: stream})
+		sum := view.Summary(frame.Series{Run: id, Stream: stream})
 		if frames := here.Dropped().Intersect(sum.There); !frames.Empty() {
 			kept[stream] = frames
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/link"
@@ -98,7 +99,7 @@ func (a Archive) Has(key frame.Key) bool {
 
 // Expect has a pack get a loss record if no store has it, even if no store remembers it.
 func (a Archive) Expect(key frame.Key) {
-	a.watch.Change(func() { a.watch.View.Expect(key.Series(), frame.SetOf(key.N)) })
+	a.watch.Change(func(view *catalog.View) { view.Expect(key.Series(), frame.SetOf(key.N)) })
 }
 
 // Purged reports whether the stores know a run to be purged.

@@ -56,7 +56,5 @@ func (rs *Restorer) withOwnKeepers(m *clustermap.Map) *clustermap.Map {
 }
 
 func (rs *Restorer) unheard(n *cluster.Node) bool {
-	rs.watch.Lock()
-	defer rs.watch.Unlock()
-	return !rs.watch.View.Source(n).Up
+	return !rs.watch.Source(n).Up
 }

@@ -72,13 +72,11 @@ func (a Archive) PutBackup(ctx context.Context, b *results.Backup) error {
 // Enlist gives the stores that are not enlisted some marks, which it asks for only once it has seen those stores.
 func (a Archive) Enlist(ctx context.Context, marks func() results.Marks) {
 	boots := map[*cluster.Node]uint64{}
-	a.watch.Lock()
-	for _, s := range a.watch.View.Sources() {
+	for _, s := range a.watch.Sources() {
 		if s.Up && s.Gauges.Unenlisted && !s.Gauges.Diskless() {
 			boots[s.Node] = s.Boot()
 		}
 	}
-	a.watch.Unlock()
 	if len(boots) == 0 {
 		return
 	}

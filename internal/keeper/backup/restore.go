@@ -69,11 +69,9 @@ func (rs *Restorer) RestoreLedger(w http.ResponseWriter, r *http.Request, _ requ
 }
 
 func (rs *Restorer) runCopies() map[uint64]inventory.RunRecord {
-	rs.watch.Lock()
-	defer rs.watch.Unlock()
 	copies := map[uint64]inventory.RunRecord{}
-	for _, run := range rs.watch.View.Runs() {
-		copies[run] = rs.watch.View.RunCopy(run)
+	for _, run := range rs.watch.Runs() {
+		copies[run] = rs.watch.RunCopy(run)
 	}
 	return copies
 }
@@ -97,9 +95,8 @@ func (rs *Restorer) askKeepers(ctx context.Context, e *results.Evidence) error {
 // fetchBackups reads the backups of every store that is up.
 func (rs *Restorer) fetchBackups(ctx context.Context, e *results.Evidence) {
 	for _, store := range rs.Config.Select("", cluster.Store) {
-		rs.watch.Lock()
-		up, whole := rs.watch.View.Source(store).Up, len(rs.watch.View.Source(store).Gauges.DisksOut) == 0
-		rs.watch.Unlock()
+		source := rs.watch.Source(store)
+		up, whole := source.Up, len(source.Gauges.DisksOut) == 0
 		if up {
 			backups, enlisted, err := protocol.GetBackups(ctx, rs.Client, store)
 			e.Backups, up = append(e.Backups, backups...), err == nil

@@ -19,10 +19,8 @@ import (
 
 // eachHolder shows what each store has of every pass, but for those of purged runs.
 func (rs *Restorer) eachHolder(show func(frame.Series, catalog.Holder)) {
-	rs.watch.Lock()
-	defer rs.watch.Unlock()
-	view := rs.watch.View
-	for _, run := range view.Runs() {
+	for _, run := range rs.watch.Runs() {
+		view := rs.watch.Snapshot(run)
 		if view.RunCopy(run).Purged() {
 			continue
 		}

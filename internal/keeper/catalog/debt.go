@@ -45,6 +45,11 @@ func (d *Debt) Add(o Debt) {
 	}
 }
 
+// Empty reports whether nothing is owed, exposed or left on a machine that is leaving.
+func (d Debt) Empty() bool {
+	return d.Sites == [2]SiteDebt{} && d.Alone+d.Unreachable+d.Uncompared+len(d.Left) == 0
+}
+
 func (d *Debt) leave(name string, copies int) {
 	if d.Left == nil {
 		d.Left = map[string]int{}

@@ -74,9 +74,7 @@ func (p *Purger) Change(ctx context.Context, run uint64, by string, undeletes bo
 			return record, err
 		}
 		record.Deletion.Step++
-		p.watch.Lock()
-		record.Deletion.Conflicts = p.watch.View.Conflicts(run)
-		p.watch.Unlock()
+		record.Deletion.Conflicts = p.watch.Snapshot(run).Conflicts(run)
 		return p.watch.Begin(record), nil
 	})
 	if err == nil {
@@ -110,29 +108,19 @@ func (p *Purger) Follow(ctx context.Context) {
 	for queue := p.watch.NewQueue(); clock.Sleep(ctx, watch.ChoreEvery); {
 		deletions, guardians, reachable := p.inGrace(queue), p.db.Guardians(), p.db.Problem() == nil
 		var due []uint64
-		p.watch.Change(func() {
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			for _, run := range slices.Sorted(maps.Keys(deletions)) {
-				record, _ := p.watch.View.Run(run)
-				if record.Deletion.Step != deletions[run].Step {
-					continue // until the two agree, the view cannot tell which frames are late
-				}
-				g := p.graces[run]
-				if g.step != record.Deletion.Step {
-					g = grace{step: record.Deletion.Step}
-				} else if p.MayPurge(record, guardians) && reachable {
-					g.waited += watch.ChoreEvery
-				}
-				p.graces[run] = g
-				// Late frames suggest that the deletion was a mistake, so they keep it open to undoing.
-				over := reachable && g.waited >= p.Grace(record.Deletion, guardians)
-				if over && p.MayPurge(record, guardians) && len(p.watch.View.Late(run)) == 0 &&
-					p.hindrance(run, record.Deletion, false) == nil {
-					due = append(due, run)
-				}
+		for _, run := range slices.Sorted(maps.Keys(deletions)) {
+			view := p.watch.Snapshot(run)
+			record, _ := view.Run(run)
+			if record.Deletion.Step != deletions[run].Step {
+				continue // until the two agree, the view cannot tell which frames are late
 			}
-		})
+			counts := reachable && p.MayPurge(record, guardians)
+			over := p.countGrace(run, record.Deletion.Step, counts) >= p.Grace(record.Deletion, guardians)
+			// Late frames suggest that the deletion was a mistake, so they keep it open to undoing.
+			if over && counts && len(view.Late(run)) == 0 && p.hindrance(run, record.Deletion, false) == nil {
+				due = append(due, run)
+			}
+		}
 		for _, run := range due {
 			if d := deletions[run]; !p.restsOnArchives(d) {
 				p.purge(ctx, run, d)
@@ -141,6 +129,20 @@ func (p *Purger) Follow(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// countGrace adds one turn to the grace of a deletion's step, if the turn counts, and says how much has passed.
+func (p *Purger) countGrace(run uint64, step uint32, counts bool) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	g := p.graces[run]
+	if g.step != step {
+		g = grace{step: step}
+	} else if counts {
+		g.waited += watch.ChoreEvery
+	}
+	p.graces[run] = g
+	return g.waited
 }
 
 // inGrace picks a queue's deletions that can still be undone, and keeps their runs in it.
@@ -162,9 +164,7 @@ func (p *Purger) purge(ctx context.Context, run uint64, d inventory.Deletion) {
 		p.Log.Warn("cannot yet purge a run", "run", run, "error", err)
 		return
 	}
-	p.watch.Lock()
-	late := len(p.watch.View.Late(run)) > 0
-	p.watch.Unlock()
+	late := len(p.watch.Snapshot(run).Late(run)) > 0
 	if late || p.db.StoredRun(run).Deletion.Step != d.Step {
 		return
 	}

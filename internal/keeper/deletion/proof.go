@@ -64,21 +64,16 @@ func (p *Purger) restsOnArchives(d inventory.Deletion) bool {
 // Prove returns nil if a run in its grace may be purged now. It repeats the archives' check, which may take hours.
 // If it is forced, it waits for no silent machine.
 func (p *Purger) Prove(ctx context.Context, run uint64, d inventory.Deletion, force bool) error {
-	unhindered := func() error {
-		p.watch.Lock()
-		defer p.watch.Unlock()
-		return p.hindrance(run, d, force)
-	}
-	if err := unhindered(); err != nil || !p.restsOnArchives(d) {
+	if err := p.hindrance(run, d, force); err != nil || !p.restsOnArchives(d) {
 		return err
 	}
 	if err := p.CheckArchives(ctx, run); err != nil {
 		return err
 	}
-	return unhindered()
+	return p.hindrance(run, d, force)
 }
 
-// WhyNotPurged says what a purge will wait for, besides its grace, or is empty. It needs the view's lock.
+// WhyNotPurged says what a purge will wait for, besides its grace, or is empty.
 func (p *Purger) WhyNotPurged(run uint64, d inventory.Deletion) string {
 	if err := p.hindrance(run, d, false); err != nil {
 		return err.Error()
@@ -88,13 +83,14 @@ func (p *Purger) WhyNotPurged(run uint64, d inventory.Deletion) string {
 	return ""
 }
 
-// hindrance is the part of Prove that asks nobody. It needs the view's lock.
+// hindrance is the part of Prove that asks nobody.
 func (p *Purger) hindrance(run uint64, d inventory.Deletion, force bool) error {
 	if d.Purged { // only late frames are left, and they have no catalog
 		return nil
 	}
-	for _, name := range p.watch.View.Series(run, "") {
-		if unknown := unknownTo(d, name.Stream, p.watch.View.Summary(name)); !unknown.Empty() {
+	view := p.watch.Snapshot(run)
+	for _, name := range view.Series(run, "") {
+		if unknown := unknownTo(d, name.Stream, view.Summary(name)); !unknown.Empty() {
 			return fmt.Errorf("frames %.100s of %s are unknown: bring back the machine that may have them, or apply "+
 				"a cluster file without it. If the run was never ended, undelete it and end it", unknown, name.Stream)
 		}
@@ -103,7 +99,7 @@ func (p *Purger) hindrance(run uint64, d inventory.Deletion, force bool) error {
 		return fmt.Errorf("%s has been silent since before the run settled, and may have copies that the deletion "+
 			"has not seen: bring it back, apply a cluster file without it, or give --now and --force", store)
 	}
-	if machine, _ := p.watch.View.Awaited(run); machine != "" && !force {
+	if machine, _ := view.Awaited(run); machine != "" && !force {
 		return fmt.Errorf("%s has not answered since the run's end, and may have frames that the deletion has not "+
 			"seen: bring it back, apply a cluster file without it, or give --now and --force", machine)
 	}
@@ -125,7 +121,7 @@ func unknownTo(d inventory.Deletion, stream string, s *catalog.Summary) frame.Se
 	return unknown
 }
 
-// awaitedTape names an archive whose tape has yet to give the run back. It needs the view's lock.
+// awaitedTape names an archive whose tape has yet to give the run back.
 func (p *Purger) awaitedTape(run uint64, d inventory.Deletion) error {
 	config := p.Config.Now()
 	if f := SharedTapeOf(p.db, run, d); config.Archive.ProvesTape() && !f.Done {
@@ -135,7 +131,7 @@ func (p *Purger) awaitedTape(run uint64, d inventory.Deletion) error {
 		return fmt.Errorf("the tape at %s has yet to give back its bundles: %s", config.Archive.URL,
 			cmp.Or(f.Problem, "it is about to be asked"))
 	}
-	record, _ := p.watch.View.Run(run)
+	record := p.watch.RunRecord(run)
 	for _, site := range config.Sites {
 		streams := slices.Collect(maps.Values(record.Retention.Archived[site]))
 		if config.Retention.Archives[site].ProvesTape() && slices.ContainsFunc(streams, inventory.Archived.AwaitsTape) {
@@ -147,7 +143,7 @@ func (p *Purger) awaitedTape(run uint64, d inventory.Deletion) error {
 }
 
 // awaitedStore is a silent store whose copies of a run were never compared with the others. A purge could not name any
-// Twins among them, and they would come back as late frames. It needs the view's lock.
+// Twins among them, and they would come back as late frames.
 func (p *Purger) awaitedStore(run uint64) string {
 	for _, s := range p.uncompared(run) {
 		if !s.Up {
@@ -158,13 +154,16 @@ func (p *Purger) awaitedStore(run uint64) string {
 }
 
 // uncompared is all the stores until a run has settled and its twins are noted, and then those that were silent
-// at either time. It needs the view's lock.
+// at either time.
 func (p *Purger) uncompared(run uint64) (stores []*catalog.Source) {
-	record := p.watch.View.RunCopy(run)
+	record := p.watch.RunCopy(run)
+	p.mu.Lock()
+	unnoted := p.unnoted[run] // before the memo, which NoteTwins writes first
+	p.mu.Unlock()
 	unheard, _ := resultdb.Memo[[]string](p.db, unheardMemo(run))
 	unheard = slices.Concat(record.Unheard, unheard)
-	for _, s := range p.watch.View.Sources() {
-		if s.Role == cluster.Store && (!record.Settled || p.unnoted[run] || slices.Contains(unheard, s.Name)) {
+	for _, s := range p.watch.Sources() {
+		if s.Role == cluster.Store && (!record.Settled || unnoted || slices.Contains(unheard, s.Name)) {
 			stores = append(stores, s)
 		}
 	}

@@ -21,11 +21,9 @@ type Purger struct {
 	// CheckArchives repeats the check that a run passed when it was deleted.
 	CheckArchives func(ctx context.Context, run uint64) error
 
-	// unnoted is the runs that were seen unsettled, and whose twins NoteTwins has yet to note. It needs the view's
-	// lock.
-	unnoted map[uint64]bool
-
-	mu       sync.Mutex // may be taken under the view's lock
+	mu sync.Mutex
+	// unnoted is the runs that were seen unsettled, and whose twins NoteTwins has yet to note.
+	unnoted  map[uint64]bool
 	graces   map[uint64]grace
 	checking map[uint64]bool // the runs whose check is under way
 }

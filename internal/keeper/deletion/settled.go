@@ -26,14 +26,15 @@ func (p *Purger) NoteTwins(ctx context.Context) {
 	for queue := p.watch.NewQueue(); clock.Tick(ctx, watch.ChoreEvery); {
 		var settled []uint64
 		for _, run := range queue.Take() {
-			p.watch.Lock()
-			if _, version := p.watch.View.Run(run); version != 0 && !p.watch.View.RunCopy(run).Settled {
+			view := p.watch.Snapshot(run)
+			p.mu.Lock()
+			if _, version := view.Run(run); version != 0 && !view.RunCopy(run).Settled {
 				p.unnoted[run] = true
 			} else if p.unnoted[run] {
 				settled = append(settled, run)
 				queue.Again(run)
 			}
-			p.watch.Unlock()
+			p.mu.Unlock()
 		}
 		for _, run := range settled {
 			if p.db.Problem() != nil {
@@ -49,9 +50,9 @@ func (p *Purger) NoteTwins(ctx context.Context) {
 				}
 				p.Log.Info("noted the frames that were taken twice", "run", run)
 			}
-			p.watch.Lock()
+			p.mu.Lock()
 			delete(p.unnoted, run)
-			p.watch.Unlock()
+			p.mu.Unlock()
 		}
 	}
 }

@@ -22,11 +22,9 @@ func (p *Purger) Twins(ctx context.Context, run uint64, d inventory.Deletion) (t
 	ctx, cancel := context.WithTimeout(ctx, Wait)
 	defer cancel()
 	var missed, stores []*cluster.Node
-	p.watch.Lock()
 	for _, s := range p.uncompared(run) {
 		missed = append(missed, s.Node)
 	}
-	p.watch.Unlock()
 	surveys, _ := watch.AskAll(ctx, p.Client, protocol.Survey, p.upStores(), run)
 	unseen := map[string]frame.Set{}
 	for _, survey := range surveys {

@@ -8,7 +8,7 @@ import (
 )
 
 // SilentFor is for how long a buffer or a store has not answered. If this keeper has never heard it, the silence may be
-// older than the keeper, and its neighbours' figures count too. The caller holds the view's lock.
+// older than the keeper, and its neighbours' figures count too.
 func (c *Counter) SilentFor(s *catalog.Source) time.Duration {
 	own := min(time.Since(s.Asked), time.Since(c.watch.Awake()))
 	if since, told := c.Latest().sourcesSilentSince[s.Name]; told && s.Asked.IsZero() {
@@ -19,10 +19,8 @@ func (c *Counter) SilentFor(s *catalog.Source) time.Duration {
 
 // silences is SilentFor of every buffer and store that does not answer.
 func (c *Counter) silences() map[string]time.Duration {
-	c.watch.Lock()
-	defer c.watch.Unlock()
 	silences := map[string]time.Duration{}
-	for _, s := range c.watch.View.Sources() {
+	for _, s := range c.watch.Sources() {
 		if !s.Up {
 			silences[s.Name] = c.SilentFor(s)
 		}

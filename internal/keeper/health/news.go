@@ -1,6 +1,7 @@
 package health
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -9,24 +10,31 @@ import (
 // Runs enter and leave the samples, so no sum over them shows that something has just happened.
 // Each run or stream is compared with its own last count.
 
-// A tally has one count for each run of the latest sample.
+// A tally has the latest count of each run.
 type tally map[uint64]int
 
 // risen takes in the next sample's runs, and picks those whose count has risen. Nothing in the first sample is news.
-// Nor is the count of a run that is older than the newest in the last sample, and has only now been heard of.
+// Nor is the count of a run that is older than the newest in the earlier samples, and has only now been heard of.
 func (t *tally) risen(runs []client.Run, count func(client.Run) int) (risen []client.Run) {
-	before, now := *t, make(tally, len(runs))
-	var newest uint64
-	for run := range before {
-		newest = max(newest, run)
+	first := *t == nil
+	if first {
+		*t = tally{}
 	}
+	var unknown []client.Run
 	for _, r := range runs {
-		now[r.Run] = count(r)
-		if was, known := before[r.Run]; before != nil && now[r.Run] > was && (known || r.Run > newest) {
+		if was, known := (*t)[r.Run]; known && count(r) > was {
 			risen = append(risen, r)
+		} else if !known && !first && count(r) > 0 {
+			unknown = append(unknown, r)
 		}
 	}
-	*t = now
+	if len(unknown) > 0 {
+		newest := slices.Max(append(slices.Collect(maps.Keys(*t)), 0))
+		risen = append(risen, slices.DeleteFunc(unknown, func(r client.Run) bool { return r.Run < newest })...)
+	}
+	for _, r := range runs {
+		(*t)[r.Run] = count(r)
+	}
 	return risen
 }
 

@@ -8,6 +8,7 @@ import (
 	"path"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -37,9 +38,7 @@ func (a *API) checkSummary(r *http.Request, t request.Target) error {
 // checkCatalog asks nobody unless the reader wants it to. A catalog has its as_of, and monitors ask for it many times a
 // second.
 func (a *API) checkCatalog(r *http.Request, t request.Target) error {
-	a.watch.Lock()
-	buffer := a.watch.View.MayHaveForgotten(t.Run)
-	a.watch.Unlock()
+	buffer := watch.Read(a.watch, func(view *catalog.View) string { return view.MayHaveForgotten(t.Run) })
 	if buffer != "" {
 		return fmt.Errorf(
 			"its site's stores have restarted, and %s, which knows what was saved, has not answered",

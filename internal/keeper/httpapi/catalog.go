@@ -11,6 +11,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -107,9 +108,9 @@ func (a *API) catalogSnapshot(run uint64) *catalogSnapshot {
 
 // encodeCatalog encodes a run's catalog as it is now, unless the last encoding will do.
 func (a *API) encodeCatalog(run uint64, last encodedCatalog) (e encodedCatalog, err error) {
-	a.watch.Lock()
-	view, asOf := a.watch.View.Snapshot(run), a.watch.View.AsOf(run)
-	a.watch.Unlock()
+	var view *catalog.Facts
+	var asOf time.Time
+	a.watch.Inspect(func(v *catalog.View) { view, asOf = v.Snapshot(run), v.AsOf(run) })
 	record, version := view.Run(run)
 	if version == last.version && time.Since(last.made) < maxSnapshotAge {
 		return last, nil

@@ -10,6 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/annex"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/locate"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
@@ -91,9 +92,7 @@ func (a *API) checkStream(t request.Target) error {
 	if slices.Contains(a.watch.StreamsOf(t.Run), t.Stream) || slices.Contains(a.Config.Streams(), t.Stream) {
 		return nil
 	}
-	a.watch.Lock()
-	defer a.watch.Unlock()
-	if a.watch.View.MayLackMachines() {
+	if watch.Read(a.watch, (*catalog.View).MayLackMachines) {
 		return wire.Errorf(http.StatusServiceUnavailable, "this keeper's map is old, and has no stream %s", t.Stream)
 	}
 	return wire.Errorf(http.StatusNotFound, "run %d has no stream %s", t.Run, t.Stream)

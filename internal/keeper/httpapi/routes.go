@@ -144,9 +144,7 @@ func (a *API) refuseDeleted(r *http.Request, t request.Target) error {
 // vouched guards an answer that says which of a run's frames are saved.
 func (a *API) vouched(answer request.Handler) request.Handler {
 	return func(w http.ResponseWriter, r *http.Request, t request.Target) error {
-		a.watch.Lock()
-		vouches := a.watch.View.Vouches(t.Run)
-		a.watch.Unlock()
+		vouches := watch.Read(a.watch, func(view *catalog.View) bool { return view.Vouches(t.Run) })
 		if !vouches {
 			return wire.Errorf(http.StatusServiceUnavailable,
 				"this site's disks may be empty or old, and the machines that have run %d's records have not "+

@@ -71,10 +71,10 @@ func (c *chain) take(run uint64, n uint32, without string) {
 }
 
 func (c *chain) end(run uint64, spans uint32) {
-	ended := c.watch.View.RunCopy(run).WithEnd(spans * chainSpan)
+	ended := c.watch.ViewForListeners().RunCopy(run).WithEnd(spans * chainSpan)
 	ended.Opened, ended.Streams = 1, []string{"s"}
 	ended.Version.Revision++
-	c.watch.View.MergeRun(run, ended)
+	c.watch.ViewForListeners().MergeRun(run, ended)
 }
 
 // A counting context counts results that are looked up, since each look-up asks once whether it has ended.
@@ -166,7 +166,8 @@ func TestNeitherMemoryNorAProofOutlivesItsPremises(t *testing.T) {
 			entry := inventory.Entry{Series: frame.Series{Run: 2, Stream: "s"}}
 			entry.Holding.Marked[frame.Primary] = frame.SetOf(0)
 			update := inventory.Update{Boot: 1, Entries: []inventory.Entry{entry}}
-			c.watch.View.Hear(time.Now(), c.watch.View.Source(c.Config.Node("store")), update)
+			view := c.watch.ViewForListeners()
+			view.Hear(time.Now(), view.Source(c.Config.Node("store")), update)
 		},
 		"a corrected end": func(c *chain) { c.end(2, 1) },
 		"a distrust": func(c *chain) {

@@ -57,12 +57,12 @@ func keeperWithResults(t *testing.T) *Judge {
 
 	entry := inventory.Entry{Series: frame.Series{Run: 1, Stream: "s"}}
 	entry.Holding.Marked[frame.Primary] = frame.Span(0, 2)
-	j.watch.View.Hear(
+	j.watch.ViewForListeners().Hear(
 		time.Now(),
-		j.watch.View.Source(config.Node("store")),
+		j.watch.ViewForListeners().Source(config.Node("store")),
 		inventory.Update{Boot: 1, Entries: []inventory.Entry{entry}},
 	)
-	j.watch.View.MergeRun(1, inventory.RunRecord{Opened: 1, Streams: []string{"s"}}.WithEnd(2))
+	j.watch.ViewForListeners().MergeRun(1, inventory.RunRecord{Opened: 1, Streams: []string{"s"}}.WithEnd(2))
 	return j
 }
 

@@ -24,9 +24,8 @@ func (l *Locator) denied(ctx context.Context, key frame.Key, news func(protocol.
 	defer cancel()
 	neverCame := standby == nil
 	deniers := func() (stores, buffers []*catalog.Source, known bool) {
-		l.watch.Lock()
-		defer l.watch.Unlock()
-		return l.watch.View.Deniers(key.Series(), neverCame)
+		l.watch.Inspect(func(view *catalog.View) { stores, buffers, known = view.Deniers(key.Series(), neverCame) })
+		return stores, buffers, known
 	}
 	deny := func(machines []*catalog.Source) bool {
 		req := protocol.StatRequest{Key: key}
@@ -37,9 +36,8 @@ func (l *Locator) denied(ctx context.Context, key frame.Key, news func(protocol.
 			}
 			neverCame = neverCame && answer.Value.NeverCame
 		}
-		l.watch.Lock()
-		defer l.watch.Unlock()
-		return len(silent) == 0 && !slices.ContainsFunc(machines, hasUnreadDisk)
+		anyUnread := func(*catalog.View) bool { return slices.ContainsFunc(machines, hasUnreadDisk) }
+		return len(silent) == 0 && !watch.Read(l.watch, anyUnread)
 	}
 	_, asked, known := deniers()
 	others := slices.DeleteFunc(slices.Clone(asked), func(b *catalog.Source) bool { return b == standby })
@@ -61,18 +59,14 @@ func (l *Locator) denied(ctx context.Context, key frame.Key, news func(protocol.
 // reports false if those leave open that the standby has a frame.
 func (l *Locator) silentStandby(ctx context.Context, key frame.Key) (standby *catalog.Source, lacks bool) {
 	asked := time.Now()
-	l.watch.Lock()
-	standby = l.watch.View.SpokenFor(key.Series())
-	l.watch.Unlock()
+	l.watch.Inspect(func(view *catalog.View) { standby = view.SpokenFor(key.Series()) })
 	if standby == nil {
 		return nil, true
 	}
 	ctx, cancel := context.WithTimeout(ctx, watch.CatchUpWait)
 	defer cancel()
 	for {
-		l.watch.Lock()
-		upTo := l.watch.View.LackedUpTo(time.Now(), standby, key)
-		l.watch.Unlock()
+		upTo := watch.Read(l.watch, func(v *catalog.View) time.Time { return v.LackedUpTo(time.Now(), standby, key) })
 		if upTo.IsZero() || upTo.After(asked) || !clock.Sleep(ctx, watch.Tick) {
 			return standby, upTo.After(asked)
 		}
@@ -81,7 +75,7 @@ func (l *Locator) silentStandby(ctx context.Context, key frame.Key) (standby *ca
 
 func (l *Locator) allStores() []*catalog.Source {
 	isBuffer := func(s *catalog.Source) bool { return s.Role == cluster.Buffer }
-	return slices.DeleteFunc(slices.Clone(l.watch.View.Sources()), isBuffer)
+	return slices.DeleteFunc(l.watch.Sources(), isBuffer)
 }
 
 func hasUnreadDisk(s *catalog.Source) bool { return s.Gauges.Unread }

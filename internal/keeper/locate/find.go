@@ -15,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
@@ -41,11 +42,9 @@ func (l *Locator) LocateFile(r *http.Request, file frame.Key) (Copy, error) {
 		stores = append(stores, l.Config.Select(site, cluster.Store)...)
 	}
 	copies, silent := l.search(r.Context(), protocol.StatRequest{Key: file, Reader: wire.Bearer(r)}, stores)
-	l.watch.Lock()
-	if silent == nil && l.watch.View.MayLackMachines() {
+	if silent == nil && watch.Read(l.watch, (*catalog.View).MayLackMachines) {
 		silent = errors.New("this keeper's cluster file lacks machines that have been added")
 	}
-	l.watch.Unlock()
 	switch {
 	case len(copies) > 0:
 		return copies[0], nil

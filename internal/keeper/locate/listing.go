@@ -9,6 +9,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -165,9 +166,7 @@ func (l *Locator) unlisted(name frame.Series, absent frame.Set) error {
 
 // unheardOf is the error of a listing of both sites that may leave out frames which this keeper cannot know of.
 func (l *Locator) unheardOf(name frame.Series) error {
-	l.watch.Lock()
-	defer l.watch.Unlock()
-	if !l.watch.View.MayLackFrames(name) {
+	if !watch.Read(l.watch, func(view *catalog.View) bool { return view.MayLackFrames(name) }) {
 		return nil
 	}
 	return wire.Errorf(http.StatusServiceUnavailable, "the listing may be short: a site is silent, and a buffer of "+

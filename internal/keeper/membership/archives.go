@@ -46,10 +46,5 @@ func (m *Manager) hasEvicted(site string) bool {
 	if slices.ContainsFunc(m.db.StoredRuns(), func(r results.StoredRun) bool { return evicts(r.RunRecord) }) {
 		return true
 	}
-	m.watch.Lock()
-	defer m.watch.Unlock()
-	return slices.ContainsFunc(m.watch.View.Runs(), func(id uint64) bool {
-		record, _ := m.watch.View.Run(id)
-		return evicts(record)
-	})
+	return slices.ContainsFunc(m.watch.Runs(), func(id uint64) bool { return evicts(m.watch.RunRecord(id)) })
 }

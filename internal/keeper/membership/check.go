@@ -38,17 +38,17 @@ func (m *Manager) check(ctx context.Context, c change) error {
 
 func (m *Manager) checkRemovals(nodes []*cluster.Node, began time.Time, givenUp func(*catalog.Source) bool) error {
 	var problems []error
-	m.watch.Lock()
-	defer m.watch.Unlock()
-	for _, n := range nodes {
-		if n.Role == cluster.Store || n.Role == cluster.Buffer {
-			source := m.watch.View.Source(n)
-			// A draining store refuses new copies. A buffer takes frames until it has heard that it is closed.
-			fresh := source.Asked.After(began) && source.Map.Serial >= m.Config.Now().Origin().Serial
-			drained := m.watch.View.Drained(source) && (n.Role == cluster.Store || fresh)
-			problems = append(problems, checkRemoval(source, drained, givenUp(source)))
+	m.watch.Inspect(func(view *catalog.View) {
+		for _, n := range nodes {
+			if n.Role == cluster.Store || n.Role == cluster.Buffer {
+				source := view.Source(n)
+				// A draining store refuses new copies. A buffer takes frames until it has heard that it is closed.
+				fresh := source.Asked.After(began) && source.Map.Serial >= m.Config.Now().Origin().Serial
+				drained := view.Drained(source) && (n.Role == cluster.Store || fresh)
+				problems = append(problems, checkRemoval(source, drained, givenUp(source)))
+			}
 		}
-	}
+	})
 	return errors.Join(problems...)
 }
 

@@ -101,10 +101,8 @@ func (m *Manager) reconcile(ctx context.Context) (stored, error) {
 
 // inUse reports whether buffers or stores in two locations go by a map.
 func (m *Manager) inUse(by *clustermap.Map) bool {
-	m.watch.Lock()
-	defer m.watch.Unlock()
 	locations := map[string]bool{}
-	for _, s := range m.watch.View.Sources() {
+	for _, s := range m.watch.Sources() {
 		if s.Map.Serial == by.Serial {
 			locations[s.Location] = true
 		}

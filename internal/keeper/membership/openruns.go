@@ -39,19 +39,16 @@ func (m *Manager) checkOpenRuns(next *cluster.Config, givenUp []string) error {
 }
 
 func (m *Manager) openRuns() []uint64 {
-	m.watch.Lock()
-	defer m.watch.Unlock()
-	return slices.DeleteFunc(m.watch.View.Runs(), func(run uint64) bool {
-		record, _ := m.watch.View.Run(run)
+	return slices.DeleteFunc(m.watch.Runs(), func(run uint64) bool {
+		record := m.watch.RunRecord(run)
 		return record.Ended || record.Deleted()
 	})
 }
 
 // uses reports whether a stream has sent a run frames. One that goes with its buffer may not have been able to yet.
 func (m *Manager) uses(run uint64, stream string, withItsBuffer bool) bool {
-	m.watch.Lock()
-	defer m.watch.Unlock()
-	record, _ := m.watch.View.Run(run)
+	view := m.watch.Snapshot(run)
+	record, _ := view.Run(run)
 	return withItsBuffer && !record.Joins(stream) ||
-		!m.watch.View.Record(frame.Series{Run: run, Stream: stream}).Seen.Empty()
+		!view.Record(frame.Series{Run: run, Stream: stream}).Seen.Empty()
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clustermap"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 )
 
 // The first keeper to reach a ledger with no map makes its own file the first. Later, a keeper that starts with another
@@ -89,9 +90,7 @@ func (m *Manager) proposes(current stored) bool {
 // checkOwnFile says why the keeper's file may not follow the current map.
 func (m *Manager) checkOwnFile(ctx context.Context, current stored) error {
 	if current.Epoch == 0 {
-		m.watch.Lock()
-		defer m.watch.Unlock()
-		if s := m.watch.View.Outdated(); s != nil {
+		if s := watch.Read(m.watch, (*catalog.View).Outdated); s != nil {
 			return errors.New("the ledger has no map, but " + s.Name + " has one, which may be newer than the file")
 		}
 		return nil

@@ -73,9 +73,7 @@ func (m *Manager) premises(c change) []func() error {
 
 // toClose lists the buffers that a file removes, unless they are silent, and so have been given up.
 func (m *Manager) toClose(next *cluster.Config) (buffers []*cluster.Node) {
-	m.watch.Lock()
-	defer m.watch.Unlock()
-	for _, s := range m.watch.View.Sources() {
+	for _, s := range m.watch.Sources() {
 		if s.Role == cluster.Buffer && s.Up && !next.Lists(s.Node) {
 			buffers = append(buffers, s.Node)
 		}

@@ -3,9 +3,11 @@ package monitor
 import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 )
 
-// mapStatus says which map the keeper goes by. The caller holds the view's lock.
+// mapStatus says which map the keeper goes by.
 func (mo *Monitor) mapStatus() client.MapStatus {
 	current, _ := mo.Maps.Current()
 	status := client.MapStatus{Epoch: current.Epoch, Refusal: mo.FileRefusal(), Missigned: mo.Maps.Missigned()}
@@ -18,7 +20,7 @@ func (mo *Monitor) mapStatus() client.MapStatus {
 	if status.Refusal == "" && file != nil && !mo.Maps.OwnSettings().SameMembers(file) {
 		status.Refusal = "the map lists other ledger members, until the file is applied"
 	}
-	if s := mo.watch.View.Outdated(); s != nil {
+	if s := watch.Read(mo.watch, (*catalog.View).Outdated); s != nil {
 		status.Behind = s.Name
 	}
 	return status

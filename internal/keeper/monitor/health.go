@@ -34,6 +34,7 @@ type healthState struct {
 	upheavals uint64        // the view's, when it was judged
 	lossLog   rate.Sometimes
 	backlogs  []*backlog
+	changed   *watch.Queue // the runs since the last sample
 }
 
 // checkHealth keeps the history going while nobody asks.
@@ -52,9 +53,7 @@ func (mo *Monitor) judged() client.Status {
 	c := &mo.healthState
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	mo.watch.Lock()
-	upheavals := mo.watch.View.Upheavals()
-	mo.watch.Unlock()
+	upheavals := watch.Read(mo.watch, (*catalog.View).Upheavals)
 	if time.Since(c.at) >= health.Every || upheavals != c.upheavals {
 		sample := mo.sample()
 		if c.at.IsZero() {
@@ -71,12 +70,11 @@ func (mo *Monitor) judged() client.Status {
 }
 
 func (mo *Monitor) sample() health.Sample {
-	runs, debt := mo.progress.Summaries(), mo.debt()
-	s := health.Sample{Status: mo.statusOf(runs, debt), Debt: debt, Runs: append(runs, mo.progress.DeletedRuns()...)}
+	found, changed := mo.survey(), mo.progress.SummariesOf(mo.healthState.changed.Take())
+	s := health.Sample{Status: mo.statusOf(found), Debt: found.debt, Runs: changed}
 	s.Revoked, s.Strains = mo.Gossip.ShutOut(), map[string]strain.Figures{}
-	mo.watch.Lock()
-	s.OnStandby, s.NoBuffer = mo.watch.View.OnStandby(), mo.watch.View.NoBuffer()
-	for _, source := range mo.watch.View.Sources() {
+	mo.watch.Inspect(func(view *catalog.View) { s.OnStandby, s.NoBuffer = view.OnStandby(), view.NoBuffer() })
+	for _, source := range mo.watch.Sources() {
 		if source.Up {
 			s.Strains[source.Name] = source.Gauges.Strain
 			s.RoomWait = max(s.RoomWait, source.Gauges.RoomWait)
@@ -85,7 +83,6 @@ func (mo *Monitor) sample() health.Sample {
 			s.FullDisks = append(s.FullDisks, source.Name)
 		}
 	}
-	mo.watch.Unlock()
 	for i, run := range s.Status.Runs {
 		// With a store away, every run that it has a part of is in the status, for its debt alone.
 		if i < recentRuns || !run.Settled ||
@@ -105,21 +102,20 @@ func (mo *Monitor) sample() health.Sample {
 
 func (mo *Monitor) sampleRun(run uint64, onStandby map[string]string) (streams []health.Stream) {
 	awaited := mo.db.Loaded() && !mo.db.Control(run, frame.Prompt).Cancelled
-	mo.watch.Lock()
-	defer mo.watch.Unlock()
-	opening, _ := mo.watch.View.Run(run)
-	silentBuffers := slices.DeleteFunc(slices.Clone(mo.watch.View.Sources()), func(s *catalog.Source) bool {
+	view := mo.watch.Snapshot(run)
+	opening, _ := view.Run(run)
+	silentBuffers := slices.DeleteFunc(mo.watch.Sources(), func(s *catalog.Source) bool {
 		return s.Up || s.Role != cluster.Buffer
 	})
-	for _, name := range mo.watch.View.Series(run, "") {
-		summary, record := mo.watch.View.Summary(name), mo.watch.View.Record(name)
+	for _, name := range view.Series(run, "") {
+		summary, record := view.Summary(name), view.Record(name)
 		s := health.Stream{
 			Series: name, Known: summary.Known, Period: opening.Period,
 			Unsaved:   summary.Expected().Minus(summary.Saved).Minus(summary.Lost),
 			Throttled: record.Refused().Len(),
 		}
-		s.Ahead = summary.Known - mo.watch.View.InStep(name)
-		s.Finished = mo.watch.View.Owed(run)(name.Stream).End() <= summary.Known
+		s.Ahead = summary.Known - view.InStep(name)
+		s.Finished = view.Owed(run)(name.Stream).End() <= summary.Known
 		s.Unheard = onStandby[name.Stream] == "" && slices.ContainsFunc(silentBuffers, func(b *catalog.Source) bool {
 			return slices.Contains(b.Now().Streams, name.Stream)
 		})

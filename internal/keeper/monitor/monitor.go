@@ -37,6 +37,9 @@ type Monitor struct {
 
 	healthState healthState
 
+	surveying chan struct{} // a semaphore, for toSurvey
+	toSurvey  *watch.Queue
+
 	membersMu sync.Mutex
 	members   []client.LedgerMember // as each was when last asked
 }
@@ -49,8 +52,10 @@ func New(
 	mo := &Monitor{
 		Node: watcher.Node, watch: watcher, db: db,
 		locator: locator, tasks: board, farm: workers, upkeep: upkeeper, progress: tracker,
+		surveying: make(chan struct{}, 1), toSurvey: watcher.NewQueue(),
 	}
 	mo.healthState.monitor, mo.healthState.lossLog.Interval = health.New(mo.Config.Now()), watch.ComplainEvery
+	mo.healthState.changed = watcher.NewQueue()
 	prometheus.WrapRegistererWithPrefix("butterfly_keeper_", mo.Metrics).MustRegister(judgement{mo})
 	return mo
 }

@@ -37,7 +37,7 @@ func TestARestartedKeeperRaisesTheAlarmForALongThrottling(t *testing.T) {
 			}
 			update := buffer.Since(0)
 			update.Boot = 1
-			mo.watch.View.Hear(time.Now(), mo.watch.View.Sources()[0], update)
+			mo.watch.ViewForListeners().Hear(time.Now(), mo.watch.ViewForListeners().Sources()[0], update)
 			runs := []client.Run{{Run: 1, Known: int(refused), Lost: int(refused)}}
 			config := cluster.Defaults()
 			config.Sites = mo.Config.Sites

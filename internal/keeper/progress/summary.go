@@ -93,9 +93,7 @@ func (tr *Tracker) Summary(id uint64) (client.Run, error) {
 // noteGrace says for how long a deleted run can be undeleted, and what its purge waits for.
 func (tr *Tracker) noteGrace(run *client.Run) {
 	id := run.Run
-	tr.watch.Lock()
-	defer tr.watch.Unlock()
-	record, _ := tr.watch.View.Run(id)
+	record := tr.watch.RunRecord(id)
 	if record.Deletion.InGrace {
 		run.GraceSeconds = tr.purger.GraceLeft(id, record.Deletion).Seconds()
 		if site := tr.purger.LackingArchive(record); site != "" {
@@ -191,12 +189,6 @@ func (tr *Tracker) sumUp(view *catalog.Facts, id uint64) *client.Run {
 		}
 	}
 	return run
-}
-
-// DeletedRuns sums up every run that is deleted.
-func (tr *Tracker) DeletedRuns() []client.Run {
-	kept := func(id uint64) bool { return !tr.watch.RunRecord(id).Deleted() }
-	return tr.SummariesOf(slices.DeleteFunc(tr.watch.Runs(), kept))
 }
 
 func (tr *Tracker) sumUpArchives(run *client.Run, record inventory.RunRecord) {

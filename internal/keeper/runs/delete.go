@@ -15,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/deletion"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
@@ -208,12 +209,14 @@ func (m *Manager) deletable(
 
 // checkDeletion refuses to delete a run that is unfinished, unless forced, and one that is receiving frames even then.
 func (m *Manager) checkDeletion(run client.Run, force bool) error {
-	m.watch.Lock()
-	view, now := m.watch.View, time.Now()
-	receiving, unsure := view.Receiving(run.Run, now), view.UnsureFor(run.Run, now)
-	filling := view.Filling(run.Run, now) && run.Lost > 0
-	awaited := awaitsFrames(run, view.Longest(run.Run), force)
-	m.watch.Unlock()
+	var receiving, filling bool
+	var unsure time.Duration
+	m.watch.Inspect(func(view *catalog.View) {
+		now := time.Now()
+		receiving, unsure = view.Receiving(run.Run, now), view.UnsureFor(run.Run, now)
+		filling = view.Filling(run.Run, now) && run.Lost > 0
+	})
+	awaited := awaitsFrames(run, m.watch.Snapshot(run.Run).Longest(run.Run), force)
 	switch {
 	case receiving && !run.Ended:
 		return wire.Errorf(http.StatusConflict, "run %d is open, and is receiving frames", run.Run)
@@ -282,9 +285,8 @@ func (m *Manager) survey(ctx context.Context, run uint64) (seen []inventory.Exte
 
 // checkNothingUnseen refuses a deletion that could take bytes which it has not seen.
 func (m *Manager) checkNothingUnseen(run uint64, frames []inventory.Extent, force bool) error {
-	m.watch.Lock()
-	defer m.watch.Unlock()
-	if err := m.watch.View.CheckNoNamesakes(frames, force); err != nil {
+	err := watch.Read(m.watch, func(view *catalog.View) error { return view.CheckNoNamesakes(frames, force) })
+	if err != nil {
 		return wire.Errorf(http.StatusConflict,
 			"run %d has frames from an earlier version, which cannot be told from others of their names, and %w",
 			run, err)

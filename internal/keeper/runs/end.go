@@ -7,6 +7,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -117,15 +118,14 @@ func (m *Manager) lossesWouldReturn(run uint64, next inventory.RunRecord) bool {
 // One that is too long may be right, since the last frames may be lost, late or out of this
 // site's hearing, so it is refused only to a client that has asked for the check.
 func (m *Manager) checkEnd(run uint64, record inventory.RunRecord, end client.RunEnd) error {
-	m.watch.Lock()
-	_, version := m.watch.View.Run(run)
-	longest, noRoom := m.watch.View.Longest(run), m.watch.View.CheckRoomToBegin()
-	stream, least := m.watch.View.LongestUnbounded(run)
+	view := m.watch.Snapshot(run)
+	_, version := view.Run(run)
+	longest, noRoom := view.Longest(run), watch.Read(m.watch, (*catalog.View).CheckRoomToBegin)
+	stream, least := view.LongestUnbounded(run)
 	goesByEnd := slices.ContainsFunc(
-		m.watch.View.Streams(run),
+		view.Streams(run),
 		func(s string) bool { return record.Bounds[s].To == nil },
 	)
-	m.watch.Unlock()
 	switch {
 	case record.Sequence == 0 && noRoom != nil:
 		return wire.Errorf(http.StatusConflict, "run %d was not ended, since %w", run, noRoom)

@@ -10,6 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -96,9 +97,8 @@ func checkNotLate(w http.ResponseWriter, r *http.Request, stated inventory.Bound
 func (m *Manager) nextBounds(
 	record inventory.RunRecord, name frame.Series, asked client.Extent, corrects bool,
 ) (none inventory.Bounds, _ error) {
-	m.watch.Lock()
-	defer m.watch.Unlock()
-	if err := m.watch.View.CheckRoomToBegin(); record.Sequence == 0 && err != nil {
+	view := m.watch.Snapshot(name.Run)
+	if err := watch.Read(m.watch, (*catalog.View).CheckRoomToBegin); record.Sequence == 0 && err != nil {
 		return none, wire.Errorf(http.StatusConflict, "run %d was not begun, since %w", name.Run, err)
 	}
 	stated := record.Bounds[name.Stream]
@@ -113,7 +113,7 @@ func (m *Manager) nextBounds(
 	}
 	if asked.Force {
 		bare := inventory.RunRecord{Bounds: map[string]inventory.Bounds{name.Stream: next}}.Extent(name.Stream, nil)
-		next.Strays = m.watch.View.Offered(name).Minus(frame.Span(bare.From, bare.To))
+		next.Strays = view.Offered(name).Minus(frame.Span(bare.From, bare.To))
 		if len(next.Strays) > client.MaxRanges {
 			return none, wire.Errorf(http.StatusConflict, "%s has over %d ranges of frames outside that extent",
 				name, client.MaxRanges)

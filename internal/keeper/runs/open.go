@@ -13,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/passes"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
@@ -123,9 +124,7 @@ func (m *Manager) open(record inventory.RunRecord, o opening) (inventory.RunReco
 		return record, m.checkSameOpening(record, o)
 	}
 	record = m.watch.Begin(record).WithOpening(o.RunRequest)
-	m.watch.Lock()
-	defer m.watch.Unlock()
-	if err := m.watch.View.CheckRoomToOpen(record); err != nil {
+	if err := watch.Read(m.watch, func(v *catalog.View) error { return v.CheckRoomToOpen(record) }); err != nil {
 		return record, wire.Errorf(http.StatusConflict, "run %d was not opened, since %w", run, err)
 	}
 	return record, nil

@@ -33,13 +33,9 @@ func (m *Manager) GetRuns(w http.ResponseWriter, r *http.Request, _ request.Targ
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
-	m.watch.Lock()
-	m.watch.HearResults()
-	ids := slices.DeleteFunc(m.watch.View.Runs(), func(id uint64) bool {
-		record, _ := m.watch.View.Run(id)
-		return !wanted.lets(id, record)
+	ids := slices.DeleteFunc(m.watch.RunsWithResults(), func(id uint64) bool {
+		return !wanted.lets(id, m.watch.RunRecord(id))
 	})
-	m.watch.Unlock()
 	slices.Reverse(ids)
 	runs := m.progress.SummariesOf(ids)
 	if request.WithoutPasses(r) {

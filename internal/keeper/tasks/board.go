@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/leasing"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
@@ -35,6 +36,7 @@ type Board struct {
 	parts   atomic.Pointer[map[string]float32] // by owner
 
 	// These change in the same step as the view, so the view's lock guards them.
+	view         *catalog.View
 	unposted     map[frame.Series]struct{} // see post
 	postAfter    time.Time
 	changedRuns  map[uint64]struct{}        // see PostTasks
@@ -51,7 +53,7 @@ type Board struct {
 func New(watcher *watch.Watcher, db *resultdb.DB, judge *lineage.Judge) (*Board, error) {
 	b := &Board{
 		Node: watcher.Node, watch: watcher, db: db,
-		lineage: judge,
+		lineage: judge, view: watcher.ViewForListeners(),
 		mailbox: newMailbox(), unposted: map[frame.Series]struct{}{}, deciding: map[frame.Series]bool{},
 		changedRuns: map[uint64]struct{}{}, unknown: map[frame.Series]task.Wait{}, overdueIn: map[uint64]int{},
 	}
@@ -95,7 +97,7 @@ func (b *Board) ViewChanged(names []frame.Series) (announce func()) {
 		}
 	}
 	// Tasks that were ready to do without frames must not outlast those frames' loss records, even by a tick.
-	corrected := b.watch.View.Corrected()
+	corrected := b.view.Corrected()
 	for _, run := range corrected {
 		b.RunChanged(run)
 	}

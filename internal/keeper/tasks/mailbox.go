@@ -50,11 +50,11 @@ func (b *Board) post() (news []frame.Series) {
 		return nil
 	}
 	for name := range b.unposted {
-		if record, _ := b.watch.View.Run(name.Run); b.mailbox.postRun(name.Run, record) {
+		if record, _ := b.view.Run(name.Run); b.mailbox.postRun(name.Run, record) {
 			news = append(news, frame.Series{Run: name.Run})
 		}
 		getsFirstCopies := b.Config.Sites[b.watch.Placement().FirstSite(name.Stream)] == b.Self.Location
-		if b.mailbox.postReadable(b.watch.View, name, getsFirstCopies) {
+		if b.mailbox.postReadable(b.view, name, getsFirstCopies) {
 			news = append(news, name)
 		}
 	}

@@ -24,32 +24,32 @@ func (b *Board) giveUpOn(raw frame.Series, frames frame.Set) frame.Set {
 		b.changedRuns[raw.Run] = struct{}{} // to look again
 		return nil
 	}
-	b.watch.View.RecordOverdue(raw, frames, clock.Now())
+	b.view.RecordOverdue(raw, frames, clock.Now())
 	return frames
 }
 
 // awaitBuffers times the frames of an ended run that wait for a silent buffer. The caller holds the view's lock.
 func (b *Board) awaitBuffers(run uint64) {
 	overdue, wait := 0, b.unknownWait()
-	for _, raw := range b.watch.View.Series(run, "") {
-		awaited := b.watch.View.AwaitsBuffer(raw).Minus(b.watch.View.Overdue(raw))
+	for _, raw := range b.view.Series(run, "") {
+		awaited := b.view.AwaitsBuffer(raw).Minus(b.view.Overdue(raw))
 		b.giveUpOn(raw, b.waitFor(waitName(raw, ""), awaited, wait))
-		overdue += b.watch.View.Overdue(raw).Len()
+		overdue += b.view.Overdue(raw).Len()
 	}
 	if overdue != b.overdueIn[run] { // as when the buffer answers again, which changes no version of the view's
 		b.overdueIn[run] = overdue
-		b.watch.View.TouchRun(run)
+		b.view.TouchRun(run)
 	}
 }
 
 // overdueForLater is the frames that a later pass does without. Of those that it awaits, it always waits for the ones
 // that are known to be safe somewhere. The caller holds the view's lock.
 func (b *Board) overdueForLater(pass string, raw frame.Series, awaited frame.Set, wait time.Duration) frame.Set {
-	if run, _ := b.watch.View.Run(raw.Run); run.Ended {
+	if run, _ := b.view.Run(raw.Run); run.Ended {
 		delete(b.unknown, waitName(raw, pass))
-		return b.watch.View.Overdue(raw)
+		return b.view.Overdue(raw)
 	}
-	return b.giveUpOn(raw, b.waitFor(waitName(raw, pass), b.watch.View.Unaccounted(raw, awaited), wait))
+	return b.giveUpOn(raw, b.waitFor(waitName(raw, pass), b.view.Unaccounted(raw, awaited), wait))
 }
 
 // absences is the inputs from one of a plan's sources that will not come, and those that wait for overdue frames.

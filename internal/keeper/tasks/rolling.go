@@ -20,7 +20,7 @@ import (
 func (b *Board) postRolling(p results.Pass) {
 	served, rolling := frame.Span(0, math.MaxUint32), b.db.Rolling(p)
 	for _, name := range slices.Sorted(maps.Keys(rolling)) {
-		here := func(s frame.Series) frame.Set { return b.watch.View.Summary(s).Here }
+		here := func(s frame.Series) frame.Set { return b.view.Summary(s).Here }
 		if served = served.Intersect(rolling[name].Served(here)); p.Name == frame.Prompt {
 			b.decideNext(b.db.PlanOf(p), rolling[name])
 		}
@@ -44,9 +44,9 @@ func (b *Board) decideNext(prompt task.Plan, r task.Rolling) {
 		overdue = awaited
 	}
 	done, failed := b.db.Done(r.Outputs)
-	source := r.Source.WithStreams(b.watch.View.Streams(prompt.Run))
-	overdue = overdue.Union(awaited.Minus(source.Tasks(r.Outputs.Stream, b.watch.View.Owed(prompt.Run))))
-	summary := b.watch.View.Summary(r.Outputs)
+	source := r.Source.WithStreams(b.view.Streams(prompt.Run))
+	overdue = overdue.Union(awaited.Minus(source.Tasks(r.Outputs.Stream, b.view.Owed(prompt.Run))))
+	summary := b.view.Summary(r.Outputs)
 	here := summary.Here.Intersect(done)
 	ready := here
 	if b.otherSiteAnswers() {
@@ -58,7 +58,7 @@ func (b *Board) decideNext(prompt task.Plan, r task.Rolling) {
 }
 
 func (b *Board) otherSiteAnswers() bool {
-	return slices.ContainsFunc(b.watch.View.Sources(), func(s *catalog.Source) bool {
+	return slices.ContainsFunc(b.view.Sources(), func(s *catalog.Source) bool {
 		return s.Up && s.Location == b.Config.OtherSite(b.Self.Location)
 	})
 }
@@ -97,8 +97,6 @@ func (b *Board) decide(outputs frame.Series, tasks frame.Range, ready, overdue f
 		} else {
 			clock.Sleep(ctx, watch.ChoreEvery)
 		}
-		b.watch.Lock()
-		defer b.watch.Unlock()
-		delete(b.deciding, outputs)
+		b.watch.Inspect(func(*catalog.View) { delete(b.deciding, outputs) })
 	})
 }

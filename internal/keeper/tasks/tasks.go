@@ -51,7 +51,7 @@ func (b *Board) PostTasks() {
 		}
 		for outputs, group := range groups {
 			if (group.TooLarge == nil) != (before[outputs].TooLarge == nil) {
-				b.watch.View.TouchRun(run)
+				b.view.TouchRun(run)
 			}
 			// Which inputs are missing may have changed even if the same tasks are ready.
 			if done, _ := b.db.Done(outputs); !group.Ready.Union(before[outputs].Ready).Minus(done).Empty() {
@@ -64,7 +64,7 @@ func (b *Board) PostTasks() {
 // findTasks works out the state of a run's groups, and posts that of its rolling files.
 func (b *Board) findTasks(run uint64) map[frame.Series]task.Group {
 	groups := map[frame.Series]task.Group{}
-	record, _ := b.watch.View.Run(run)
+	record, _ := b.view.Run(run)
 	if record.Ended {
 		b.awaitBuffers(run)
 	}
@@ -76,7 +76,7 @@ func (b *Board) findTasks(run uint64) map[frame.Series]task.Group {
 			continue
 		}
 		if plan := b.db.PlanOf(pass); b.SetAside(plan, record) == nil {
-			b.findReady(plan.WithStreams(b.watch.View.Streams(run)), groups)
+			b.findReady(plan.WithStreams(b.view.Streams(run)), groups)
 		}
 	}
 	return groups
@@ -95,8 +95,8 @@ func (b *Board) TooLarge(view *catalog.Facts, plan task.Plan, run inventory.RunR
 
 // findReady adds the state of each of a pass's groups. The caller holds the view's lock.
 func (b *Board) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
-	record, _ := b.watch.View.Run(plan.Run)
-	streams, owed := b.watch.View.Streams(plan.Run), task.Owed(b.watch.View.Owed(plan.Run))
+	record, _ := b.view.Run(plan.Run)
+	streams, owed := b.view.Streams(plan.Run), task.Owed(b.view.Owed(plan.Run))
 	if record.Ended && plan.TooLarge(streams, owed) != nil {
 		return
 	}
@@ -121,7 +121,7 @@ func (b *Board) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 			return b.overdueForPrompt(raw, awaited.Intersect(own), toCome.Intersect(own), wait)
 		}
 		groups[outputs] = plan.Group(group, owed, func(s frame.Series) task.Supply {
-			return b.supply(plan, s, b.absences(&b.watch.View.Facts, plan, s, overdue))
+			return b.supply(plan, s, b.absences(&b.view.Facts, plan, s, overdue))
 		})
 	}
 }
@@ -142,7 +142,7 @@ func (b *Board) supply(plan task.Plan, s frame.Series, supply task.Supply) task.
 // supplyFrom adds to a supply those of some frames or committed outputs that this site can read,
 // or whose replacements it can. It returns the ones that it can read themselves. The caller holds the view's lock.
 func (b *Board) supplyFrom(supply *task.Supply, s frame.Series, wanted frame.Set) (here frame.Set) {
-	here = b.watch.View.Summary(s).Here.Intersect(wanted)
+	here = b.view.Summary(s).Here.Intersect(wanted)
 	if !s.Raw() {
 		done, failed := b.db.Done(s)
 		here = here.Intersect(done).Minus(failed)
@@ -153,7 +153,7 @@ func (b *Board) supplyFrom(supply *task.Supply, s frame.Series, wanted frame.Set
 		replaced := b.supplyFrom(
 			supply,
 			s.InPass(redo),
-			redos[redo].Intersect(wanted).Intersect(b.lineage.Unreadable(&b.watch.View.Facts, s)).Minus(supply.Here),
+			redos[redo].Intersect(wanted).Intersect(b.lineage.Unreadable(&b.view.Facts, s)).Minus(supply.Here),
 		)
 		if supply.Replaced == nil {
 			supply.Replaced = map[string]frame.Set{}
@@ -167,12 +167,12 @@ func (b *Board) supplyFrom(supply *task.Supply, s frame.Series, wanted frame.Set
 // rest of their tasks' spans below the highest, which every stream may have skipped. It leaves out numbers that may be
 // strays, since the other streams have yet to close those frames. The caller holds the view's lock.
 func (b *Board) reached(plan task.Plan) frame.Set {
-	if record, _ := b.watch.View.Run(plan.Run); record.Ended {
-		return b.watch.View.Owed(plan.Run)("")
+	if record, _ := b.view.Run(plan.Run); record.Ended {
+		return b.view.Owed(plan.Run)("")
 	}
 	var numbers frame.Set
-	for _, s := range b.watch.View.Series(plan.Run, "") {
-		numbers = numbers.Union(b.watch.View.Offered(s).Intersect(frame.Span(0, b.watch.View.InStep(s))))
+	for _, s := range b.view.Series(plan.Run, "") {
+		numbers = numbers.Union(b.view.Offered(s).Intersect(frame.Span(0, b.view.InStep(s))))
 	}
 	return plan.Spans(plan.TasksOf(numbers)).Intersect(frame.Span(0, numbers.End()))
 }
@@ -204,13 +204,13 @@ func (b *Board) unknownWait() time.Duration {
 // are awaited should have closed. Those to come have not, so their wait begins again whenever the detector gets one
 // frame further. The caller holds the view's lock.
 func (b *Board) overdueForPrompt(raw frame.Series, awaited, toCome frame.Set, wait time.Duration) frame.Set {
-	overdue := b.waitFor(raw, b.watch.View.Unreadable(raw, awaited.Minus(b.watch.View.Summary(raw).Lost)), wait)
+	overdue := b.waitFor(raw, b.view.Unreadable(raw, awaited.Minus(b.view.Summary(raw).Lost)), wait)
 	var next frame.Set
 	if !toCome.Empty() {
 		next = frame.SetOf(toCome[0].From)
 	}
 	if stopped := !b.waitFor(raw.InPass(frame.Prompt), next, wait).Empty(); stopped {
-		overdue = overdue.Union(b.watch.View.Unreadable(raw, toCome))
+		overdue = overdue.Union(b.view.Unreadable(raw, toCome))
 	}
 	return b.giveUpOn(raw, overdue)
 }

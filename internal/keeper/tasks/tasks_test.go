@@ -11,7 +11,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/task"
 )
 
@@ -33,7 +32,7 @@ func TestFramesAreDueAfterAnOutageAndNotForStrays(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		buffer, b := inventory.New(), &Board{watch: &watch.Watcher{View: catalog.NewView(config, "ridgeway")}}
+		buffer, b := inventory.New(), &Board{view: catalog.NewView(config, "ridgeway")}
 		buffer.Merge(inventory.Records{
 			Series: []inventory.SeriesRecord{
 				{Series: frame.Series{Run: 1, Stream: "s"}, Record: inventory.Record{Seen: sent}},
@@ -41,7 +40,7 @@ func TestFramesAreDueAfterAnOutageAndNotForStrays(t *testing.T) {
 		})
 		update := buffer.Since(0)
 		update.Boot = 1
-		b.watch.View.Hear(time.Now(), b.watch.View.Sources()[0], update)
+		b.view.Hear(time.Now(), b.view.Sources()[0], update)
 		if got := b.reached(plan).String(); got != c.due {
 			t.Errorf("%s: after the frames %s, those due are %s, not %s", name, c.sent, got, c.due)
 		}
@@ -55,7 +54,7 @@ func TestTheRestOfASpanIsOverdueOnlyOnceTheDetectorHasStopped(t *testing.T) {
 		const deadline, wait = time.Minute, 27 * time.Second
 		config := &cluster.Config{Sites: [2]string{"ridgeway", "corbel"}, Deadline: deadline}
 		b := &Board{
-			watch: &watch.Watcher{View: catalog.NewView(config, "ridgeway")}, unknown: map[frame.Series]task.Wait{},
+			view: catalog.NewView(config, "ridgeway"), unknown: map[frame.Series]task.Wait{},
 			changedRuns: map[uint64]struct{}{},
 		}
 		expect := func(span, sent uint32, run inventory.RunRecord, after time.Duration, want string) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/task"
 	"github.com/halcyon-daq/butterfly/internal/timing"
@@ -15,10 +16,10 @@ import (
 // output is lost. So do all tasks while the sites are apart, since the other may be using it. An output that is back at
 // both sites is reinstated. The caller holds the view's lock.
 func (b *Board) withdrawLost(plan task.Plan, r task.Rolling) {
-	all, summary := frame.Span(0, r.Decided), b.watch.View.Summary(r.Outputs)
+	all, summary := frame.Span(0, r.Decided), b.view.Summary(r.Outputs)
 	name := frame.Series{Run: plan.Run, Pass: r.Outputs.Pass}
 	_, withdrawn := b.db.Control(name.Run, name.Pass).WithdrawnOutputs()
-	gone := b.watch.View.Unreadable(r.Outputs, all)
+	gone := b.view.Unreadable(r.Outputs, all)
 	if back := withdrawn.Intersect(summary.Here).Intersect(summary.There).Minus(gone); !back.Empty() {
 		b.amend(name, "reinstating a calibration", func(c *results.Control) { c.Reinstate(back) })
 	}
@@ -55,10 +56,10 @@ func (b *Board) amend(name frame.Series, what string, change func(*results.Contr
 		defer cancel()
 		err := b.db.ChangeControl(ctx, name.Run, name.Pass, change)
 		b.Log.Warn(what, "run", name.Run, "pass", name.Pass, "error", err)
-		b.watch.Lock()
-		defer b.watch.Unlock()
-		delete(b.deciding, name)
-		b.RunChanged(name.Run)
+		b.watch.Inspect(func(*catalog.View) {
+			delete(b.deciding, name)
+			b.RunChanged(name.Run)
+		})
 	})
 }
 
@@ -69,13 +70,13 @@ func (b *Board) withoutResults(plan task.Plan, tasks frame.Set) (waiting frame.S
 		return nil
 	}
 	tasks = tasks.Intersect(plan.TasksOf(b.reached(plan)))
-	for _, group := range plan.GroupNames(b.watch.View.Streams(plan.Run)) {
+	for _, group := range plan.GroupNames(b.view.Streams(plan.Run)) {
 		outputs := frame.Series{Run: plan.Run, Pass: plan.Name, Stream: group}
 		done, _ := b.db.Done(outputs)
 		mine, others := b.db.Claims(outputs) // whoever has one of those has the file
 		done = done.Union(mine).Union(others)
-		needless := done.Union(b.lineage.FramesLost(&b.watch.View.Facts, outputs))
-		waiting = waiting.Union(plan.Tasks(group, b.watch.View.Owed(plan.Run)).Intersect(tasks).Minus(needless))
+		needless := done.Union(b.lineage.FramesLost(&b.view.Facts, outputs))
+		waiting = waiting.Union(plan.Tasks(group, b.view.Owed(plan.Run)).Intersect(tasks).Minus(needless))
 	}
 	return waiting
 }

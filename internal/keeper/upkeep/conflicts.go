@@ -10,7 +10,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -22,15 +24,11 @@ const auditEvery = 2 * time.Second
 // audit carries out the auditor's comparisons.
 func (u *Service) audit(ctx context.Context) {
 	for clock.Tick(ctx, auditEvery) {
-		u.watch.Lock()
-		comparisons := u.auditor.Plan()
-		u.watch.Unlock()
+		comparisons := watch.Read(u.watch, func(*catalog.View) []*repair.Comparison { return u.auditor.Plan() })
 		for _, c := range comparisons {
 			u.watch.Background.Go(func() {
 				undone := u.compare(ctx, c)
-				u.watch.Lock()
-				defer u.watch.Unlock()
-				u.auditor.Finished(c, undone)
+				u.watch.Inspect(func(*catalog.View) { u.auditor.Finished(c, undone) })
 			})
 		}
 	}
@@ -73,7 +71,7 @@ func (u *Service) owed(ctx context.Context, pair repair.Pair, batch protocol.Sel
 			return owed, err
 		}
 		lacking, conflicts := repair.Differences(ours, other)
-		u.watch.Change(func() { u.watch.View.RecordConflicts(frames.Series, conflicts, clock.Now()) })
+		u.watch.Change(func(*catalog.View) { u.view.RecordConflicts(frames.Series, conflicts, clock.Now()) })
 		owed = append(owed, lacking...)
 	}
 	return owed, nil

@@ -26,9 +26,9 @@ func (u *Service) deleteDiscarded(ctx context.Context) {
 
 func (u *Service) deleteOutputs(ctx context.Context, run uint64, pass string) {
 	copies := map[*cluster.Node][]protocol.Selection{}
-	u.watch.Lock()
-	for _, name := range u.watch.View.Series(run, pass) {
-		for _, h := range u.watch.View.Holders(name) {
+	view := u.watch.Snapshot(run)
+	for _, name := range view.Series(run, pass) {
+		for _, h := range view.Holders(name) {
 			// The next turn has the rest.
 			frames := h.Good().Union(h.Marked[frame.Pending]).Lowest(protocol.MaxSelection)
 			if h.Up && h.Location == u.Self.Location && !frames.Empty() && name.Discardable() && u.watch.Mine(name) {
@@ -36,7 +36,6 @@ func (u *Service) deleteOutputs(ctx context.Context, run uint64, pass string) {
 			}
 		}
 	}
-	u.watch.Unlock()
 	for store, selections := range copies {
 		for _, selection := range selections {
 			if _, err := protocol.Discard.Call(ctx, u.Client, store, selection); err != nil {

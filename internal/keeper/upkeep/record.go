@@ -9,6 +9,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
@@ -40,7 +41,7 @@ func newRecorder() recorder {
 
 // mustRecord notes that a series' record may have changed. The caller holds the view's lock.
 func (u *Service) mustRecord(name frame.Series) {
-	if name.Raw() || len(u.watch.View.Record(name).Losses) > 0 {
+	if name.Raw() || len(u.view.Record(name).Losses) > 0 {
 		u.recorder.due[name] = struct{}{}
 	} else {
 		u.recorder.later[name] = struct{}{}
@@ -61,11 +62,11 @@ func (u *Service) Record(ctx context.Context) {
 	}
 	batches, sizes := map[*cluster.Node][]inventory.SeriesRecord{}, map[*cluster.Node]int{}
 	for name := range u.recorder.due {
-		lacking := u.watch.View.Lacking(name, stores)
+		lacking := u.view.Lacking(name, stores)
 		for _, store := range lacking {
 			if !u.recorder.writing[noteKind{store, true}] && len(batches[store]) < recordBatch &&
 				sizes[store] < inventory.PageBytes {
-				record := inventory.SeriesRecord{Series: name, Record: u.watch.View.RecordFor(store.Role, name)}
+				record := inventory.SeriesRecord{Series: name, Record: u.view.RecordFor(store.Role, name)}
 				batches[store] = append(batches[store], record)
 				sizes[store] += record.Size()
 			}
@@ -87,8 +88,6 @@ func (u *Service) note(ctx context.Context, to *cluster.Node, records inventory.
 		if _, err := protocol.Note.Call(ctx, u.Client, to, records); err != nil {
 			clock.Sleep(ctx, protocol.Redial)
 		}
-		u.watch.Lock()
-		defer u.watch.Unlock()
-		delete(u.recorder.writing, kind)
+		u.watch.Inspect(func(*catalog.View) { delete(u.recorder.writing, kind) })
 	})
 }

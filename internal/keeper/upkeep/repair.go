@@ -9,6 +9,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -26,19 +27,19 @@ func (u *Service) repair(ctx context.Context) {
 	for planned := time.Now(); clock.SleepUntil(ctx, u.replan, clock.UntilTick(planEvery)); planned = time.Now() {
 		clock.Pace(ctx, planned, planGap)
 		var requests []repair.Request
-		u.watch.Lock()
-		for _, f := range u.outcomes.takeFinished() {
-			u.planner.Finished(time.Now(), f.request, f.failed)
-			fetches.end(f.request)
-		}
-		if u.watch.Current() {
-			requests = u.planner.Plan(time.Now(), func(s frame.Series) bool {
-				return u.watch.Mine(s) && !u.db.IsDiscarded(s)
-			})
-			fetches.callOff(u.planner.Overtaken())
-		}
-		u.tasks.Dispatcher.SetRepairing(u.watch.Current() && u.planner.HoldsTasks())
-		u.watch.Unlock()
+		u.watch.Inspect(func(*catalog.View) {
+			for _, f := range u.outcomes.takeFinished() {
+				u.planner.Finished(time.Now(), f.request, f.failed)
+				fetches.end(f.request)
+			}
+			if u.watch.Current() {
+				requests = u.planner.Plan(time.Now(), func(s frame.Series) bool {
+					return u.watch.Mine(s) && !u.db.IsDiscarded(s)
+				})
+				fetches.callOff(u.planner.Overtaken())
+			}
+			u.tasks.Dispatcher.SetRepairing(u.watch.Current() && u.planner.HoldsTasks())
+		})
 		decisions := map[*cluster.Node][]repair.Request{}
 		for _, request := range requests {
 			if request.Kind == repair.Decide {
@@ -170,7 +171,7 @@ func (p processing) WantedLater(raw frame.Series, frames frame.Set) (wanted fram
 			continue
 		}
 		plan := p.db.PlanOf(pass)
-		read, group := plan.Reads(raw.Stream, frames.Minus(p.watch.View.Summary(raw).BeyondEnd))
+		read, group := plan.Reads(raw.Stream, frames.Minus(p.view.Summary(raw).BeyondEnd))
 		outputs := frame.Series{Run: raw.Run, Pass: pass.Name, Stream: group}
 		done, _ := p.db.Done(outputs)
 		_, claimed := p.db.Claims(outputs)

@@ -7,6 +7,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
@@ -14,14 +15,14 @@ import (
 // spreadRuns sends the copies of runs' records to the buffers and stores that lack them.
 func (u *Service) spreadRuns(ctx context.Context) {
 	for clock.Tick(ctx, watch.ChoreEvery) {
-		u.watch.Change(func() {
+		u.watch.Change(func(*catalog.View) {
 			if !u.watch.Current() || !u.watch.MindsRuns() {
 				return
 			}
-			for _, s := range u.watch.View.Sources() {
+			for _, s := range u.view.Sources() {
 				if s.Up && (s.Role == cluster.Buffer || s.Location == u.Self.Location) &&
 					!u.recorder.writing[noteKind{s.Node, false}] {
-					if lacks := u.watch.View.Unrecorded(s); !lacks.Empty() {
+					if lacks := u.view.Unrecorded(s); !lacks.Empty() {
 						u.note(ctx, s.Node, lacks)
 					}
 				}
@@ -63,16 +64,17 @@ func (u *Service) decideRuns(ctx context.Context) {
 // its first record only for a queued request, since the machines that it cannot hear may have a fuller copy.
 func (u *Service) runChanges(queue *watch.Queue, inTouch bool) (changes []runChange) {
 	for _, run := range slices.Backward(queue.Take()) {
-		u.watch.Lock()
-		_, version := u.watch.View.Run(run)
-		known, stored := u.watch.View.RunCopy(run), u.db.StoredRun(run)
+		view, stored := u.watch.Snapshot(run), u.db.StoredRun(run)
+		if _, version := view.Run(run); version == 0 {
+			continue
+		}
+		known := view.RunCopy(run)
 		change, due := runChange{run, known, known}, !stored.Equal(known)
 		if !due && u.watch.MindsRuns() {
-			change.next, due = u.watch.View.NextRecord(run, u.auditor.Compared)
-		}
-		u.watch.Unlock()
-		if version == 0 {
-			continue
+			u.watch.Inspect(func(view *catalog.View) {
+				change.from = view.RunCopy(run)
+				change.next, due = view.NextRecord(run, u.auditor.Compared)
+			})
 		}
 		if due || !known.Settled { // settling waits for the audit too, which changes no run
 			queue.Again(run)

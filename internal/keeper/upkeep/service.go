@@ -8,6 +8,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/farm"
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
@@ -29,6 +30,7 @@ type Service struct {
 	metrics  metrics
 
 	// These read the view, and change in the same step as it, so the view's lock guards them.
+	view     *catalog.View
 	planner  *repair.Planner
 	auditor  *repair.Auditor
 	recorder recorder
@@ -36,13 +38,14 @@ type Service struct {
 
 // New makes a keeper's Service.
 func New(watcher *watch.Watcher, db *resultdb.DB, board *tasks.Board, workers *farm.Counter) *Service {
+	view := watcher.ViewForListeners()
 	u := &Service{
 		Node: watcher.Node, watch: watcher, db: db,
-		tasks: board, farm: workers,
-		replan: make(chan struct{}, 1), recorder: newRecorder(), auditor: repair.NewAuditor(watcher.View),
+		tasks: board, farm: workers, view: view,
+		replan: make(chan struct{}, 1), recorder: newRecorder(), auditor: repair.NewAuditor(view),
 	}
-	u.planner = repair.NewPlanner(watcher.View, u.Config.Now(), processing{u})
-	watcher.View.Agreed = u.auditor.Agreed
+	u.planner = repair.NewPlanner(view, u.Config.Now(), processing{u})
+	view.Agreed = u.auditor.Agreed
 	u.expose()
 	return u
 }

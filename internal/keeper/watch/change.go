@@ -7,6 +7,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
 const (
@@ -22,14 +23,16 @@ const (
 	CatchUpWait = 3 * time.Second
 )
 
-// Change changes the view, and tells all who work from it.
-func (w *Watcher) Change(apply func()) {
-	w.Lock()
+// Change changes the view, and tells all who work from it. The rules of Inspect hold for apply.
+func (w *Watcher) Change(apply func(*catalog.View)) { w.change(func() { apply(w.view) }) }
+
+func (w *Watcher) change(apply func()) {
+	w.mu.Lock()
 	w.noteAwake()
 	apply()
-	w.outputLosses.Store(new(w.View.OutputLosses()))
-	afterwards := w.listeners.Changed(w.View.Changed())
-	w.Unlock()
+	w.outputLosses.Store(new(w.view.OutputLosses()))
+	afterwards := w.listeners.Changed(w.view.Changed())
+	w.mu.Unlock()
 	afterwards()
 }
 
@@ -39,18 +42,18 @@ func (w *Watcher) ResultsChanged(name frame.Series) {
 	w.news.postResults(name)
 }
 
-// HearResults tells the view of runs' records, and which outputs to expect. The caller holds the view's lock.
-func (w *Watcher) HearResults() {
+// hearResults tells the view of runs' records, and which outputs to expect. The caller holds the view's lock.
+func (w *Watcher) hearResults() {
 	for name := range w.news.takeResults() {
 		w.listeners.ResultsHeard(name.Run)
 		if name == (frame.Series{Run: name.Run}) {
-			w.View.MergeRun(name.Run, w.db.StoredRun(name.Run).RunRecord)
+			w.view.MergeRun(name.Run, w.db.StoredRun(name.Run).RunRecord)
 		}
 		if name.Stream != "" && !w.db.Purged(name.Run) {
 			done, failed := w.db.Done(name)
-			w.View.Expect(name, done.Minus(failed))
+			w.view.Expect(name, done.Minus(failed))
 		}
-		w.View.TouchRun(name.Run)
+		w.view.TouchRun(name.Run)
 	}
 }
 
@@ -58,11 +61,11 @@ func (w *Watcher) HearResults() {
 func (w *Watcher) conclude(ctx context.Context) {
 	// When sets are scattered this is long work under the lock, so it takes a fifth of the time at most.
 	for took := time.Duration(0); clock.Sleep(ctx, max(clock.UntilTick(Tick), min(4*took, 5*Tick))); {
-		w.Change(func() {
+		w.change(func() {
 			began := time.Now()
-			w.HearResults()
+			w.hearResults()
 			if w.Current() {
-				w.View.Conclude(time.Now(), clock.Now())
+				w.view.Conclude(time.Now(), clock.Now())
 				w.listeners.Concluded()
 			}
 			took = time.Since(began)

@@ -21,7 +21,7 @@ func (w *Watcher) followMap(ctx context.Context) {
 	w.Background.Go(func() { w.keepMapConfirmed(ctx) })
 	w.Config.ForEach(ctx, func(config *cluster.Config) []*cluster.Node {
 		if before := w.config; config != before {
-			w.Change(func() {
+			w.change(func() {
 				w.setMap(time.Now(), config)
 				w.listeners.MapChanged(config)
 				w.listKeepers()
@@ -30,12 +30,12 @@ func (w *Watcher) followMap(ctx context.Context) {
 				w.Background.Go(func() { w.db.StoreEmptied(ctx) })
 			}
 		}
-		return slices.Concat(NodesOf(w.View.Sources()), config.Select(w.Self.Location, cluster.Keeper))
+		return slices.Concat(NodesOf(w.view.Sources()), config.Select(w.Self.Location, cluster.Keeper))
 	}, func(ctx context.Context, n *cluster.Node) {
 		if n.Role != cluster.Keeper {
-			w.Lock()
-			source := w.View.Source(n)
-			w.Unlock()
+			w.mu.Lock()
+			source := w.view.Source(n)
+			w.mu.Unlock()
 			w.watch(ctx, source)
 		} else if n != w.Self {
 			protocol.Follow(ctx, w.Client, n, func(life protocol.Life) { w.peerIs(n, life.Boot != 0) })
@@ -51,8 +51,8 @@ func (w *Watcher) setMap(now time.Time, config *cluster.Config) {
 	w.config = config
 	w.placement.Store(config.Placement())
 	w.division.Store(division(config, w.Self.Location))
-	w.View.SetMap(now, config)
-	w.TellFounding(func(f *catalog.Founding) { f.SetMachines(NodesOf(w.View.Sources())) })
+	w.view.SetMap(now, config)
+	w.TellFounding(func(f *catalog.Founding) { f.SetMachines(NodesOf(w.view.Sources())) })
 }
 
 // ConfirmMap reports whether the ledger's majority says, and soon, that there is no newer map than the view's.
@@ -67,17 +67,17 @@ func (w *Watcher) ConfirmMap(ctx context.Context) bool {
 	if value := w.db.ClusterMap(); len(value) > 0 && json.Unmarshal(value, &newest) != nil {
 		return false
 	}
-	w.Lock()
-	defer w.Unlock()
-	return w.View.ConfirmMap(asked, newest.Serial)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.view.ConfirmMap(asked, newest.Serial)
 }
 
 // keepMapConfirmed lets gaps get loss records on their buffers' word while a store is silent.
 func (w *Watcher) keepMapConfirmed(ctx context.Context) {
 	for clock.Tick(ctx, ChoreEvery) {
-		w.Lock()
-		due := w.View.LacksAStore(time.Now())
-		w.Unlock()
+		w.mu.Lock()
+		due := w.view.LacksAStore(time.Now())
+		w.mu.Unlock()
 		if due {
 			w.ConfirmMap(ctx)
 		}

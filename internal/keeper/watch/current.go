@@ -93,8 +93,8 @@ func (w *Watcher) checkHeard(b Basis) error {
 	if b == OnResults && !w.db.Loaded() {
 		return wire.Errorf(http.StatusServiceUnavailable, "this keeper has not yet read the ledger: %v", w.db.Problem())
 	}
-	w.Lock()
-	defer w.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	if !w.Current() {
 		return errCatchingUp
 	}
@@ -138,9 +138,9 @@ func (w *Watcher) AwaitHeard(ctx context.Context, b Basis) error {
 // Informed reports whether the keeper has been able to learn what the cluster holds. Until then, those who answer it
 // confirm nothing.
 func (w *Watcher) Informed() bool {
-	w.Lock()
-	defer w.Unlock()
-	return w.View.Informed()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.view.Informed()
 }
 
 func someOfEachLocation(sources []*catalog.Source) (some []*catalog.Source) {
@@ -153,10 +153,10 @@ func someOfEachLocation(sources []*catalog.Source) (some []*catalog.Source) {
 	return some
 }
 
-// Current is Heard(OnFrames) for a caller that holds the view's lock.
+// Current is Heard(OnFrames) for a caller inside the Listeners, Inspect or Change.
 func (w *Watcher) Current() bool {
 	now := time.Now()
-	return now.Sub(w.ticked) <= asleepAfter && w.View.Current(now, w.awake)
+	return now.Sub(w.ticked) <= asleepAfter && w.view.Current(now, w.awake)
 }
 
 // noteAwake notices a pause of the process, after which all must be heard again. The caller holds the view's lock.

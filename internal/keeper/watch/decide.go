@@ -66,9 +66,9 @@ func (w *Watcher) takeUp(ctx context.Context, run uint64) (results.StoredRun, er
 	}
 	next := stored.TakeUp(known)
 	if known.Opened == 0 && stored.Opened == 0 && next.Opened != 0 {
-		w.Change(func() {
-			w.HearResults()
-			next.Sequence = w.View.PlaceQueued(next, known.Sequence)
+		w.change(func() {
+			w.hearResults()
+			next.Sequence = w.view.PlaceQueued(next, known.Sequence)
 		})
 		for _, q := range known.Queued {
 			var err error
@@ -84,18 +84,18 @@ func (w *Watcher) takeUp(ctx context.Context, run uint64) (results.StoredRun, er
 	return w.hearLedger(run), err
 }
 
-// hearLedger gives the view a run's record from the mirror now. HearResults would do so within a Tick.
+// hearLedger gives the view a run's record from the mirror now. hearResults would do so within a Tick.
 func (w *Watcher) hearLedger(run uint64) results.StoredRun {
 	stored := w.db.StoredRun(run)
 	if stored.FromLedger() && !stored.Equal(w.RunCopy(run)) {
-		w.Change(func() { w.View.MergeRun(run, stored.RunRecord) })
+		w.change(func() { w.view.MergeRun(run, stored.RunRecord) })
 	}
 	return stored
 }
 
 // RunCopy is the latest copy of a run's record. Unlike RunRecord, it takes no queued request for granted.
 func (w *Watcher) RunCopy(run uint64) inventory.RunRecord {
-	w.Lock()
-	defer w.Unlock()
-	return w.View.RunCopy(run)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.view.RunCopy(run)
 }

@@ -33,10 +33,10 @@ func (w *Watcher) hearLateFrames(ctx context.Context, run uint64) error {
 	if ctx.Err() != nil {
 		return errCatchingUp
 	}
-	w.Change(func() {
+	w.change(func() {
 		for _, taken := range answers {
 			for _, stream := range req.Streams {
-				w.View.HearTaken(frame.Series{Run: run, Stream: stream}, taken.Value[stream], time.Now())
+				w.view.HearTaken(frame.Series{Run: run, Stream: stream}, taken.Value[stream], time.Now())
 			}
 		}
 	})

@@ -10,9 +10,9 @@ import (
 
 // AnyHolder is one answering machine that has a frame, at this site if possible, or none.
 func (w *Watcher) AnyHolder(key frame.Key) (one []*cluster.Node) {
-	w.Lock()
-	defer w.Unlock()
-	for _, h := range w.View.Holders(key.Series()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, h := range w.view.Holders(key.Series()) {
 		if h.Up && (one == nil || h.Location == w.Self.Location) && h.Good().Has(key.N) {
 			one = []*cluster.Node{h.Node}
 		}
@@ -22,9 +22,9 @@ func (w *Watcher) AnyHolder(key frame.Key) (one []*cluster.Node) {
 
 // UpSources lists the buffers and stores that answer.
 func (w *Watcher) UpSources() []*catalog.Source {
-	w.Lock()
-	defer w.Unlock()
-	return slices.DeleteFunc(slices.Clone(w.View.Sources()), func(s *catalog.Source) bool { return !s.Up })
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(w.view.Sources()), func(s *catalog.Source) bool { return !s.Up })
 }
 
 // MissedStores counts the site's stores that this keeper cannot reach, though another can.
@@ -43,13 +43,13 @@ func (w *Watcher) MissedStores() int {
 
 // Holders is a site's stores that are up and have a copy of the key, whatever its mark.
 func (w *Watcher) Holders(key frame.Key, site string) []*cluster.Node {
-	w.Lock()
-	defer w.Unlock()
-	if w.View.Evicted(key.Series(), site).Has(key.N) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.view.Evicted(key.Series(), site).Has(key.N) {
 		return nil
 	}
 	var stores []*cluster.Node
-	for _, h := range w.View.Holders(key.Series()) {
+	for _, h := range w.view.Holders(key.Series()) {
 		if h.Location == site && h.Up && h.Has(key.N) {
 			stores = append(stores, h.Node)
 		}

@@ -48,9 +48,9 @@ func (w *Watcher) UnderMap(q inventory.RunRequest, config *cluster.Config, given
 // FileSeconded reports whether a buffer or a store in another location has started with this keeper's edited file.
 func (w *Watcher) FileSeconded() bool {
 	digest := w.Maps.OwnDigest()
-	w.Lock()
-	defer w.Unlock()
-	return slices.ContainsFunc(w.View.Sources(), func(s *catalog.Source) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.ContainsFunc(w.view.Sources(), func(s *catalog.Source) bool {
 		return s.Location != w.Self.Location && s.Map.Edited == digest
 	})
 }

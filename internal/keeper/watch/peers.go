@@ -18,9 +18,9 @@ import (
 var shown = wire.Method[catalog.Shown, catalog.Shown]{Name: "shown", Callers: []cluster.Role{cluster.Keeper}}
 
 func (w *Watcher) shown(_ context.Context, _ wire.Peer, theirs catalog.Shown) (ours catalog.Shown, _ error) {
-	w.Change(func() {
-		ours = w.View.Shown(theirs.Run, w.incarnation())
-		w.View.Adopt(theirs, w.incarnation())
+	w.change(func() {
+		ours = w.view.Shown(theirs.Run, w.incarnation())
+		w.view.Adopt(theirs, w.incarnation())
 	})
 	return ours, nil
 }
@@ -42,9 +42,9 @@ func (w *Watcher) CatchUpWithPeers(ctx context.Context, run uint64) error {
 	if len(silent) > 0 {
 		unheard = asked
 	}
-	w.Change(func() {
+	w.change(func() {
 		for _, answer := range answers {
-			if !w.View.Adopt(answer.Value, w.incarnation()) {
+			if !w.view.Adopt(answer.Value, w.incarnation()) {
 				unheard = asked
 			}
 		}
@@ -56,10 +56,10 @@ func (w *Watcher) CatchUpWithPeers(ctx context.Context, run uint64) error {
 		}
 	}
 	return Await(ctx, func() error {
-		w.Lock()
-		defer w.Unlock()
-		if !w.View.TriedStoresSince(unheard) || !w.View.TriedStoresSince(w.peerLost) ||
-			!heardAll && !w.View.HearsRecords(asked.Add(-timing.KeeperLag)) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if !w.view.TriedStoresSince(unheard) || !w.view.TriedStoresSince(w.peerLost) ||
+			!heardAll && !w.view.HearsRecords(asked.Add(-timing.KeeperLag)) {
 			return errCatchingUp
 		}
 		return nil
@@ -100,9 +100,9 @@ func (w *Watcher) agreeThroughStores(ctx context.Context, run uint64) error {
 
 // buffersLatelyHeard includes those that have only just been taken for down, since their answers may merely be late.
 func (w *Watcher) buffersLatelyHeard() (buffers []*cluster.Node) {
-	w.Lock()
-	defer w.Unlock()
-	for _, s := range w.View.Sources() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, s := range w.view.Sources() {
 		if s.Role == cluster.Buffer && (s.Up || time.Since(s.Asked) < timing.UnseenLoss) {
 			buffers = append(buffers, s.Node)
 		}
@@ -141,9 +141,9 @@ func (w *Watcher) adoptFromStores(
 	if ctx.Err() != nil {
 		return nil, errCatchingUp
 	}
-	w.Change(func() {
+	w.change(func() {
 		for _, saved := range answers {
-			w.View.Adopt(catalog.Shown{Run: req.Run, Incarnation: req.Incarnation, Saved: saved.Value}, w.incarnation())
+			w.view.Adopt(catalog.Shown{Run: req.Run, Incarnation: req.Incarnation, Saved: saved.Value}, w.incarnation())
 		}
 	})
 	return answers, nil

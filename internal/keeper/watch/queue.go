@@ -23,8 +23,8 @@ type Queue struct {
 
 // NewQueue makes a Queue that lasts as long as the keeper.
 func (w *Watcher) NewQueue() *Queue {
-	w.Lock()
-	defer w.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	q := &Queue{w: w, changed: map[uint64]struct{}{}, all: true}
 	w.queues = append(w.queues, q)
 	return q
@@ -49,10 +49,10 @@ func (q *Queue) TakeWithFiles() []uint64 {
 
 // takeChanged also hands the view's changes to all other queues, so a change costs the view nothing for each queue.
 func (q *Queue) takeChanged() (runs []uint64) {
-	q.w.Lock()
-	defer q.w.Unlock()
-	q.w.HearResults()
-	touched, all := q.w.View.Touched()
+	q.w.mu.Lock()
+	defer q.w.mu.Unlock()
+	q.w.hearResults()
+	touched, all := q.w.view.Touched()
 	for _, each := range q.w.queues {
 		each.all = each.all || all
 		for _, run := range touched {
@@ -60,7 +60,7 @@ func (q *Queue) takeChanged() (runs []uint64) {
 		}
 	}
 	if q.all {
-		runs = q.w.View.Debtors()
+		runs = q.w.view.Debtors()
 	}
 	runs = slices.AppendSeq(runs, maps.Keys(q.changed))
 	q.changed, q.all = map[uint64]struct{}{}, false

@@ -14,64 +14,26 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// Snapshot is all that the view has of a run now. It never changes, and reading it holds nobody up.
-func (w *Watcher) Snapshot(run uint64) *catalog.Facts {
-	w.Lock()
-	defer w.Unlock()
-	return w.View.Snapshot(run)
-}
-
-// SnapshotWithResults is Snapshot, once the view has heard all that the mirror of the ledger has, as it otherwise does
-// within a Tick. The run's version then covers its passes and results too.
-func (w *Watcher) SnapshotWithResults(run uint64) *catalog.Facts {
-	w.Lock()
-	defer w.Unlock()
-	w.HearResults()
-	return w.View.Snapshot(run)
-}
-
-// Runs lists every run that the keeper has heard of, in order.
-func (w *Watcher) Runs() []uint64 {
-	w.Lock()
-	defer w.Unlock()
-	return w.View.Runs()
-}
-
-// NewestFirst is catalog.View.NewestFirst.
-func (w *Watcher) NewestFirst() []uint64 {
-	w.Lock()
-	defer w.Unlock()
-	return w.View.NewestFirst(time.Now())
-}
-
-// RunRecord is a run's record, or the zero record if the keeper has not heard of the run.
-func (w *Watcher) RunRecord(run uint64) inventory.RunRecord {
-	w.Lock()
-	defer w.Unlock()
-	record, _ := w.View.Run(run)
-	return record
-}
-
 // Begin is catalog.View.Begin, for a request that may be the first news of its run.
 func (w *Watcher) Begin(record inventory.RunRecord) inventory.RunRecord {
-	w.Lock()
-	defer w.Unlock()
-	return w.View.Begin(record)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.view.Begin(record)
 }
 
 // NextSequence is the Sequence of the next run to be opened.
 func (w *Watcher) NextSequence() uint64 {
-	w.Lock()
-	defer w.Unlock()
-	w.HearResults()
-	return w.View.NextSequence()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.hearResults()
+	return w.view.NextSequence()
 }
 
 // LiveRun is the run that the detector is taking, or else took last.
 func (w *Watcher) LiveRun() (run uint64, ok bool) {
-	w.Lock()
-	defer w.Unlock()
-	return w.View.Live(time.Now())
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.view.Live(time.Now())
 }
 
 // StreamsOf lists a run's streams, whatever the cluster file says by now.
@@ -90,10 +52,10 @@ var ErrNoRun = errors.New("has not heard of run")
 
 // CheckHeardOf fails as summary does, without the work of making one.
 func (w *Watcher) CheckHeardOf(run uint64) error {
-	w.Lock()
-	defer w.Unlock()
-	w.HearResults()
-	if _, version := w.View.Run(run); version == 0 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.hearResults()
+	if _, version := w.view.Run(run); version == 0 {
 		return w.UnheardOf(run)
 	}
 	return nil
@@ -111,7 +73,7 @@ func (w *Watcher) SpreadRun(
 ) (heardElsewhere bool, _ error) {
 	record := w.RunCopy(run).Queue(requests...)
 	records := inventory.Records{Runs: map[uint64]inventory.RunRecord{run: record}}
-	sources := slices.DeleteFunc(slices.Clone(w.View.Sources()), func(s *catalog.Source) bool {
+	sources := slices.DeleteFunc(slices.Clone(w.view.Sources()), func(s *catalog.Source) bool {
 		return w.Foreign(s.Node)
 	})
 	locations := w.inTwoLocations(ctx, sources, func(n *cluster.Node) error {
@@ -121,7 +83,7 @@ func (w *Watcher) SpreadRun(
 	if locations == 0 {
 		return false, wire.Errorf(http.StatusServiceUnavailable, "no store or buffer could record run %d", run)
 	}
-	w.Change(func() { w.View.MergeRun(run, record) })
+	w.change(func() { w.view.MergeRun(run, record) })
 	return locations > 1, nil
 }
 
@@ -155,7 +117,7 @@ func (w *Watcher) readRunFrom(ctx context.Context, run uint64, sources []*catalo
 	locations := w.inTwoLocations(ctx, sources, func(n *cluster.Node) error {
 		record, err := protocol.ReadRun.Call(ctx, w.Client, n, req)
 		if !record.Equal(inventory.RunRecord{}) {
-			w.Change(func() { w.View.MergeRun(run, record) })
+			w.change(func() { w.view.MergeRun(run, record) })
 		}
 		return err
 	})
@@ -174,12 +136,12 @@ func (w *Watcher) recall(ctx context.Context, from wire.Peer, req protocol.Recal
 		return protocol.Recalled{}, wire.Errorf(http.StatusConflict,
 			"%s or this keeper goes by a disk from before the cluster was wiped", from.Name)
 	}
-	w.Lock()
-	defer w.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	var page protocol.Recalled
-	if req.HeardWithin > 0 && !w.View.HeardStoresSince(time.Now().Add(-req.HeardWithin)) {
+	if req.HeardWithin > 0 && !w.view.HeardStoresSince(time.Now().Add(-req.HeardWithin)) {
 		return page, wire.Errorf(http.StatusServiceUnavailable, "some store has not answered in that time")
 	}
-	page.Records, page.Before = w.View.History(w.View.StreamsOf(from.Name), req.Before)
+	page.Records, page.Before = w.view.History(w.view.StreamsOf(from.Name), req.Before)
 	return page, nil
 }

@@ -70,7 +70,7 @@ func (w *Watcher) compareDivisions(reaches []Reach) {
 		if apart := f.Division != w.division.Load(); w.isOfSite(f.Keeper) && apart != w.dividesApart[f.Keeper] {
 			w.Log.Info("another keeper's map was compared with this one's", "keeper", f.Keeper,
 				"same_keepers_and_streams", !apart)
-			w.Change(func() {
+			w.change(func() {
 				w.dividesApart[f.Keeper] = apart
 				w.shareOut()
 			})
@@ -103,7 +103,7 @@ func (w *Watcher) shareOut() {
 		return w.misses.outdone(up, name)
 	})))
 	w.missed.Store(new(w.misses[w.Self.Name]))
-	w.View.ChangeAll()
+	w.view.ChangeAll()
 }
 
 // ownMisses lists all that this keeper cannot reach.
@@ -113,7 +113,7 @@ func (w *Watcher) ownMisses() (names []string) {
 	}
 	w.news.mu.RLock()
 	defer w.news.mu.RUnlock()
-	for _, s := range w.View.Sources() {
+	for _, s := range w.view.Sources() {
 		if !w.news.up[s.Node] {
 			names = append(names, s.Name)
 		}
@@ -140,7 +140,7 @@ func (w *Watcher) compareMisses(reaches []Reach) {
 	}
 	if !maps.EqualFunc(now, w.misses, slices.Equal) {
 		w.Log.Info("the streams are shared out by what each keeper reaches", "misses", now)
-		w.Change(func() {
+		w.change(func() {
 			w.misses = now
 			w.shareOut()
 		})
@@ -149,7 +149,7 @@ func (w *Watcher) compareMisses(reaches []Reach) {
 
 // peerIs notes whether another of the site's keepers is up, and shares the streams out again if that has changed.
 func (w *Watcher) peerIs(peer *cluster.Node, up bool) {
-	w.Change(func() {
+	w.change(func() {
 		if w.peers[peer] != up {
 			w.peers[peer] = up
 			if !up {
@@ -190,7 +190,7 @@ func (w *Watcher) CompareReaches(answered []Reach) {
 	reaches := slices.Clone(answered)
 	for _, keeper := range w.Keepers() {
 		if !slices.ContainsFunc(answered, func(r Reach) bool { return r.Keeper == keeper.Name }) {
-			everything := append(cluster.Names(NodesOf(w.View.Sources())), theLedger)
+			everything := append(cluster.Names(NodesOf(w.view.Sources())), theLedger)
 			reaches = append(reaches, Reach{Keeper: keeper.Name, Misses: everything})
 		}
 	}

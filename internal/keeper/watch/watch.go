@@ -36,8 +36,8 @@ func (w *Watcher) watch(ctx context.Context, source *catalog.Source) {
 	for last := (protocol.WatchRequest{}); ctx.Err() == nil; {
 		asked := time.Now()
 		if next, err := w.hear(ctx, source, last); err != nil {
-			w.Change(func() {
-				w.View.Miss(asked, source)
+			w.change(func() {
+				w.view.Miss(asked, source)
 				w.news.postUp(source.Node, false)
 			})
 			clock.Sleep(ctx, protocol.Redial)
@@ -50,7 +50,7 @@ func (w *Watcher) watch(ctx context.Context, source *catalog.Source) {
 // pace has the site's own stores and the buffers hurry, since leases and claims wait for their frames. But one whose
 // last answer had many entries lets more gather, since a series costs the same however many frames it has gained.
 func (w *Watcher) pace(source *catalog.Source, entries int) inventory.Pace {
-	turn := watchPace * time.Duration(len(w.View.Sources()))
+	turn := watchPace * time.Duration(len(w.view.Sources()))
 	other := clock.UntilTick(hearEvery + (turn + min(bulkPace*time.Duration(entries), maxBulkWait)).Truncate(Tick))
 	if source.Role == cluster.Store && source.Location != w.Self.Location {
 		return inventory.Pace{Urgent: other, Other: other}
@@ -103,9 +103,9 @@ func (w *Watcher) hear(
 func (w *Watcher) takeIn(asked time.Time, source *catalog.Source, piece inventory.Update) {
 	w.hearing.Lock()
 	defer w.hearing.Unlock()
-	w.Change(func() {
-		if w.View.Source(source.Node) == source { // or else it has just been removed
-			w.View.Hear(asked, source, piece)
+	w.change(func() {
+		if w.view.Source(source.Node) == source { // or else it has just been removed
+			w.view.Hear(asked, source, piece)
 			w.news.postUp(source.Node, source.Up)
 		}
 	})

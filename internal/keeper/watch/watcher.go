@@ -1,5 +1,7 @@
 // Package watch keeps a keeper's view of the cluster. It watches the inventory of every buffer and store, joins what
 // it hears in a catalog.View, and knows whether that view is up to date. All else in a keeper follows from the view.
+//
+// Only this package takes the view's lock. read.go has the ways to read the view, and queue.go the way to follow it.
 package watch
 
 import (
@@ -45,10 +47,9 @@ type Watcher struct {
 	foundingMu sync.Mutex // may be taken under the view's lock
 	founding   *catalog.Founding
 
-	// Mutex is the view's lock. It guards the fields below, and what the Listeners keep in step with the view.
-	sync.Mutex
-	// View is read under the lock, and changed only in Change.
-	View   *catalog.View
+	// mu is the view's lock. It guards the fields below, and what the Listeners keep in step with the view.
+	mu     sync.Mutex
+	view   *catalog.View          // changed only in change
 	config *cluster.Config        // the one that the view goes by
 	peers  map[*cluster.Node]bool // whether each of the site's keepers is up
 	// peerLost is when one of them last went down.
@@ -84,7 +85,7 @@ func New(life context.Context, n *node.Node) *Watcher {
 	now := time.Now()
 	w := &Watcher{
 		Node: n, Life: life, paging: make(chan struct{}, maxPaging),
-		View: catalog.NewView(n.Config.Now(), n.Self.Location), founding: catalog.NewFounding(n.Config.Now()),
+		view: catalog.NewView(n.Config.Now(), n.Self.Location), founding: catalog.NewFounding(n.Config.Now()),
 		news: news{
 			up: map[*cluster.Node]bool{}, machines: map[*cluster.Node]string{}, results: map[frame.Series]struct{}{},
 		},
@@ -93,8 +94,8 @@ func New(life context.Context, n *node.Node) *Watcher {
 		reachedAlike: now, awake: now, ticked: now,
 	}
 	w.commands.latest = map[Subject]heardVersion{}
-	w.View.RecordChanged = func(run uint64, record inventory.RunRecord) {
-		w.View.HadLedger = w.View.HadLedger || record.FromLedger()
+	w.view.RecordChanged = func(run uint64, record inventory.RunRecord) {
+		w.view.HadLedger = w.view.HadLedger || record.FromLedger()
 		w.commands.hearRun(run, record)
 	}
 	w.setMap(time.Time{}, n.Config.Now())
@@ -121,7 +122,7 @@ func (w *Watcher) ServePeers() {
 
 // Run keeps the view up to date until ctx ends, or the keeper must be restarted.
 func (w *Watcher) Run(ctx context.Context) error {
-	w.Change(func() { w.View.OwnFile = w.Maps.OwnDigest() })
+	w.change(func() { w.view.OwnFile = w.Maps.OwnDigest() })
 	w.Background.Go(func() { w.followMap(ctx) })
 	w.Background.Go(func() { w.conclude(ctx) })
 	return w.restartIfMistaken(ctx)
@@ -130,5 +131,5 @@ func (w *Watcher) Run(ctx context.Context) error {
 // Keepers lists the site's keepers that are up.
 func (w *Watcher) Keepers() []*cluster.Node { return *w.keepers.Load() }
 
-// Awake is when the keeper started, or last woke from a pause. The caller holds the view's lock.
-func (w *Watcher) Awake() time.Time { return w.awake }
+// Awake is when the keeper started, or last woke from a pause.
+func (w *Watcher) Awake() time.Time { return Read(w, func(*catalog.View) time.Time { return w.awake }) }
