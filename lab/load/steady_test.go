@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"testing"
@@ -69,6 +70,15 @@ func (s *stage) cpuSeconds() map[string]float64 {
 	}
 	add("stand-in", os.Getpid())
 	return used
+}
+
+func (s *stage) awaitListening(name string) {
+	for ; s.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
+		if conn, err := new(net.Dialer).DialContext(s.Context(), "tcp", s.Config.Node(name).Addr); err == nil {
+			check(s.B, conn.Close())
+			return
+		}
+	}
 }
 
 // profile writes a node's CPU profile to a file.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -39,6 +40,10 @@ func (y *year) startTwice() {
 	for _, event := range []string{"start", "restart"} {
 		began := time.Now()
 		check(y.B, y.StartNode(keeper))
+		if *keeperProfile != "" && event == "start" { // which is then timed too long, if it is quick
+			y.awaitListening(keeper)
+			y.profile(keeper, phase, *keeperProfile)
+		}
 		check(y.B, y.WaitReady(y.Context(), keeper))
 		fmt.Printf("%s: ready in %.1f s; %s\n", event, time.Since(began).Seconds(), y.usage(keeper))
 		if event == "start" {
@@ -130,6 +135,11 @@ func (y *year) read(name string, path func() string) {
 	var waits []time.Duration
 	var bytes, failed int64
 	var all sync.WaitGroup
+	if *keeperProfile != "" {
+		all.Go(func() {
+			y.profile(keeper, sized(phase, 2*time.Second), *keeperProfile+"."+strings.ReplaceAll(name, " ", "-"))
+		})
+	}
 	for _, reader := range y.readers {
 		all.Go(func() {
 			for due := time.Now().Add(rand.N(time.Second)); clock.Sleep(ctx, time.Until(due)) && ctx.Err() == nil; {

@@ -1,6 +1,7 @@
 package farm
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -56,15 +57,17 @@ func (c *Counter) ownFarm() Farm {
 	}
 	own.Conduct, own.Report, own.Builds = c.tasks.Dispatcher.Conduct(), c.ownReport(), c.latest.Load().Builds
 	own.Reach, own.Silences = c.watch.OwnReach(), c.silences()
-	for _, run := range slices.Backward(c.db.Runs()) {
-		for _, pass := range c.db.Passes(run) {
-			fits := len(own.Stalled) < maxStalled || pass.Name == frame.Prompt
-			if why := c.tasks.Dispatcher.Stalled(run, pass.Name); why != "" && fits {
-				own.Stalled[stallKey(run, pass.Name)] = why
-			}
+	stalled := c.tasks.Dispatcher.AllStalled()
+	for _, pass := range slices.SortedFunc(maps.Keys(stalled), newestFirst) {
+		if len(own.Stalled) < maxStalled || pass.Name == frame.Prompt {
+			own.Stalled[stallKey(pass.Run, pass.Name)] = stalled[pass]
 		}
 	}
 	return own
+}
+
+func newestFirst(a, b dispatch.PassID) int {
+	return cmp.Or(cmp.Compare(b.Run, a.Run), cmp.Compare(a.Name, b.Name))
 }
 
 // noFarm is a farm without workers.
