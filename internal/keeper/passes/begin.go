@@ -235,15 +235,8 @@ func (m *Manager) beginFor(
 // begin is resultDB.Begin. It first ties a redo to the build of the pass that it redoes, and begins the cluster file's
 // passes with a prompt pass.
 func (m *Manager) begin(ctx context.Context, p results.Pass) (_ results.Pass, fresh bool, _ error) {
-	if _, begun := m.db.Pass(p.Run, p.Name); p.Redoes != "" && !begun {
-		build := m.db.Control(p.Run, p.Redoes).ProgramID
-		if err := m.changeControl(
-			ctx,
-			request.Target{Run: p.Run, Pass: p.Name},
-			func(c *results.Control) { c.ProgramID = cmp.Or(c.ProgramID, build) },
-		); err != nil {
-			return p, false, err
-		}
+	if err := m.tieToBuild(ctx, p); err != nil {
+		return p, false, err
 	}
 	if p.Name == frame.Prompt {
 		if err := m.chooseNewest(ctx, &p, false); err != nil {
@@ -252,6 +245,24 @@ func (m *Manager) begin(ctx context.Context, p results.Pass) (_ results.Pass, fr
 		return m.beginChain(ctx, p, m.watch.StreamsOf(p.Run))
 	}
 	return m.db.Begin(ctx, p)
+}
+
+// tieToBuild gives a redo that has not begun the build of the pass that it redoes.
+func (m *Manager) tieToBuild(ctx context.Context, p results.Pass) error {
+	if _, begun := m.db.Pass(p.Run, p.Name); p.Redoes == "" || begun {
+		return nil
+	}
+	build := m.db.Control(p.Run, p.Redoes).ProgramID
+	tie := func(c *results.Control) { c.ProgramID = cmp.Or(c.ProgramID, build) }
+	return m.changeControl(ctx, request.Target{Run: p.Run, Pass: p.Name}, tie)
+}
+
+// beginUnasked begins a redo for a pass's sake, unless that has been paused or cancelled by the time the ledger hears.
+func (m *Manager) beginUnasked(ctx context.Context, redo results.Pass, of string) (results.Pass, bool, error) {
+	if err := m.tieToBuild(ctx, redo); err != nil {
+		return redo, false, err
+	}
+	return m.db.BeginUnlessHalted(ctx, redo, of)
 }
 
 // beginChain begins a prompt pass over some streams, and the cluster file's passes with it.

@@ -104,7 +104,7 @@ func (m *Manager) beginRedo(ctx context.Context, of client.Pass, due lineage.Fra
 	if len(redo.Only) == 0 || m.db.Control(of.Run, of.Name).Halted() != nil || m.db.Problem() != nil {
 		return
 	}
-	_, _, err := m.begin(ctx, redo)
+	_, _, err := m.beginUnasked(ctx, redo, of.Name)
 	m.Log.Warn("beginning a redo of outputs that cannot be read", "run", of.Run, "pass", redo.Name, "error", err)
 }
 

@@ -127,6 +127,7 @@ func (m *Manager) retry(
 			return err
 		}
 	}
+	suspect := of.Name
 	if p, _ := m.db.Pass(of.Run, of.Name); p.Retry { // retries do not nest
 		of.Name = p.Redoes
 	}
@@ -137,7 +138,7 @@ func (m *Manager) retry(
 	if redo.Instead, err = m.lineage.RedoneInputs(ctx, redo); err != nil {
 		return err
 	}
-	begun, fresh, err := m.begin(ctx, redo)
+	begun, fresh, err := m.beginUnasked(ctx, redo, suspect)
 	if fresh {
 		m.Log.Warn("began a retry because of suspect failures or late frames", "run", of.Run, "pass", redo.Name)
 	} else if err == nil && !begun.Retry {

@@ -180,6 +180,20 @@ func (db *DB) Begin(ctx context.Context, p results.Pass, followers ...results.Pa
 	return winner, fresh, err
 }
 
+// BeginUnlessHalted is Begin for a redo that nobody has asked for. The ledger takes it only while the pass for whose
+// sake it begins is neither paused nor cancelled.
+func (db *DB) BeginUnlessHalted(
+	ctx context.Context, redo results.Pass, of string,
+) (winner results.Pass, fresh bool, err error) {
+	fresh, err = db.change(ctx, func() (t *results.Txn, err error) {
+		if t, winner, err = db.core.Begin(redo); t == nil {
+			return nil, err
+		}
+		return db.core.UnlessHalted(t, redo.Run, of)
+	})
+	return winner, fresh, err
+}
+
 // ChangeControl changes a pass's Control, and returns once the ledger and this DB show it.
 // It writes even if the mirror needs no change, because the mirror may be behind.
 // change may be called several times, and must not call the DB.

@@ -146,6 +146,16 @@ func (c *Core) SetControl(run uint64, pass string, next Control) (*Txn, error) {
 	}), nil
 }
 
+// UnlessHalted makes a transaction fail if a pass has been paused or cancelled, even unknown to the mirror.
+func (c *Core) UnlessHalted(t *Txn, run uint64, pass string) (*Txn, error) {
+	id := passID{run, pass}
+	if err := c.Control(run, pass).Halted(); err != nil {
+		return nil, err
+	}
+	t.If = append(t.If, writtenAt(id.key(kindControl), c.controls[id].revision))
+	return t, nil
+}
+
 // WhilePassesAre makes a transaction fail if a run has got more than so many passes.
 func (c *Core) WhilePassesAre(t *Txn, run uint64, count int) (*Txn, error) {
 	if len(c.begun[run]) != count {
