@@ -110,6 +110,9 @@ func seat(stores []*Node) []*Node {
 // file does not list, such as a group's, stands in for a stream that is picked by its hash.
 func (p *Placement) Index(stream string) int { return place(p.streams, stream) }
 
+// StreamCount is the number of streams in the cluster file.
+func (p *Placement) StreamCount() int { return len(p.streams) }
+
 func place(streams map[string]int, name string) int {
 	if i, listed := streams[name]; listed || name == frame.PackStream {
 		return i

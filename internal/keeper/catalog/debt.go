@@ -66,37 +66,39 @@ func (s *Source) Leaving() bool {
 func (v *View) Debtors() []uint64 { return slices.Clone(v.ids) }
 
 // Debt is that of one run, given its discarded passes. The result is shared, and must not be changed.
-func (v *View) Debt(id uint64, discarded ...string) Debt {
-	r := v.run(id)
-	version, discarded := r.version+v.epoch+v.upheavals, slices.Sorted(slices.Values(discarded))
-	if r.debtVersion != version || !slices.Equal(r.debt.discarded, discarded) {
-		r.debt, r.debtVersion = Debt{discarded: discarded}, version
-		var late map[string]frame.Set
-		if r.record.Purged() {
-			late = v.Late(id)
-		}
-		for name, s := range r.series.all {
-			switch {
-			case name.Discardable() && slices.Contains(discarded, name.Pass):
-				v.addDebt(r, s, nil)
-			case !r.record.Purged():
-				v.addDebt(r, s, s.record.Seen)
-			case name.Raw():
-				v.addDebt(r, s, late[name.Stream])
-			case name.Stream == frame.PackStream: // no loss is recorded here, so only what still exists is owed
-				var packs frame.Set
-				for _, h := range s.holders {
-					packs = packs.Union(h.Good())
-				}
-				v.addDebt(r, s, packs)
+func (v *View) Debt(id uint64, discarded ...string) Debt { return v.Snapshot(id).DebtOf(discarded...) }
+
+// DebtOf is View.Debt, for a snapshot's run.
+func (v *Facts) DebtOf(discarded ...string) Debt {
+	r, debt := v.runs[v.only], Debt{discarded: slices.Sorted(slices.Values(discarded))}
+	if r == nil {
+		return debt
+	}
+	if last := r.debt.Load(); last != nil && slices.Equal(last.discarded, debt.discarded) {
+		return *last
+	}
+	for name, s := range r.series.all {
+		switch {
+		case name.Discardable() && slices.Contains(discarded, name.Pass):
+			v.addDebt(&debt, s, nil)
+		case !r.record.Purged():
+			v.addDebt(&debt, s, s.record.Seen)
+		case name.Raw():
+			v.addDebt(&debt, s, r.frozenLate[name.Stream])
+		case name.Stream == frame.PackStream: // no loss is recorded here, so only what still exists is owed
+			var packs frame.Set
+			for _, h := range v.holders(s) {
+				packs = packs.Union(h.Good())
 			}
+			v.addDebt(&debt, s, packs)
 		}
 	}
-	return r.debt
+	r.debt.Store(&debt)
+	return debt
 }
 
 // addDebt adds one series to its run's debt, given those of its members that have existed and are to be kept.
-func (v *View) addDebt(r *run, s *series, kept frame.Set) {
+func (v *Facts) addDebt(total *Debt, s *series, kept frame.Set) {
 	sum := v.summary(s.name, s)
 	due := v.arrived(s)
 	if s.name.Raw() { // a buffer that has let a frame go as held has given up bringing it to the other site
@@ -108,32 +110,32 @@ func (v *View) addDebt(r *run, s *series, kept frame.Set) {
 		if site == v.site {
 			has = sum.KeptHere()
 		}
-		debt, lacks, others := &r.debt.Sites[i], due.Minus(has).Len(), 0
+		debt, lacks, others := &total.Sites[i], due.Minus(has).Len(), 0
 		if s.name.Raw() {
-			others = sum.Doubled.Intersect(kept).Intersect(has).Minus(s.doubledAt(site)).Len()
+			others = sum.Doubled.Intersect(kept).Intersect(has).Minus(v.doubledAt(s, site)).Len()
 		}
-		if s.name.Raw() && !r.record.Deleted() {
+		if s.name.Raw() && !v.runs[s.name.Run].record.Deleted() {
 			debt.Frames += lacks
 		} else {
 			others += lacks
 		}
 		debt.Others, debt.OtherBytes = debt.Others+others, debt.OtherBytes+int64(others)*sum.MeanSize
 	}
-	for _, h := range s.holders {
+	for _, h := range v.holders(s) {
 		if h.Leaving() {
 			// Only what is committed is waited for. The logs of a stalled pass's failures may never be.
-			r.debt.leave(h.Name, h.Good().Len()+h.Marked[frame.Pending].Intersect(s.record.Seen).Len())
+			total.leave(h.Name, h.Good().Len()+h.Marked[frame.Pending].Intersect(s.record.Seen).Len())
 		}
 	}
 	if s.name.Raw() {
 		alone, unreachable := v.exposed(s, due.Intersect(sum.Saved))
-		r.debt.Alone, r.debt.Unreachable = r.debt.Alone+alone.Len(), r.debt.Unreachable+unreachable.Len()
+		total.Alone, total.Unreachable = total.Alone+alone.Len(), total.Unreachable+unreachable.Len()
 	}
 }
 
 // doubledAt is the frames of which a store that stays at a site has more than one content.
-func (s *series) doubledAt(site string) (doubled frame.Set) {
-	for _, h := range s.holders {
+func (v *Facts) doubledAt(s *series, site string) (doubled frame.Set) {
+	for _, h := range v.holders(s) {
 		if h.Location == site && !h.Gone && !h.Now().Draining {
 			doubled = doubled.Union(h.Doubled)
 		}
@@ -143,11 +145,11 @@ func (s *series) doubledAt(site string) (doubled frame.Set) {
 
 // exposed picks out the saved frames that are in fewer than two locations, and those that no answering machine has.
 // A silent store is taken to have what it had until it is Gone. A buffer has no such grace, since nothing replaces its copies.
-func (v *View) exposed(s *series, saved frame.Set) (alone, unreachable frame.Set) {
+func (v *Facts) exposed(s *series, saved frame.Set) (alone, unreachable frame.Set) {
 	var buffered frame.Set
 	here, there := v.summary(s.name, s).ArchivedHere, v.summary(s.name, s).ArchivedThere
 	unreachable = saved.Minus(here).Minus(there)
-	for _, h := range s.holders {
+	for _, h := range v.holders(s) {
 		if h.Holding == &noCopies {
 			continue
 		}
@@ -170,33 +172,47 @@ func (v *View) exposed(s *series, saved frame.Set) (alone, unreachable frame.Set
 	return saved.Minus(inTwo).Minus(unreachable), unreachable
 }
 
-// A moment has the series that changed within about a second, and what had been seen of each before that.
+// A moment is about a second, and has the runs that changed in it. Moments are numbered from Facts.firstMoment on.
 type moment struct {
 	ended time.Time // zero for the present one
-	seen  map[*series]frame.Set
+	runs  map[*run]struct{}
 }
 
-// noteChange is called before a series changes.
-func (v *View) noteChange(s *series) {
+// A seenBefore is what had been seen of a series before its first change in one moment.
+type seenBefore struct {
+	moment uint64
+	seen   frame.Set
+}
+
+// noteChange is called before a series changes, once it may be edited.
+func (v *View) noteChange(r *run, s *series) {
 	if n := len(v.moments); n == 0 || !v.moments[n-1].ended.IsZero() {
-		v.moments = append(v.moments, moment{seen: map[*series]frame.Set{}})
+		v.moments = append(v.moments, moment{runs: map[*run]struct{}{}})
 	}
-	present := v.moments[len(v.moments)-1].seen
-	if _, noted := present[s]; !noted {
-		present[s] = s.record.Seen
+	present := v.firstMoment + uint64(len(v.moments)-1)
+	if n := len(s.recent); n == 0 || s.recent[n-1].moment != present {
+		s.recent = append(slices.Clip(v.recent(s)), seenBefore{present, s.record.Seen}) // a snapshot may have the last
+		v.moments[len(v.moments)-1].runs[r] = struct{}{}
 	}
+}
+
+// recent is a series' changes in the moments that are not yet forgotten.
+func (v *Facts) recent(s *series) []seenBefore {
+	recent := s.recent
+	for len(recent) > 0 && recent[0].moment < v.firstMoment {
+		recent = recent[1:]
+	}
+	return recent
 }
 
 // Arrived is arrived, by the series' name.
-func (v *View) Arrived(name frame.Series) frame.Set { return v.arrived(v.series(name)) }
+func (v *Facts) Arrived(name frame.Series) frame.Set { return v.arrived(v.series(name)) }
 
 // arrived is the members of a series that are no longer on their way for the first time. They were
 // heard of more than timing.UnsavedAlarm ago, or before the last upheaval.
-func (v *View) arrived(s *series) frame.Set {
-	for _, m := range v.moments {
-		if seen, changed := m.seen[s]; changed {
-			return seen
-		}
+func (v *Facts) arrived(s *series) frame.Set {
+	if recent := v.recent(s); len(recent) > 0 {
+		return recent[0].seen
 	}
 	return s.record.Seen
 }
@@ -207,16 +223,17 @@ func (v *View) passTime(now time.Time) {
 		v.moments[n-1].ended = now
 	}
 	for len(v.moments) > 0 && !v.moments[0].ended.IsZero() && now.Sub(v.moments[0].ended) >= timing.UnsavedAlarm {
-		for s := range v.moments[0].seen {
-			v.touchRun(v.runs[s.name.Run]) // for Debt
+		for r := range v.moments[0].runs {
+			v.touchRun(r) // for Debt
 		}
-		v.moments = slices.Delete(v.moments, 0, 1)
+		v.moments, v.firstMoment = slices.Delete(v.moments, 0, 1), v.firstMoment+1
 	}
 }
 
 // upheaval notes that a machine has come, gone or restarted. It may have lost what had only just reached it, so nothing is on its way any more.
 func (v *View) upheaval() {
-	v.moments, v.machines, v.touchedAll, v.upheavals = nil, nil, true, v.upheavals+1
+	v.moments, v.firstMoment = nil, v.firstMoment+uint64(len(v.moments))
+	v.machines, v.touchedAll, v.upheavals = nil, true, v.upheavals+1
 }
 
 // Upheavals rises whenever a machine comes, goes or restarts. What was judged before that may no longer be so.

@@ -31,6 +31,7 @@ type Facts struct {
 	epoch       uint64
 	commitRound uint64 // see committed.go
 	storeBoots  uint64 // see passed_on.go
+	firstMoment uint64 // see debt.go
 
 	// These are set only in a snapshot.
 	frozen *machines
@@ -96,6 +97,7 @@ func (v *View) freeze(r *run) *run {
 		hadOverdue: r.hadOverdue, conflicted: slices.Clip(r.conflicted),
 	}
 	frozen.owedSets.Store(r.owedSets.Load())
+	frozen.rawNames.Store(r.rawNames.Load())
 	if r.record.Deleted() {
 		frozen.frozenLate = v.Late(r.id)
 	}

@@ -19,7 +19,7 @@ func answers(v *Facts, id uint64) string {
 		v.Late(id), v.Streams(id), v.Owed(id)(""), v.LacksStores())
 	for _, name := range slices.SortedFunc(v.AllSeries(id), frame.Series.Compare) {
 		fmt.Fprintln(&text, name, *v.summarise(name, v.series(name)), v.Record(name), v.Cover(name), v.InStep(name),
-			v.credited(name, v.Site()), v.credited(name, v.OtherSite()), v.Shown(id, 0),
+			v.credited(name, v.Site()), v.credited(name, v.OtherSite()), v.Shown(id, 0), v.Arrived(name),
 			answeredBy(v.started, v.MayHaveTaken(name)).IsZero())
 		for _, h := range v.Holders(name) {
 			fmt.Fprintln(&text, h.Name, h.Up, h.Gone, *h.Holding)

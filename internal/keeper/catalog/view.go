@@ -162,9 +162,8 @@ type run struct {
 	owedSets   atomic.Pointer[owedSets] // as Owed last worked them out
 	// conflicted is the raw series that have ever had a conflict. Every result that is shown asks for those.
 	conflicted []frame.Series
-	// debt is as it was last worked out; see Debt.
-	debt        Debt
-	debtVersion uint64
+	debt       atomic.Pointer[Debt]     // in a snapshot, as it was last worked out
+	rawNames   atomic.Pointer[rawNames] // likewise, in the view too
 
 	// snapshot is the last that was taken, and edited the series whose states have been replaced since.
 	snapshot *Facts
@@ -206,6 +205,7 @@ type knowledge struct {
 	commits  *commits // nil until an output has been committed
 	passedOn *passedOn
 	left     map[string]frame.Set // by site; see noteLeft
+	recent   []seenBefore         // see arrived
 }
 
 // NewView makes the view of a keeper at the given site, which has heard nothing yet.
@@ -367,17 +367,29 @@ func (v *Facts) Run(id uint64) (record inventory.RunRecord, version uint64) {
 	return inventory.RunRecord{}, 0
 }
 
+// rawNames is the raw series of one version of a run, in order. Nearly every request asks for them.
+type rawNames struct {
+	version uint64
+	names   []frame.Series
+}
+
 // Series lists a run's series in one pass, in order; "" gives the raw streams.
-func (v *Facts) Series(id uint64, pass string) []frame.Series {
-	var names []frame.Series
-	if r := v.runs[id]; r != nil {
-		for name, s := range r.series.all {
-			if name.Pass == pass && r.includes(s) {
-				names = append(names, name)
-			}
+func (v *Facts) Series(id uint64, pass string) (names []frame.Series) {
+	r := v.runs[id]
+	if r == nil {
+		return nil
+	}
+	if last := r.rawNames.Load(); pass == "" && last != nil && last.version == r.version {
+		return slices.Clone(last.names)
+	}
+	for name, s := range r.series.all {
+		if name.Pass == pass && r.includes(s) {
+			names = append(names, name)
 		}
 	}
-	slices.SortFunc(names, frame.Series.Compare)
+	if slices.SortFunc(names, frame.Series.Compare); pass == "" {
+		r.rawNames.Store(&rawNames{r.version, slices.Clone(names)})
+	}
 	return names
 }
 
@@ -454,9 +466,9 @@ func (v *View) touch(name frame.Series) *series {
 			r.edited = append(r.edited, s)
 		}
 	}
-	v.noteChange(s)
 	v.touchRun(r)
 	r.edit(s).summary.Store(nil)
+	v.noteChange(r, s)
 	if !r.queued {
 		v.announce(s)
 	}

@@ -26,9 +26,9 @@ func (p *Purger) NoteTwins(ctx context.Context) {
 	for queue := p.watch.NewQueue(); clock.Tick(ctx, watch.ChoreEvery); {
 		var settled []uint64
 		for _, run := range queue.Take() {
-			view := p.watch.Snapshot(run)
+			unsettled := !p.watch.RunCopy(run).Settled && p.watch.CheckHeardOf(run) == nil
 			p.mu.Lock()
-			if _, version := view.Run(run); version != 0 && !view.RunCopy(run).Settled {
+			if unsettled {
 				p.unnoted[run] = true
 			} else if p.unnoted[run] {
 				settled = append(settled, run)

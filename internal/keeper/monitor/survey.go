@@ -25,9 +25,9 @@ func (mo *Monitor) survey() survey {
 	mo.surveying <- struct{}{}
 	defer func() { <-mo.surveying }()
 	ids, shown := mo.toSurvey.TakeWithFiles(), map[uint64]bool{}
-	found := survey{debt: mo.debtOf(ids), deleted: []client.Run{}, drained: map[*cluster.Node]bool{}}
-	ids = slices.DeleteFunc(ids, func(id uint64) bool { return id == frame.FileRun })
-	for _, run := range mo.progress.SummariesOf(ids) {
+	found := survey{deleted: []client.Run{}, drained: map[*cluster.Node]bool{}}
+	isFiles := func(id uint64) bool { return id == frame.FileRun }
+	for _, run := range mo.progress.SummariesOf(slices.DeleteFunc(slices.Clone(ids), isFiles)) {
 		switch {
 		case run.Deleted.IsZero() && notable(run):
 			shown[run.Run] = true
@@ -38,6 +38,7 @@ func (mo *Monitor) survey() survey {
 		}
 		mo.toSurvey.Again(run.Run)
 	}
+	found.debt = mo.debtOf(ids) // after the summaries, so that the audit's doubts find those made
 	var listed []uint64
 	for i, id := range mo.watch.NewestFirst() {
 		if i < recentRuns || shown[id] {
@@ -68,20 +69,19 @@ func (mo *Monitor) debtOf(ids []uint64) (total catalog.Debt) {
 	var conflicts, uncompared int
 	discarded := mo.db.Discarded()
 	for _, id := range ids {
-		mo.watch.Inspect(func(view *catalog.View) {
-			if _, version := view.Run(id); version == 0 {
-				return
+		var snapshot *catalog.Facts
+		var c, u int
+		asked := total.Sites == [2]catalog.SiteDebt{}
+		mo.watch.Inspect(func(view *catalog.View) { // at one moment, since a doubt can become a debt
+			if snapshot = view.Snapshot(id); asked {
+				c, u = mo.upkeep.Doubts(id)
 			}
-			debt := view.Debt(id, discarded[id]...)
-			total.Add(debt)
-			if total.Sites == [2]catalog.SiteDebt{} { // at the same moment, since a doubt can become a debt
-				c, u := mo.upkeep.Doubts(id)
-				if conflicts, uncompared = conflicts+c, uncompared+u; c+u == 0 && debt.Empty() {
-					return
-				}
-			}
-			mo.toSurvey.Again(id)
 		})
+		debt := snapshot.DebtOf(discarded[id]...)
+		total.Add(debt)
+		if conflicts, uncompared = conflicts+c, uncompared+u; !asked || c+u > 0 || !debt.Empty() {
+			mo.toSurvey.Again(id)
+		}
 	}
 	if total.Sites == [2]catalog.SiteDebt{} { // by their names, so now the bytes matter
 		total.Sites[0].Others, total.Sites[1].Others, total.Uncompared = conflicts, conflicts, uncompared

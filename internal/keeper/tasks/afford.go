@@ -22,7 +22,7 @@ var ErrLongKeys = fmt.Errorf("%w: the keys of a prompt pass may take %d bytes", 
 // StreamCount is the number of streams by which a run's passes are weighed.
 func (b *Board) StreamCount(run inventory.RunRecord) int {
 	if len(run.Streams) == 0 {
-		return len(b.Config.Streams())
+		return b.watch.Placement().StreamCount()
 	}
 	return len(run.Streams)
 }

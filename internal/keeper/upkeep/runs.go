@@ -64,11 +64,10 @@ func (u *Service) decideRuns(ctx context.Context) {
 // its first record only for a queued request, since the machines that it cannot hear may have a fuller copy.
 func (u *Service) runChanges(queue *watch.Queue, inTouch bool) (changes []runChange) {
 	for _, run := range slices.Backward(queue.Take()) {
-		view, stored := u.watch.Snapshot(run), u.db.StoredRun(run)
-		if _, version := view.Run(run); version == 0 {
+		if u.watch.CheckHeardOf(run) != nil {
 			continue
 		}
-		known := view.RunCopy(run)
+		known, stored := u.watch.RunCopy(run), u.db.StoredRun(run)
 		change, due := runChange{run, known, known}, !stored.Equal(known)
 		if !due && u.watch.MindsRuns() {
 			u.watch.Inspect(func(view *catalog.View) {
