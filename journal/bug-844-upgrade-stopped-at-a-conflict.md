@@ -1,5 +1,7 @@
 # Bug 844: the upgrade from disk format 2 could not go on if a frame had two contents
 
+Keepers no longer allow for a store that knows no digests, since an upgrade stops every node first. Its test is retired: see [the keeper's snapshots](keeper-snapshots.md).
+
 **How it showed.** An independent tester found it. An emptied store got only the served content back, so its site stayed behind. Going on regardless destroyed the second content.
 
 **The cause.** Only the audit copies a second content, and it began with the call `digests`, which older stores do not know.

@@ -55,9 +55,7 @@ func (u *Service) compare(ctx context.Context, c *repair.Comparison) (undone map
 
 // owed finds the copies that our store is to take, and records the conflicts among them.
 func (u *Service) owed(ctx context.Context, pair repair.Pair, batch protocol.Selections) (owed []frame.Copy, _ error) {
-	unlike, err := unlikeDigests(pair, batch, func(store *cluster.Node) ([]frame.Sum, error) {
-		return protocol.Digests.Call(ctx, u.Client, store, batch)
-	})
+	unlike, err := u.unlikeDigests(ctx, pair, batch)
 	if err != nil {
 		return nil, err
 	}
@@ -77,15 +75,14 @@ func (u *Service) owed(ctx context.Context, pair repair.Pair, batch protocol.Sel
 	return owed, nil
 }
 
-// unlikeDigests picks the selections on which a pair's digests do not show agreement. A store of an older build has
-// none to show.
-func unlikeDigests(
-	pair repair.Pair, batch protocol.Selections, ask func(*cluster.Node) ([]frame.Sum, error),
+// unlikeDigests picks the selections on which a pair's digests do not show agreement.
+func (u *Service) unlikeDigests(
+	ctx context.Context, pair repair.Pair, batch protocol.Selections,
 ) (unlike protocol.Selections, _ error) {
 	var digests [2][]frame.Sum
 	for i, store := range []*cluster.Node{pair.Ours, pair.Other} {
 		var err error
-		if digests[i], err = ask(store); err != nil && wire.Status(err) != http.StatusNotFound {
+		if digests[i], err = protocol.Digests.Call(ctx, u.Client, store, batch); err != nil {
 			return nil, err
 		}
 	}
