@@ -3,7 +3,7 @@
 //
 // This package only wires the parts together. Each part imports only parts that are listed before it:
 //
-//   - watch: the view of all buffers and stores, its lock, and whether it is up to date
+//   - watch: the view of all buffers and stores, its snapshots, and whether it is up to date
 //   - request: what HTTP handlers share
 //   - credit: sharing out the site's link
 //   - locate: finding, listing and copying what the stores have

@@ -160,7 +160,7 @@ func (l *listing) advance(r results.Result, position string) (next cursor, liste
 }
 
 // An inquirer renews a listing's inquiry, since a follower must not go by old news, nor a long listing remember all.
-// Each new one waits for the view's lock, so results that came together share one.
+// Each new one takes a snapshot, so results that came together share one.
 type inquirer struct {
 	*API
 	run    uint64
@@ -205,8 +205,7 @@ func (l *listing) explain(err error) error {
 	}
 }
 
-// checkEnd looks up the run's end, and fails if the reader has been given other results than that calls for. It takes
-// the keeper's lock.
+// checkEnd looks up the run's end, and fails if the reader has been given other results than that calls for.
 func (l *listing) checkEnd() error {
 	l.end, l.owed = noEnd, nil
 	if run := l.watch.RunRecord(l.target.Run); run.Ended && !l.beyondEnd {

@@ -27,7 +27,7 @@ const (
 
 // A healthState is the keeper's latest judgement of the cluster.
 type healthState struct {
-	mu        sync.Mutex // taken before the view's lock
+	mu        sync.Mutex
 	monitor   *health.Monitor
 	at        time.Time
 	status    client.Status // with its Health
