@@ -43,8 +43,7 @@ const (
 type Sample struct {
 	Status  client.Status
 	Streams []Stream
-	// Runs has at least those that have changed since the last sample, and Debt covers all. The Status has only the
-	// recent and the unfinished.
+	// Runs and Debt cover every run, where the Status has only the recent and the unfinished.
 	Runs []client.Run
 	Debt catalog.Debt
 	// Waits are those of the latest prompt results.

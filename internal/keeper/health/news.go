@@ -7,7 +7,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 )
 
-// Runs enter and leave the samples, so no sum over them shows that something has just happened.
+// A sample need have only the runs that have changed, so no sum over them shows that something has just happened.
 // Each run or stream is compared with its own last count.
 
 // A tally has the latest count of each run.
