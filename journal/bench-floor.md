@@ -62,3 +62,7 @@ Its first comparison was of b53d9993 with f8cda1f, which had been given the same
 
 So it found a fault at once. Its program catches SIGTERM, as every ROOT program does, and the worker held each result for 1.1 s. 311a4f2a ended that.
 The floor for copying cost 6.2 to 6.7, where the old one had cost 6.9 on such a machine, so it has become only a little leaner.
+
+## A leaner floor, and a warm cluster
+
+The floor now has Butterfly's own records and cipher, and both sides are warmed with half a round. [A large frame's bytes](a-frames-bytes.md) has the figures.

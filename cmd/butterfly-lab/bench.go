@@ -30,8 +30,9 @@ func init() {
 back. That is done twice: for copying alone, and for the whole job, in which a program
 reads each frame and its result is committed. Rounds alternate with the floor: a bare
 relay that encrypts, checksums and syncs those frames as often as Butterfly must.
+Each side is first warmed up with half a round, which is not measured.
 
-It needs Linux and 8 GB of free disk, and removes what it writes.`,
+It needs Linux and 12 GB of free disk, and removes what it writes.`,
 		Args: cobra.NoArgs,
 	}
 	opt := bench.Options{FloorArgs: []string{"bench", "floor"}, ProgramArgs: []string{"bench", "program"}}
