@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/lab/drill/history"
 	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
@@ -129,6 +132,24 @@ func TestASurveyMeasuresTheHostsThatTakePart(t *testing.T) {
 		if c := survey[h.Name]; min(c.Send, c.Receive, c.Disk) == 0 || len(survey) != 3 {
 			t.Errorf("of %d hosts, %s has %+v", len(survey), h.Name, c)
 		}
+	}
+}
+
+func TestAHostRecordsWhenACutReachedIt(t *testing.T) {
+	c := &cluster.Config{Sites: [2]string{"ridgeway", "corbel"}}
+	corbel := []scenario.Target{{Location: "corbel"}}
+	faults := []scenario.Fault{
+		{Do: scenario.Sag, At: time.Second, For: 30 * time.Second, Targets: corbel},
+		{Do: scenario.Cut, At: 10 * time.Second, For: 10 * time.Second, Targets: corbel},
+	}
+	e := &echoes{silences: map[string]series{
+		"corbel":  {{3, 2.5}, {4, 0}, {20, 5}, {27, 12}, {28, 0}}, // a stall, and then the cut, which came 5 s late
+		"readout": {{15, 4}, {16, 0}},
+	}}
+	got := e.played(faults, c, "ridgeway", 1e6)
+	want := []history.Fault{{Index: 1, From: 16e6, Done: 16.2e6, Undoing: 27.8e6, To: 29e6}}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v", got)
 	}
 }
 

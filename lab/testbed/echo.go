@@ -11,6 +11,9 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/lab/drill/history"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // The operator's faults reach many hosts only over some time. So each host sends datagrams to a host of each other
@@ -28,6 +31,8 @@ const (
 type echoes struct {
 	mu    sync.Mutex
 	heard map[string]time.Time
+	// silences has the readings of each location so far.
+	silences map[string]series
 }
 
 // run answers other hosts' datagrams and sends this host's own, until ctx ends.
@@ -88,7 +93,38 @@ func (e *echoes) read(into sample) {
 	defer e.mu.Unlock()
 	for location, at := range e.heard {
 		into[location+" "+silentFor] = time.Since(at).Round(time.Millisecond).Seconds()
+		e.silences[location] = append(e.silences[location], reading{into[sampledAt], into[location+" "+silentFor]})
 	}
+}
+
+// played tells when each of a scenario's cuts reached this host and left it, for the judge to go by. A cut is any
+// silence of a location on its other side that overlaps its times.
+func (e *echoes) played(faults []scenario.Fault, c *cluster.Config, own string, start history.Time) []history.Fault {
+	at := func(seconds float64, off time.Duration) history.Time {
+		return start + history.Time((time.Duration(seconds*float64(time.Second)) + off).Microseconds())
+	}
+	var parts []history.Fault
+	for i, f := range faults {
+		if f.Do != scenario.Cut {
+			continue
+		}
+		both := sides(f, c)
+		others := both[0]
+		if slices.Contains(others, own) {
+			others = both[1]
+		} else if !slices.Contains(both[1], own) {
+			continue
+		}
+		for _, location := range others {
+			for _, cut := range cutsIn(e.silences[location]) {
+				if cut[0] < (f.At+f.For).Seconds() && cut[1] > f.At.Seconds() {
+					parts = append(parts, history.Fault{Index: i, From: at(cut[0], 0), Done: at(cut[0], echoEvery),
+						Undoing: at(cut[1], -time.Second-echoEvery), To: at(cut[1], 0)})
+				}
+			}
+		}
+	}
+	return parts
 }
 
 // cutsIn lists the spans of silence in a series of silentFor. One that never ends is left out, since hosts stop in

@@ -74,7 +74,7 @@ func (p *player) recordLoad(ctx context.Context) error {
 	}
 	client := &http.Client{Timeout: time.Second / 2, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
 	defer client.CloseIdleConnections()
-	device, heard := deviceOf(p.Host.Name), &echoes{heard: map[string]time.Time{}}
+	device, heard := deviceOf(p.Host.Name), &echoes{heard: map[string]time.Time{}, silences: map[string]series{}}
 	var echoing errgroup.Group
 	echoing.Go(func() error { return heard.run(ctx, p.plan, p.Host) })
 	elapsed := func() time.Duration { return history.Now().Sub(p.Options.Start) }
@@ -97,6 +97,9 @@ func (p *player) recordLoad(ctx context.Context) error {
 		}
 		return err
 	})
+	for _, cut := range heard.played(p.plan.scenario.Faults, p.cluster.Config, p.Host.Location, p.Options.Start) {
+		p.Record(history.Event{Fault: &cut})
+	}
 	return errors.Join(err, echoing.Wait())
 }
 
