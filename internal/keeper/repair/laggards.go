@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,8 +13,9 @@ import (
 
 // The link serves all of a site's fetches in one order. So they end in about that order, however short the link is,
 // unless a machine at one end is slow. A fetch that later ones have long overtaken therefore shows a slow machine,
-// whatever makes it so. That machine keeps as many fetches as it has lately finished. Its others move to the frames'
-// next homes, or to another source, and it gets no new ones for a while. See journal/slow-stores.md.
+// whatever makes it so. Once others are idle, that machine keeps as many fetches as it has lately finished. The rest
+// move to the frames' next homes, or to another source, and it gets no new ones for a while.
+// See journal/slow-stores.md.
 const (
 	// finishesKept is how many of the latest fetches show the site's pace, and its place in the link's order.
 	finishesKept = 32
@@ -120,6 +122,25 @@ func (l *laggards) review(now time.Time, stores float64, hasOtherSource func(*fl
 	return moved
 }
 
+// halfAreIdle reports whether half of the targets, or half of the sources, have no fetch left. Until then a move gains
+// nothing, since the link has work enough. It may cost, since a fetch that has begun is finished, and so crosses twice.
+func (l *laggards) halfAreIdle() bool {
+	busy := map[*cluster.Node]bool{}
+	for _, f := range l.flights {
+		busy[f.to], busy[f.from] = true, true
+	}
+	idleOverBusy := map[string]int{} // by site
+	for n := range busy {
+		idleOverBusy[n.Location]--
+	}
+	for n := range l.machines { // it has every machine that has finished a fetch
+		if !busy[n] {
+			idleOverBusy[n.Location]++
+		}
+	}
+	return slices.Max(slices.Collect(maps.Values(idleOverBusy))) >= 0
+}
+
 func byPlace(a, b *flight) int { return a.place.Compare(b.place) }
 
 // findSlow avoids the machines that have just proved slow, and says how many fetches each may keep.
@@ -135,7 +156,7 @@ func (l *laggards) findSlow(now time.Time, stores float64) map[*cluster.Node]int
 	// Nothing comes after the last few fetches, and nothing is left for them to wait behind.
 	lastFew := float64(len(l.flights)) <= stores
 
-	keep := map[*cluster.Node]int{}
+	keep, othersIdle := map[*cluster.Node]int{}, l.halfAreIdle()
 	for _, f := range l.flights {
 		overtaken := f.sent.Before(middle.ended) && byPlace(f, front) < 0 || lastFew && f.sent.Before(last.ended)
 		if overtaken && f.passed.IsZero() {
@@ -143,7 +164,7 @@ func (l *laggards) findSlow(now time.Time, stores float64) map[*cluster.Node]int
 		}
 		// In this time, a store at the site's pace would have done it twice.
 		patience := max(timing.FrameLate, time.Duration(2*secondsForAByte*float64(f.place.Size)*float64(time.Second)))
-		if f.passed.IsZero() || now.Sub(f.passed) < patience {
+		if !othersIdle || f.passed.IsZero() || now.Sub(f.passed) < patience {
 			continue
 		}
 		suspects := []*cluster.Node{f.from, f.to}

@@ -16,7 +16,9 @@ type backfill struct {
 	// every has the least time between two frames, for each slow store.
 	every     map[string]time.Duration
 	calledOff int
-	at        map[string]frame.Set
+	// favoured, if set, names the store whose fetches cross first at a time.
+	favoured func(since time.Duration) string
+	at       map[string]frame.Set
 }
 
 const owed = 600
@@ -55,6 +57,12 @@ func (b *backfill) play() time.Duration {
 			return off
 		})
 		slices.SortFunc(waiting, func(x, y Request) int { return byPlace(x.flight, y.flight) })
+		if b.favoured != nil {
+			first := b.favoured(b.now.Sub(began))
+			if i := slices.IndexFunc(waiting, func(r Request) bool { return r.To.Name == first }); i >= 0 {
+				waiting[0], waiting[i] = waiting[i], waiting[0]
+			}
+		}
 		if i := slices.IndexFunc(
 			waiting,
 			func(r Request) bool { return free(r.To.Name) && free(r.From.Name) },
@@ -81,6 +89,15 @@ const linkAllows = owed * 100 * time.Millisecond
 func TestBackfillOnEqualStoresStaysAtItsHomes(t *testing.T) {
 	b := newBackfill(t, nil)
 	if took := b.play(); took > linkAllows || b.calledOff > 0 {
+		t.Errorf("it took %s, and %d fetches were called off", took, b.calledOff)
+	}
+}
+
+// Bug 6481. Many equal stores keep the link's order only loosely, and a fetch that is called off may cross twice.
+func TestBackfillOnEqualStoresThatRunAheadInTurnsMovesLittle(t *testing.T) {
+	b := newBackfill(t, nil)
+	b.favoured = func(since time.Duration) string { return fmt.Sprint("r", int(since.Seconds())/4%6) }
+	if took := b.play(); took > linkAllows || b.calledOff > owed/20 {
 		t.Errorf("it took %s, and %d fetches were called off", took, b.calledOff)
 	}
 }
