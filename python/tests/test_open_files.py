@@ -136,3 +136,11 @@ def test_work_is_done_at_once_and_the_earliest_error_is_raised() -> None:
     with pytest.raises(KeyError, match="0"):
         in_parallel(fail, range(100))
     assert sorted(begun) == list(range(READS_AT_ONCE))
+
+
+def test_uproots_files_share_what_they_learn_of_keepers(client: butterfly.Client, tmp_path: Path) -> None:
+    take_root_file(client, 4, tmp_path / "hits.root")
+    first, second = (uproot.open("butterfly://runs/4/streams/s000/frames/0").file.source._fs.client for _ in range(2))
+    first._connection.shun("https://silent")
+    assert "https://silent" in second._connection._shunned_until
+    assert "https://silent" not in fsspec.filesystem("butterfly").client._connection._shunned_until
