@@ -25,12 +25,15 @@ A keeper's answer names the live run's program, parameters and files, with a per
 
 My first plan was for a worker to say that it is loading. But a restarted worker gets leases in its very first answer, before it knows what to load. So it says what it has loaded, and a keeper passes it over until then if any keeper has a loaded worker. With none, it gets frames as before, so a program that never loads still stalls its pass in the usual words.
 
+With a resident program that loads for 10 s, and a first frame 14 s after `run start`, that frame's result took 10.4 s before and 0.17 s now. That is one run of each, on a local cluster.
+
 A later pass is not loaded ahead, since it has its tasks at once. Nor is a pass with rolling files, whose settings depend on the frame.
 
 ## Usage
 
 `getrusage` was the obvious source. It misses orphans and a resident process's tasks. And a process that Go starts shares the worker's memory until it runs its program, so by the kernel's source its peak would be at least the worker's.
 So the watch reads each process's CPU clock as that ends, and its `VmHWM` as it exits. A resident task costs one system call for each process, and a look at `/proc` at most ten times a second.
+A trivial process with namespaces cost 6.48, 6.75 and 6.55 ms of CPU before, and 6.70, 6.30 and 6.82 now (`BenchmarkStart`, alternating runs of 200 on a busy machine).
 
 The totals are kept in each pack's summary, beside the sets of finished frames, so a pass's total reads no pack. The ledger's simulation checks that every keeper's total is that of the winning results, through restarts and compactions. Older summaries have no total, and count as zero.
 
