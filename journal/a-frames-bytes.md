@@ -62,6 +62,7 @@ Parities lie outside the heap, where the collector had let them take twice their
 **A buffer can still pass 512 MB:** by the parities under way, by frames that it relays, and by more than 296 MiB of uploads at once from senders that do not keep their frames. To drop those uploads could cost a frame.
 
 All together, with our records, in three alternating runs on the Xeon: 6.3 s/GB before (6.0 to 6.6), 5.7 with Go's AES (4.9 to 5.9), and 4.0 with OpenSSL's (3.8 to 4.9). The buffer's part was 2.8, 2.6 and 1.7.
+With frames of 1 MB, in two such runs: 8.5 and 8.4 before, 7.2 twice with Go's AES, and 6.6 and 6.0 with OpenSSL's.
 
 ## What stands between
 
