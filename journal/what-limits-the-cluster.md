@@ -12,7 +12,7 @@
 
 One figure is not the scheduler's: how late the look itself wakes. A stopped store gets no frames, so nothing else goes on showing it. The interval is 220 ms because one of 200 would always wake in the running part of a processor's quota.
 
-For workers the verdict repeats the dispatcher's own finding. It asks for two slow tasks in a row, since one long frame marks a worker for minutes.
+For workers the verdict repeats the dispatcher's own finding. It asks for two slow tasks in a row or a slow transfer, since one long frame marks a worker for minutes.
 
 ## The rules
 
@@ -27,7 +27,7 @@ These are the shares of the time for which a store waited, in the simulation wit
 | All uplinks at 0.9, after 30 s | 0 | 0 | 0.1 | 0.9 | 8 s |
 | One disk at a tenth | 0.3 | 0 | 0.1 | 0.3 | 0.5 to 1.7 s |
 
-So a site that is late is limited by what takes over half of its stores' time. A machine is slow if a figure is over twice its peers' median, plus half a second or a fifth of the time. It is named after ten such seconds in 32. With 720 buffers and stores that costs a keeper under a millisecond a second (`BenchmarkLimits`).
+So a site that is late is limited by what takes over half of its stores' time. A machine is slow if a figure is over twice its peers' median, and above it by half a second or a fifth of the time. It is named after ten such seconds in 32. With 720 buffers and stores that costs a keeper under a millisecond a second (`BenchmarkLimits`).
 
 ## Wrong guesses
 
@@ -36,7 +36,10 @@ So a site that is late is limited by what takes over half of its stores' time. A
 - **That an old copy is its store's fault.** A cut of the readout had one store at each site named for 40 s. A copy counts only while bytes are on their way, and a store must be twice as late as the buffer that it waits for.
 - **That late buffers mean short uplinks.** Two sagging links make them late too. Naming the buffers first was wrong throughout those plays, whereas naming the links first is wrong for the first 15 to 60 s of short uplinks. The links come first.
 - **That the measured rate is the link's.** It follows whatever arrives. In a drill, one buffer with a slow network had both links named for 20 s. Beside a slow buffer or store, a link is now named only if its queue shows as delay.
+- **That a slow store's copies grow ever older.** Once buffers moved crawling copies away, the mean age at a store with a thirtieth of the usual network stopped at 1.1 to 1.5 s, against 0.4 s. The first rule, twice the median *plus* half a second, missed it. That store also waited for credit half of the time, so only the whole site's wait for credit now excuses a store.
+- **That a machine's latest symptom is its fault.** In a drill, a store with a slow network was said to have a slow disk, and a buffer with one a slow sender. The commonest finding now counts, and a disk is blamed only for the part of the age that was spent waiting for it.
+- **That a window which is kept small proves a queue.** The limit stays after the queue has gone, and two links were named for 30 s beside a starved buffer. The link must also carry four fifths of its measured rate.
 
-## What it shows of the scheduler
+## What it cannot tell
 
-When all uplinks are short from the start, the stores wait for credit four fifths of the time for 15 to 60 s, while each site takes under half of the data rate and its link has room for three times that. The window follows what the buffers give, and so leaves out the copies from the other site. The verdict calls that `link`, since the measured rate has followed the window down. `window` has been seen only for a moment after a cut.
+Before the change in [a-short-uplink.md](a-short-uplink.md), uplinks that were all short had the stores wait for credit four fifths of the time for 15 to 60 s, while each site took under half of the data rate and its link had room for three times that. The window had followed what the buffers gave. The verdict calls such a state `link`, since the measured rate has followed the window down. `window` has been seen only for a moment after a cut.

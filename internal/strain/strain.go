@@ -60,6 +60,8 @@ type Figures struct {
 	Queue int      // at the last look
 	// Delay and Upload are the means of a Look's Oldest and Upload, in seconds.
 	Delay, Upload float32
+	// DiskDelay is the part of the Delay in which the queue waited for a disk.
+	DiskDelay float32
 	// From is the buffer whose copy last raised the Delay.
 	From string
 	// Waits is the share of the time for which each cause held the queue up.
@@ -97,6 +99,7 @@ func (m *Meter) Add(slept time.Duration, l Look) {
 		remembered = idleMemory
 	}
 	follow(&m.Delay, l.Oldest.Seconds(), remembered)
+	follow(&m.DiskDelay, l.Oldest.Seconds()*oneIf(l.WaitsFor == Disk), remembered)
 	for cause := range m.Waits {
 		follow(&m.Waits[cause], oneIf(Cause(cause) == l.WaitsFor), memory)
 	}

@@ -27,7 +27,7 @@ func TestTheKeepersNameWhatLimitsTheCluster(t *testing.T) {
 		want   []string
 	}{
 		"a sound cluster":  {point: "story="},
-		"uneven but sound": {point: "noise=0.2,machine=8,bufferlink=6,skew=0.5,link=2"},
+		"uneven but sound": {point: "noise=0.2,machine=8,bufferlink=6,skew=1,link=2"},
 		"a sag":            {point: "story=sag", want: []string{"link corbel"}},
 		"two sags":         {point: "story=sags", want: []string{"link corbel", "link ridgeway"}},
 		"a stopped store":  {faults: stops, want: []string{"store_network " + store}},

@@ -106,7 +106,7 @@ func (t *Table) Conduct() (c Conduct) {
 		if w.overdue >= sittingAfter {
 			c.Sitting = append(c.Sitting, w.id.Name())
 		}
-		if w.slow() && w.slowness.inARow > 1 { // one long task may be its frame's doing
+		if w.surelySlow() {
 			c.Slow = append(c.Slow, w.id.Name())
 		}
 	}

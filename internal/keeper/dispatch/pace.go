@@ -33,7 +33,9 @@ const whole, transfers = 0, 1
 type slowness struct {
 	seconds float64
 	at      time.Time
-	inARow  int // how many of its latest attempts have all been slow
+	// inARow counts its latest attempts that have all been slow. inTransfers says that the last was slow in those.
+	inARow      int
+	inTransfers bool
 }
 
 func (s slowness) faded(now time.Time) float64 {
@@ -65,7 +67,7 @@ func (t *Table) timeWorker(a *attempt) {
 	if beyond > 0 {
 		inARow = a.worker.slowness.inARow + 1
 	}
-	a.worker.slowness = slowness{was + (beyond-was)/workerMemory, t.now, inARow}
+	a.worker.slowness = slowness{was + (beyond-was)/workerMemory, t.now, inARow, a.crawls()}
 	for part := range took {
 		// Unless they were cut short, slow workers would set the usual time.
 		seconds := took[part].Seconds() - max(p.beyond(part, took[part])-leastDelay.Seconds(), 0)
@@ -101,12 +103,21 @@ func (a *attempt) transferring() bool {
 
 func (w *worker) slow() bool { return w.delay >= leastDelay }
 
+// crawls reports whether an attempt's transfers have taken noticeably longer than usual.
+func (a *attempt) crawls() bool { return a.pass.beyond(transfers, a.moving) >= leastDelay.Seconds() }
+
+// surelySlow leaves out a worker that has only had one long task, which may be that frame's doing.
+func (w *worker) surelySlow() bool {
+	crawling := func(a *attempt) bool { return a.transferring() && a.crawls() }
+	return w.slow() && (w.slowness.inARow > 1 || w.slowness.inTransfers || slices.ContainsFunc(w.attempts, crawling))
+}
+
 // doubtTransfers has other workers try the frames whose transfers crawl at a slow one, unless they have a backlog.
 func (t *Table) doubtTransfers(w *worker) {
 	for _, a := range w.attempts {
 		p := a.pass
 		idle := p.priority != background && p.queue.waited < leastDelay
-		if a.transferring() && !a.overdue && idle && p.beyond(transfers, a.moving) >= leastDelay.Seconds() {
+		if a.transferring() && !a.overdue && idle && a.crawls() {
 			a.overdue = true
 			a.item.wake()
 		}

@@ -100,8 +100,8 @@ type Monitor struct {
 	newLosses      []client.Run
 
 	lastLoss, lastRefusal, lastHoldUp, lastOverrun time.Time
-	slow                                           map[string]*slowRecord // by machine
-	streaks                                        map[string]streak      // by topic
+	slow                                           map[string]slowRecord // by machine
+	streaks                                        map[string]streak     // by topic
 }
 
 // overdue describes the frames that have been exposed throughout the grace.
@@ -215,7 +215,7 @@ func Total(runs []client.Run) Totals {
 
 // New makes a Monitor that has seen nothing.
 func New(config *cluster.Config) *Monitor {
-	return &Monitor{config: config, streaks: map[string]streak{}, slow: map[string]*slowRecord{}}
+	return &Monitor{config: config, streaks: map[string]streak{}, slow: map[string]slowRecord{}}
 }
 
 // Observe takes in a sample, and judges it in the light of the earlier ones.

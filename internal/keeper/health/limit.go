@@ -12,7 +12,7 @@ import (
 
 // This file says what limits the cluster, as a function of its traffic alone. See journal/what-limits-the-cluster.md.
 // There are two rules. A queue that frames are late in is limited by what it waits for most of the time. And a machine
-// is slow if one of its figures is over twice the median of its peers', by a margin that is worth anyone's notice.
+// is slow if one of its figures is over twice the median of its peers', and above it by a noticeable margin.
 const (
 	most, slowFactor = 0.5, 2
 	// ageMargin is that margin for a mean age, in seconds. Each frame then takes about a second longer.
@@ -67,7 +67,7 @@ func (t traffic) bottleneckAt(site, other siteTraffic, slow []client.Limit) clie
 		return client.Limit{}
 	case other.busy():
 		return other.ownStores()
-	case site.rate() > (1-shareMargin)*site.LinkCapacity:
+	case site.nearCapacity():
 		return site.link(false)
 	}
 	return client.Limit{}
@@ -93,9 +93,12 @@ func (s siteTraffic) starved() bool {
 	return s.rate() > 0 && s.waits(strain.Credit, strain.Source) > most
 }
 
-// queues reports whether the link's queue mostly shows as delay, which proves that it is full.
+// nearCapacity reports whether the link carries about as much as it has lately been seen to.
+func (s siteTraffic) nearCapacity() bool { return s.rate() > (1-shareMargin)*s.LinkCapacity }
+
+// queues reports whether the link is full, and shows that as delay. The window's limit outlasts the queue that set it.
 func (s siteTraffic) queues() bool {
-	return median(s.stores, func(m machine) float32 { return m.LinkQueues }) > most
+	return s.nearCapacity() && median(s.stores, func(m machine) float32 { return m.LinkQueues }) > most
 }
 
 // dependsOn reports whether a slow machine is a buffer, or one of the site's stores.
@@ -172,37 +175,39 @@ func culprit(l client.Limit) string {
 }
 
 // usual is the medians of some peers' figures.
-type usual struct{ delay, upload, stopped, diskWait, diskRate float64 }
+type usual struct{ delay, upload, stopped, creditWait, diskWait, diskRate float64 }
 
 func delay(m machine) float32 { return m.Delay }
 
 func usualOf(peers []machine) usual {
 	return usual{
-		delay:    median(peers, delay),
-		upload:   median(peers, func(m machine) float32 { return m.Upload }),
-		stopped:  median(peers, func(m machine) float32 { return m.Stopped }),
-		diskWait: median(peers, func(m machine) float32 { return m.Waits[strain.Disk] }),
-		diskRate: -median(peers, func(m machine) float32 { return -m.DiskRate }), // of two, the quicker
+		delay:      median(peers, delay),
+		upload:     median(peers, func(m machine) float32 { return m.Upload }),
+		stopped:    median(peers, func(m machine) float32 { return m.Stopped }),
+		creditWait: median(peers, func(m machine) float32 { return m.Waits[strain.Credit] }),
+		diskWait:   median(peers, func(m machine) float32 { return m.Waits[strain.Disk] }),
+		diskRate:   -median(peers, func(m machine) float32 { return -m.DiskRate }), // of two, the quicker
 	}
 }
 
 func standsOut(figure float32, usual, margin float64) bool {
-	return float64(figure) > slowFactor*usual+margin
+	return float64(figure) > max(slowFactor*usual, usual+margin)
 }
 
 // slowStore is given the delay of the buffer whose copies take the store longest.
 func (u usual) slowStore(m machine, buffersDelay float32) (kind, why string) {
 	ownDelay := standsOut(m.Delay, max(u.delay, float64(buffersDelay)), ageMargin)
 	slowDisk := slowFactor*float64(m.DiskRate) < u.diskRate
-	switch waits := m.Waits; {
+	diskDelay := m.DiskDelay > most*m.Delay
+	switch {
 	case standsOut(m.Stopped, u.stopped, shareMargin):
 		return client.LimitStoreNetwork, stopped(m)
-	case slowDisk && (ownDelay || standsOut(waits[strain.Disk], u.diskWait, shareMargin)):
+	case slowDisk && (ownDelay && diskDelay || standsOut(m.Waits[strain.Disk], u.diskWait, shareMargin)):
 		return client.LimitStoreDisk, fmt.Sprintf("a disk writes %s/s, where the others' write %s/s",
 			size(int64(m.DiskRate)), size(int64(u.diskRate)))
-	case !ownDelay || waits[strain.Credit] > most: // on a full link, some store is always last
+	case !ownDelay || u.creditWait > most: // on a full link, some store is always last
 		return "", ""
-	case waits[strain.Disk] > waits[strain.Network]+waits[strain.Source]:
+	case diskDelay:
 		return client.LimitStoreDisk, waited("for its disks", m.Delay, u.delay)
 	}
 	return client.LimitStoreNetwork, waited("for its network", m.Delay, u.delay)

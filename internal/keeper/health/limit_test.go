@@ -88,6 +88,12 @@ func TestWhatLimitsTheCluster(t *testing.T) {
 		{"a slow disk", "store_disk c1", func(_ *traffic, _, c site) {
 			c.stores[1].Waits[strain.Disk], c.stores[1].DiskRate = 0.4, 10
 		}},
+		{"a slow disk that buffers avoid", "store_disk c1", func(_ *traffic, _, c site) {
+			c.stores[1].Delay, c.stores[1].DiskDelay = 5, 4
+		}},
+		{"a disk that is given only a trickle", "store_network c1", func(_ *traffic, _, c site) {
+			c.stores[1].Delay, c.stores[1].DiskRate = 5, 10
+		}},
 		{"a slow store is not its buffer's fault", "store_network c1", func(t *traffic, _, c site) {
 			c.stores[1].Delay, t.buffers[1].Delay = 5, 2
 		}},
@@ -97,6 +103,17 @@ func TestWhatLimitsTheCluster(t *testing.T) {
 		{"a slow buffer is not the link's fault", "buffer b1", func(t *traffic, _, c site) {
 			t.buffers[1].Delay = 5
 			c.fallBehind(strain.Source, 95)
+		}},
+		{"a link that once had a queue", "buffer b1", func(t *traffic, _, c site) {
+			t.buffers[1].Delay = 5
+			c.fallBehind(strain.Source, 60)
+			for i := range c.stores {
+				c.stores[i].LinkQueues = 1
+			}
+		}},
+		{"a store whose copies are moved away", "store_network c1", func(_ *traffic, _, c site) {
+			c.stores[1].Delay = 1.2
+			c.stores[1].waitFor(strain.Credit)
 		}},
 		{"a slow sender", "sender b1", func(t *traffic, _, _ site) {
 			t.buffers[1].Upload = 2
@@ -145,6 +162,21 @@ func TestAMachineIsNamedOnlyWhileItKeepsBeingSlow(t *testing.T) {
 	w.says("corbel-1 is slow: it is stopped")
 	w.pass(15)
 	w.troubles()
+}
+
+func TestAMachineIsNamedForItsCommonestFault(t *testing.T) {
+	m, traffic := New(cluster.Defaults()), soundTraffic(3)
+	var got []client.Limit
+	for sample := range 20 {
+		// A slow network holds up what leaves a buffer, and for a while after that only what comes in.
+		if traffic.buffers[1].Upload, traffic.buffers[1].Delay = 3, 3; sample > 12 {
+			traffic.buffers[1].Delay = 0
+		}
+		got = m.limits(traffic, false)
+	}
+	if fmt.Sprint(got) != "[buffer b1]" {
+		t.Errorf("got %v", got)
+	}
 }
 
 func TestASiteThatIsBehindGetsTheAdviceForItsLimit(t *testing.T) {

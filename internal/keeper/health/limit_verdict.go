@@ -18,10 +18,37 @@ const (
 	maxSlow = 10
 )
 
-// A slowRecord is a machine's latest finding, and a bit for each sample in which it had one. The latest is the lowest.
-type slowRecord struct {
+// A slowRecord is what has been found of one machine, by the kind of limit.
+type slowRecord map[string]finding
+
+// A finding is the latest of its kind, and a bit for each sample that had one. The latest sample is the lowest.
+type finding struct {
 	client.Limit
 	samples uint32
+}
+
+func byConstancy(a, b finding) int {
+	return cmp.Or(bits.OnesCount32(b.samples)-bits.OnesCount32(a.samples), strings.Compare(a.String(), b.String()))
+}
+
+// age makes way for a new sample.
+func (r slowRecord) age() {
+	for kind, f := range r {
+		if f.samples <<= 1; f.samples == 0 {
+			delete(r, kind)
+		} else {
+			r[kind] = f
+		}
+	}
+}
+
+// summary is the commonest finding, with the samples of all. One fault can show in several ways.
+func (r slowRecord) summary() finding {
+	commonest := slices.MinFunc(slices.Collect(maps.Values(r)), byConstancy)
+	for _, f := range r {
+		commonest.samples |= f.samples
+	}
+	return commonest
 }
 
 // limits lists the bottlenecks, and then the machines that keep being slow, the most constant first.
@@ -30,27 +57,26 @@ func (m *Monitor) limits(t traffic, early bool) []client.Limit {
 		clear(m.slow)
 		return nil
 	}
-	for name, r := range m.slow {
-		if !early {
-			r.samples <<= 1
-		}
-		if r.samples == 0 || t.silent[name] {
-			delete(m.slow, name)
-		}
+	if !early {
+		maps.DeleteFunc(m.slow, func(_ string, r slowRecord) bool { r.age(); return len(r) == 0 })
 	}
 	slowNow := t.slowMachines()
 	for _, l := range slowNow {
-		r := cmp.Or(m.slow[l.Name], &slowRecord{})
-		r.Limit, r.samples, m.slow[l.Name] = l, r.samples|1, r
-	}
-	records := slices.SortedFunc(maps.Values(m.slow), func(a, b *slowRecord) int {
-		return cmp.Or(bits.OnesCount32(b.samples)-bits.OnesCount32(a.samples), strings.Compare(a.Name, b.Name))
-	})
-	all := t.bottlenecks(slowNow)
-	for _, r := range records[:min(len(records), maxSlow)] {
-		if bits.OnesCount32(r.samples) >= slowSamples {
-			all = append(all, r.Limit)
+		if m.slow[l.Name] == nil {
+			m.slow[l.Name] = slowRecord{}
 		}
+		m.slow[l.Name][l.Kind] = finding{l, m.slow[l.Name][l.Kind].samples | 1}
+	}
+	var named []finding
+	for name, r := range m.slow {
+		if f := r.summary(); bits.OnesCount32(f.samples) >= slowSamples && !t.silent[name] {
+			named = append(named, f)
+		}
+	}
+	slices.SortFunc(named, byConstancy)
+	all := t.bottlenecks(slowNow)
+	for _, f := range named[:min(len(named), maxSlow)] {
+		all = append(all, f.Limit)
 	}
 	return all
 }
