@@ -55,10 +55,10 @@ func printOwners(w io.Writer, owners []client.Owner) {
 		)
 		if len(o.Largest) > 0 {
 			fmt.Fprintln(w)
-			cli.Row(w, "RUN", "PASS", "STATE", "OUTPUTS", "CPU", "PEAK MEMORY")
+			cli.Row(w, "RUN", "PASS", "STATE", "OUTPUTS")
 		}
 		for _, p := range o.Largest {
-			cli.Row(w, p.Run, p.Name, p.State, cli.Size(p.OutputBytes), cpuTime(p.CPUSeconds), cli.Size(p.PeakMemory))
+			cli.Row(w, p.Run, p.Name, p.State, cli.Size(p.OutputBytes))
 		}
 	}
 }
