@@ -94,7 +94,7 @@ func (v *visit) readFromTape(ctx context.Context, bundles []parcel, generation u
 		return loss{}, err
 	}
 	for f, st := range standings {
-		if st.OnlyOnTape() || st.Lost != nil {
+		if st.OnlyOnTape() {
 			v.notes.files.Delete(f)
 			v.notes.offline.Store(f, generation)
 		}
@@ -103,6 +103,8 @@ func (v *visit) readFromTape(ctx context.Context, bundles []parcel, generation u
 	var waiting error
 	for _, p := range bundles {
 		switch read, _ := v.notes.of(p); {
+		case standings[p.File].Lost != nil: // examine records the loss. If it finds the file, that may be on disk
+			unread, waiting = append(unread, p), gravest(waiting, errAwaitsTape)
 		case !seen(p) && (v.wantsRoom || !standings[p.File].OnDisk):
 			waiting = gravest(waiting, errAwaitsTape, standings[p.File].Unsafe)
 		case !seen(p):

@@ -2,6 +2,7 @@ package archiving
 
 import (
 	"errors"
+	"net/http"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/bundle"
@@ -48,6 +49,27 @@ func TestARunThatAwaitsTheTapeDoesNotKeepTheNextFromAsking(t *testing.T) {
 			t.Fatalf("run %d is tried in the place of %d", r.id, want)
 		} else if j != nil {
 			j.err = bundle.ErrStaging
+		}
+	}
+}
+
+// Bug 6500. The archive calls a file lost in one answer, and has it on disk again in the next.
+func TestAFileThatWasCalledLostHasNotComeFromTape(t *testing.T) {
+	tape := archivetest.Start(t, true)
+	v, sh := unevicted(t, tape.Archive)
+	tape.Do(func() {
+		file := tape.Files[sh.parcels[0].Path]
+		file.Locality = "LOST"
+		tape.Before = func(r *http.Request) int {
+			if r.Method == http.MethodHead {
+				tape.Do(func() { file.Locality = "DISK_AND_TAPE" })
+			}
+			return 0
+		}
+	})
+	for range 2 {
+		if lost, err := v.readFromTape(t.Context(), sh.parcels, 1); lost.cause == nil && err == nil {
+			t.Error("a reading from disk passes for the tape's")
 		}
 	}
 }
