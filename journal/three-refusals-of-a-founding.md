@@ -37,6 +37,6 @@ Containers or virtual machines with networks of their own still pass for separat
 `up` founded only a directory whose cluster file it had written itself. It now also founds one in which no node's directory has anything. If the file is no rehearsal's, or the secrets have been used, it refuses before it starts a node, and names the step.
 We did not have it add `rehearsal: true`, since writing the file back would drop its comments.
 
-A directory whose nodes have run, and were never founded, is still not founded by `up`, which cannot tell it from a cluster that has lost some disks. It waits for `cluster create`.
+`up` also waited for ever on a directory whose nodes had run and were never founded (bug 6501). It now asks its buffers and stores once they answer. If none has a stamp, it founds the cluster under the rules of `cluster create`, or stops with that command's reason. `TestUpFoundsNodesThatHaveRunOrSaysWhyNot` is the test.
 
 A keeper's refusal of a shape is now 400, and no longer 409, by which `up` knows that an earlier process has founded the cluster. `TestUpFoundsAHandWrittenFileOrSaysWhyNot` is the test.

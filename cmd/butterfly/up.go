@@ -30,7 +30,7 @@ func init() {
 		Long: `Start every node of a cluster as a local process, and run until SIGINT or SIGTERM.
 When all is ready, DIR/cluster.json says how to reach it. Logs are in DIR/logs.
 A node that dies is not restarted. An existing DIR is resumed, with the size that it has.
-If it has only a cluster.yaml, which must say "rehearsal: true", that is founded.
+If its cluster was never founded, it is now; cluster.yaml must say "rehearsal: true".
 
 PROGRAM is the prompt pass's: it gets a frame on standard input, writes the
 output to standard output, and exits 0. The default is "cksum". It finds the files

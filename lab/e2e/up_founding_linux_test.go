@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -104,4 +105,35 @@ func TestOneComputerWithManyAddressesIsFoundedOnlyAsARehearsal(t *testing.T) {
 	h.expect(1, "on one computer")
 	h.replace("nodes:", "rehearsal: true\nnodes:")
 	h.expect(0, "Ready:")
+}
+
+// Bug 6501. The nodes have run, so their directories are not empty, and nobody has founded their cluster.
+func TestUpFoundsNodesThatHaveRunOrSaysWhyNot(t *testing.T) {
+	h := newHandWritten(t, leanShape())
+	c := must(local.Prepare(h.dir, leanShape(), localtest.Binary(t)))
+	machines := slices.Concat(c.Config.Select("", cluster.Buffer), c.Config.Select("", cluster.Store))
+	for _, n := range machines {
+		must(0, h.network.Do(func() error { return c.StartNode(n.Name) }))
+		until(t, func() error {
+			entries, _ := os.ReadDir(n.Dir)
+			return check(len(entries) > 0, n.Name+" has written nothing")
+		})
+	}
+	c.Stop()
+	h.replace("rehearsal: true", "rehearsal: false")
+	h.expect(1, "`rehearsal: true`")
+	h.replace("rehearsal: false", "rehearsal: true")
+	h.expect(0, "Ready:")
+
+	// One disk is enough for the old cluster to go on. With none, its ledger must not pass for a new one's.
+	for _, n := range machines[:len(machines)-1] {
+		must(0, os.RemoveAll(n.Dir))
+	}
+	h.expect(0, "Ready:")
+	for _, n := range machines {
+		must(0, os.RemoveAll(n.Dir))
+	}
+	h.expect(1, "has been founded already")
+	must(0, os.WriteFile(filepath.Join(c.Config.Secrets, "unused"), nil, 0o600))
+	h.expect(1, "the ledger's members")
 }

@@ -10,12 +10,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
@@ -40,14 +42,52 @@ func (c *Cluster) markNew() error {
 	return renameio.WriteFile(c.unfoundedPath(), nil, 0o644, renameio.WithTempDir(c.dir))
 }
 
+func (c *Cluster) isNew() bool {
+	_, err := os.Stat(c.unfoundedPath())
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // FoundIfNew founds the cluster of a new directory, as `butterfly cluster create` does, once its nodes answer.
 // It reaches the keepers through dial, unless that is nil, and fails as soon as one of the watched nodes has ended.
 func (c *Cluster) FoundIfNew(
 	ctx context.Context, dial func(ctx context.Context, network, address string) (net.Conn, error), watched ...string,
 ) error {
-	if _, err := os.Stat(c.unfoundedPath()); errors.Is(err, fs.ErrNotExist) {
+	if !c.isNew() {
 		return nil
 	}
+	// A conflict means that an earlier process founded the cluster, and was killed before it could note that.
+	if err := c.found(ctx, dial, watched); err != nil && client.StatusOf(err) != http.StatusConflict {
+		return err
+	}
+	if err := auth.RecordFounded(c.Config); err != nil {
+		return err
+	}
+	return os.Remove(c.unfoundedPath())
+}
+
+// foundIfUnstamped founds the cluster of nodes that have run before, or says why not, if no buffer or store belongs to
+// one. All of them run here, so the keepers would wait for ever.
+func (c *Cluster) foundIfUnstamped(ctx context.Context) error {
+	all := cluster.Names(c.Config.Nodes)
+	machines := cluster.Names(slices.Concat(c.Config.Select("", cluster.Buffer), c.Config.Select("", cluster.Store)))
+	unstamped, err := c.awaitAnswers(ctx, machines, all)
+	if err != nil || unstamped < len(machines) {
+		return err
+	}
+	if err = auth.CheckUnused(c.Config); err == nil {
+		err = c.found(ctx, nil, all)
+	}
+	if err != nil {
+		return fmt.Errorf("no buffer or store of %s belongs to a cluster, and none can be founded: %w",
+			c.ConfigPath(), err)
+	}
+	return auth.RecordFounded(c.Config)
+}
+
+// found asks the keepers until they have founded the cluster, or refuse.
+func (c *Cluster) found(
+	ctx context.Context, dial func(ctx context.Context, network, address string) (net.Conn, error), watched []string,
+) error {
 	conn := c.Info().Connection
 	conn.Dial = dial
 	admin, err := client.New(conn, "")
@@ -58,15 +98,8 @@ func (c *Cluster) FoundIfNew(
 	admin.Patience = 0
 	req := client.CreateRequest{File: c.Config.Text(), Incarnation: uint64(inventory.NewIncarnation())}
 	for {
-		// A conflict means that an earlier process founded the cluster, and was killed before it could note that.
 		err := admin.Create(ctx, req)
-		if err == nil || client.StatusOf(err) == http.StatusConflict {
-			if err := auth.RecordFounded(c.Config); err != nil {
-				return err
-			}
-			return os.Remove(c.unfoundedPath())
-		}
-		if client.StatusOf(err)/100 == 4 {
+		if err == nil || client.StatusOf(err)/100 == 4 {
 			return err
 		}
 		if err := c.allRunning(watched); err != nil {

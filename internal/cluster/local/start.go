@@ -34,7 +34,13 @@ func (c *Cluster) Start(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := c.FoundIfNew(ctx, nil, cluster.Names(c.Config.Nodes)...); err != nil {
+	var err error
+	if c.isNew() {
+		err = c.FoundIfNew(ctx, nil, cluster.Names(c.Config.Nodes)...)
+	} else {
+		err = c.foundIfUnstamped(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	if err := c.WaitReady(ctx); err != nil {
@@ -55,31 +61,35 @@ func (c *Cluster) WriteInfo() error {
 // ready. A buffer or a store on new disks counts as ready, since it takes frames before any keeper has stamped it.
 // It fails as soon as one of them has ended.
 func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
+	if len(names) == 0 {
+		names = cluster.Names(c.Config.Nodes)
+	}
+	_, err := c.awaitAnswers(ctx, names, names)
+	return err
+}
+
+// awaitAnswers is WaitReady with other nodes to watch, and counts the buffers and stores that have no stamp.
+func (c *Cluster) awaitAnswers(ctx context.Context, waiting, watched []string) (unstamped int, _ error) {
 	roots, err := auth.LoadCA(auth.CAPath(c.Config))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	prober := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
 	defer prober.CloseIdleConnections()
-	if len(names) == 0 {
-		for _, n := range c.Config.Nodes {
-			names = append(names, n.Name)
+	for len(waiting) > 0 {
+		if err := c.allRunning(watched); err != nil {
+			return 0, err
 		}
-	}
-	for waiting := names; len(waiting) > 0; {
-		if err := c.allRunning(names); err != nil {
-			return err
-		}
-		err := probe(prober, c.Config.Node(waiting[0]))
-		if err == nil {
+		switch err := probe(prober, c.Config.Node(waiting[0])); {
+		case errors.Is(err, inventory.ErrUnfounded):
+			unstamped, waiting = unstamped+1, waiting[1:]
+		case err == nil:
 			waiting = waiting[1:]
-			continue
-		}
-		if !clock.Sleep(ctx, probeEvery) {
-			return fmt.Errorf("%s is not ready (%v): %w", waiting[0], err, context.Cause(ctx))
+		case !clock.Sleep(ctx, probeEvery):
+			return 0, fmt.Errorf("%s is not ready (%v): %w", waiting[0], err, context.Cause(ctx))
 		}
 	}
-	return c.allRunning(names)
+	return unstamped, c.allRunning(watched)
 }
 
 func (c *Cluster) allRunning(names []string) error {
@@ -103,8 +113,9 @@ func probe(prober *http.Client, n *cluster.Node) error {
 	}
 	defer resp.Body.Close()
 	why, err := io.ReadAll(resp.Body)
-	unstamped := n.Role != cluster.Keeper && strings.Contains(string(why), inventory.ErrUnfounded.Error())
-	if resp.StatusCode != http.StatusOK && !unstamped {
+	if n.Role != cluster.Keeper && strings.Contains(string(why), inventory.ErrUnfounded.Error()) {
+		return inventory.ErrUnfounded
+	} else if resp.StatusCode != http.StatusOK {
 		return errors.New(strings.TrimSpace(string(why)))
 	}
 	return err
