@@ -537,7 +537,7 @@ type Status struct {
 	QuickWorkers []string `json:"quick_workers,omitempty"`
 	// SittingWorkers keep taking frames of a prompt pass, and finish none of them in time.
 	SittingWorkers []string `json:"sitting_workers,omitempty"`
-	// SlowWorkers take far longer than the others at their site, and are given frames only when those cannot keep up.
+	// SlowWorkers have lately taken far longer than usual over their tasks.
 	SlowWorkers []string `json:"slow_workers,omitempty"`
 }
 

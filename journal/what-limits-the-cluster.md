@@ -39,7 +39,8 @@ So a site that is late is limited by what takes over half of its stores' time. A
 - **That a slow store's copies grow ever older.** Once buffers moved crawling copies away, the mean age at a store with a thirtieth of the usual network stopped at 1.1 to 1.5 s, against 0.4 s. The first rule, twice the median *plus* half a second, missed it. That store also waited for credit half of the time, so only the whole site's wait for credit now excuses a store.
 - **That a machine's latest symptom is its fault.** In a drill, a store with a slow network was said to have a slow disk, and a buffer with one a slow sender. The commonest finding now counts, and a disk is blamed only for the part of the age that was spent waiting for it.
 - **That a window which is kept small proves a queue.** The limit stays after the queue has gone, and two links were named for 30 s beside a starved buffer. The link must also carry four fifths of its measured rate.
+- **That the dispatcher knows every slow worker.** It compares only the workers of one keeper, and a drill with one worker at each keeper named none. Such a worker is now compared with the usual time, unless over half of all workers are slow. The dispatcher still gives it frames.
 
 ## What it cannot tell
 
-Before the change in [a-short-uplink.md](a-short-uplink.md), uplinks that were all short had the stores wait for credit four fifths of the time for 15 to 60 s, while each site took under half of the data rate and its link had room for three times that. The window had followed what the buffers gave. The verdict calls such a state `link`, since the measured rate has followed the window down. `window` has been seen only for a moment after a cut.
+Before the change in [a-short-uplink.md](a-short-uplink.md), uplinks that were all short had the stores wait for credit four fifths of the time for 15 to 60 s, while each site took under half of the data rate and its link had room for three times that. The window had followed what the buffers gave. The verdict calls such a state `link`, since the measured rate has followed the window down. `window` has been seen only for some seconds after a cut, and once wrongly as a sag began, when the measured rate had yet to fall.

@@ -39,6 +39,13 @@ func TestTheKeepersNameWhatLimitsTheCluster(t *testing.T) {
 			faults: ofStore(Fault{Kind: SlowLink, At: 20 * time.Second, For: time.Minute, To: 0.1}),
 			want:   []string{"store_network " + store},
 		},
+		"a keeper's only worker": {
+			point: "workers=1,slots=150",
+			faults: []Fault{
+				{Kind: SlowLink, At: 20 * time.Second, For: time.Minute, Location: Sites[1], Role: cluster.Worker, To: 0.1},
+			},
+			want: []string{"workers corbel-worker-0"},
+		},
 		"all disks":      {point: "disk=0.9", want: []string{"store_disk corbel", "store_disk ridgeway"}},
 		"all networks":   {point: "machine=1.3", want: []string{"store_network corbel", "store_network ridgeway"}},
 		"a short uplink": {point: "short=1", want: []string{"buffer readout-buffer-0"}},

@@ -32,7 +32,7 @@ type Conduct struct {
 	Paces map[uint64]map[string]Pace // by run, since parameters differ, and by worker node or job
 	// Sitting is those whose attempts keep becoming overdue, in order.
 	Sitting []string
-	// Slow is those that are the last resort, in order. See pace.go.
+	// Slow is those that take far longer than usual, in order. See pace.go.
 	Slow []string
 }
 
@@ -106,7 +106,7 @@ func (t *Table) Conduct() (c Conduct) {
 		if w.overdue >= sittingAfter {
 			c.Sitting = append(c.Sitting, w.id.Name())
 		}
-		if w.surelySlow() {
+		if t.surelySlow(w) {
 			c.Slow = append(c.Slow, w.id.Name())
 		}
 	}

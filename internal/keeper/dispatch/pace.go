@@ -107,9 +107,11 @@ func (w *worker) slow() bool { return w.delay >= leastDelay }
 func (a *attempt) crawls() bool { return a.pass.beyond(transfers, a.moving) >= leastDelay.Seconds() }
 
 // surelySlow leaves out a worker that has only had one long task, which may be that frame's doing.
-func (w *worker) surelySlow() bool {
-	crawling := func(a *attempt) bool { return a.transferring() && a.crawls() }
-	return w.slow() && (w.slowness.inARow > 1 || w.slowness.inTransfers || slices.ContainsFunc(w.attempts, crawling))
+// A keeper's only worker has no peer here, so it is compared with the usual time alone.
+func (t *Table) surelySlow(w *worker) bool {
+	crawling := slices.ContainsFunc(w.attempts, func(a *attempt) bool { return a.transferring() && a.crawls() })
+	slowAlone := len(t.roster) == 1 && (crawling || w.slowness.faded(t.now) >= leastDelay.Seconds())
+	return (w.slow() || slowAlone) && (w.slowness.inARow > 1 || w.slowness.inTransfers || crawling)
 }
 
 // doubtTransfers has other workers try the frames whose transfers crawl at a slow one, unless they have a backlog.

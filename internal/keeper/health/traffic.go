@@ -39,7 +39,14 @@ type machine struct {
 // traffic gathers the latest figures, and gives the Health those that people are shown.
 func (m *Monitor) traffic(s Sample, h *client.Health) traffic {
 	w := m.last(rateWindow)
-	t := traffic{silent: map[string]bool{}, slots: m.latest().workers.Slots, slowWorkers: s.Status.SlowWorkers}
+	t := traffic{silent: map[string]bool{}, slots: m.latest().workers.Slots}
+	workers := 0
+	for _, site := range s.Status.Workers {
+		workers += site.Workers
+	}
+	if len(s.Status.SlowWorkers) <= workers/2 { // or else it is the stores or the frames
+		t.slowWorkers = s.Status.SlowWorkers
+	}
 	for i, n := range s.Status.Nodes {
 		if !n.Up {
 			t.silent[n.Name] = true
