@@ -41,9 +41,10 @@ func TestTheKeepersNameWhatLimitsTheCluster(t *testing.T) {
 		},
 		"a keeper's only worker": {
 			point: "workers=1,slots=150",
-			faults: []Fault{
-				{Kind: SlowLink, At: 20 * time.Second, For: time.Minute, Location: Sites[1], Role: cluster.Worker, To: 0.1},
-			},
+			faults: []Fault{{
+				Kind: SlowLink, At: 20 * time.Second, For: time.Minute,
+				Location: Sites[1], Role: cluster.Worker, To: 0.1,
+			}},
 			want: []string{"workers corbel-worker-0"},
 		},
 		"all disks":      {point: "disk=0.9", want: []string{"store_disk corbel", "store_disk ridgeway"}},
