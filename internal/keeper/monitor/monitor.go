@@ -36,9 +36,7 @@ type Monitor struct {
 	progress *progress.Tracker
 
 	healthState healthState
-
-	surveying chan struct{} // a semaphore, for toSurvey
-	toSurvey  *watch.Queue
+	surveyor    surveyor
 
 	membersMu sync.Mutex
 	members   []client.LedgerMember // as each was when last asked
@@ -52,7 +50,7 @@ func New(
 	mo := &Monitor{
 		Node: watcher.Node, watch: watcher, db: db,
 		locator: locator, tasks: board, farm: workers, upkeep: upkeeper, progress: tracker,
-		surveying: make(chan struct{}, 1), toSurvey: watcher.NewQueue(),
+		surveyor: surveyor{turn: make(chan struct{}, 1), queue: watcher.NewQueue()},
 	}
 	mo.healthState.monitor, mo.healthState.lossLog.Interval = health.New(mo.Config.Now()), watch.ComplainEvery
 	mo.healthState.changed = watcher.NewQueue()

@@ -2,11 +2,13 @@ package monitor
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 )
 
 // recentRuns is how many finished runs the status shows.
@@ -20,32 +22,53 @@ type survey struct {
 	drained map[*cluster.Node]bool
 }
 
-// survey looks only at the runs that have changed, or that added something to the last survey.
-func (mo *Monitor) survey() survey {
-	mo.surveying <- struct{}{}
-	defer func() { <-mo.surveying }()
-	ids, shown := mo.toSurvey.TakeWithFiles(), map[uint64]bool{}
-	found := survey{deleted: []client.Run{}, drained: map[*cluster.Node]bool{}}
+// A surveyor makes one survey at a time. All who asked before one began share it, so they do not wait in line.
+type surveyor struct {
+	turn   chan struct{} // a semaphore, which guards queue, last and number
+	begun  atomic.Uint64
+	queue  *watch.Queue
+	last   survey
+	number uint64 // of the last
+}
+
+// get is a survey that has all that was known when it was called. It must not be changed.
+func (s *surveyor) get(makeOne func() survey) survey {
+	before := s.begun.Load()
+	s.turn <- struct{}{}
+	defer func() { <-s.turn }()
+	if s.number <= before {
+		s.number = s.begun.Add(1)
+		s.last = makeOne()
+	}
+	return s.last
+}
+
+func (mo *Monitor) survey() survey { return mo.surveyor.get(mo.makeSurvey) }
+
+// makeSurvey looks only at the runs that have changed, or that added something to the last survey.
+func (mo *Monitor) makeSurvey() survey {
+	ids, shown := mo.surveyor.queue.TakeWithFiles(), map[uint64]client.Run{}
+	found := survey{runs: []client.Run{}, deleted: []client.Run{}, drained: map[*cluster.Node]bool{}}
 	isFiles := func(id uint64) bool { return id == frame.FileRun }
 	for _, run := range mo.progress.SummariesOf(slices.DeleteFunc(slices.Clone(ids), isFiles)) {
 		switch {
 		case run.Deleted.IsZero() && notable(run):
-			shown[run.Run] = true
+			shown[run.Run] = run
 		case !run.Deleted.IsZero() && run.Late > 0:
 			found.deleted = append(found.deleted, run)
 		default:
 			continue
 		}
-		mo.toSurvey.Again(run.Run)
+		mo.surveyor.queue.Again(run.Run)
 	}
 	found.debt = mo.debtOf(ids) // after the summaries, so that the audit's doubts find those made
-	var listed []uint64
 	for i, id := range mo.watch.NewestFirst() {
-		if i < recentRuns || shown[id] {
-			listed = append(listed, id)
+		if run, listed := shown[id]; listed {
+			found.runs = append(found.runs, run)
+		} else if i < recentRuns {
+			found.runs = append(found.runs, mo.progress.SummariesOf([]uint64{id})...)
 		}
 	}
-	found.runs = mo.progress.SummariesOf(listed)
 	mo.watch.Inspect(func(view *catalog.View) {
 		for _, s := range view.Sources() {
 			found.drained[s.Node] = view.Drained(s)
@@ -80,7 +103,7 @@ func (mo *Monitor) debtOf(ids []uint64) (total catalog.Debt) {
 		debt := snapshot.DebtOf(discarded[id]...)
 		total.Add(debt)
 		if conflicts, uncompared = conflicts+c, uncompared+u; !asked || c+u > 0 || !debt.Empty() {
-			mo.toSurvey.Again(id)
+			mo.surveyor.queue.Again(id)
 		}
 	}
 	if total.Sites == [2]catalog.SiteDebt{} { // by their names, so now the bytes matter
