@@ -31,14 +31,14 @@ func idle(b *testing.B, runs uint64) {
 	check(b, h.WaitReady(b.Context(), keeper))
 
 	// A keeper reviews its settled runs after it has started, at 2,560 series a second.
-	window := sized(10*time.Second, time.Second)
-	time.Sleep(window + time.Duration(runs)*5*time.Millisecond)
+	time.Sleep(time.Second + time.Duration(runs)*4*time.Millisecond)
+	window := sized(2*time.Minute, time.Second) // Go collects garbage this often, even if there is none
 	before, began := h.cpuSeconds()[string(cluster.Keeper)], time.Now()
 	time.Sleep(window)
 	b.ReportMetric((h.cpuSeconds()[string(cluster.Keeper)]-before)/time.Since(began).Seconds(), "cores")
 	fmt.Println(h.usage(keeper))
 	if *keeperProfile != "" {
-		h.profile(keeper, window, *keeperProfile)
+		h.profile(keeper, window/2, *keeperProfile)
 	}
 
 	var last client.Run
