@@ -26,10 +26,12 @@ const sharedHeads = 256 * frame.MiB
 type heads struct{ bytes atomic.Int64 }
 
 // admit decides whether an upload keeps its head. A sender that waits for a second copy still has the frame,
-// and repeats it if the disk fails. So its upload needs no head, and has one only while memory is plentiful.
-func (all *heads) admit(h *head, u *upload) (end func()) {
+// and repeats it if the disk fails. So its first upload has a head only while memory is plentiful.
+// The repeat always has one, since a disk under a quota fails in the middle of every attempt.
+func (all *heads) admit(h *head, u *upload, failedBefore bool) (end func()) {
 	size := max(u.size, 0)
-	if total := all.bytes.Add(size); h.dropped || size > maxHead || u.untilCopied && size > 0 && total > sharedHeads {
+	needless := u.untilCopied && !failedBefore && size > 0
+	if total := all.bytes.Add(size); h.dropped || size > maxHead || needless && total > sharedHeads {
 		all.bytes.Add(-size)
 		h.dropped, size = true, 0
 	}

@@ -105,7 +105,7 @@ func TestOnlyASenderThatKeepsItsFrameGoesWithoutAHeadWhenMemoryIsShort(t *testin
 	var all heads
 	kept := func(size int64, untilCopied bool) (_ bool, end func()) {
 		var h head
-		end = all.admit(&h, &upload{size: size, untilCopied: untilCopied})
+		end = all.admit(&h, &upload{size: size, untilCopied: untilCopied}, false)
 		return !h.dropped, end
 	}
 	first, endFirst := kept(sharedHeads, true)

@@ -274,7 +274,8 @@ func (b *buffer) write(ctx context.Context, u *upload, head *head, earlier []fra
 	}
 	defer writer.Abort()
 	writer.TrustSum(u.sum)
-	defer b.heads.admit(head, u)()
+	failedBefore := b.storage.Record(u.key.Series()).Lost(inventory.BufferFailed).Has(u.key.N) // see turnAway
+	defer b.heads.admit(head, u, failedBefore)()
 	_, err = writer.ReadFrom(tee{u, head})
 	if err := u.judge(err, writer.Sum(), earlier); err != nil {
 		return sum, err
