@@ -1,4 +1,6 @@
-# Bug 3301: an unsteady delay that is others' doing closes a site's window (open)
+# Bug 3301: an unsteady delay that is others' doing closes a site's window
+
+Mended: see [a short uplink](a-short-uplink.md#the-window).
 
 **How it showed.** On busy cores, while one site caught up, the other's live frames came up to 17 s late.
 

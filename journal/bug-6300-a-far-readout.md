@@ -1,5 +1,7 @@
 # Bug 6300: frames are refused when the readout's round trip is 0.8 s (open)
 
+Mended in part: no frame is refused now, but some are late. See [a short uplink](a-short-uplink.md#the-window).
+
 **Who found it.** A tester, who wanted a buffer that is late although its uplink is ample. It is not new: `8af883bb` has it too.
 
 **How it shows.** The readout is rerouted three seconds into a run of 4 MB/s. The links have 16 MB/s and lose nothing, and the buffers have 15 s. Each figure is one play on a busy machine.

@@ -21,8 +21,7 @@ func TestNoMachineMovesMoreThanItsSpeed(t *testing.T) {
 	}
 }
 
-// A few results are expected to be late, which is bug 3061, and a few frames to be refused late, which is bug 3063.
-// Those schedules must keep every promise with a longer deadline, and with a minute for the buffer to drain.
+// A few results are expected to be late, which is bug 3061. Those schedules must keep every promise with a longer deadline.
 func TestSlowMachines(t *testing.T) {
 	t.Parallel()
 	count := uint64(sample)
@@ -39,9 +38,6 @@ func TestSlowMachines(t *testing.T) {
 			case v.Promise == 4 && strings.Contains(v.What, "after its close"):
 				s.Deadline *= 3
 				playOn(t, s, v, "bug-3061-late-results-on-slow-machines.md")
-			case strings.Contains(v.What, "is refused though"):
-				s.SlowDrain, s.Deadline = time.Minute, 3*s.Deadline
-				playOn(t, s, v, "bug-3063-refusals-on-slow-machines.md")
 			default:
 				t.Fatalf("%v\n%s\nreplay: %s", v, describe(s), replay(t, s))
 			}

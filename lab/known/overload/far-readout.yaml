@@ -1,4 +1,5 @@
 # Bug 6300. The readout's round trip grows to 0.8 s. The links have four times the data rate, and nothing is lost on them.
+# No frame is refused, but those of the first seconds are saved late.
 # The route is short again before the run ends, since the drill gives a keeper only two seconds to end a run.
 name: far-readout
 seed: 63
