@@ -88,7 +88,11 @@ func (b *buffer) readReceipts(ctx context.Context, store *cluster.Node, conn *or
 			return
 		}
 		b.tell(func(c *custody.Custody) {
-			c.StoreSays(time.Now(), store, receipt.Busy, receipt.Full)
+			c.StoreSays(
+				time.Now(),
+				store,
+				custody.Load{Busy: receipt.Busy, Full: receipt.Full, Outpaced: receipt.Outpaced},
+			)
 			switch o := conn.open[receipt.Number]; {
 			case o == nil:
 			case receipt.Status == http.StatusOK:

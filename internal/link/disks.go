@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -109,11 +108,8 @@ func (q *Queue[T]) measureUse(took time.Duration, arrived map[string]int64) {
 // Busy reports whether the store's disks or its own network have little time to spare.
 func (q *Queue[T]) Busy() bool { return q.usesOver(busyUse) }
 
-// Full reports whether they have so little that a buffer's copies wait for the store, and not for its own uplink.
-func (q *Queue[T]) Full(buffer *cluster.Node) bool {
-	s := q.byNode[buffer]
-	return q.usesOver(fullUse) && (s == nil || !s.outpaced)
-}
+// Full reports whether they have so little that copies wait for the store.
+func (q *Queue[T]) Full() bool { return q.usesOver(fullUse) }
 
 func (q *Queue[T]) usesOver(share float64) bool {
 	used := q.intake + q.Network.Nearby

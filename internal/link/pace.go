@@ -58,3 +58,8 @@ func (q *Queue[T]) comparePaces(now time.Time) {
 
 // SetScarce says whether a buffer is late, and is sparing its uplink.
 func (q *Queue[T]) SetScarce(buffer *cluster.Node, scarce bool) { q.sourceOf(buffer).scarce = scarce }
+
+// Outpaced reports whether it seems to be a buffer's own uplink that slows its copies.
+func (q *Queue[T]) Outpaced(buffer *cluster.Node) bool {
+	return q.byNode[buffer] != nil && q.byNode[buffer].outpaced
+}

@@ -47,18 +47,17 @@ func TestBackfillGetsWhatLateBuffersLeaveOfTheLinkAndNoMore(t *testing.T) {
 }
 
 // Bug 1440.
-func TestAFullStoreDoesNotTakeTheBlameForABuffersUplink(t *testing.T) {
-	for uplink, want := range map[float64]bool{20 * megabyte: false, 400 * megabyte: true} {
+func TestABufferIsOutpacedIfItsUplinkIsTheLimitAndNotIfTheLinkIs(t *testing.T) {
+	for uplink, want := range map[float64]bool{20 * megabyte: true, 400 * megabyte: false} {
 		m, buffers, _ := lateBuffers(uplink, Live) // so that some of it always crosses
-		q, full := m.stores[0], 0
-		q.Network = Network{Nearby: 1e10, Spare: 1e9}
+		times := 0
 		for range 50 {
-			if m.run(200 * time.Millisecond); q.Full(buffers[0]) {
-				full++
+			if m.run(200 * time.Millisecond); m.stores[0].Outpaced(buffers[0]) {
+				times++
 			}
 		}
-		if (full > 25) != want {
-			t.Errorf("to a buffer that can send %.0f bytes a second, it was full %d times in 50", uplink, full)
+		if (times > 25) != want {
+			t.Errorf("a buffer that can send %.0f bytes a second was outpaced %d times in 50", uplink, times)
 		}
 	}
 }

@@ -35,8 +35,10 @@ type Receipt struct {
 	Boot   uint64
 	// Busy says that the store's disks or its own network have little time to spare.
 	Busy bool
-	// Full says that they have next to none, so that it is the store which keeps this buffer's copies waiting.
+	// Full says that they have next to none, so that it is the store which keeps copies waiting.
 	Full bool
+	// Outpaced says that this buffer's copies come much more slowly than the other site's, or that none of those do.
+	Outpaced bool
 }
 
 // An Exchange is one end of such a connection. Each write carries all the messages that are waiting.

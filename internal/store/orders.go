@@ -93,7 +93,8 @@ func (r *receiver) setScarce(buffer wire.Peer, scarce bool) {
 func (r *receiver) receipt(buffer wire.Peer) protocol.Receipt {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return protocol.Receipt{Busy: r.queue.Busy(), Full: r.queue.Full(r.Config.Node(buffer.Name))}
+	q := &r.queue
+	return protocol.Receipt{Busy: q.Busy(), Full: q.Full(), Outpaced: q.Outpaced(r.Config.Node(buffer.Name))}
 }
 
 // beat calls send once a second, while there are open orders.

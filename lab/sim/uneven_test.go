@@ -21,7 +21,8 @@ func TestNoMachineMovesMoreThanItsSpeed(t *testing.T) {
 	}
 }
 
-// A few results are expected to be late, which is bug 3061. Those schedules must keep every promise with a longer deadline.
+// A few results are expected to be late, which is bug 3061. Those schedules must keep every promise with a longer
+// deadline.
 func TestSlowMachines(t *testing.T) {
 	t.Parallel()
 	count := uint64(sample)

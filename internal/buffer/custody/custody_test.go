@@ -81,7 +81,7 @@ func (s *story) order(n uint32, site string, mark frame.Mark) *Order {
 func (s *story) lands(n uint32, site string, mark frame.Mark) {
 	s.Helper()
 	o := s.order(n, site, mark)
-	s.StoreSays(s.now, o.To, s.busy, false)
+	s.StoreSays(s.now, o.To, Load{Busy: s.busy})
 	s.Taken(s.now, o, s.stores[o.To].boot)
 	s.wait(0)
 }

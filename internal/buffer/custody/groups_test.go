@@ -19,7 +19,7 @@ func darkStory(t *testing.T, stores int, hold cluster.Hold, busy bool) *story {
 	s.siteIs("corbel", 0)
 	s.routes[0].leftAlone = s.now
 	for _, store := range s.config.Select("ridgeway", cluster.Store) {
-		s.StoreSays(s.now, store, busy, false)
+		s.StoreSays(s.now, store, Load{Busy: busy})
 	}
 	for n := range uint32(6) {
 		s.frame(n, frame.MiB)

@@ -298,7 +298,9 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 		return
 	}
 	s, l := o.slot, c.laneOf(o)
-	c.timeOrder(now, o, true)
+	if c.timeOrder(now, o, true); o.From == nil {
+		c.uplink.sent += float64(o.Copy.Size)
+	}
 	*s = slot{frame: s.frame, site: s.site, retry: now.Add(retryAfter)}
 	c.acknowledge(now, o, boot)
 	if o.kind == liveCopy && s.frame.Mark != frame.Pinned {
@@ -345,7 +347,7 @@ func (c *Custody) Refused(now time.Time, o *Order) {
 	s := o.slot
 	s.retry, s.asked, s.read, s.readTo, s.readToEnd = now.Add(retryAfter), nil, time.Time{}, 0, false
 	if !s.broke { // the store has declined it
-		c.stores[o.To].full = true
+		c.stores[o.To].Full = true
 	}
 	if c.avoid(now, o.To); o.Insist {
 		s.insisted++

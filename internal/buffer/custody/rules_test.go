@@ -167,7 +167,7 @@ func TestAnExtraCopyStaysWithItsStoreUntilThatFallsSilent(t *testing.T) {
 	s.lands(0, "ridgeway", frame.Primary)
 	extra := s.open[slices.IndexFunc(s.open, func(o *Order) bool { return o.Copy.Mark == frame.Extra })]
 	for range 10 {
-		s.StoreSays(s.now, extra.To, false, false)
+		s.StoreSays(s.now, extra.To, Load{Busy: false})
 		if s.wait(time.Second); !slices.Contains(s.open, extra) {
 			t.Fatal("a slow store was taken for a dead one")
 		}

@@ -20,12 +20,12 @@ const (
 
 // A store is what the buffer knows of one.
 type store struct {
-	boot       uint64    // 0 while it does not answer
-	stepped    uint64    // its boot at the last Step
-	heard      time.Time // when it was last known to answer
-	avoid      time.Time // until when it is left alone
-	busy, full bool      // as in its last protocol.Receipt
-	said       time.Time // when it last said whether it is
+	boot    uint64    // 0 while it does not answer
+	stepped uint64    // its boot at the last Step
+	heard   time.Time // when it was last known to answer
+	avoid   time.Time // until when it is left alone
+	Load              // as it last said
+	said    time.Time // when that was
 	// ordered is the bytes of this buffer's that it has yet to take.
 	ordered   [kinds]int64
 	giving    int64 // those that the other site has yet to fetch from it
@@ -34,6 +34,9 @@ type store struct {
 	// withdrawn has, for each copy that it has found corrupt in this boot, the last order before that news.
 	withdrawn map[frame.Key]uint64
 }
+
+// A Load is what a store says of itself, as in protocol.Receipt.
+type Load struct{ Busy, Full, Outpaced bool }
 
 // A route is the way to one site.
 type route struct {
@@ -63,15 +66,15 @@ func (c *Custody) StoreIs(n *cluster.Node, boot uint64) {
 }
 
 // StoreSays records whether a store calls itself busy, or even full.
-func (c *Custody) StoreSays(now time.Time, n *cluster.Node, busy, full bool) {
+func (c *Custody) StoreSays(now time.Time, n *cluster.Node, load Load) {
 	const kept = 7.0 / 8
 	known := c.stores[n]
 	if known == nil {
 		return
 	}
-	known.busy, known.full, known.said = busy, full, now
+	known.Load, known.said = load, now
 	r := &c.routes[c.siteOf(n)]
-	if r.strain *= kept; known.busy {
+	if r.strain *= kept; known.Busy {
 		r.strain += 1 - kept
 	}
 }
@@ -80,7 +83,7 @@ func (c *Custody) StoreSays(now time.Time, n *cluster.Node, busy, full bool) {
 func (r *route) strained() bool { return r.strain > 1.0/3 }
 
 func (c *Custody) busy(now time.Time, n *cluster.Node) bool {
-	return c.stores[n].busy && now.Sub(c.stores[n].said) < busyFor
+	return c.stores[n].Busy && now.Sub(c.stores[n].said) < busyFor
 }
 
 // overdue reports whether keepers may be about to ask the frame's first home for it. At another it would cross twice.

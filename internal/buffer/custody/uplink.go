@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"math"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/timing"
@@ -16,6 +17,8 @@ const (
 	queueTarget = timing.FrameLate * 3 / 4
 	// The share takes onceRises to go from none to all, and onceFades to go back.
 	onceRises, onceFades = time.Second, 20 * time.Second
+	// An uplink is ample for ampleFor after it has carried ampleCopies of all that came, over about countedFor.
+	ampleCopies, countedFor, ampleFor = 1.9, 4 * time.Second, 20 * time.Second
 )
 
 // An uplink is what the buffer has measured of its way to both sites.
@@ -28,7 +31,10 @@ type uplink struct {
 	onceShare, onceDue float64
 	// storesFull is when each site's frames last waited mostly at full stores.
 	storesFull [2]time.Time
-	measured   time.Time
+	// sent and came are the bytes of about the last countedFor. usuallyCame is the mean of came over ampleFor, since a
+	// detector that waits for room sends less.
+	sent, came, usuallyCame float64
+	wasAmple, measured      time.Time
 }
 
 // patience is the age at which a frame is late. A frame crosses on several connections.
@@ -51,9 +57,23 @@ func (u *uplink) waited(now time.Time) time.Duration {
 
 // add is told of each new frame, and decides whether it is one of the share that is sent once.
 func (u *uplink) add(e *entry) {
-	u.unplaced = append(u.unplaced, e)
+	u.unplaced, u.came = append(u.unplaced, e), u.came+float64(e.Size)
 	if u.onceDue += u.onceShare; u.onceDue >= 1 {
 		u.onceDue, e.once = u.onceDue-1, true
+	}
+}
+
+// ample reports whether the uplink has lately shown that it can carry each frame twice.
+func (u *uplink) ample(now time.Time) bool { return now.Sub(u.wasAmple) < ampleFor }
+
+// noteAmple brings that up to date. While a site is away it cannot show, and stays as it was.
+func (u *uplink) noteAmple(now time.Time, bothAnswer bool) {
+	passed := now.Sub(u.measured).Seconds()
+	kept := math.Exp(-passed / countedFor.Seconds())
+	u.sent, u.came = u.sent*kept, u.came*kept
+	u.usuallyCame += (u.came - u.usuallyCame) * (1 - math.Exp(-passed/ampleFor.Seconds()))
+	if u.sent > ampleCopies*max(u.came, u.usuallyCame) || !bothAnswer && u.ample(now) {
+		u.wasAmple = now
 	}
 }
 
@@ -63,6 +83,7 @@ func (c *Custody) measureUplink(now time.Time) (changed bool) {
 	for len(u.unplaced) > 0 && (u.unplaced[0].place == nil || u.unplaced[0].sites != noSite) {
 		u.unplaced[0], u.unplaced = nil, u.unplaced[1:]
 	}
+	u.noteAmple(now, c.bothAnswer())
 	c.noteFullStores(now)
 	passed, wasLate, wasScarce := now.Sub(u.measured).Seconds(), u.late, u.scarce()
 	late, storesLimit := len(u.unplaced) > 0 && u.waited(now) > patience(u.unplaced[0]), u.storesAreTheLimit(now)
@@ -87,16 +108,18 @@ func (c *Custody) leftByOutage(e *entry) bool {
 }
 
 // storesAreTheLimit reports whether it is full stores that make frames late. Sending once would then make that worse,
-// since it costs the first site a read and perhaps an extra copy. A site that has time to spare can bear that alone.
+// since it costs the first site a read and perhaps an extra copy.
+// But stores may only seem full. So unless the uplink is ample, both sites must say so, and neither may blame it.
 func (u *uplink) storesAreTheLimit(now time.Time) bool {
-	return max(now.Sub(u.storesFull[0]), now.Sub(u.storesFull[1])) < timing.FrameLate
+	first, second := now.Sub(u.storesFull[0]) < timing.FrameLate, now.Sub(u.storesFull[1]) < timing.FrameLate
+	return first && second || (first || second) && u.ample(now)
 }
 
 // noteFullStores brings storesFull up to date.
 func (c *Custody) noteFullStores(now time.Time) {
 	var surplus [2]int64 // the bytes on order at full stores, less those at others
 	for n, s := range c.stores {
-		if bytes := s.ordered[liveCopy] + s.ordered[extraCopy]; s.full {
+		if bytes := s.ordered[liveCopy] + s.ordered[extraCopy]; s.Full && (!s.Outpaced || c.uplink.ample(now)) {
 			surplus[c.siteOf(n)] += bytes
 		} else {
 			surplus[c.siteOf(n)] -= bytes

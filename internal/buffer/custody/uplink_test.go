@@ -36,7 +36,7 @@ func (s *story) sentOnce(n uint32) bool {
 
 func (s *story) storesAreFull() {
 	for n := range s.stores {
-		s.StoreSays(s.now, n, true, true)
+		s.StoreSays(s.now, n, Load{Busy: true, Full: true})
 	}
 }
 
@@ -100,15 +100,28 @@ func TestFramesThatAreLateAtFullStoresAreSentTwice(t *testing.T) {
 	s.hasOnOrder(1, "corbel live, ridgeway live")
 }
 
-// Bug 1440. Stores that find the buffer outpaced do not call themselves full; see package link.
-func TestFullStoresEndTheSendingOnceOnlyIfBothSitesHaveThem(t *testing.T) {
-	for full, want := range map[string]string{"corbel": "ridgeway live", "": "corbel live, ridgeway live"} {
+// Bug 1440.
+func TestFullStoresEndTheSendingOnceOnlyIfTheUplinkIsNotToBlame(t *testing.T) {
+	const once, twice = "ridgeway live", "corbel live, ridgeway live"
+	for _, c := range []struct {
+		fullSite        string // or both
+		outpaced, ample bool
+		want            string
+	}{
+		{"", false, false, twice},
+		{"", true, false, once},
+		{"corbel", false, false, once},
+		{"corbel", true, true, twice},
+	} {
 		s := withoutPins(t)
-		for _, n := range s.config.Select(full, cluster.Store) {
-			s.StoreSays(s.now, n, true, true)
+		for n := uint32(1); c.ample && n < 5; n++ {
+			s.sentOnce(n)
+		}
+		for _, n := range s.config.Select(c.fullSite, cluster.Store) {
+			s.StoreSays(s.now, n, Load{Busy: true, Full: true, Outpaced: c.outpaced})
 		}
 		s.bothLate()
-		s.hasOnOrder(0, want)
+		s.hasOnOrder(0, c.want)
 	}
 }
 
