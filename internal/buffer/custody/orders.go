@@ -242,7 +242,7 @@ func (c *Custody) issue(now time.Time, o *Order, actions *Actions) {
 		o.slot.asked = o.To
 	}
 	c.ordered++
-	o.Number, o.Scarce = c.ordered, o.From == nil && c.sharesLinks()
+	o.Number, o.Scarce = c.ordered, o.From == nil && c.sharesLinks(now)
 	l := c.laneOf(o)
 	if l.ordered++; l.ordered == 1 {
 		l.front = now

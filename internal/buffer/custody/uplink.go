@@ -45,7 +45,9 @@ func (u *uplink) scarce() bool { return u.late || u.onceShare > 0 }
 
 // sharesLinks reports whether the sites should let other copies cross beside those that a scarce uplink holds back.
 // That can slow these a little, so it ends when a third of the buffer is frames that no site has.
-func (c *Custody) sharesLinks() bool { return c.uplink.scarce() && c.bytesAt[noSite] < c.room()/3 }
+func (c *Custody) sharesLinks(now time.Time) bool {
+	return c.uplink.scarce() && !c.uplink.ample(now) && c.bytesAt[noSite] < c.room()/3
+}
 
 // waited is for how long the oldest frame that no site has has been in the buffer.
 func (u *uplink) waited(now time.Time) time.Duration {
