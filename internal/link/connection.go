@@ -63,9 +63,11 @@ type source[T any] struct {
 	breaks int       // new connections that have ended since then
 
 	// pace is that of its usual connection, as of paced. See pace.go.
-	pace             pace
-	paced            time.Time
-	scarce, outpaced bool
+	pace   pace
+	paced  time.Time
+	scarce bool
+	// outpaced says that quicker connections have been seen, and unmatched that there are none to compare with.
+	outpaced, wasOutpaced, unmatched bool
 
 	// These are scratch for Queue.wanted and its callers.
 	wanted  int64
@@ -77,7 +79,7 @@ type source[T any] struct {
 // mayWant is how much of the window the source's copies may have together.
 func (s *source[T]) mayWant() int64 {
 	lasts := wantTime
-	if s.scarce && s.outpaced {
+	if s.scarce && (s.outpaced || s.unmatched && s.wasOutpaced) {
 		// Its own uplink is the limit, so it would fill the window and not the link. This still lets it speed up.
 		lasts = min(2*s.depthTime(), lasts)
 	}

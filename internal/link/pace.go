@@ -42,8 +42,7 @@ func (s *source[T]) timePiece(now time.Time, p Piece[T], bytes int64) {
 	s.paced = now
 }
 
-// comparePaces finds the sources that are outpaced. With nothing to compare them with, all count as that.
-// Copies from the other site then come, and show whether it is true.
+// comparePaces finds the sources that are outpaced.
 func (q *Queue[T]) comparePaces(now time.Time) {
 	var best float64
 	for _, s := range q.sources {
@@ -52,14 +51,17 @@ func (q *Queue[T]) comparePaces(now time.Time) {
 		}
 	}
 	for _, s := range q.sources {
-		s.outpaced = best == 0 || outpacedBy*s.pace.rate() < best
+		s.outpaced, s.unmatched = outpacedBy*s.pace.rate() < best, best == 0
+		s.wasOutpaced = s.wasOutpaced || s.outpaced
 	}
 }
 
 // SetScarce says whether a buffer is late, and is sparing its uplink.
 func (q *Queue[T]) SetScarce(buffer *cluster.Node, scarce bool) { q.sourceOf(buffer).scarce = scarce }
 
-// Outpaced reports whether it seems to be a buffer's own uplink that slows its copies.
+// Outpaced reports whether it seems to be a buffer's own uplink that slows its copies. With nothing to compare
+// them with, it does. Copies from the other site then come, and show whether that is true.
 func (q *Queue[T]) Outpaced(buffer *cluster.Node) bool {
-	return q.byNode[buffer] != nil && q.byNode[buffer].outpaced
+	s := q.byNode[buffer]
+	return s != nil && (s.outpaced || s.unmatched)
 }

@@ -118,6 +118,8 @@ func (c *Custody) crawls(now time.Time, o *Order) bool {
 	switch {
 	case c.laneOf(o).front.Sub(o.sent) < patience(s.frame) || *c.usualFor(o) == 0 || c.timedBy(o) == nil:
 		return false
+	case c.uplink.storesAreTheLimit(now): // they have no time to write anything twice
+		return false
 	case c.slowerAtSource(now, o): // an extra copy has no other source
 		return o.kind == spareCopy && c.slow(now, o.From)
 	case o.From != nil: // the buffer cannot see how far it has got

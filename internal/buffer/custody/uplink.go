@@ -44,9 +44,9 @@ func patience(e *entry) time.Duration { return queueTarget + Crossing(e.Size)/4 
 func (u *uplink) scarce() bool { return u.late || u.onceShare > 0 }
 
 // sharesLinks reports whether the sites should let other copies cross beside those that a scarce uplink holds back.
-// That can slow these a little, so it ends when a third of the buffer is frames that no site has.
+// That can slow these a little, so it ends when frames that no site has crowd the buffer.
 func (c *Custody) sharesLinks(now time.Time) bool {
-	return c.uplink.scarce() && !c.uplink.ample(now) && c.bytesAt[noSite] < c.room()/3
+	return c.uplink.scarce() && !c.uplink.ample(now) && !Crowded(c.bytesAt[noSite], c.room())
 }
 
 // waited is for how long the oldest frame that no site has has been in the buffer.
