@@ -2,6 +2,7 @@ package repair
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -148,11 +149,7 @@ func (l *laggards) findSlow(now time.Time, stores float64) map[*cluster.Node]int
 	// The median, since each store's oldest fetch may cross out of its order; see link.Output.
 	front := slices.SortedFunc(slices.Values(l.finished), byPlace)[len(l.finished)/2]
 	middle, last := l.finished[len(l.finished)/2], l.finished[len(l.finished)-1]
-	var bytes int64
-	for _, f := range l.finished {
-		bytes += f.place.Size
-	}
-	secondsForAByte := last.ended.Sub(l.since).Seconds() * stores / float64(max(bytes, 1))
+	secondsForAByte := l.pace(stores)
 	// Nothing comes after the last few fetches, and nothing is left for them to wait behind.
 	lastFew := float64(len(l.flights)) <= stores
 
@@ -178,6 +175,17 @@ func (l *laggards) findSlow(now time.Time, stores float64) map[*cluster.Node]int
 		}
 	}
 	return keep
+}
+
+// pace is a usual store's seconds for a byte. A busy site's rate shows that, and so does a fetch that did not wait.
+func (l *laggards) pace(stores float64) float64 {
+	bytes, quickest := int64(0), math.Inf(1)
+	for _, f := range l.finished {
+		bytes += f.place.Size
+		quickest = min(quickest, f.ended.Sub(f.sent).Seconds()/float64(max(f.place.Size, 1)))
+	}
+	took := l.finished[len(l.finished)-1].ended.Sub(l.since)
+	return min(took.Seconds()*stores/float64(max(bytes, 1)), quickest)
 }
 
 func (m *record) struck() time.Time { return m.avoided.until.Add(-m.avoided.pause) }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
@@ -118,5 +119,28 @@ func TestBackfillLeavesASlowStoreAndKeepsItsRangesFew(t *testing.T) {
 func TestBackfillLeavesASourceThatTurnsOutSlow(t *testing.T) {
 	if took := newBackfill(t, map[string]time.Duration{"c0": time.Second}).play(); took > linkAllows*13/10 {
 		t.Errorf("it took %s", took)
+	}
+}
+
+// Bug 6482. At the end of a debt the site fetches little, and that must not pass for its pace.
+func TestASlowStoreLosesItsFramesThoughTheSiteHasLittleElseToFetch(t *testing.T) {
+	l, now := laggards{machines: map[*cluster.Node]*record{}}, time.Unix(0, 0)
+	slow, quick := &cluster.Node{Location: "here"}, &cluster.Node{Location: "here"}
+	from := &cluster.Node{Location: "there"}
+	fetch := func(to *cluster.Node, n uint32, size int64) *flight {
+		return l.begin(now, Request{Series: raw, Frames: frame.SetOf(n), To: to, From: from, Size: size})
+	}
+	for n := range uint32(18) {
+		fetch(slow, n, 50e6)
+	}
+	moved := 0
+	for n := range uint32(10) { // for ten seconds, an output a second
+		output := fetch(quick, 100+n, 2.5e6)
+		l.end(now.Add(100*time.Millisecond), output, true)
+		now = now.Add(time.Second)
+		moved += len(l.review(now, 9, func(*flight) bool { return false }))
+	}
+	if moved != 18 {
+		t.Errorf("%d of 18 fetches have moved", moved)
 	}
 }
