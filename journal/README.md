@@ -171,6 +171,24 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A review by recorded history](review-of-a-recorded-history.md) | Five plays, and no new bug |
 | [A review of the rules for slow machines](review-of-slow-machines.md) | Eight drills held, and one older bug showed |
 
+## Cheaper bytes, one owner, and large plays
+
+| Decision | What won |
+|---|---|
+| [TLS records of our own](own-tls-records.md) | crypto/tls makes the handshake, our records carry the bytes, and OpenSSL's AES-GCM is linked statically |
+| [A large frame's bytes](a-frames-bytes.md) | Uploads always borrow the disk's memory |
+| [Handing over a frame](handing-over-a-frame.md) | The program gets the file into which it was fetched |
+| [Timing every interface](timing-every-interface.md) | One opening for uproot's ranges, and a wider window for small frames |
+| [The keeper's view](keeper-snapshots.md) | Snapshots of a run, queues of changed runs, and a private lock |
+| [A short uplink](a-short-uplink.md) | It is told from full stores, and copies that crawl move |
+| [What limits the cluster](what-limits-the-cluster.md) | Machines sample what their queues wait for, and one verdict names the limit |
+| [A thousand machines](a-thousand-machines.md) | Backfill moves only once others are idle. It has the plays, and where their time went |
+| [The last wrong outputs of programs](the-last-wrong-outputs.md) | Refusals, and four limits with their proofs |
+| [Placing tasks](placing-tasks.md) | By memory, devices and loaded processes. The vote on builds stays |
+| [The tape is asked once](the-tape-is-asked-once.md) | Several runs are proven at a time |
+| [Three refusals of a founding](three-refusals-of-a-founding.md) | Used secrets, one computer, and a hand-written file |
+| [A review of proofs and foundings](review-of-proofs-and-foundings.md) | Three bugs, two of them mended |
+
 ## Bugs
 
 A file for each bug that was worked on: how it showed, who found it, its cause, the fix, the test, the cost, and what is left.
@@ -375,7 +393,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [910](bug-910-a-revoked-workers-late-output.md): a revoked worker's outputs were committed after `redo WORKER`
 - [911](bug-911-a-result-waited-out-a-stores-grace.md): a result waits out a dead store's grace, though the other site has the frame
 - [912](bug-912-a-library-printed-into-the-output.md): what a library printed under Go's `Serve` was committed as output
-- [913](bug-913-a-changed-script-kept-its-build.md): a changed script kept its build's ID (open in part)
+- [913](bug-913-a-changed-script-kept-its-build.md): a changed script kept its build's ID
 - [914](bug-914-follow-hid-refused-frames.md): `send --follow` said nothing of refused frames
 - [915](bug-915-an-added-node-knows-no-revocation.md): an added node knows of no revocation (mended in the procedure only)
 - [916](bug-916-an-outdated-keeper-denied-a-file.md): a keeper that lacked the new stores denied an uploaded file
@@ -789,7 +807,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [1364, 1366](bug-1364-a-dead-buffer-keeps-gaps-open.md): a dead buffer keeps gaps `unknown`, and turns a denial into a 503 (open)
 - [3126](bug-3126-a-round-trip-of-seconds.md): a path with a round trip of seconds carries nothing (open)
 - [3127](bug-3127-a-slow-start-with-many-streams.md): a keeper would start slowly with 2,400 streams and a year of runs (open)
-- [4081](bug-4081-a-wide-pass-waits-for-the-live-run.md): a wide later pass waits for the live run's end beside an idle worker (open)
+- [4081](bug-4081-a-wide-pass-waits-for-the-live-run.md): a wide later pass waits for the live run's end beside an idle worker
 - [3901](bug-3901-advice-that-could-not-help.md): advice that could not help
 - [2615](bug-2615-one-store-cannot-hold-a-frame.md): with two stores at each site, a dark site and one dead store have frames refused (ended)
 - [4001](bug-4001-an-eviction-stopped-a-rebuild.md): a lost frame was never rebuilt if another of its group was evicted
@@ -849,9 +867,12 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [4167](bug-4167-a-task-that-renames-its-directory.md): a task that renames the real directory in which it works then finds it empty (ended)
 - [5006](bug-5006-the-drills-detector-used-a-closing-connection.md): the drill's detector sent a frame on a closing connection
 - [6060](bug-6060-clients-send-tokens-to-a-revoked-keeper.md): clients send tokens to a revoked keeper (open)
-- [6205](bug-6205-one-computer-with-many-addresses.md): one computer with many addresses is founded (open)
-- [6220](bug-6220-up-releases-an-old-program.md): `up -- PROGRAM` releases an old program without its optional files (open)
-- [6222](bug-6222-process-substitution.md): a shell can still hide a failure of which the program is never told (open)
-- [6224](bug-6224-a-failed-seek-goes-unnoticed.md): some failed seeks in standard output go unnoticed (open)
+- [6205](bug-6205-one-computer-with-many-addresses.md): one computer with many addresses is founded
+- [6220](bug-6220-up-releases-an-old-program.md): `up -- PROGRAM` releases an old program without its optional files
+- [6222](bug-6222-process-substitution.md): a shell can still hide a failure of which the program is never told
+- [6224](bug-6224-a-failed-seek-goes-unnoticed.md): some failed seeks in standard output go unnoticed
 - [6300](bug-6300-a-far-readout.md): a far readout has frames refused (open)
 - [6301](bug-6301-a-thread-passed-for-a-process.md): a Go program's thread passed for a process that its task had left
+- [6480](bug-6480-many-passes-hid-their-lack-of-room.md): an owner's many passes did not say that they had no room
+- [6502](bug-6502-a-foreign-proc-hides-a-job.md): another namespace's /proc hides a job from the worker (open)
+- [6520](bug-6520-a-quota-fails-every-repeat.md): a quota failed every repeat of an upload

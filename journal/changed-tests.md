@@ -813,12 +813,23 @@ A second reader compared these tests with their forms at `8af883bb`, or before t
 | ASiteThatIsAloneQueuesOpeningsAndEnds, with members paused | The same assertions, and Corbel still has no majority. It no longer shows that a restarted majority works beside a site's dead stores. That is now a documented wait, and ALedgerThatHasRestartedWaitsForTheStores demands it |
 | access_test.go's scope `declare` | As strict. It matches docs/security.md, goes only to the two tokens that had both write and control, and opens one new route |
 
-## Changes that had no second reader
+## Proofs, foundings, and five earlier changes
 
-| Test | Change |
+A second reader compared each of these tests with its earlier form, and judged three arguments for limits. No demand had to be restored, and one of the three arguments is accepted.
+
+| Test or argument | Verdict |
 |---|---|
-| The worker tests' `hold` | It has one more wait, which ends a race in the test itself |
-| BenchmarkView | Its program no longer has a `cat` that fails, which the worker now reports |
-| The benchmarks of `lab/load` | They found their cluster, as every new cluster now must. Their stand-ins answer two more calls |
-| ThirtyRunsPassThroughStoresThatHoldFive | Its archive has `trust_tape`, so it [no longer covers the default](a-copy-goes-on-proof.md#the-proof-is-slower-than-the-thirty-runs) |
-| The known case of bug 213 | Its cluster is a rehearsal, and `up` founds it |
+| ThirtyRunsPassThroughStoresThatHoldFive | Stricter: `trust_tape` is gone, so it covers the default again, and the earlier easing is undone. Its stand-in drops a released file, without which no proof could come. It was read, and not played |
+| AReadThatIsRefusedHasNothingSentAgain | As strict. Any upload under the run still counts, once the outputs' first ones are there |
+| `curator.hold` | As strict: the held request is now surely about frames. Requests about outputs now go on meanwhile |
+| The wipes that keep the name, in lab/e2e and lab/verification | As strict. The new step is the manual's. The keeper's own refusal of a second founding is still demanded, beside the command's |
+| WhatTheLastReleaseStored..., WhatAnEarlierReleaseStored... | Stricter: one more release, and frames are read at each site. The new fixture has no secrets, so its set-up adds the archives to the nodes' own file. It therefore does not show that a map alone keeps them |
+| The retired cases of 6023 and 6205 | Their successors demand the refusal itself, which is stricter. 6023 is ended for the command only: a direct POST, an early copy of the secrets, or a `create` that gave up still passes |
+| The worker tests' `hold` | As strict. One more wait in the set-up, and no assertion changed |
+| BenchmarkView | It asserts no less. It now reads all the files where it read up to 40, so its figures cannot be compared with earlier ones |
+| The benchmarks of `lab/load` | As strict. With stand-ins they write the founding into the ledger themselves, so they do not test `cluster create`. Their stand-ins say that they never had a frame |
+| The known case of bug 213 | The same demand, and it still fails as expected |
+| NoNewerRunIsEvictedWhileTheOldestAwaitsTheTape (unchanged) | It shows less than its name: run 2 never leaves the archive's disk, so it could not be evicted in any case. With run 2 proven, it was evicted first, as docs/archive.md allows |
+| 802 as a limit | **Accepted, as a conflict of promises.** The two histories are alike, refusing costs a frame, and every bounded wait is outlasted. Waiting for the run's end would end it, but then later frames would confirm no gap, and `settled_prefix` would stop at a real loss for the rest of the run, both against the manual. The twenty seconds are no argument: they are a least wait, and a longer one keeps that promise |
+| 3421 as a limit | **Not accepted.** For results the author offers no proof. For outputs it misses one wait: the owner's quota could come back at once, while the bytes stay until an admin's warrant. That is not small, and was not built. It stays a bug |
+| 6060 as a limit | **Not accepted** as a whole. The proof holds only for a client that reaches no honest keeper. The mend for the others needs three clients, and was not built. It stays a bug |
