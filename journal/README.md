@@ -771,7 +771,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3821](bug-3821-a-stranger-inherited-a-programs-tag.md): another child of the worker was killed with a program
 - [3063](bug-3063-refusals-on-slow-machines.md): on machines with little to spare, frames are refused needlessly (open)
 - [3064](bug-3064-big-frames-outrun-one-disk.md): the reads before a drop can keep full disks from catching up
-- [3301](bug-3301-others-delay-closes-the-window.md): an unsteady delay that is others' doing closes a site's window (open)
+- [3301](bug-3301-others-delay-closes-the-window.md): an unsteady delay that is others' doing closes a site's window
 - [3483](bug-3483-a-declining-standby-takes-no-new-frames.md): a standby that was draining, or had no disk, took none of a dead buffer's new frames
 - [3722](bug-3722-the-scrub-of-s3-checked-only-sizes.md): the scrub of an S3 archive checked only sizes
 - [3723](bug-3723-a-shared-tasks-unclosed-file-was-ok.md): a shared task's unclosed file was committed empty
