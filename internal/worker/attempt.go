@@ -109,7 +109,7 @@ func (w *worker) produce(ctx context.Context, l *lease, job protocol.Job) (_ []b
 		Run: job.Lease.Key.Run, Stream: job.Lease.Key.Stream, N: job.First,
 		Pass: job.Pass, Attempt: job.Lease.Attempt, Parameters: job.Parameters,
 	}}
-	t.given = l.given
+	t.given, t.sparesDisk = l.given, l.failedWithFrameOnDisk
 	defer w.clear(t)
 	defer func() { report.Used = t.used }()
 	err := w.gather(ctx, l, job, t)
@@ -125,10 +125,7 @@ func (w *worker) produce(ctx context.Context, l *lease, job protocol.Job) (_ []b
 	output, build, err := w.programs.runBuild(ctx, job.Program, job.ProgramID, t)
 	w.because(l, work.Transferring)
 	if err = cmp.Or(w.files.checkUnchanged(t.files), err); err != nil {
-		mayLackRoom := !errors.Is(err, errEnvironment) && !errors.Is(err, errLargeOutput)
-		if t.lackedRoom = isFull(err) || mayLackRoom && w.crowdedOut(ctx, l, job, t); t.lackedRoom {
-			err = fmt.Errorf("%w: %w", errNoRoom, err)
-		}
+		err = w.whyFailed(ctx, l, job, t, err)
 		report = ended(job.Lease, build, err)
 		if output = nil; report.State == work.Failed || report.Cause == work.Signalled { // a keeper may commit these
 			output, report.Annex = w.packFailure(job, t.log)

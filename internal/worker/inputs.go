@@ -40,6 +40,7 @@ type task struct {
 	// memory has its frame, or is nil. If that is in a file, the task has no Data.
 	memory      *handover.Buffer
 	frameOnDisk bool
+	sparesDisk  bool // so its frame is in memory, whatever its size
 	// space is its workspace, if a process is started for it alone.
 	space *workspace
 	// dir is its own directory in scratch, for its inputs and its output. One that needs none may have none.

@@ -70,6 +70,20 @@ func (w *worker) whyUnfetched(ctx context.Context, l *lease, job protocol.Job, t
 	return fmt.Errorf("%w: %w", errTooLarge, err)
 }
 
+// whyFailed says whether a lack of room may be why a program has failed. One that checks or reserves its room leaves no
+// trace of that. So if the worker had put the frame on the same disk, the task is run again with it in memory.
+func (w *worker) whyFailed(ctx context.Context, l *lease, job protocol.Job, t *task, err error) error {
+	mayLackRoom := !errors.Is(err, errEnvironment) && !errors.Is(err, errLargeOutput)
+	if t.lackedRoom = isFull(err) || mayLackRoom && w.crowdedOut(ctx, l, job, t); t.lackedRoom {
+		return fmt.Errorf("%w: %w", errNoRoom, err)
+	}
+	if mayLackRoom && t.frameOnDisk && ctx.Err() == nil {
+		l.failedWithFrameOnDisk = true
+		return disturbed("it failed while its frame took room on the scratch disk: " + err.Error())
+	}
+	return err
+}
+
 // noteFull measures the disk, and remembers if it is full. It is called before anything may free room there.
 func (s *scratch) noteFull() (disk capacity, full bool) {
 	disk, err := s.measure()

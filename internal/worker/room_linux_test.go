@@ -74,3 +74,20 @@ func TestAProgramThatFindsNoRoomForAScratchFileIsNotFailed(t *testing.T) {
 		expect("one that needs more than the disk", 11, work.Failed, 0)
 	})
 }
+
+// Bug 6521. A program that checks or reserves its room fails without filling the disk.
+func TestAFrameOnTheScratchDiskFailsNoProgramThatWantsItsRoom(t *testing.T) {
+	disk := t.TempDir()
+	if err := unix.Mount("none", disk, "tmpfs", 0, "size=600M"); err != nil {
+		t.Skipf("mounting a tmpfs: %v", err)
+	}
+	t.Cleanup(func() { _ = unix.Unmount(disk, unix.MNT_DETACH) })
+	b := newBench(t, script(`[ $(df -m --output=avail . | tail -1) -ge $BUTTERFLY_PARAM_ROOM ] || exit 3`), disk)
+	b.site.padding.Store(hugeFrame)
+	for room, want := range map[string]work.State{"500": work.Finished, "700": work.Failed} {
+		report, _ := b.try(t.Context(), "p", "a", protocol.Job{Parameters: map[string]string{"room": room}})
+		if report.State != want {
+			t.Errorf("one that wants %s MiB is %s: %s", room, report.State, report.Error)
+		}
+	}
+}

@@ -39,6 +39,8 @@ type site struct {
 	stores []*cluster.Node
 	full   atomic.Bool // all of them are
 
+	padding atomic.Int64 // the zeros that follow a frame's name in its bytes
+
 	mu          sync.Mutex
 	dispatchers map[string]*leasing.Dispatcher
 	frames      frame.Set
@@ -103,7 +105,7 @@ func (source) Close() error       { return nil }
 
 func (s *site) store(ctx context.Context, n *node.Node, i int) error {
 	protocol.ServeGetInput(n.Server, func(_ context.Context, _ wire.Peer, _ permit.Token, key frame.Key, _ frame.Sum) (protocol.Source, error) {
-		data := []byte(key.String())
+		data := append([]byte(key.String()), make([]byte, s.padding.Load())...)
 		described := frame.Copy{Key: key, Sum: frame.SumOf(data), Size: int64(len(data))}
 		if i == 0 {
 			data[0]++

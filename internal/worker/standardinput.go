@@ -20,7 +20,7 @@ func (p *programs) holdFrame(t *task, body io.Reader, size int64) (*handover.Buf
 		var heap *handover.Pool
 		return heap.Read(body, size)
 	}
-	t.frameOnDisk = size >= hugeFrame && p.scratch.hasRoomForFrame(size)
+	t.frameOnDisk = size >= hugeFrame && !t.sparesDisk && p.scratch.hasRoomForFrame(size)
 	switch startedForIt := t.space != nil; {
 	case t.frameOnDisk && startedForIt:
 		return handover.ReadToFile(t.dir, body, size) // there the sandbox lets it open /dev/stdin
@@ -33,7 +33,7 @@ func (p *programs) holdFrame(t *task, body io.Reader, size int64) (*handover.Buf
 }
 
 // hasRoomForFrame leaves most of the disk to the programs, and all of it once one has found it full.
-// So a frame never keeps its own task from finishing.
+// With whyFailed, a frame thus never keeps its own task from finishing.
 func (s *scratch) hasRoomForFrame(size int64) bool {
 	disk, err := s.measure()
 	return err == nil && s.foundFull.Load() == 0 && disk.blocksFor(size) <= disk.free/2

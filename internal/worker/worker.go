@@ -57,6 +57,8 @@ type lease struct {
 	arrival *arrival
 	given   time.Time
 	madeBy  *process // the one that made its output; nil in a simulation
+
+	failedWithFrameOnDisk bool // see whyFailed
 }
 
 func newWorker(n *node.Node) *worker {
