@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
@@ -89,7 +90,11 @@ func TestAHeadOutlastsTheWriterWhoseMemoryItBorrows(t *testing.T) {
 	for i := range heads {
 		sent[i] = bytes.Repeat([]byte{byte(i), 7, 9}, frame.MiB)
 		w := assert.Must(d.Create(frame.Key{Run: 1, Stream: "s"}, 4*frame.MiB))
-		assert.Must(w.ReadFrom(tee{bytes.NewReader(sent[i]), &heads[i]}))
+		source := io.Reader(bytes.NewReader(sent[i]))
+		if i > 0 { // the first fills each chunk with one read, and the second with many, as a socket does
+			source = iotest.HalfReader(source)
+		}
+		assert.Must(w.ReadFrom(tee{source, &heads[i]}))
 		w.Abort()
 	}
 	for i := range heads {
