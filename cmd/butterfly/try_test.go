@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -106,6 +107,26 @@ func TestUpKeepsWhatAnAdminHasDeclaredForTheSameCommand(t *testing.T) {
 	for command, links := range map[string]int{"./reco": 1, "./other": 0} {
 		if p := assert.Must(upShape(dir, "", []string{command})).Programs["prompt"]; len(p.Link) != links {
 			t.Errorf("%s became %+v", command, p)
+		}
+	}
+}
+
+// Bug 6562. The same line is typed again, after the script has come to import another module in place of the first.
+func TestUpFollowsAScriptsImportsAndKeepsWhatAnAdminHasAdded(t *testing.T) {
+	here, dir := install(t, "echo import first >reco.py; touch first.py second.py gains"), t.TempDir()
+	t.Chdir(here)
+	line := []string{"sh", "reco.py"}
+	shape := assert.Must(upShape(dir, "", line))
+	edited := shape.Programs["prompt"]
+	edited.Link, edited.Memory, edited.Build = cluster.Paths{"gains"}, 1e9, edited.Copy
+	shape.Programs["prompt"] = edited
+	assert.Must(local.Prepare(dir, shape, "unused")).Stop()
+	assert.Must(0, os.Remove("first.py"))
+	for text, want := range map[string]string{"import second": "[reco.py second.py]", "pass": "[reco.py]"} {
+		assert.Must(0, os.WriteFile("reco.py", []byte(text), 0o600))
+		p := assert.Must(upShape(dir, "", line)).Programs["prompt"]
+		if fmt.Sprint(p.Copy) != want || fmt.Sprint(p.Build) != want || len(p.Link) != 1 || p.Memory != 1e9 {
+			t.Errorf("with %q it became %+v", text, p)
 		}
 	}
 }

@@ -101,24 +101,45 @@ func importedBy(here string, scripts []string) (names []string) {
 	return names
 }
 
-// keepDeclaration gives the program that the cluster in dir already has, if that runs the same command with at least
-// the same files. An admin may have added more, and a service file's `up` line must not take those away.
+// keepDeclaration gives the program that the cluster in dir already has, if that runs the same command in the same
+// place. An admin may have added files and limits, and a service file's `up` line must not take those away.
 func keepDeclaration(dir string, typed cluster.Program) cluster.Program {
 	config, err := cluster.Load(local.ConfigPath(dir))
 	if err != nil || isSystemTool(typed) {
 		return typed // the cluster is new, or Prepare says what is wrong
 	}
 	kept := config.Programs[frame.Prompt]
-	lacks := func(name string) bool {
-		return !slices.ContainsFunc(slices.Concat(kept.Copy, kept.Link), func(has string) bool {
-			return has == "." || strings.HasPrefix(name+"/", filepath.Clean(has)+"/")
-		})
-	}
-	hasAll := kept.Copy == nil && kept.Link == nil || !slices.ContainsFunc(slices.Concat(typed.Copy, typed.Link), lacks)
-	if slices.Equal(kept.Command, typed.Command) && (typed.Dir == "" || typed.Dir == kept.Dir && hasAll) {
+	switch {
+	case !slices.Equal(kept.Command, typed.Command) || typed.Dir != "" && typed.Dir != kept.Dir:
+		return typed
+	case typed.Dir == "" || kept.Copy == nil && kept.Link == nil:
 		return kept
 	}
-	return typed
+	return withFilesOf(kept, typed)
+}
+
+// withFilesOf adds to a program the files that its command has come to name or import, and drops deleted modules.
+func withFilesOf(kept, typed cluster.Program) cluster.Program {
+	had := slices.Concat(kept.Copy, kept.Link)
+	has := func(name string) bool {
+		return slices.ContainsFunc(had, func(path string) bool {
+			return path == "." || strings.HasPrefix(name+"/", filepath.Clean(path)+"/")
+		})
+	}
+	isDeletedModule := func(name string) bool {
+		_, err := os.Stat(filepath.Join(kept.Dir, name))
+		return filepath.IsLocal(name) && strings.HasSuffix(name, ".py") && errors.Is(err, os.ErrNotExist)
+	}
+	copies := slices.DeleteFunc(slices.Clone(typed.Copy), has)
+	links := slices.DeleteFunc(slices.Clone(typed.Link), has)
+	if kept.Build != nil { // with no list, a build covers the new files anyway, or the worker asks for one
+		isNoCode := func(name string) bool { return !worker.IsCode(filepath.Join(kept.Dir, name)) }
+		added := slices.Concat(copies, slices.DeleteFunc(slices.Clone(links), isNoCode))
+		kept.Build = slices.DeleteFunc(append(kept.Build, added...), isDeletedModule)
+	}
+	kept.Copy = slices.DeleteFunc(append(kept.Copy, copies...), isDeletedModule)
+	kept.Link = append(kept.Link, links...)
+	return kept
 }
 
 // isSystemTool reports whether a program is a tool such as cksum with no arguments, which reads no file of its dir.

@@ -297,13 +297,15 @@ func TestASeekInTheOutputFailsTheTask(t *testing.T) {
 		`perl -e 'open O, ">&STDOUT"; print O "head????body"; seek O, -8, 1; print O "size"'`,
 		`perl -e 'print "head"; seek STDOUT, 4, 1; print "body"'`,
 		`perl -e 'seek STDOUT, 4, 0; print "body"'`,
+		`perl -e '$at = sysseek(STDOUT, 0, 1) // -1; print "????body"; seek STDOUT, $at, 0; print "head"'`,
 		`python3 -c 'import ctypes, os; ctypes.CDLL(None).pwrite(os.dup(1), b"size", 4, 4)'`,
 	} {
 		if output, err := runLine(t, p, line, 0); !errors.Is(err, errSeeks) {
 			t.Errorf("%s gave %q, %v", line, output, err)
 		}
 	}
-	const probes = `perl -e 'sysseek STDOUT, 0, 0; print "head"'; printf body >/dev/stdout
+	// Bug 6560. zip asks for the position, and then tries to go to the -1 that it got.
+	const probes = `perl -e 'sysseek STDOUT, 0, 0; seek STDOUT, -1, 0; print "head"'; printf body >/dev/stdout
 		perl -e 'sysseek STDOUT, 0, 1'`
 	if got := outputOf(t, p, probes); got != "headbody" {
 		t.Errorf("a program that only asks gave %q", got)
@@ -323,6 +325,8 @@ func TestAFailedProcessSubstitutionFailsItsTask(t *testing.T) {
 		inBash(`echo a | tee >(cat; exit 3) >/dev/null`),
 		inBash(`x=$(paste <(./reco))`),
 		reco + `x=$(./reco | cat); echo $x`,
+		reco + `x=$(sh -c 'exit 3' --input=reco | cat); echo $x`,              // bug 6561
+		`bash -c 'paste <(echo a) <(sh -c "exit 3" | sort); sleep 0.5; true'`, // bug 6561
 		reco + `python3 -c 'import subprocess; subprocess.run("./reco | gzip >x", shell=True, capture_output=True)'`,
 	} {
 		if output, err := runLine(t, p, line, 0); err == nil || errors.Is(err, errEnvironment) {

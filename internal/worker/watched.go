@@ -66,9 +66,9 @@ func (p *process) note(e watch.Event) {
 }
 
 // seeksInOutput reports whether a seek is in the task's output, and would have changed it had that been a file.
-// A seek to the start before the first byte only asks whether it is a file.
+// Before the first byte, a seek that does not go forward only asks whether it is a file, as zip's to -1 does.
 func (p *process) seeksInOutput(e watch.Event) bool {
-	if e.Offset == 0 && unread(p.stdout) == 0 && !p.hasPrinted.Load() {
+	if e.Offset <= 0 && unread(p.stdout) == 0 && !p.hasPrinted.Load() {
 		return false
 	}
 	// Its name is read, since to ask the file could hang with its mount.

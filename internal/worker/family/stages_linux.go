@@ -75,7 +75,9 @@ func (f *Family) noteSubstitute(pid int) {
 func (f *Family) namesOwnFile(s status) bool {
 	line := commandLine(s.process)
 	dir, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", s.process)) // it has yet to exit
-	return line != commandLine(s.parent) && slices.ContainsFunc(strings.Split(line, "\x00"), func(path string) bool {
+	// An option's value may be a path too, as in --input=PATH.
+	words := strings.Split(line+"\x00"+strings.ReplaceAll(line, "=", "\x00"), "\x00")
+	return line != commandLine(s.parent) && slices.ContainsFunc(words, func(path string) bool {
 		if !filepath.IsAbs(path) {
 			path = filepath.Join(dir, path)
 		}
@@ -142,7 +144,8 @@ func (f *Family) HiddenFailure() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, e := range f.exits {
-		readBack := isPipe(e.parentsOutput) && e.parentsOutput != f.Output && !f.piped[e.parentsOutput]
+		readBack := isPipe(e.parentsOutput) && e.parentsOutput != f.Output && !f.piped[e.parentsOutput] &&
+			!f.substitutions[e.parentsOutput]
 		if (!readBack || e.isOwn) && (e.isDropped || f.piped[e.output]) {
 			return e.err
 		}
