@@ -117,6 +117,25 @@ func TestALaterPassLeavesMemoryForTheLiveRun(t *testing.T) {
 	w.expectPromptWithin(time.Second)
 }
 
+// Bug 6563. Each keeper would keep a part of its only worker's memory for the live run.
+func TestAPassThatNeedsAllOfAWorkersMemoryGetsResultsBesideTheLiveRun(t *testing.T) {
+	has := work.Amounts{"memory": 8}
+	w := needing(t, map[string]work.Amounts{"prompt": {"memory": 1}, "heavy": has}, has, has)
+	w.program = func(_ *process, l work.Lease) (time.Duration, work.State) {
+		if l.Key.Pass == frame.Prompt {
+			return moment, work.Finished
+		}
+		return 2 * time.Second, work.Finished
+	}
+	w.detect(20)
+	w.programs["heavy"] = "heavy"
+	w.detect(40)
+	if w.wait(time.Second); w.resultsOf(frame.Prompt) != 60 || w.resultsOf("heavy") < 10 {
+		t.Errorf("the live run has %d results, and the pass %d", w.resultsOf(frame.Prompt), w.resultsOf("heavy"))
+	}
+	w.expectPromptWithin(w.keepers[0].config.Deadline / 10)
+}
+
 func TestAPassThatNeedsADeviceNeitherStarvesNorIdlesOtherSlots(t *testing.T) {
 	gpu := work.Amounts{"gpu": 1}
 	w := needing(t, map[string]work.Amounts{"heavy": gpu}, gpu, gpu)

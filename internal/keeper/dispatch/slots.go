@@ -52,7 +52,7 @@ func (t *Table) saveUp() {
 			len(p.backlog) == 0 && !slices.ContainsFunc(p.waiting, (*item).needsAttempt) {
 			continue
 		}
-		if p.saving = nil; p.width > t.leftToLaterPasses() {
+		if p.saving = nil; p.width > t.leftToLaterPasses() || t.takesKeptAmounts(p) {
 			if p.relieved = isWideAndLater(p) && t.isRelieved(p); !p.relieved {
 				continue
 			}
