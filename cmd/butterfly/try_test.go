@@ -81,8 +81,10 @@ func TestUpDeclaresTheFilesThatItsArgumentsName(t *testing.T) {
 		"cat|../above":                  {},
 		"sh|reco.py|--cuts=calib/gains": {paths{"calib/gains", "cuts.py", "fit", "reco.py"}, nil},
 		"sh|-c|./reco <calib/gains":     {paths{"calib/gains", "reco"}, nil},
-		"cat|huge/map":                  {nil, paths{"huge/map"}},
-		"sh|-m|fit.main|huge|huge/map":  {paths{"fit"}, paths{"huge"}},
+		// Bug 6564: ROOT compiles a macro that is named so.
+		"cat|-q|calib/gains+":          {paths{"calib/gains"}, nil},
+		"cat|huge/map":                 {nil, paths{"huge/map"}},
+		"sh|-m|fit.main|huge|huge/map": {paths{"fit"}, paths{"huge"}},
 	} {
 		p := assert.Must(declareCommand(here, strings.Split(line, "|")))
 		if !reflect.DeepEqual(p.Copy, want.copied) || !reflect.DeepEqual(p.Link, want.linked) ||

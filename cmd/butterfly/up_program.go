@@ -82,6 +82,9 @@ func namedPaths(here string, command []string) (names []string) {
 			words = append(words, module, module+".py")
 		}
 		for _, word := range words {
+			if !exists(word) {
+				word = strings.TrimRight(word, "+") // ROOT's way to have a macro compiled
+			}
 			if name := filepath.Clean(word); name != "." && filepath.IsLocal(name) && exists(name) {
 				names = append(names, name)
 			}

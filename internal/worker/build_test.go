@@ -165,7 +165,7 @@ func TestAModuleBesideAScriptNeverChangesUnderOneID(t *testing.T) {
 		"as command":  {cluster.Program{Command: []string{"ABSOLUTE/reco.py"}, Link: []string{}}, false},
 	} {
 		dir := t.TempDir()
-		write(t, filepath.Join(dir, "reco.py"), "import os, cuts as c", 0o700)
+		write(t, filepath.Join(dir, "reco.py"), "import os, \\\n    cuts as c", 0o700)
 		write(t, filepath.Join(dir, "cuts.py"), "def apply():\n    from fit.track import refit", 0o600)
 		in := installed(c.spec, dir)
 		with := func(file, text string) *build {

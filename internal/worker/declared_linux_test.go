@@ -299,6 +299,7 @@ func TestASeekInTheOutputFailsTheTask(t *testing.T) {
 		`perl -e 'seek STDOUT, 4, 0; print "body"'`,
 		`perl -e '$at = sysseek(STDOUT, 0, 1) // -1; print "????body"; seek STDOUT, $at, 0; print "head"'`,
 		`python3 -c 'import ctypes, os; ctypes.CDLL(None).pwrite(os.dup(1), b"size", 4, 4)'`,
+		`python3 -c 'import os; os.pwritev(1, [b"size"], 4)' || true`, // bug 6566
 	} {
 		if output, err := runLine(t, p, line, 0); !errors.Is(err, errSeeks) {
 			t.Errorf("%s gave %q, %v", line, output, err)
@@ -306,8 +307,8 @@ func TestASeekInTheOutputFailsTheTask(t *testing.T) {
 	}
 	// Bug 6560. zip asks for the position, and then tries to go to the -1 that it got.
 	const probes = `perl -e 'sysseek STDOUT, 0, 0; seek STDOUT, -1, 0; print "head"'; printf body >/dev/stdout
-		perl -e 'sysseek STDOUT, 0, 1'`
-	if got := outputOf(t, p, probes); got != "headbody" {
+		perl -e 'sysseek STDOUT, 0, 1'; python3 -c 'import os; os.pwritev(1, [b"tail"], -1)'`
+	if got := outputOf(t, p, probes); got != "headbodytail" {
 		t.Errorf("a program that only asks gave %q", got)
 	}
 }
@@ -341,6 +342,16 @@ func TestAFailedProcessSubstitutionFailsItsTask(t *testing.T) {
 		if got := outputOf(t, p, inBash(line)); got != "whole\n" {
 			t.Errorf("%s gave %q", line, got)
 		}
+	}
+}
+
+// TestAFailedStageThatHasReadTheFrameFailsItsTask is expected to fail: bug 6380. Unlike a question about the machine,
+// this stage reads the task's input.
+func TestAFailedStageThatHasReadTheFrameFailsItsTask(t *testing.T) {
+	t.Parallel()
+	const line = `printf frame >input; hits=$(gzip -d <input | wc -l); echo $hits`
+	if output, err := runLine(t, evaluating(t, ""), line, 0); err == nil {
+		t.Skipf("expected to fail: the task is ok with %q", output)
 	}
 }
 

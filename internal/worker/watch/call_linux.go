@@ -78,7 +78,10 @@ func (n *call) explain(e Event) Event {
 		e.Kind, err = n.awaited(n.arguments[1])
 	case unix.SYS_LSEEK:
 		e.Kind, e.Descriptor, e.Offset = Seeks, int(int32(n.arguments[0])), int64(n.arguments[1])
-	case unix.SYS_PWRITE64, unix.SYS_PWRITEV:
+	case unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		if int64(n.arguments[3]) == -1 { // pwritev2 then writes as writev does
+			return Event{}
+		}
 		e.Kind, e.Descriptor, e.Offset = Seeks, int(int32(n.arguments[0])), int64(n.arguments[3])
 	case unix.SYS_EXIT_GROUP:
 		e.Kind, e.Status = Exits, int(uint8(n.arguments[0]))

@@ -81,7 +81,7 @@ func filter(extra Extra) check {
 	add(check{tell}, unix.SYS_EXIT_GROUP)
 	if extra.Seeks {
 		add(unlessInput(ifMoves()), unix.SYS_LSEEK)
-		add(check{tell}, unix.SYS_PWRITE64, unix.SYS_PWRITEV)
+		add(check{tell}, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2)
 	}
 	if extra.Reads {
 		add(check{tell}, unix.SYS_READ, unix.SYS_READV)

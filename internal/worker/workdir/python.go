@@ -50,7 +50,8 @@ func importsOf(path string) (names []string) {
 		return nil
 	}
 	text, _ := os.ReadFile(path) // Python reports a file that cannot be read
-	for _, match := range importing.FindAllStringSubmatch(string(text), -1) {
+	joined := strings.ReplaceAll(string(text), "\\\n", " ")
+	for _, match := range importing.FindAllStringSubmatch(joined, -1) {
 		for item := range strings.SplitSeq(strings.Join(match[1:], ""), ",") {
 			if words := strings.Fields(strings.ReplaceAll(item, ".", " ")); len(words) > 0 {
 				names = append(names, words[0])
