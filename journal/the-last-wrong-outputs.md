@@ -28,7 +28,7 @@ Bash moves the pipe of `<(...)` or `>(...)` to the highest free descriptor below
 
 A failed stage of a pipeline that the program reads back now counts if its command names a file of the task or of the program's `dir`.
 
-**The rest is a limit:** a stage that names no such file, in a pipeline that is read back. ROOT runs such pipelines at each start to ask about the machine, and one of them is meant to fail. The worker sees the same exit, pipes and parent whether the answer goes into the output or into a decision. To refuse is to refuse ROOT, and to wait shows nothing more, since all the processes have ended. The program gets what it would get by hand, and `script` fails it in its own lines.
+**The rest was proposed as a limit,** and [a second reader](review-of-programs-and-placing.md) has it stay open as bug 6380. That is a stage that names no such file, in a pipeline that is read back. ROOT runs such pipelines at each start to ask about the machine, and one of them is meant to fail. The worker sees the same exit, pipes and parent whether the answer goes into the output or into a decision. To refuse is to refuse ROOT, and to wait shows nothing more, since all the processes have ended. The program gets what it would get by hand, and `script` fails it in its own lines.
 
 ## Seeks in standard output (6224)
 
