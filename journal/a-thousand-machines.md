@@ -36,3 +36,44 @@ A store finishes a fetch that it has begun, even if its keeper has called it off
 Having a store answer whether it has begun would end the waste and not the churn, and was not built.
 
 **Also seen.** While Corbel was dark, each buffer held 900 descriptors and used a tenth of a core to redial its 115 stores. An idle store or buffer of so large a cluster uses a twentieth of a core.
+
+## true-rate-6, with cheaper bytes
+
+Each column is one play, with packets of 9,000 bytes, on the same 32 hosts. The slow hosts are [those of before](testbed-survey.md#the-first-plays). The first two columns are 6fe16f9a, and the third has the mend below.
+
+| | [As they came](a-thousand-machines/true-rate-6.txt) | [Three slow](a-thousand-machines/true-rate-6-three-slow-first.txt) | [Three slow, mended](a-thousand-machines/true-rate-6-three-slow.txt) | Aim |
+|---|---|---|---|---|
+| Frames refused | 0 | 0 | 0 | none |
+| Live transit, p50; p99 | 1.5 s; **25 s** | 2.0 s; **25 s** | 1.8 s; 11 s | p99 of 15 s |
+| Catch-up, over what the link allows | **1.71** | **3.5** | **2.3** | 1.7 |
+| Link use | 0.93 | 0.93 | 0.92 | 0.95 |
+| Worst own wait | **25 s** | **26 s** | **32 s** | 10 s |
+
+As they came, the buffers used 255 CPU seconds where they had used 467, and the stores 641 for 1,087. Those were other hosts, so the figures are rough. A buffer's peak memory fell from 1.4 GB to 780 MB.
+We do not credit the third column's better p99 to the mend, which acts only at the end of a debt. One play of each cannot tell it from chance.
+
+**Bug 6482.** In the second play Corbel's slow store fetched alone for the last 45 s. A fetch gets twice a usual store's time before it moves, and that time was worked out from the site's rate. With nothing left but a few outputs, the rate was tiny, and so the patience was minutes.
+The quickest of the latest fetches now bounds it too. In the third play the tail was 15 s.
+
+## A tenth of 12 GB/s
+
+[small-hosts-tenth passed](a-thousand-machines/small-hosts-tenth.txt) in its one play, on 83 hosts that a survey chose from 89. The build was that of the third column above. Up to 42% of a buffer's processor was stolen.
+No frame was refused. The catch-up took 1.28 times what the link allows. The live p99 was **33 s**, and **64 s** while catching up.
+
+### Where the time went
+
+| | |
+|---|---|
+| Until both sites had every byte | 328 s. The limit is about 298 s, when a full link would have repaid the cut |
+| Buffers were empty: half, nine tenths, the last | 286, 291, 293 s |
+| Ridgeway's stores had their last byte | 291, 299, 300 s |
+| Corbel's stores had theirs | 306, 327, 328 s |
+| A frame's transit; its added wait: median and p99 | 2.2 and 33 s; 3.2 and 16 s |
+| A buffer's host, over those 328 s | 12% in programs, 32% in the kernel, 14% stolen, and 43% idle |
+| A host of Ridgeway's stores; of Corbel's | 13%, 44%, 15% and 27%; 10%, 33%, 9% and 45%. Both waited 1% for their disks |
+| Why the last were last | Corbel's link was full from 190 to 300 s, and 5% of its bytes crossed twice. For the last 25 s only a few stores had work left, and it moved slowly to the others |
+
+**What stands in the way** is the kernel's time in the tunnels, at Ridgeway's stores above all: their busiest host was 90 to 97% busy from 40 s on. A play at the full size should give Ridgeway more stores, or hosts of three cores.
+The long transits are second copies that were left to backfill, [as at the smaller size](a-short-uplink.md#what-is-left).
+
+**The verdict did badly here.** It never named Corbel's link, which was full for half of the play, and it named up to a third of the buffers at once. Some of those were short of processor, but a shifter would have looked in the wrong place. That is bug 6483.
