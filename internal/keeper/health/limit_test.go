@@ -220,3 +220,14 @@ func BenchmarkLimits(b *testing.B) {
 		m.limits(m.traffic(s, &h), false)
 	}
 }
+
+// Bug 6483. Among many buffers, one is always slow.
+func TestOneSlowBufferOfManyDoesNotHideAFullLink(t *testing.T) {
+	traffic := soundTraffic(24)
+	traffic.buffers[1].Delay = 5
+	traffic.sites[1].fallBehind(strain.Credit, 99)
+	isLink := func(l client.Limit) bool { return l.Kind == client.LimitLink && l.Name == "corbel" }
+	if limits := traffic.bottlenecks(traffic.slowMachines()); !slices.ContainsFunc(limits, isLink) {
+		t.Skipf("expected to fail: the link is not among %v; see journal/a-thousand-machines.md", limits)
+	}
+}
