@@ -188,6 +188,8 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [The tape is asked once](the-tape-is-asked-once.md) | Several runs are proven at a time |
 | [Three refusals of a founding](three-refusals-of-a-founding.md) | Used secrets, one computer, and a hand-written file |
 | [A review of proofs and foundings](review-of-proofs-and-foundings.md) | Three bugs, two of them mended |
+| [A review of the path of the bytes](review-of-the-path-of-the-bytes.md) | Two bugs, both mended, and none in the TLS records |
+| [A review of programs and placing](review-of-programs-and-placing.md) | What real programs showed |
 
 ## Bugs
 
@@ -876,3 +878,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [6480](bug-6480-many-passes-hid-their-lack-of-room.md): an owner's many passes did not say that they had no room
 - [6502](bug-6502-a-foreign-proc-hides-a-job.md): another namespace's /proc hides a job from the worker (open)
 - [6520](bug-6520-a-quota-fails-every-repeat.md): a quota failed every repeat of an upload
+- [6521](bug-6521-a-frame-took-its-programs-room.md): a huge frame took the scratch room that its program wanted

@@ -833,3 +833,17 @@ A second reader compared each of these tests with its earlier form, and judged t
 | 802 as a limit | **Accepted, as a conflict of promises.** The two histories are alike, refusing costs a frame, and every bounded wait is outlasted. Waiting for the run's end would end it, but then later frames would confirm no gap, and `settled_prefix` would stop at a real loss for the rest of the run, both against the manual. The twenty seconds are no argument: they are a least wait, and a longer one keeps that promise |
 | 3421 as a limit | **Not accepted.** For results the author offers no proof. For outputs it misses one wait: the owner's quota could come back at once, while the bytes stay until an admin's warrant. That is not small, and was not built. It stays a bug |
 | 6060 as a limit | **Not accepted** as a whole. The proof holds only for a client that reaches no honest keeper. The mend for the others needs three clients, and was not built. It stays a bug |
+
+## The path of the bytes
+
+A tester who wrote none of them read the changed tests of the TLS records, the buffer's memory and the hand-over, and the one new limit. One demand had been dropped without need, and is restored.
+
+| Test or limit | Change | Verdict |
+|---|---|---|
+| `batch.TestRecordsShareCallsAndMemoryGoesBack` | Allows 8 reads for 64 records, for 5 | Looser, and accepted. The three further reads are the 64 KiB before reading ahead begins. It counts system calls, and guards no promise. Its demands on writes and idle memory stand |
+| `batch.TestMemoryIsBoundedAndOutlivesNoConnection` | Its set-up reads 64 KiB and writes a byte | As strict: the same bound is reached, and all memory must come back |
+| `buffer.TestAHeadOutlastsTheWriterWhoseMemoryItBorrows` | Lost its `HalfReader` | Stricter for whole reads, but it no longer filled a chunk by several, as a socket does. **Restored:** one upload now comes in each way |
+| `parity`'s tests and benchmark, and `store`'s `dropsParity` | Pass `Encode` its new argument | As strict |
+| `handover`'s helper `random` | Fills a buffer by `Pool.Read` | As strict |
+| `test_the_binaries_are_static` | Also demands the tag `openssl` | Stricter |
+| Limit: beyond 256 MiB of uploads, one with `until=copied` gets 500 if the disk fails under it | Widens row Y15 | Not acceptable as it was: under a quota every repeat failed too, and the frame was lost (bug 6520). Accepted with the mend, since the repeat is always kept in memory and relayed. Its sender is not refused and keeps the frame, and the cost is one more upload |
