@@ -15,6 +15,7 @@ Each test failed without its mend.
 | 6564 | `up -- root -l -b -q reco.C+` did not declare the macro, and stalled | A name may end in `+` | `TestUpDeclaresTheFilesThatItsArgumentsName` |
 | 6565 | A module after a backslash in an `import` line was outside the build. That was found by reading, and seen in the test | Such lines are joined | `TestAModuleBesideAScriptNeverChangesUnderOneID` |
 | 6566 | A failed `pwritev2` in the output, as by Python's `os.pwritev`, went unnoticed | The watch stops at it | `TestASeekInTheOutputFailsTheTask` |
+| 6567 | With GPUs at one site only, a pass that waited for its turn was called stalled, since "no worker has so many". The other site's keeper said that | A keeper says so only if no other has a worker for the pass | `TestAPassThatWaitsForADeviceAtAnotherKeeperIsNotStalled` |
 
 ## Bug 6380 is open, and not a limit
 
@@ -30,6 +31,10 @@ These follow from the documented rules, and were left.
 - `up -- python3 reco.py`, where that is a symbolic link into another directory, lacks the modules beside the real script.
 
 If no other keeper can take the live run, a pass like that of bug 6563 still waits with no reason given, as a wide one does. That was read, and not played.
+
+## Resident programs that take turns at devices
+
+Four resident programs needed one, one, two and three of a worker's three devices, and that worker was killed once. No two processes ever had one device, and all 90 live frames had results, most within 6 s and a few after about 30 s. But the programs stop each other's idle processes at nearly every turn: there were 77 starts, for the live frames and about 40 other tasks. With a setup of a minute, such passes would mostly be loading. The machine was overloaded, and there was no control, so this has no number.
 
 ## What held
 

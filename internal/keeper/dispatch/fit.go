@@ -35,6 +35,16 @@ func (w *worker) fitWithout(p *pass, ending func(*attempt) bool) int {
 // fitsAnySlot reports whether each free slot will do for one of the pass's tasks.
 func (p *pass) fitsAnySlot() bool { return p.width == 1 && len(p.needs) == 0 }
 
+// whyTooLarge is for a pass that fits none of this keeper's workers. It is empty if another keeper has one for it,
+// where the pass only waits for its turn.
+func (t *Table) whyTooLarge(p *pass, w *worker) string {
+	hasWorker := func(r Report) bool { return len(r.Builds) > 0 && !slices.Contains(r.Unfit, p.id) }
+	if slices.ContainsFunc(t.self.Reports, hasWorker) {
+		return ""
+	}
+	return fmt.Sprintf("program %q needs %s", p.program, w.whatItLacks(p))
+}
+
 // whatItLacks names something of which a pass's tasks need more than a worker has.
 func (w *worker) whatItLacks(p *pass) string {
 	for _, name := range slices.Sorted(maps.Keys(p.needs)) {

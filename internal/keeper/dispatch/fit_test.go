@@ -61,6 +61,21 @@ func TestAPassThatFitsNoWorkerSaysWhatItLacks(t *testing.T) {
 	}
 }
 
+// Bug 6567. Only the second keeper's worker has a device, and another pass has that for now.
+func TestAPassThatWaitsForADeviceAtAnotherKeeperIsNotStalled(t *testing.T) {
+	gpu := work.Amounts{"gpu": 1}
+	w := needing(t, map[string]work.Amounts{"heavy": gpu}, nil, gpu)
+	w.emit(4)
+	w.settle(time.Minute)
+	w.program = func(*process, work.Lease) (time.Duration, work.State) { return forever, work.Finished }
+	for _, name := range []string{"first", "second"} {
+		w.programs[name] = "heavy"
+		w.changedAll(name)
+		w.wait(2 * stallAfter)
+	}
+	w.expectStalled(PassID{firstRun.Run, "second"}, "")
+}
+
 func TestTheLiveRunTakesADeviceFromALaterPassAndStopsNothingElse(t *testing.T) {
 	gpu := work.Amounts{"gpu": 1}
 	w := needing(t, map[string]work.Amounts{"prompt": gpu, "heavy": gpu}, gpu, gpu)

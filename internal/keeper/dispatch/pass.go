@@ -277,7 +277,7 @@ func (t *Table) whyStalled(p *pass) string {
 		return t.whyUndecided(p, v)
 	}
 	if i := slices.IndexFunc(t.roster, func(w *worker) bool { return w.runs(p) && !p.fitsAnySlot() }); i >= 0 {
-		return fmt.Sprintf("program %q needs %s", p.program, t.roster[i].whatItLacks(p))
+		return t.whyTooLarge(p, t.roster[i])
 	}
 	for _, w := range t.roster {
 		if build, installed := w.programs[p.program]; installed && w.slots > 0 {
