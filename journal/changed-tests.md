@@ -847,3 +847,24 @@ A tester who wrote none of them read the changed tests of the TLS records, the b
 | `handover`'s helper `random` | Fills a buffer by `Pool.Read` | As strict |
 | `test_the_binaries_are_static` | Also demands the tag `openssl` | Stricter |
 | Limit: beyond 256 MiB of uploads, one with `until=copied` gets 500 if the disk fails under it | Widens row Y15 | Not acceptable as it was: under a quota every repeat failed too, and the frame was lost (bug 6520). Accepted with the mend, since the repeat is always kept in memory and relayed. Its sender is not refused and keeps the frame, and the cost is one more upload |
+
+## Programs, placing and the verdict
+
+A second reader compared the tests that the work on programs and on the verdict replaced with their successors, and judged the proposed limits. No demand was dropped without need, and five of the six limits are accepted.
+
+| Test or limit | Verdict |
+|---|---|
+| `TestUpReleasesOnlyTheProgramThatItDeclares` | As strict. The release that it demanded was bug 6220. One successor keeps the output's check after an `apply`, and the other that the remaining programs stay held |
+| lab/known/admitted/up_releases_an_old_program.py | Rightly retired. On a real directory of 8af883bb the program stayed held at two starts |
+| `TestAModuleBesideALinkedScriptIsPartOfItsBuild` | Stricter: three ways to reach the script, and a skip became a failure. For a link it now demands a refusal, which is loud |
+| `TestEveryFailedSeekInTheOutputIsNoticed` | Stricter. Its line is in `TestASeekInTheOutputFailsTheTask`, and must fail for the seek |
+| `TestAFailedProcessSubstitutionFailsItsTask` | Stricter: the same case and more, with sound lines that must pass |
+| `TestUpDeclaresTheFilesThatItsArgumentsName` | As strict: exact lists, now with modules |
+| The wide pass's test (bug 4081) | Stricter: 300 results beside the live run, whose results must take at most 3 s, in place of one after it |
+| `TestProcessingThatIsTooSlowIsSeenFromItsTrend` | As strict: still an exact list, with one more warning that is true there |
+| Limit 3182 | Accepted. To refuse is to refuse every program that connects, and no later event shows the stop |
+| Limit 213 | Accepted. The keeper sees the same for a bad frame, which must get its result, so it can neither refuse nor wait for ever. The result says `failed`, and is not a wrong `ok` |
+| Limit 6103 | Accepted. A seed and a counter look alike, to refuse is to refuse compiled code in a shared program, and the task has ended |
+| Limit 6104 | Accepted. A pool's thread never ends, and every Go program has such threads |
+| Limit 6381 | Accepted, given that standard output is a pipe. Python makes the same call, and nothing later shows where the -1 went. 8af883bb gave a file, so the upgrade's comparison with `try` matters here |
+| Limit 6380 | **Not accepted: it is an open bug.** The proof covers questions about the machine, but not a stage that has read the frame from standard input, which the worker could tell apart. Case: `TestAFailedStageThatHasReadTheFrameFailsItsTask` |

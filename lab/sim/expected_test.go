@@ -1,5 +1,7 @@
 package sim
 
+import "time"
+
 // An expectedFailure is an open bug that a play shows with today's timing.
 type expectedFailure struct {
 	says  string // a part of the violation
@@ -9,4 +11,9 @@ type expectedFailure struct {
 }
 
 // expectedFailures are by the names of their tests.
-var expectedFailures = map[string]expectedFailure{}
+var expectedFailures = map[string]expectedFailure{
+	// Bug 1637, which about one timing in nine of this schedule shows.
+	"TestSlowDisks/seed/24": {
+		"is refused though", "bug-1634-waste-on-crawling-disks.md", func(s *Setup) { s.SlowDrain = time.Hour },
+	},
+}
