@@ -190,6 +190,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A review of proofs and foundings](review-of-proofs-and-foundings.md) | Three bugs, two of them mended |
 | [A review of the path of the bytes](review-of-the-path-of-the-bytes.md) | Two bugs, both mended, and none in the TLS records |
 | [A review of programs and placing](review-of-programs-and-placing.md) | Eight bugs, all mended. 6380 stays open |
+| [A review of the keeper's snapshots](review-of-the-keepers-snapshots.md) | Idle clusters and six recorded plays, and no new bug |
 
 ## Bugs
 

@@ -868,3 +868,16 @@ A second reader compared the tests that the work on programs and on the verdict 
 | Limit 6104 | Accepted. A pool's thread never ends, and every Go program has such threads |
 | Limit 6381 | Accepted, given that standard output is a pipe. Python makes the same call, and nothing later shows where the -1 went. 8af883bb gave a file, so the upgrade's comparison with `try` matters here |
 | Limit 6380 | **Not accepted: it is an open bug.** The proof covers questions about the machine, but not a stage that has read the frame from standard input, which the worker could tell apart. Case: `TestAFailedStageThatHasReadTheFrameFailsItsTask` |
+
+## The keeper's snapshots
+
+A second reader compared the tests that changed with the keeper's snapshots with those of 16261beb. All that remain are as strict, and no demand had to be restored.
+
+| Test | Verdict |
+|---|---|
+| The planted bug "a catalog ends at its first gap" | As strict. It is the same fault on the line's new text, with the same promise and outage. Played with `-full`, seed 0 breaks promise 3, and the same setup without the bug breaks nothing. The search by random schedules was not played |
+| ASlowSummaryIsPacedAndNeverStale | As strict. It fails if an old summary is served, and if the pacing is taken out |
+| AStoreThatKnowsNoDigestsIsComparedByItsLists | Rightly retired with its feature. Its other demand, that a store's error is not taken for agreement, has no unit test now. The code returns every error |
+| The catalog's scenes, with `checkSnapshots` | Stricter. If the view stops copying a shared series, 68 tests fail |
+| The tests of `lineage`, `monitor` and `tasks` | Only their way to the view has changed. The chain's tests no longer tell the judge of a change by hand, so they now cover its queue |
+| BenchmarkYear | The same checks of its answers. Its runs have ledger records from the start, so it no longer times their migration, and its times are not comparable with earlier ones. Its set-up repeats a write that the ledger drops |
