@@ -83,7 +83,7 @@ func TestAFrameOnTheScratchDiskFailsNoProgramThatWantsItsRoom(t *testing.T) {
 	}
 	t.Cleanup(func() { _ = unix.Unmount(disk, unix.MNT_DETACH) })
 	b := newBench(t, script(`[ $(df -m --output=avail . | tail -1) -ge $BUTTERFLY_PARAM_ROOM ] || exit 3`), disk)
-	b.site.padding.Store(hugeFrame)
+	b.site.large.Store(newContent(make([]byte, hugeFrame)))
 	for room, want := range map[string]work.State{"500": work.Finished, "700": work.Failed} {
 		report, _ := b.try(t.Context(), "p", "a", protocol.Job{Parameters: map[string]string{"room": room}})
 		if report.State != want {

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -39,7 +40,7 @@ type site struct {
 	stores []*cluster.Node
 	full   atomic.Bool // all of them are
 
-	padding atomic.Int64 // the zeros that follow a frame's name in its bytes
+	large atomic.Pointer[content] // if set, every frame's bytes, in place of its name
 
 	mu          sync.Mutex
 	dispatchers map[string]*leasing.Dispatcher
@@ -103,12 +104,24 @@ type source struct {
 func (s source) Copy() frame.Copy { return s.described }
 func (source) Close() error       { return nil }
 
+// A content is a frame's bytes. Large ones are made before any request, which would pass for stalled meanwhile.
+type content struct {
+	sound, corrupt []byte
+	sum            frame.Sum
+}
+
+func newContent(data []byte) *content {
+	c := &content{data, bytes.Clone(data), frame.SumOf(data)}
+	c.corrupt[0]++
+	return c
+}
+
 func (s *site) store(ctx context.Context, n *node.Node, i int) error {
 	protocol.ServeGetInput(n.Server, func(_ context.Context, _ wire.Peer, _ permit.Token, key frame.Key, _ frame.Sum) (protocol.Source, error) {
-		data := append([]byte(key.String()), make([]byte, s.padding.Load())...)
-		described := frame.Copy{Key: key, Sum: frame.SumOf(data), Size: int64(len(data))}
+		c := cmp.Or(s.large.Load(), newContent([]byte(key.String())))
+		data, described := c.sound, frame.Copy{Key: key, Sum: c.sum, Size: int64(len(c.sound))}
 		if i == 0 {
-			data[0]++
+			data = c.corrupt
 		}
 		return source{bytes.NewReader(data), described}, nil
 	})
