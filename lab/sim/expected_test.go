@@ -12,8 +12,8 @@ type expectedFailure struct {
 
 // expectedFailures are by the names of their tests.
 var expectedFailures = map[string]expectedFailure{
-	// Bug 1637, which about one timing in nine of this schedule shows.
+	// Bug 1637, which about one timing in nine of this schedule shows. None has refused a frame later than 14 s.
 	"TestSlowDisks/seed/24": {
-		"is refused though", "bug-1634-waste-on-crawling-disks.md", func(s *Setup) { s.SlowDrain = time.Hour },
+		"is refused though", "bug-1634-waste-on-crawling-disks.md", func(s *Setup) { s.SlowDrain = 20 * time.Second },
 	},
 }
