@@ -207,3 +207,23 @@ func TestNeedlessCopiesFillABufferOnCrawlingDisks(t *testing.T) {
 		})
 	}
 }
+
+// Bug 6581. The uplink has no limit here, so sending frames once only gives the disks extra copies to write.
+func TestCrawlingDisksAreNotTakenForAShortUplink(t *testing.T) {
+	needs(t, full, takesAMinute)
+	t.Parallel()
+	const timings = 8
+	extras := 0
+	for i := range uint64(timings) {
+		s := SlowDisks(24)
+		s.Seed, s.SlowDrain = s.Seed+1000*(i+1), time.Hour // late refusals are bug 1637
+		extras += play(t, s).Extras
+	}
+	if extras > 15*timings {
+		t.Skipf(
+			"expected to fail: %d extra copies in %d plays; see journal/bug-6581-crawling-disks-seem-a-short-uplink.md",
+			extras,
+			timings,
+		)
+	}
+}

@@ -144,3 +144,46 @@ func TestASlowStoreLosesItsFramesThoughTheSiteHasLittleElseToFetch(t *testing.T)
 		t.Errorf("%d of 18 fetches have moved", moved)
 	}
 }
+
+// Bug 6580. While the others are busy, a slow store also finishes some small fetch that nothing has overtaken.
+func TestASlowStoreLosesItsFramesThoughItOnceKeptUp(t *testing.T) {
+	for _, keptUp := range []bool{false, true} {
+		l, now := laggards{machines: map[*cluster.Node]*record{}}, time.Unix(0, 0)
+		slow, quick := &cluster.Node{Location: "here"}, &cluster.Node{Location: "here"}
+		from := &cluster.Node{Location: "there"}
+		fetch := func(to *cluster.Node, n uint32, size int64) *flight {
+			return l.begin(now, Request{Series: raw, Frames: frame.SetOf(n), To: to, From: from, Size: size})
+		}
+		var others []*flight
+		for n := range uint32(18) {
+			fetch(slow, n, 2e6)
+			others = append(others, fetch(quick, 100+n, 2e6))
+		}
+		moved := 0
+		for second := range 60 {
+			now = now.Add(time.Second)
+			if second < len(others) {
+				l.end(now, others[second], true)
+			}
+			if keptUp && second == 5 {
+				l.end(now.Add(500*time.Millisecond), fetch(slow, 200, 1e5), true)
+			}
+			moved += len(l.review(now, 2, func(*flight) bool { return false }))
+		}
+		if moved != 18 && keptUp {
+			t.Skipf("expected to fail: %d of 18 fetches have moved; see journal/bug-6580-backfill-stays.md",
+				moved)
+		} else if moved != 18 {
+			t.Errorf("%d of 18 fetches have moved", moved)
+		}
+	}
+}
+
+// Bug 6582. The two quick stores could take all that the link carries.
+func TestBackfillLeavesSlowStoresThatAreTheGreaterPart(t *testing.T) {
+	const every = 2 * time.Second
+	b := newBackfill(t, map[string]time.Duration{"r0": every, "r1": every, "r2": every, "r3": every})
+	if took := b.play(); took > linkAllows*13/10 {
+		t.Skipf("expected to fail: it took %s; see journal/bug-6580-backfill-stays.md", took)
+	}
+}
