@@ -191,6 +191,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A review of the path of the bytes](review-of-the-path-of-the-bytes.md) | Two bugs, both mended, and none in the TLS records |
 | [A review of programs and placing](review-of-programs-and-placing.md) | Eight bugs, all mended. 6380 stays open |
 | [A review of the keeper's snapshots](review-of-the-keepers-snapshots.md) | Idle clusters and six recorded plays, and no new bug |
+| [A review of backfill and short uplinks](review-of-backfill-and-short-uplinks.md) | Three bugs, all open, which the new rules brought |
 
 ## Bugs
 
@@ -880,3 +881,5 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [6502](bug-6502-a-foreign-proc-hides-a-job.md): another namespace's /proc hides a job from the worker (open)
 - [6520](bug-6520-a-quota-fails-every-repeat.md): a quota failed every repeat of an upload
 - [6521](bug-6521-a-frame-took-its-programs-room.md): a huge frame took the scratch room that its program wanted
+- [6580 and 6582](bug-6580-backfill-stays.md): backfill stays at slow stores (open)
+- [6581](bug-6581-crawling-disks-seem-a-short-uplink.md): crawling disks are taken for a short uplink (open)

@@ -881,3 +881,20 @@ A second reader compared the tests that changed with the keeper's snapshots with
 | The catalog's scenes, with `checkSnapshots` | Stricter. If the view stops copying a shared series, 68 tests fail |
 | The tests of `lineage`, `monitor` and `tasks` | Only their way to the view has changed. The chain's tests no longer tell the judge of a change by hand, so they now cover its queue |
 | BenchmarkYear | The same checks of its answers. Its runs have ledger records from the start, so it no longer times their migration, and its times are not comparable with earlier ones. Its set-up repeats a write that the ledger drops |
+
+## Short uplinks and backfill
+
+A second reader compared the tests that changed with the rules for slow machines with those of 16261beb, and played the simulation's on both builds. One excuse was too wide and has been narrowed, and one replaced test had guarded against what is now bug 6581.
+
+| Test | Verdict |
+|---|---|
+| `TestShortUplinksKeepUpBesideBusyAndSlowStores`, loosened by its author | Worth having. On the old rules both stories fail at the test's seed: a median of 21 s, and 8 refusals with 9.8 s. With two more seeds each, five of six plays fail there, and none of six now. The dropped limits cannot come back: one sound play had a p99 of 28 s and a link use of 0.76. It no longer guards those two figures |
+| The expected failure of `TestSlowDisks/seed/24` | **Less strict,** since the seed passed before. It covers one seed and one violation, which is bug 1637's: 7 of 49 timings have it, against 5. But it excused late refusals for an hour, and now does for 20 s. That count also hid a regression: 17 timings refuse a frame, against 5, which is [bug 6581](bug-6581-crawling-disks-seem-a-short-uplink.md) |
+| `TestFullStoresEndTheSendingOnceOnlyIfTheyAreLateWithTheirOwnCopies` and its two successors | As strict about the new rule, by reading. The rule itself is weaker: one site's full stores no longer end the sending once, which is a cause of bug 6581 |
+| `TestOthersUnsteadyQueueDoesNotCloseTheWindow` | Stricter, by reading: a skip became a failure, with the same delays and limit. The model tells the ping exactly which delay is on the way out, so drifting clocks are not tested |
+| `TestBusyStoresDoNotTakeSlowConnectionsForQuick` | The same limit, by reading. A helper's formula is now written out |
+| `TestSlowMachines` | Stricter: the excuse for bug 3063 is gone |
+
+## A change that had no second reader
+
+`TestAFrameOnTheScratchDiskFailsNoProgramThatWantsItsRoom` failed once, with the race detector at a load of about 200: its transfer stalled. The stand-in store made and hashed 256 MiB inside each request, which we take for the cause. It now does so beforehand, and the demands are the same.
