@@ -80,3 +80,50 @@ The long transits are second copies that were left to backfill, [as at the small
 
 **The verdict did badly here.** It never named Corbel's link, which was full for half of the play, and it named up to nine of the 24 buffers at once. Some of those were short of processor, but a shifter would have looked in the wrong place. That is bug 6483, which is open.
 The rule lets any slow machine explain a site's waiting, since the link's measured capacity follows whatever arrives. With one slow buffer in five that is right. A mend must weigh how much of the debt the slow machines could have caused.
+
+## Halcyon's counts on 500 machines
+
+**The testbed refused more than 500 hosts,** so thousand-machines.yaml was played on that many, with several workers on a host. All hosts had one core, but for the six keepers' with four and the seven observers' with two.
+Both sites were 50 ms from the buffers. Ridgeway's link had no cap, and one frame in 16 was read back. Each column is one play. The rehearsal was of 2b2ffacf, and the other two of c0b349af.
+
+| | [The rehearsal again](a-thousand-machines/rehearsal-mended.txt) | [500 machines](a-thousand-machines/500-machines-115-stores.txt) | [500, with fewer stores](a-thousand-machines/500-machines.txt) |
+|---|---|---|---|
+| Hosts; stores a site; nodes | 51; 115; 993 | 500; 115; 993 | 500; 32; 827 |
+| Verdict | passed | **failed** | passed |
+| Frames refused; never at a site, of 72,000 | 0; 0 | **384; 371** | 0; 0 |
+| Catch-up, over what the link allows | 1.25 | 1.42 | 1.11 |
+| Live transit: p50; p99 while catching up | 0.5 s; 41 s | 0.5 s; 97 s | 0.5 s; 26 s |
+| Worst own wait | 25 s | 123 s | 16 s |
+
+**Why the first failed.** Some buffers' hosts had no processor left. The worst had 38 to 47% of its time stolen, and was fully busy from the first second until after the run, while its buffer had under a tenth of a core. It kept 14 acknowledged frames that no site had fetched when the play ended.
+An idle host in the capped zone sent 13,000 packets a second, and used half of its core for that. We infer that those are the testbed's own, by which the hosts of a zone share its cap. They fell sixfold while the cut left the cap nothing to do, and they grow with the zone: 7,600 a second with 112 hosts, and 13,200 with 195.
+Butterfly's own pings are among them, and we did not count those apart. So the second play had fewer stores, which made the zone smaller. **That is an easier play, and nothing in Butterfly was mended between the two.** A buffer that is starved so badly still loses frames, since the drill's detector shares its host and uses no standby.
+
+### Where the time went
+
+This is the play that passed.
+
+| | |
+|---|---|
+| Until both sites had every byte | 337 s. The limit is about 327 s, when a full link would have repaid the cut |
+| Buffers were empty: half, nine tenths, the last | 300, 306, 318 s |
+| Ridgeway's stores had their last byte | 315, 319, 321 s |
+| Corbel's stores had theirs | 326, 329, 337 s |
+| A frame's transit; its added wait: median and p99 | 0.5 and 14 s; 0.8 and 9 s |
+| A buffer's host, over those 337 s | 10% in programs, 24% in the kernel, 8% stolen, and 55% idle |
+| A host of Ridgeway's stores; of Corbel's | 17%, 36%, 11% and 33%; 13%, 23%, 8% and 54% |
+| A keeper | About one core, and at most 349 MB. A worker's host was 88% idle |
+| Why the last were last | Corbel's link was full until the debt was paid |
+
+The verdict again named buffers and stores in place of the link (bug 6483). It also called some of Corbel's stores slow while that site was dark.
+
+## The 720 nodes of small-hosts.yaml
+
+They were played once with frames of 250 kB, on the rehearsal's 51 hosts, at 2b2ffacf. **That play failed, and says little.** Twenty buffers shared three cores, and their hosts were 97% busy from the first second. A keeper reported 7,597 frames lost of 67,200.
+We gave the hosts back before the audit had ended, so there is no verdict. The nodes did found their cluster, and both sites were up to date three minutes after the run. A keeper used 1.7 cores and up to 900 MB, which the layout allows for.
+
+**For the play at 12 GB/s:** small-hosts.yaml needs 731 hosts, which is more than the testbed now gives. A capped zone of 128 hosts also costs each of them about a third of a core, by the figures above.
+
+## Cost
+
+These plays took 506 core-hours, of which the two on 500 machines took 176 and 142. The running total is 534 of 3,000.

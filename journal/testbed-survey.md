@@ -10,7 +10,7 @@ Roles went to hosts in the order of a list, though some hosts are half as fast a
 | When to refuse | A margin of 1.5 or 2 | Only below 1, and the margins are printed. Butterfly is meant to work on hosts with little to spare |
 | When a host saw a cut | The nodes' own logs, which notice only after 4 s | Datagrams to a host of each other location, five a second |
 
-A sag is not seen in that way, and the judge still goes by the timetable. There is no verdict for each ten seconds yet: the summary gives the worst buffer and store of each, and the reader concludes.
+A sag is not seen in that way, so the judge takes its times from the timetable. [The later plays](a-thousand-machines.md) also have the product's own verdict for each ten seconds.
 
 ## The first plays
 
@@ -51,4 +51,4 @@ This is the play that passed. It is 7.5% of the full size, so the table for 12 G
 So they sent about 1.4 copies of each frame, stood at 100% full for a minute, and the link was half empty from 30 to 50 s, with a debt waiting.
 The next steps are a cheaper byte at the buffer, and finding why the second site did not fetch more from the first while its link had room. Neither was tried.
 
-**Cost:** 28 core-hours, for the survey and three plays. The running total is 28 of 3,000.
+**Cost:** 28 core-hours, for the survey and three plays. [The later plays](a-thousand-machines.md#cost) keep the running total.
