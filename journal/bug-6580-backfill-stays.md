@@ -13,6 +13,8 @@ Each drill was played once, with three keepers a site, on a machine of 32 cores 
 | [One slow link of six](bug-6580-backfill-stays/one-slow-link.yaml), with its data in memory | 130 to 160 | 128 s, where the link allows 45. The other stores were done after about 52 s |
 | The same at the same time, asking instead whether the store has kept up within the last `patience` | The same | 86 s |
 
+It does not always show. In the whole test suite at c0b349af, `one-slow-store.yaml` caught up in 57.5 s, which is 1.15 times what the link allows.
+
 Counters, which were not kept, showed the cause in the second play. One keeper had 75 fetches left, all at the slow store. Of those, 65 had been overtaken, and all 65 were excused so.
 Another keeper had seven there that never counted as overtaken, since they were the newest and were more than the "last few". The first play had no counters, so its cause is an inference.
 
