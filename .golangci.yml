@@ -21,7 +21,8 @@ linters:
       rules:
         decisions:
           files:
-            - "**/internal/{frame,link,inventory,parity,task,work,timing}/*.go"
+            - "**/internal/model/{frame,inventory,parity,task,work,timing}/*.go"
+            - "**/internal/flow/link/*.go"
             - "**/internal/{buffer/custody,store/retention}/*.go"
             - "**/internal/keeper/{catalog,repair,dispatch,results,health}/*.go"
             - "!$test"
@@ -29,14 +30,14 @@ linters:
             - {pkg: net, desc: decisions do no I/O}
             - {pkg: os, desc: decisions do no I/O}
             - {pkg: go.etcd.io, desc: decisions do no I/O}
-            - {pkg: github.com/halcyon-daq/butterfly/internal/wire, desc: decisions do no I/O}
-            - {pkg: github.com/halcyon-daq/butterfly/internal/disk, desc: decisions do no I/O}
+            - {pkg: github.com/halcyon-daq/butterfly/internal/transport/wire, desc: decisions do no I/O}
+            - {pkg: github.com/halcyon-daq/butterfly/internal/storage/disk, desc: decisions do no I/O}
             - {pkg: github.com/halcyon-daq/butterfly/internal/node, desc: decisions do no I/O}
             - {pkg: github.com/halcyon-daq/butterfly/internal/ledger, desc: decisions do no I/O}
-            - {pkg: github.com/halcyon-daq/butterfly/internal/clock, desc: decisions are told the time}
+            - {pkg: github.com/halcyon-daq/butterfly/internal/base/clock, desc: decisions are told the time}
         custody:
           files:
-            - "**/internal/{buffer,store,storage,disk,worker,protocol}/**"
+            - "**/internal/{buffer,store,storage,worker,transport/protocol}/**"
             - "!$test"
           deny:
             - {pkg: go.etcd.io, desc: saving a frame never waits for the ledger; only keepers reach it}

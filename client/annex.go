@@ -11,7 +11,7 @@ import (
 	"net/url"
 	"strconv"
 
-	"github.com/halcyon-daq/butterfly/internal/annex"
+	"github.com/halcyon-daq/butterfly/internal/model/attachment"
 )
 
 // An OutputFile is one that a task left in $BUTTERFLY_OUTPUT_DIR.
@@ -62,7 +62,7 @@ func (c *Client) OutputFiles(ctx context.Context, name Name) ([]OutputFile, erro
 // OpenFile begins to read one of a task's files. After At, it reads only that site's own copy.
 func (c *Client) OpenFile(ctx context.Context, name Name, file string) (*Reader, error) {
 	path, err := name.pathOf("files")
-	if err = errors.Join(err, malformed(annex.CheckName(file))); err != nil {
+	if err = errors.Join(err, malformed(attachment.CheckName(file))); err != nil {
 		return nil, err
 	}
 	return c.openPath(ctx, name, path+"/"+url.PathEscape(file), url.Values{"local": {strconv.FormatBool(c.oneSite)}})

@@ -25,8 +25,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/wire/batch"
-	"github.com/halcyon-daq/butterfly/internal/wire/tlsrecord"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire/batch"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire/tlsrecord"
 )
 
 // A Connection says how to reach a cluster. `butterfly init` and `butterfly up`
@@ -72,7 +72,7 @@ type Client struct {
 	Patience time.Duration
 	// AsItIs has Get, Open, OpenFile and OutputFiles give an output that is incomplete or in doubt, where they
 	// would fail with ErrIncomplete. It is off because nothing else in their answers says so. Set it if you check
-	// each Outcome yourself. See journal/bug-3024-go-passes-over-the-verdict.md.
+	// each Outcome yourself. See journal/bugs/bug-3024-go-passes-over-the-verdict.md.
 	AsItIs bool
 
 	conn    Connection

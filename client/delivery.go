@@ -11,8 +11,8 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/pacing"
+	"github.com/halcyon-daq/butterfly/internal/flow/pacing"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // turnAfter is how long a buffer may show no progress before its frame is offered to the next.

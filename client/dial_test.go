@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 )
 
 // Bug 2311.

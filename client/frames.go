@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 const checksumHeader = "Butterfly-Checksum"

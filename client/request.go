@@ -18,8 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/wire/batch"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire/batch"
 )
 
 // BehindHeader is in every answer of a keeper that may be behind, and says why it may be.
@@ -28,7 +28,7 @@ const BehindHeader = "Butterfly-Behind"
 // DoubtHeader is true in a request whose sender heeds BehindHeader.
 // Others get a 503 in place of a listing that may be short, or of an opening that may not be honoured.
 // It gains an answer from a site that is cut off, which was not measured. It is off for plain HTTP because such a caller would take a short
-// listing for the whole. Send it if you heed those marks, as the clients do. See journal/bug-207-keeper-behind.md.
+// listing for the whole. Send it if you heed those marks, as the clients do. See journal/bugs/bug-207-keeper-behind.md.
 const DoubtHeader = "Butterfly-Accept-Doubt"
 
 // A keeper is one address at which a site answers.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A Rereading is what a site's stores found when they read a page of a stream's frames or outputs from their disks.

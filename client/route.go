@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/pacing"
+	"github.com/halcyon-daq/butterfly/internal/flow/pacing"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/pacing"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/flow/pacing"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 )
 
 // A statement is an extent on its way to the keepers. Its error is guarded by Sender.mu.

@@ -7,7 +7,7 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A RunFilter chooses runs. The zero value chooses all.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // Whole returns nil if a pass is complete, not in doubt, and none of its results awaits a redo. Otherwise the

@@ -15,7 +15,7 @@ import (
 	"github.com/yuin/goldmark/extension"
 	"github.com/yuin/goldmark/text"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
 )
 
 // page is what a Markdown file links to, and the anchors of its headings.
@@ -61,7 +61,7 @@ func readPage(path string) page {
 // It goes no deeper, since builds and Python environments leave other projects' files there.
 func readPages() map[string]page {
 	pages := map[string]page{}
-	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "[a-z]*/README.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md", "[a-z]*/README.md"} {
 		for _, name := range assert.Must(fs.Glob(os.DirFS(".."), pattern)) {
 			path := filepath.Join("..", name)
 			pages[path] = readPage(path)

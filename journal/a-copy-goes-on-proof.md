@@ -6,11 +6,11 @@ Five open bugs let a copy go on somebody's word, and each earlier mend had assum
 
 | Bug | What was believed |
 |---|---|
-| [3123](bug-3123-tape-was-only-sampled.md) | That a tape had a bundle which was read from the archive's disk. A deletion, and stores over 90% full, read no tape at all |
-| [3946](bug-3946-a-purge-ignored-the-scrub.md) | That an archive still had at the purge what it had a day before |
-| [4003](bug-4003-rot-under-a-stored-checksum.md) | That a file with its old checksum had its old bytes |
-| [3421](bug-3421-keepers-key-removes-outputs.md) | A keeper's record that the other site had evicted a frame |
-| [3167](bug-3167-a-twin-away-until-the-purge.md) | That a store which was away had no copies under another origin |
+| [3123](bugs/bug-3123-tape-was-only-sampled.md) | That a tape had a bundle which was read from the archive's disk. A deletion, and stores over 90% full, read no tape at all |
+| [3946](bugs/bug-3946-a-purge-ignored-the-scrub.md) | That an archive still had at the purge what it had a day before |
+| [4003](bugs/bug-4003-rot-under-a-stored-checksum.md) | That a file with its old checksum had its old bytes |
+| [3421](bugs/bug-3421-keepers-key-removes-outputs.md) | A keeper's record that the other site had evicted a frame |
+| [3167](bugs/bug-3167-a-twin-away-until-the-purge.md) | That a store which was away had no copies under another origin |
 
 A second reader found two more by reading. A store without the archive's `ca` took the keeper's (6001), and `retention.outputs` was empty, so that a checked deletion kept no output (6002).
 
@@ -59,7 +59,7 @@ A drop with no copy at the other site needs one of that site's stores to say tha
 
 ## Restores
 
-Bundles that list lost frames need `--accept-lost`, unless the cluster took that run and counts as many frames as they have ([3121](bug-3121-a-late-frames-bundle-is-forgotten.md)).
+Bundles that list lost frames need `--accept-lost`, unless the cluster took that run and counts as many frames as they have ([3121](bugs/bug-3121-a-late-frames-bundle-is-forgotten.md)).
 
 ## Failures that were never reported
 

@@ -1,6 +1,6 @@
 # A fence for standbys
 
-**The problem.** A dead standby looks like one that is cut off, which may have taken a frame. So one dead buffer kept the gaps of other buffers' streams `unknown` ([bug 2312](bug-2312-a-dead-standby-kept-gaps-open.md)).
+**The problem.** A dead standby looks like one that is cut off, which may have taken a frame. So one dead buffer kept the gaps of other buffers' streams `unknown` ([bug 2312](bugs/bug-2312-a-dead-standby-kept-gaps-open.md)).
 [We had argued](one-rule-for-denials.md#why-a-silent-buffer-holds-gaps-up) that only a rule which forbids the second history can help, and had rejected four.
 
 **The rule.** Before a buffer lets in a frame of another's stream, it gives notice to all other buffers and stores, and waits for any one of them. Its fence then stays open until it has stood in for nobody for ten seconds.

@@ -57,7 +57,7 @@ We had first blamed recent frames, which could take all of the pool. That was tr
 | Recent frames give way | 567 | |
 | Reads end with their chunk | **405** | none |
 
-Two more changes bound what that drill did not reach, and neither was measured. Beyond 256 MiB of uploads, one with `until=copied` is not kept in memory, since its sender has the frame and repeats it after a 500. [That repeat is kept](bug-6520-a-quota-fails-every-repeat.md).
+Two more changes bound what that drill did not reach, and neither was measured. Beyond 256 MiB of uploads, one with `until=copied` is not kept in memory, since its sender has the frame and repeats it after a 500. [That repeat is kept](bugs/bug-6520-a-quota-fails-every-repeat.md).
 Parities lie outside the heap, where the collector had let them take twice their size.
 **A buffer can still pass 512 MB:** by the parities under way, by frames that it relays, and by more than 296 MiB of uploads at once from senders that do not keep their frames. To drop those uploads could cost a frame.
 

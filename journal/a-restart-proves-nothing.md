@@ -1,7 +1,7 @@
 # A restarted machine proves nothing
 
 **The problem.** Any machine may come back with an old disk, and cannot tell. Two rules still took a disk's word.
-A restore trusted a note on each store, which an old disk has too ([810](bug-810-recover-misses-lost-backups.md)). And keepers took up a ledger whose members had all restarted, while the stores that knew better were silent ([701](bug-701-lost-history.md)).
+A restore trusted a note on each store, which an old disk has too ([810](bugs/bug-810-recover-misses-lost-backups.md)). And keepers took up a ledger whose members had all restarted, while the stores that knew better were silent ([701](bugs/bug-701-lost-history.md)).
 Both gave frames second results. Only memory cannot be old, so both rules now go by that.
 
 ## The restore
@@ -15,12 +15,12 @@ Both gave frames second results. Only memory cannot be old, so both rules now go
 A keeper enlists a restarted store within a second, for as long as the ledger works. So only restarts around the ledger's loss count.
 The store's note went, and with it the keeper's file `ledger-stored`, its synced write before each result was shown, and the search of undecided outputs. We did not measure what that write had cost.
 
-**The cost.** A ledger that is lost in a power cut or an upgrade needs `--accept-loss`, though nothing is lost. That makes bugs [867](bug-867-backups-lost-with-the-ledger.md) and [4124](bug-4124-a-ledger-lost-in-the-upgrade.md) intended.
+**The cost.** A ledger that is lost in a power cut or an upgrade needs `--accept-loss`, though nothing is lost. That makes bugs [867](bugs/bug-867-backups-lost-with-the-ledger.md) and [4124](bugs/bug-4124-a-ledger-lost-in-the-upgrade.md) intended.
 
 **The simulation** used to skip a play whose restore was refused for good. Its operator now fetches the members' disks, which is the manual's first step, and the play goes on under every promise.
 The judge breaks a play in which a restore succeeds although a keeper and a quorum of stores have restarted, or is refused with no such cause and no destroyed backup. `--accept-loss` is still played only on real processes.
 
-**Keepers with new names** ([4161](bug-4161-a-restore-locks-new-keepers-out.md)). If the map in the backups lacks the keeper that restores, it goes by that map's successor, with the keepers of its own file.
+**Keepers with new names** ([4161](bugs/bug-4161-a-restore-locks-new-keepers-out.md)). If the map in the backups lacks the keeper that restores, it goes by that map's successor, with the keepers of its own file.
 
 ## The ledger that has restarted
 

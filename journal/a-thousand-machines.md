@@ -32,7 +32,7 @@ A store finishes a fetch that it has begun, even if its keeper has called it off
 **Chosen:** nothing moves and nobody is avoided until half of the targets, or half of the sources, have no fetch left. Until then the link has work enough, so a move gains nothing. That is the fourth row while the debt is large, and the first near its end.
 `TestBackfillOnEqualStoresThatRunAheadInTurnsMovesLittle` called off 2,037 fetches of 600 frames without it.
 
-**That choice has a price,** which a tester found: [bugs 6580 and 6582](bug-6580-backfill-stays.md). With few stores, the first row was the better rule.
+**That choice has a price,** which a tester found: [bugs 6580 and 6582](bugs/bug-6580-backfill-stays.md). With few stores, the first row was the better rule.
 
 **Wrong guesses.** We first blamed the window, which stood at 2.5 s of the link. It does cost live frames a tenth of their rate, as the last row shows, but it was not the failure. The second row assumed that few fetches are overtaken on equal stores; half are.
 Having a store answer whether it has begun would end the waste and not the churn, and was not built.

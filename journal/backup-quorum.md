@@ -3,7 +3,7 @@
 The stores no longer keep their note on disk: [a restarted machine proves nothing](a-restart-proves-nothing.md).
 
 **The problem.** A restore asked, for each keeper, whether its site's first two stores had backups by it. That is no proof, since backups go to any store that answers.
-It passed when results were lost ([810](bug-810-recover-misses-lost-backups.md)), and refused when none were ([865](bug-865-a-keeper-that-never-ran.md), [867](bug-867-backups-lost-with-the-ledger.md)).
+It passed when results were lost ([810](bugs/bug-810-recover-misses-lost-backups.md)), and refused when none were ([865](bugs/bug-865-a-keeper-that-never-ran.md), [867](bugs/bug-867-backups-lost-with-the-ledger.md)).
 
 **The rule.** A result is shown once a quorum of stores has a backup of it. The quorum is two, or one if a site has fewer than three stores, so that a dark site and one more dead store hide nothing.
 A restore is whole if fewer stores than that may have lost backups, or if every keeper remembers its last one.
@@ -20,7 +20,7 @@ Whatever the store had before is within those marks, and the restore checks that
 | Each store's disk identity in the ledger | The same proof as the note, but with a new kind of key |
 | Any stores, each keeper writes, and the restore joins the pieces | Keepers already waited for two stores, so nothing is shown later. Each change is still written once by each keeper, and no code was saved |
 
-**Large ledgers** ([702](bug-702-a-ledger-too-large-to-back-up.md)). A backup travels and is kept in parts of 16 MiB. The earlier one goes in the same write that makes the new one whole. Keepers and stores still hold backups in memory.
+**Large ledgers** ([702](bugs/bug-702-a-ledger-too-large-to-back-up.md)). A backup travels and is kept in parts of 16 MiB. The earlier one goes in the same write that makes the new one whole. Keepers and stores still hold backups in memory.
 
 **Bug 1260.** A restore looked for no pack of a purged run, although those now [outlive it](records-outlive-bytes.md). It now reads the ones that were still in the ledger.
 

@@ -188,7 +188,7 @@ stores with slow disks, and now counts what they can write. The story of the dis
 **`TestAKeeperWithAnOldFileKnowsOfTheArchive`, bug 108.** Its last step let the keeper that had named its archive last go on to check it. That keeper must now refuse too, and the old demand follows once the files agree.
 
 *Second reading: stricter.* No step was removed, and the last demand has the same command, status and words. It now comes after Corbel's keepers restart, since the new step demands the opposite before that.
-That new step cannot be met by the older refusal, "is not safe in the archive". With the mend taken out the test fails there, and with it the test passes. It does not try a purge after a change of archive, which is [still open](bug-108-old-keeper-purges-unarchived-run.md).
+That new step cannot be met by the older refusal, "is not safe in the archive". With the mend taken out the test fails there, and with it the test passes. It does not try a purge after a change of archive, which is [still open](bugs/bug-108-old-keeper-purges-unarchived-run.md).
 
 **The auditor's tests, bugs 805 and 806.** `TestASettledRunIsInDoubtWhileItWaitsForReview` is no longer expected to fail. Three other tests follow the new signatures of `Doubts` and `BeginAndSettleRuns`, with the same demands.
 
@@ -363,7 +363,7 @@ By a reviewer who wrote none of them, and who read every change to an existing t
 | `serve` in package client, the stand-ins of lab/load and lab/resultstest, and the test program of internal/worker | Yes. They answer more, and no demand has changed |
 | The scripts of bugs 503 and 706 show narrower cases, and those of mended bugs are gone | Yes. They fail nothing, and tests that must pass have the mended cases |
 
-**`TestAFullBufferOnBusyDisks`** has a guard again. The old one of twenty seconds looked only at the first late refusal, and no limit on their time is true: [they last until the detector stops](bug-301-overload-outlasts-its-outage.md).
+**`TestAFullBufferOnBusyDisks`** has a guard again. The old one of twenty seconds looked only at the first late refusal, and no limit on their time is true: [they last until the detector stops](bugs/bug-301-overload-outlasts-its-outage.md).
 The story is now played to its end. Every other promise must hold, and at most 25 of its 60 frames may be refused. Forty seeds refused from 10 to 20.
 
 **Three races in tests** were found by reading, after each test had failed once on a busy machine. Those failures' logs are lost, so these are likely causes and no more. No demand or limit has changed.
@@ -374,7 +374,7 @@ The story is now played to its end. Every other promise must hold, and at most 2
 
 **`TestBufferAnswersWhileItsDiskHangs` can still fail on a machine that is short of CPU,** and is unchanged. A buffer takes 7 s to give up its disk and then has 10 s to relay, but the test's client leaves after 12 s and may not repeat itself.
 Of 67 such sends beside 200 to 350 runnable threads, 64 were answered, nearly all within 8.6 s. In the two failures that were traced, the buffer had given up its disk and was serving the frame to a store. A sender with its usual patience sends the frame again.
-The buffer has since been made to [say that it is working](bug-897-a-silent-relay.md) while it relays, so that the client stays.
+The buffer has since been made to [say that it is working](bugs/bug-897-a-silent-relay.md) while it relays, so that the client stays.
 
 The later change to `noteLacks`, that a frame on its way to its buffer lacks nothing, can only shorten an excuse.
 
@@ -387,11 +387,11 @@ A second reader found the new `hound` as strict: it demands the same six deaths 
 ## Two tests of the simulation, after its draws had moved
 
 - `TestChains` found that too little had happened: since the mends of bugs 506 and 508, none of its twelve schedules has an incomplete result. It now plays sixty, the same twelve among them, with every demand as it was. They have 153 such results.
-- `TestOldBugs/random-5505.json` **fails, and is now an expected failure of [bug 304](bug-304-a-full-buffer-drains-late.md).** That is an easing, and no mend. Its schedule and seed are unchanged, its refusals must end within 20 s, and every other promise must hold.
+- `TestOldBugs/random-5505.json` **fails, and is now an expected failure of [bug 304](bugs/bug-304-a-full-buffer-drains-late.md).** That is an easing, and no mend. Its schedule and seed are unchanged, its refusals must end within 20 s, and every other promise must hold.
 
 A second reader found `TestChains` as strict on every promise, with a guard against an idle test that is easier to meet, and confirmed that the second change is an easing and that the schedule keeps every other promise.
 
-`TestSlowDisks/seed/12` **is now an expected failure of [bug 301](bug-301-overload-outlasts-its-outage.md),** since the half of its mend that cured it was undone. That is an easing too, whose second reading follows. The schedule is unchanged, and must keep every other promise.
+`TestSlowDisks/seed/12` **is now an expected failure of [bug 301](bugs/bug-301-overload-outlasts-its-outage.md),** since the half of its mend that cured it was undone. That is an easing too, whose second reading follows. The schedule is unchanged, and must keep every other promise.
 
 ## A second reading of two easings, and of the tests of deferred failures
 
@@ -407,7 +407,7 @@ Since that reading, each of the two schedules may refuse only one frame in all. 
 
 The simulation's fault `estrange` can now have two circles, for the test of bug 832. Every older schedule uses the first, and plays as it did.
 
-`TestAFileThatIsOpenForWritingIsNoFrame` allowed the full frames of an open file on standard input. Since [bug 907](bug-907-the-zeros-of-a-sized-file.md) it allows none, which is stricter.
+`TestAFileThatIsOpenForWritingIsNoFrame` allowed the full frames of an open file on standard input. Since [bug 907](bugs/bug-907-the-zeros-of-a-sized-file.md) it allows none, which is stricter.
 
 ## A restore's doubts, bugs 810 and 908
 
@@ -546,7 +546,7 @@ These were read, and not played again, unless a row says so.
 | The simulation's detector takes a 404 for a stream that has moved, and all maps must agree in calm | Stricter. But a node's saved map is a variable, which an old disk does not put back. So no seed has a node that returns with an older map than it had |
 
 **Bugs 114, 821 and 1380.** `TestReplacingAStore` restarts a keeper at each site with the edited file, and first checks that one is no longer enough.
-`TestAnOldSiteThatHearsNobodyElseIsNotBelieved` moved from the catalog to lab/e2e, and asks for the frame. [Bug 821](bug-821-old-buffer-is-not-asked.md) describes its two.
+`TestAnOldSiteThatHearsNobodyElseIsNotBelieved` moved from the catalog to lab/e2e, and asks for the frame. [Bug 821](bugs/bug-821-old-buffer-is-not-asked.md) describes its two.
 
 **`awaitRelease`** returned too soon if the keeper had heard a store, and not yet the buffer. Corbel then got the frame from the buffer, and listed it, rightly. The helper now first waits until the buffer has been heard. No demand changed.
 
@@ -889,7 +889,7 @@ A second reader compared the tests that changed with the rules for slow machines
 | Test | Verdict |
 |---|---|
 | `TestShortUplinksKeepUpBesideBusyAndSlowStores`, loosened by its author | Worth having. On the old rules both stories fail at the test's seed: a median of 21 s, and 8 refusals with 9.8 s. With two more seeds each, five of six plays fail there, and none of six now. The dropped limits cannot come back: one sound play had a p99 of 28 s and a link use of 0.76. It no longer guards those two figures |
-| The expected failure of `TestSlowDisks/seed/24` | **Less strict,** since the seed passed before. It covers one seed and one violation, which is bug 1637's: 7 of 49 timings have it, against 5. But it excused late refusals for an hour, and now does for 20 s. That count also hid a regression: 17 timings refuse a frame, against 5, which is [bug 6581](bug-6581-crawling-disks-seem-a-short-uplink.md) |
+| The expected failure of `TestSlowDisks/seed/24` | **Less strict,** since the seed passed before. It covers one seed and one violation, which is bug 1637's: 7 of 49 timings have it, against 5. But it excused late refusals for an hour, and now does for 20 s. That count also hid a regression: 17 timings refuse a frame, against 5, which is [bug 6581](bugs/bug-6581-crawling-disks-seem-a-short-uplink.md) |
 | `TestFullStoresEndTheSendingOnceOnlyIfTheyAreLateWithTheirOwnCopies` and its two successors | As strict about the new rule, by reading. The rule itself is weaker: one site's full stores no longer end the sending once, which is a cause of bug 6581 |
 | `TestOthersUnsteadyQueueDoesNotCloseTheWindow` | Stricter, by reading: a skip became a failure, with the same delays and limit. The model tells the ping exactly which delay is on the way out, so drifting clocks are not tested |
 | `TestBusyStoresDoNotTakeSlowConnectionsForQuick` | The same limit, by reading. A helper's formula is now written out |

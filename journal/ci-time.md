@@ -43,7 +43,7 @@ It was at f594744, and it changed the plan above. The Go tests took 14.4 minutes
 **So 40 minutes was not reached.** We expect 50 to 60, but have no undisturbed run of the present plan.
 
 - **starved.yaml failed** beside four other drills. It needs eight cores by itself. Its detector took 30 s over one PUT, so three frames were called lost before they arrived. Alone on 18 cores it passed, with a worst added wait of 18 s against 57.
-- **poison-burst.yaml failed,** and that was [a bug](bug-1141-a-crash-cost-a-copy.md).
+- **poison-burst.yaml failed,** and that was [a bug](bugs/bug-1141-a-crash-cost-a-copy.md).
 - Those two now play in turn on 18 cores, after the other scenarios, which have 28. No limit, seed or load has changed.
 - **big-frames.yaml** was played by hand on 16 cores. It refused 109 frames while ten parts of lab/verification were on the same cores by mistake. Without those it passed in memory, and then on the disk, as did f8cda1f.
 
@@ -76,7 +76,7 @@ A first trial, which did not alternate, had shown a gain of a fifth for the last
 
 ## The second whole run
 
-At 72b2ae31 the whole took 64 minutes: 16 for the Go tests, 18 for the scenarios, 13 for the tight drills, 15 for the rest of the simulation, and 2.5 for big-frames. The simulation took 40,700 CPU seconds, and found [bug 1420](bug-1420-a-relayed-frame-passed-for-copied.md).
+At 72b2ae31 the whole took 64 minutes: 16 for the Go tests, 18 for the scenarios, 13 for the tight drills, 15 for the rest of the simulation, and 2.5 for big-frames. The simulation took 40,700 CPU seconds, and found [bug 1420](bugs/bug-1420-a-relayed-frame-passed-for-copied.md).
 It names a failed seed only when that seed's whole test has ended, which was in its last minutes.
 
 ## The third whole run

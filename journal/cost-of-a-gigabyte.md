@@ -6,7 +6,7 @@ The aims were 1.3, 1.6 and 0.8. We reached 1.23 and 1.43, at **0.78** and 1.00. 
 Unless said otherwise, figures are ratios to the floor of the same run, on an idle 32-core virtual machine, 2.5 GB a run.
 
 ## 1. A system call for every TLS record
-`crypto/tls` reads and writes 16 KiB at a time. [`wire/batch`](../internal/wire/batch) lies under it and moves 256 KiB, as the floor does (`98c8c40`).
+`crypto/tls` reads and writes 16 KiB at a time. [`wire/batch`](../internal/transport/wire/batch) lies under it and moves 256 KiB, as the floor does (`98c8c40`).
 Together with the next item, and the [memory for fresh frames](disk-layout.md) and a new gate, which came after the baseline:
 
 | CPU | baseline | `4de8d9c` |

@@ -28,7 +28,7 @@ Only the last of these was built. The others were reasoned about.
 | **For each stream, the names and the span of closing times that the machines report** | One range and two numbers a stream. The times are compared only with the clock that made them |
 
 A buffer that knows of the deletion also keeps a new frame's time out of the span, in case its clock has stepped back. One case is left: other bytes that were sent under a name before the deletion, inside the span,
-and that only silent machines have. The deletion saw that name, and takes both. That was [bug 115](bug-115-deletion-takes-unseen-bytes.md), and is mended.
+and that only silent machines have. The deletion saw that name, and takes both. That was [bug 115](bugs/bug-115-deletion-takes-unseen-bytes.md), and is mended.
 
 **A purged run's copies are published only once checked.** A store that lists a deleted copy has it repaired to the other site, which lists it in turn. So the inventory withholds a purged run's holdings until the disk has
 been gone through. What is left is the late frames, and ordinary repair takes them to both sites. They get no records: the old run's say `saved` of the same names, and records cannot be taken back.

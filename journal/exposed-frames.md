@@ -1,6 +1,6 @@
 # Exposed frames come first
 
-**Problem.** Beside a dark site, a store is destroyed. Its held frames stayed on one machine for minutes, since repair ranked as backfill ([bug 3145](bug-3145-held-frames-stay-exposed.md)).
+**Problem.** Beside a dark site, a store is destroyed. Its held frames stayed on one machine for minutes, since repair ranked as backfill ([bug 3145](bugs/bug-3145-held-frames-stay-exposed.md)).
 Repair also made no second copy on a store that was over 90% full (bug 6140), which `TestRepairMakesSecondCopiesOnStoresThatAreNearlyFull` showed.
 
 **The rule** is in [the links](../docs/links.md#exposed-frames). Each figure is one play of `TestHeldFramesAreSoonSafeAgainOnABusySite`: the time exposed, and the fullest buffer. The first three rows are from earlier trials.

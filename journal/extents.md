@@ -4,8 +4,8 @@
 
 A run had one length, and every stream owed the frames from 0 to it. Three streams of 20, 12 and 2 frames, all delivered, gave 26 `lost` and an alarm. A counter that began at 500,000 gave 500,000.
 
-For a stream that joined a run we had inferred the edges instead, from its first and last frames. A buffer that lost its disk then hid real losses ([2201](bug-2201-joined-streams-edges.md)).
-Each mend tried to tell when a buffer might have forgotten ([3566](bug-3566-a-disk-lost-before-the-run.md), [3568](bug-3568-a-disk-lost-before-a-queued-opening.md), [3163](bug-3163-joined-streams-after-restarts.md)), and a roll call kept runs from settling until every such buffer had answered.
+For a stream that joined a run we had inferred the edges instead, from its first and last frames. A buffer that lost its disk then hid real losses ([2201](bugs/bug-2201-joined-streams-edges.md)).
+Each mend tried to tell when a buffer might have forgotten ([3566](bugs/bug-3566-a-disk-lost-before-the-run.md), [3568](bugs/bug-3568-a-disk-lost-before-a-queued-opening.md), [3163](bugs/bug-3163-joined-streams-after-restarts.md)), and a roll call kept runs from settling until every such buffer had answered.
 
 ## The decision
 
@@ -24,7 +24,7 @@ A stream with no statement owes the whole run, even if it joined. So the memo of
 
 **Measured.** `TestStreamsOfDifferentLengthsAndHighNumbersLoseNothing` has a counter that begins at 3,000,000,000. Its passes of slices, spans and the whole run have 6, 4 and 1 tasks, and nothing is lost.
 
-**The roll call stays.** We deleted it at first, which brought [bug 1384](bug-953-streams-that-took-no-part.md) back: a run settled while a silent buffer had frames of a stream that the run left out. Extents added a second way, since a frame outside one widens it.
+**The roll call stays.** We deleted it at first, which brought [bug 1384](bugs/bug-953-streams-that-took-no-part.md) back: a run settled while a silent buffer had frames of a stream that the run left out. Extents added a second way, since a frame outside one widens it.
 A second reader restored it for both kinds of stream. It asks only their buffers, and the others answer for a fenced standby. Tasks never wait for it, and bundles and `wait` go on after 45% of `deadline`, as they do without overdue frames.
 
 ## Gaps in an open run (802)

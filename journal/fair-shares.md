@@ -15,14 +15,14 @@ Each keeper gives a free slot to the owner with the least load: slots over weigh
 | Newcomers start with a lead of 0 | Wrong, though the long contests passed. On real processes, an owner of weight 300 who came after 900 others got none of 788 results |
 | Newcomers start at the front, plus a part of a turn that their name decides | Kept. That owner then got 197 of 780 |
 
-A step takes 2 µs with 3 owners, and 0.55 ms with 900. See also [bug 1690](bug-1690-brief-tasks-starved-other-passes.md).
+A step takes 2 µs with 3 owners, and 0.55 ms with 900. See also [bug 1690](bugs/bug-1690-brief-tasks-starved-other-passes.md).
 
 ## Quotas
 
 - **Nothing is stored.** Keepers add up the stores' inventories twice a second, and only if somebody has a quota. A counter in the ledger would be exact, but every commit would contend for it.
 - **So a quota is soft.** Tasks that end together all count: four outputs of 50 MB passed a quota of 100 MB.
-- **There is no default quota,** but stores now keep an owner to [a share](bug-406-a-later-pass-fills-the-stores.md#one-share-for-each-owner). Any figure would break a script that works today. The stores' reserves already keep later passes from the room of frames.
-- **`passes` still bounds a run's passes from everybody,** since [a hundred already cost a keeper much](bug-402-costly-passes.md). `own_passes` keeps one owner from taking them all.
+- **There is no default quota,** but stores now keep an owner to [a share](bugs/bug-406-a-later-pass-fills-the-stores.md#one-share-for-each-owner). Any figure would break a script that works today. The stores' reserves already keep later passes from the room of frames.
+- **`passes` still bounds a run's passes from everybody,** since [a hundred already cost a keeper much](bugs/bug-402-costly-passes.md). `own_passes` keeps one owner from taking them all.
 
 ## Discarding
 

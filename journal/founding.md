@@ -2,7 +2,7 @@
 
 [An operator now founds a cluster](an-operator-founds.md), which replaces the rules below.
 
-**The problem.** Bugs [114](bug-114-acknowledged-frames-set-aside.md), [215](bug-215-old-results-pass-for-todays.md), [704](bug-704-survivors-set-aside.md) and [846](bug-846-one-run-taken-for-two.md) have one cause.
+**The problem.** Bugs [114](bugs/bug-114-acknowledged-frames-set-aside.md), [215](bugs/bug-215-old-results-pass-for-todays.md), [704](bugs/bug-704-survivors-set-aside.md) and [846](bugs/bug-846-one-run-taken-for-two.md) have one cause.
 Disks that were emptied under the old name look like a disaster, and the cluster guessed which it was. It then either moved a disk's files aside, or joined two runs.
 
 **Options.** Only the last was built.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-No loss record rests on silence, so a dead buffer leaves its streams' gaps `unknown`. Only the prompt pass went on without such frames. Every later pass, every bundle and `wait` stood still until somebody gave the buffer up ([1364](bug-1364-a-dead-buffer-keeps-gaps-open.md)).
+No loss record rests on silence, so a dead buffer leaves its streams' gaps `unknown`. Only the prompt pass went on without such frames. Every later pass, every bundle and `wait` stood still until somebody gave the buffer up ([1364](bugs/bug-1364-a-dead-buffer-keeps-gaps-open.md)).
 
 ## The decision
 

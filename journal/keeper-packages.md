@@ -17,6 +17,6 @@ The second was taken, and the first was not built. Graces, verdicts on files, th
 
 **One question for "am I up to date?"** It is `Watcher.UpToDate`, with a `Need`. The test of the view used to drive the detector of pauses as well. Now `Change` drives that, and asking changes nothing.
 
-**One way to ask many nodes.** It is `watch.Ask`, which replaced five loops in the keeper. See [bug 831](bug-831-keepers-that-are-apart.md). Buffers and revocations still have their own.
+**One way to ask many nodes.** It is `watch.Ask`, which replaced five loops in the keeper. See [bug 831](bugs/bug-831-keepers-that-are-apart.md). Buffers and revocations still have their own.
 
 **What did not work.** golines breaks a line with two assignments inside its last call, which is harder to read than the long line was. Those were divided by hand.

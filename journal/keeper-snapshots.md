@@ -77,4 +77,4 @@ We did not find out which change made a start three times as quick.
 - The first survey for the status made its readers wait in line, each for a fresh summary of the live run. They now share one that began after they asked.
 - A loop took snapshots of all runs while the keeper was starting, so that the view copied each series again and again: 1.2 s of a start.
 - We watched an idle keeper for 10 s, and twice got 0.11 to 0.13 cores where a profile of the next 10 s showed 0.05. The benchmark now watches for the collector's whole period.
-- The simulation's `a_full_store_holds_the_window.json` failed at one commit on the way, with a result 2 s later than allowed, on stores that were overloaded. It has [little margin](bug-1200-small-frames-hide-a-full-network.md). Sixteen other seeds of it passed at that commit, and before these changes. We changed nothing for it, and it passed at the later commits that we played.
+- The simulation's `a_full_store_holds_the_window.json` failed at one commit on the way, with a result 2 s later than allowed, on stores that were overloaded. It has [little margin](bugs/bug-1200-small-frames-hide-a-full-network.md). Sixteen other seeds of it passed at that commit, and before these changes. We changed nothing for it, and it passed at the later commits that we played.

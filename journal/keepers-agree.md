@@ -35,4 +35,4 @@ Waiting for the next word of every store would have needed no new call, but a st
 `TestAKeeperThatIsBehindDeniesNoSavedFrame` failed first in each of its three cases: late news, a cut, and an unknown run.
 
 A keeper that had given its peer up asked the stores once more, and then went by their last word, however old. If the peer was only cut off from it, the two could differ by more than three seconds (its test failed after 35 s).
-It now waits for a store whose word is older than that. Allowing no lag at all would add up to two seconds to every catalog for as long as a keeper is down. [Asking the stores outright](bug-705-saved-withdrawn.md) later did it without that wait.
+It now waits for a store whose word is older than that. Allowing no lag at all would add up to two seconds to every catalog for as long as a keeper is down. [Asking the stores outright](bugs/bug-705-saved-withdrawn.md) later did it without that wait.

@@ -1,7 +1,7 @@
 # Commands whose meaning is open are refused
 
-**Problem.** Two bugs had stood for three rounds as limits. A site that was cut off queued an opening, and then failed the command, so the two sites could begin one pass in two ways ([207](bug-207-keeper-behind.md)).
-And a proxy's late pause, resumption or reopening could undo a later command ([2614](bug-2614-a-late-end-through-a-proxy.md)). Both proofs assumed that Butterfly may not refuse.
+**Problem.** Two bugs had stood for three rounds as limits. A site that was cut off queued an opening, and then failed the command, so the two sites could begin one pass in two ways ([207](bugs/bug-207-keeper-behind.md)).
+And a proxy's late pause, resumption or reopening could undo a later command ([2614](bugs/bug-2614-a-late-end-through-a-proxy.md)). Both proofs assumed that Butterfly may not refuse.
 
 ## The opening
 

@@ -16,7 +16,7 @@ We planted four forbidden imports, and the linter refused all four.
 
 ## Durations
 
-Those that decide what users are told lay in twelve packages, and only comments related them. They are now in [timing](../internal/timing/timing.go), with
+Those that decide what users are told lay in twelve packages, and only comments related them. They are now in [timing](../internal/model/timing/timing.go), with
 thirteen relations. No value changed, and every relation already held, so the check has found nothing yet. Each relation says what would go wrong. They are argued, not measured.
 
 A node that finds one broken **warns, and starts**. We considered refusing. But a short `deadline` or `store_grace` costs late results or needless

@@ -153,7 +153,7 @@ All are below `CLUSTER/`. Keepers mirror those below `m/`.
 | `m/live/KEEPER` | none; on its session. The keeper with the oldest makes the packs |
 | `m/claim/KEEPER/NONCE` | deflated `[[series, frames], ...]`; on its session |
 | `m/record/RUN` | the run's streams, opening, end, settling and deletion. It replaces the `m/deletion/RUN` of earlier releases |
-| `m/map/current` | as JSON, the cluster's [map](../internal/clustermap/map.go) |
+| `m/map/current` | as JSON, the cluster's [map](../internal/config/clustermap/map.go) |
 | `m/guardian/KEEPER` | as text, the digest of the cluster file that this keeper started with. If it proposes that file, also the map's epoch, and the file's archive and `delete_grace` |
 | `m/gone/RUN` | none; the run was purged. Its passes, results and packs stay, since other runs' results may rest on them |
 | `m/distrust/RUN/WORKER` | a map: 1 the worker, 2 the run, unless RUN is `all`, 3 the serials that were revoked, by name, 4 its place, after a restore |

@@ -11,7 +11,7 @@ A 404 and a listing believed a buffer that had lost its disk (840). `TestABuffer
 |---|---|
 | It started before the run was opened, by the clocks | Clocks may be wrong, and frames may come before the opening |
 | The keeper has heard every store since the buffer started | Right, but a keeper that restarts beside a dark site forgets it |
-| The run's number is above all that both sites knew of when the buffer started | Kept at first, and then removed: see [bug 822](bug-822-loss-beside-a-silent-store.md) |
+| The run's number is above all that both sites knew of when the buffer started | Kept at first, and then removed: see [bug 822](bugs/bug-822-loss-beside-a-silent-store.md) |
 | The buffer asks for the history again, from a keeper that has heard every store since the buffer started | Kept. It then knows of all that its earlier lives passed on, and any keeper can rely on it |
 
 A deleted run has no records to tell. There a buffer goes by its own count of takings, and only for runs that began after it did.

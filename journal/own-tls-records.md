@@ -3,7 +3,7 @@
 **Problem.** Hosts that run out of CPU lose frames. In a profile of 8af883bb's whole job, AES-GCM was 3.1 of 9.8 CPU s/GB, and copies in user space, mostly those of crypto/tls, were 0.8.
 Go's AES-GCM does not use VAES, and crypto/tls offers no way to give it another. It also copies each byte twice on the way in and twice on the way out, counting our `batch` layer beneath it.
 
-**Decision.** crypto/tls makes the handshake, and gives up the traffic secrets through `KeyLogWriter`. [tlsrecord](../internal/wire/tlsrecord) then carries HTTP/1.1 connections.
+**Decision.** crypto/tls makes the handshake, and gives up the traffic secrets through `KeyLogWriter`. [tlsrecord](../internal/transport/wire/tlsrecord) then carries HTTP/1.1 connections.
 Both builds have that one record layer. Its AES-GCM is OpenSSL's, linked statically by `scripts/build`, or Go's in a plain `go build`.
 
 ## Each part's gain

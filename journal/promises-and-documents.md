@@ -20,7 +20,7 @@ A reader who wrote none of the mends held each row against the documents and the
 | Y9 | A pipeline's stage dies unnoticed | A killed stage fails its task. One that exits with an error is bug 869 |
 | Y10 | An untraced program | Listed as bugs 1080, 3403 and 3405 |
 | Y11 | Eight bugs had become limits | Each has a row among the known issues, and a case. Bugs 802 and 913 had left the limits. So now have 401 and 513, whose arguments do not cover every mend |
-| Y12 | Only the prompt result had a deadline | **Restored** for every pass, with what capacity means. The gaps are bug 1758 and the new [bug 4081](bug-4081-a-wide-pass-waits-for-the-live-run.md) |
+| Y12 | Only the prompt result had a deadline | **Restored** for every pass, with what capacity means. The gaps are bug 1758 and the new [bug 4081](bugs/bug-4081-a-wide-pass-waits-for-the-live-run.md) |
 | Y13, Y16 | An upgrade needs a stop. An archive's credential must write | Allowed |
 | Y14 | The detector had to hold a frame for 30 s | **Restored** to 4 s, with `?wait=4s`. Bugs 301 and 304 are mended at that wait |
 | Y15 | A buffer's bounds | Refusing beyond 4,096 uploads is now part of bug 952's row. Its count of frames is part of being full. A frame over 1,000 MiB is beyond the default `max_frame`, and is never acknowledged falsely |

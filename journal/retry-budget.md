@@ -34,9 +34,9 @@ The budget was also meant to give that drill time to spare. Its history shows wh
 | **They remember them, and single strikes travel** | 20.8 s, 22.5 s | 471 |
 
 I first guessed that canaries were the cost. They delay the sound frames, but the bad ones wait for three rounds of failure and proof, whatever those rounds hold. Only memory saves a round.
-Passing on failures that are not yet confirmed gained nothing. Strikes go in the file that [the builds' history](bug-214-wrong-program-or-parameters.md) needed anyway.
+Passing on failures that are not yet confirmed gained nothing. Strikes go in the file that [the builds' history](bugs/bug-214-wrong-program-or-parameters.md) needed anyway.
 
-The drill itself was played on four cores of a very busy machine, in this order. That is fewer plays of the old rule than a fair comparison needs; [earlier ones](bug-1141-a-crash-cost-a-copy.md) had 23.9 to 27.6 s on five cores.
+The drill itself was played on four cores of a very busy machine, in this order. That is fewer plays of the old rule than a fair comparison needs; [earlier ones](bugs/bug-1141-a-crash-cost-a-copy.md) had 23.9 to 27.6 s on five cores.
 
 | | Worst added wait | Attempts for 720 frames |
 |---|---|---|

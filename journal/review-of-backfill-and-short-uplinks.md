@@ -4,8 +4,8 @@ A tester who wrote none of them attacked [the rules for a short uplink](a-short-
 
 ## What broke
 
-- [Bugs 6580 and 6582](bug-6580-backfill-stays.md): backfill stays at a slow store that has once kept up, and at slow stores that are the greater part.
-- [Bug 6581](bug-6581-crawling-disks-seem-a-short-uplink.md): crawling disks are given twice as many extra copies as before.
+- [Bugs 6580 and 6582](bugs/bug-6580-backfill-stays.md): backfill stays at a slow store that has once kept up, and at slow stores that are the greater part.
+- [Bug 6581](bugs/bug-6581-crawling-disks-seem-a-short-uplink.md): crawling disks are given twice as many extra copies as before.
 - `one-slow-store.yaml` failed, with a catch-up of 2.29 times what the link allows. It also refused 23 frames while Corbel was cut off. The machine's disk stalled 17 times, so we do not blame the rules for those, but there was no control.
 
 ## What held

@@ -8,9 +8,9 @@ A tester who had written none of it followed [the manual](../docs/programs.md) w
 |---|---|---|
 | 6221 | `up -- sh -c 'cat >tmp.dat; cat tmp.dat'` linked the `tmp.dat` of a trial by hand. The write failed, and every frame's `ok` output was the trial's | Mended: `up` copies small files that are not code. One above 100 MB is still linked |
 | 6223 | An unchecked `fseek(stdout, -8, SEEK_CUR)` put a header at the end of an `ok` output. 8af883bb gave the right bytes | Mended: the task fails |
-| [6220](bug-6220-up-releases-an-old-program.md) | `up -- ./reco` after an upgrade gives other bytes under the same `program_id` | Open |
-| [6222](bug-6222-process-substitution.md) | A failed `<(reco)` is `ok` on some runs | Open |
-| [6224](bug-6224-a-failed-seek-goes-unnoticed.md) | A seek through a second opening, and `ftell`, fail in silence | Open |
+| [6220](bugs/bug-6220-up-releases-an-old-program.md) | `up -- ./reco` after an upgrade gives other bytes under the same `program_id` | Open |
+| [6222](bugs/bug-6222-process-substitution.md) | A failed `<(reco)` is `ok` on some runs | Open |
+| [6224](bugs/bug-6224-a-failed-seek-goes-unnoticed.md) | A seek through a second opening, and `ftell`, fail in silence | Open |
 
 The manual said that `script` checks every status in its own lines. `reco && gzip`, `echo "$(reco)"` and `x=$(reco; tidy)` were all `ok` with half an output, as bash has it. The manual now lists them.
 

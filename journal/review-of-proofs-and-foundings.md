@@ -8,7 +8,7 @@ A tester who had written none of them attacked [the proof from tape](the-tape-is
 |---|---|---|---|
 | 6500 | The archive called a run's bundles `LOST` in one answer, and had them on disk in the next. The site read them from disk, took that for the tape's reading, and evicted all 8 frames | With `UNAVAILABLE` or `DISK_AND_TAPE` in that answer, it evicted none | Mended: only a file that is on tape alone counts as having left the disk. `TestAFileThatWasCalledLostHasNotComeFromTape` |
 | 6501 | `up` waited on a directory whose nodes had run and were never founded, until it was stopped after three minutes | It founds the same file with empty directories | [Mended](three-refusals-of-a-founding.md). `TestUpFoundsNodesThatHaveRunOrSaysWhyNot` |
-| [6502](bug-6502-a-foreign-proc-hides-a-job.md) | A worker with another PID namespace's `/proc` committed half a file as a success | With its own `/proc` it did not | Open |
+| [6502](bugs/bug-6502-a-foreign-proc-hides-a-job.md) | A worker with another PID namespace's `/proc` committed half a file as a success | With its own `/proc` it did not | Open |
 
 One refusal misleads. If a wipe renames the cluster and every node too, `init` finds no old certificate, and makes no `unused`. `cluster create` then asks for a new name, which the operator has just given. It refuses on the safe side, and was left as it is.
 

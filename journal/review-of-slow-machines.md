@@ -22,7 +22,7 @@ The last drill never made its buffers late, so it says little of the new rules.
 
 ## What broke, or missed an aim
 
-- [Bug 6300](bug-6300-a-far-readout.md): frames are refused at a round trip of 0.8 s. That is older than these rules.
+- [Bug 6300](bugs/bug-6300-a-far-readout.md): frames are refused at a round trip of 0.8 s. That is older than these rules.
 - **A slow store behind a short uplink** filled half a buffer, and a result came within 2 s of the drill's deadline of 30 s. Seven of the eight results that took over 12 s were for frames of the first 18 s. This is the limit that slow-machines.md admits.
 - **Behind a short uplink, sites that are cut from each other get next to no second copies.** In the first drill 139 MB were at one site, of 140 MB emitted during the cut, though the uplink had a quarter to spare. All reached both sites 16 s after the cut.
 - The aim of 10 s for the worst wait was missed in four of the eight drills.

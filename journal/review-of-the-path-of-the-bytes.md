@@ -7,8 +7,8 @@ The clusters were real processes on one machine with AVX-512. In those marked *m
 
 | Bug | What happened | State |
 |---|---|---|
-| [6520](bug-6520-a-quota-fails-every-repeat.md) | Under a quota, a buffer answered every repeat of a 270 MiB frame with 500, and the frame was lost | Mended |
-| [6521](bug-6521-a-frame-took-its-programs-room.md) | A program that reserves scratch room failed on every attempt, since its frame waited on that disk | Mended |
+| [6520](bugs/bug-6520-a-quota-fails-every-repeat.md) | Under a quota, a buffer answered every repeat of a 270 MiB frame with 500, and the frame was lost | Mended |
+| [6521](bugs/bug-6521-a-frame-took-its-programs-room.md) | A program that reserves scratch room failed on every attempt, since its frame waited on that disk | Mended |
 
 Both came from a saving of memory that trusted a full disk to look full.
 

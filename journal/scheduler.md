@@ -15,13 +15,13 @@ A Step looks at the frames that have changed, and ten times a second at those un
 
 | To reach | Aim | Now |
 |---|---|---|
-| Recovery with a tenth to spare, and hot streams | always | With frames of 50 MB on 4 and 8 stores, and [of 4 MB](bug-1200-small-frames-hide-a-full-network.md) on 8. That entry also has 16 and 32 |
+| Recovery with a tenth to spare, and hot streams | always | With frames of 50 MB on 4 and 8 stores, and [of 4 MB](bugs/bug-1200-small-frames-hide-a-full-network.md) on 8. That entry also has 16 and 32 |
 | Disks; machines, for 240 dark seconds | 1.26; 1.9 | 1.55; 2.75, in the first round |
-| Frames finished under four times too many | 0.9 | **Next to none,** if the sender opens connections as it needs them ([bug 952](bug-952-too-many-frames.md)) |
-| Two outages in turn, with little to spare | passes; catch-up 1.2 | **Failed** on attempts ([bug 971](bug-971-a-needless-redo.md)); 2.55. That was on six cores, before trial 15 |
+| Frames finished under four times too many | 0.9 | **Next to none,** if the sender opens connections as it needs them ([bug 952](bugs/bug-952-too-many-frames.md)) |
+| Two outages in turn, with little to spare | passes; catch-up 1.2 | **Failed** on attempts ([bug 971](bugs/bug-971-a-needless-redo.md)); 2.55. That was on six cores, before trial 15 |
 | Lines of `custody` and `link` | under 2,162 | **2,394** |
 
-[A wait that follows the sites' pace](bug-304-a-full-buffer-drains-late.md#a-wait-that-follows-the-sites-pace) has since mended bugs 301 and 304. [The second round](#a-second-round) has the latest plays.
+[A wait that follows the sites' pace](bugs/bug-304-a-full-buffer-drains-late.md#a-wait-that-follows-the-sites-pace) has since mended bugs 301 and 304. [The second round](#a-second-round) has the latest plays.
 
 ## Where the first round ended
 

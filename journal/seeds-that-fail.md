@@ -41,9 +41,9 @@ At `8007f79` we played the 2,400 seeds from 4,200,000, on the cores that CI left
 
 | Seed | What happens |
 |---|---|
-| 4200181 | **Failed.** A pack of results has no copy after one store at each site lost data. It is [bug 929](bug-929-a-pack-lost-at-both-sites.md), and is kept as an expected failure |
-| 4200542, 4201825 | A restore is refused for good, which is what is left of [bug 867](bug-867-backups-lost-with-the-ledger.md) |
-| 4200663 | A restore is refused though nothing was lost, which is [bug 865](bug-865-a-keeper-that-never-ran.md) |
+| 4200181 | **Failed.** A pack of results has no copy after one store at each site lost data. It is [bug 929](bugs/bug-929-a-pack-lost-at-both-sites.md), and is kept as an expected failure |
+| 4200542, 4201825 | A restore is refused for good, which is what is left of [bug 867](bugs/bug-867-backups-lost-with-the-ledger.md) |
+| 4200663 | A restore is refused though nothing was lost, which is [bug 865](bugs/bug-865-a-keeper-that-never-ran.md) |
 
 ## The search at 74b17363
 
@@ -51,10 +51,10 @@ We played the 4,000 seeds from 31,000,000, in batches of 200 that were in turn o
 
 | Seeds | What happens |
 |---|---|
-| 31000775, 31002329, 31002363, 31002375 | **Failed.** A buffer let go of a frame that only one site had. It is [bug 3861](bug-3861-a-buffer-counted-a-corrupt-copy.md) |
+| 31000775, 31002329, 31002363, 31002375 | **Failed.** A buffer let go of a frame that only one site had. It is [bug 3861](bugs/bug-3861-a-buffer-counted-a-corrupt-copy.md) |
 | 31000204 | The judge's fault. A store dropped one of two copies of a parity on its own disks, after a hung disk had returned. The judge allowed that only for frames |
 | 31003197 | The judge's fault. An output was on two stores when their site was destroyed, and its result was first seen after two more wipes. The judge remembered only the last |
-| 31000859 | A restore is refused, which is [bug 867](bug-867-backups-lost-with-the-ledger.md) |
+| 31000859 | A restore is refused, which is [bug 867](bugs/bug-867-backups-lost-with-the-ledger.md) |
 
 The judge's two faults were read from the plays' traces. Both seeds pass with the mended judge, which proves little, since that shifts their timing too.
 
@@ -64,5 +64,5 @@ We played the 1,800 seeds from 32,000,000, in the same way.
 
 | Seed | What happens |
 |---|---|
-| 32001223 | **Failed.** A result came 64 s after its frame's close. The links carried 1.5 times the data rate, and had a backlog from two cuts. The frame was at a store after 15 s, and waited for its turn while results came seconds apart. We count it as [bug 3061](bug-3061-late-results-on-slow-machines.md), and did not trace it further |
-| 32000873 | A restore is refused, which is [bug 867](bug-867-backups-lost-with-the-ledger.md) |
+| 32001223 | **Failed.** A result came 64 s after its frame's close. The links carried 1.5 times the data rate, and had a backlog from two cuts. The frame was at a store after 15 s, and waited for its turn while results came seconds apart. We count it as [bug 3061](bugs/bug-3061-late-results-on-slow-machines.md), and did not trace it further |
+| 32000873 | A restore is refused, which is [bug 867](bugs/bug-867-backups-lost-with-the-ledger.md) |

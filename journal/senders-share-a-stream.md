@@ -7,7 +7,7 @@ Nor could a stream be larger than one buffer.
 
 ## The rule
 
-[internal/pacing](../internal/pacing/pacing.go) has it, and the simulation's detector calls the same code. Python and C++ have copies, and [one suite](../python/tests/test_sharing.py) plays them all.
+[internal/pacing](../internal/flow/pacing/pacing.go) has it, and the simulation's detector calls the same code. Python and C++ have copies, and [one suite](../python/tests/test_sharing.py) plays them all.
 [The readout's page](../docs/readout.md#slow-buffers-and-large-streams) states it for users.
 
 A sender times each frame from its offer until a second machine has it. That one figure covers the card in both directions, the disk and the processors. A late frame's time, divided by the bytes that the buffer had to move for it, is the buffer's speed.

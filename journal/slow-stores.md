@@ -48,6 +48,6 @@ Sites of over 50 stores also report less often while nothing begins or ends. Tha
 ## Repair over a very slow path
 
 [The last check](the-last-check.md) saw repair nearly stall through a proxy of 80 kB/s. A drill shows the same with `slow_link` at 40 kB/s on both sources: about 10 kB/s of frames arrive.
-Fetches fail with "the transfer stalled", or cannot connect in time, and are begun again at another store. The path's queue is seconds long, so this is [bug 3126](bug-3126-a-round-trip-of-seconds.md).
+Fetches fail with "the transfer stalled", or cannot connect in time, and are begun again at another store. The path's queue is seconds long, so this is [bug 3126](bugs/bug-3126-a-round-trip-of-seconds.md).
 
 **A wrong guess** was that too many connections shared the path, so that none finished a TLS record in five seconds. Allowing a connection for each 16 KiB/s of a source's rate changed neither play, and was not kept.

@@ -36,7 +36,7 @@ We played the first 24 s of that scenario, with its burst and its dead store, th
 | Median added wait, s | 2.1, 2.6, 14.5 | 1.1, 1.1, 1.1 |
 
 The worst play before failed. Its host withheld a quarter of the processors' time, and the old detector gave up on 23,072 frames.
-In it, 57 frames were called lost and then turned up ([bug 1480](bug-1480-lost-frames-that-turned-up.md)). That is what happens when abandoned requests are read late.
+In it, 57 frames were called lost and then turned up ([bug 1480](bugs/bug-1480-lost-frames-that-turned-up.md)). That is what happens when abandoned requests are read late.
 
 That is far from the 2 ms that 10,000 frames a second need. At that rate, an earlier build filled the machine while it took in about 6,000 frames a second, and made next to no results.
 No single cost is large any more. A keeper hears of each frame about ten times, and all six do so. A store still serves four calls for each result, and each copy has its own goroutines.

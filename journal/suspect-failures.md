@@ -1,7 +1,7 @@
 # A failure can be suspect
 
-**The problem.** A program that breaks on new frames looks like a run that ends in bad frames ([887](bug-887-a-broken-program-fails-its-frames.md)), and a site whose
-machines cannot process a frame looks like a bad frame ([886](bug-886-one-site-fails-sound-frames.md)). A result is due either way, so sound frames were committed as plain failures, and `wait` exited 0.
+**The problem.** A program that breaks on new frames looks like a run that ends in bad frames ([887](bugs/bug-887-a-broken-program-fails-its-frames.md)), and a site whose
+machines cannot process a frame looks like a bad frame ([886](bugs/bug-886-one-site-fails-sound-frames.md)). A result is due either way, so sound frames were committed as plain failures, and `wait` exited 0.
 
 **The decision.** The failure is committed in time and marked. What becomes of it is worked out from the pass's redos, so no result changes and no pack is rewritten.
 The mark is one optional column of a pack, and a third set in its summary, so counting suspects reads no pack.

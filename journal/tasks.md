@@ -5,7 +5,7 @@ A program saw one frame of one stream, but a particle crosses many. With real hi
 A run's calibration was a shell pipeline. Both need a task of many inputs, and neither should need a second kind of lease or commit.
 
 ## What was built
-A pass has three more keys, and [one package](../internal/task) turns them into sets of numbers. The dispatcher still sees series of numbers that are due, claimed and done.
+A pass has three more keys, and [one package](../internal/model/task) turns them into sets of numbers. The dispatcher still sees series of numbers that are due, claimed and done.
 All that it has learnt is that a lease can carry a *scope*. The options that lost below were reasoned about, and not built.
 
 | Question | Chosen | Rejected |

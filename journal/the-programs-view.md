@@ -2,7 +2,7 @@
 
 **This design is gone:** see [declared directories](declared-directories.md).
 
-It replaces [the mirror](bug-1080-links-are-not-files.md).
+It replaces [the mirror](bugs/bug-1080-links-are-not-files.md).
 
 ## The problem
 
@@ -26,10 +26,10 @@ No view serves two processes. There are three, and a process gets the first that
 **The copy defines what a write means.** One that is reached by relative steps from the first working directory is the process's own. Any other is real, and lasts.
 An overlay goes by where a write lands, and so would lose one into `dir` by an absolute path, and share one through `..`. It also refuses to rename a directory, and to change what an unmapped user or group owns.
 The tracer stops the process before any of these. The task is repeated with the second view, which that program then keeps for ten minutes, or a hundred times as long as the process had run.
-A `dir` that cannot be copied is [an overlay within that copy](bug-3503-a-large-dir-lost-its-overlay.md).
+A `dir` that cannot be copied is [an overlay within that copy](bugs/bug-3503-a-large-dir-lost-its-overlay.md).
 
 So the tracer follows how each directory was reached, be it as a working directory or by a descriptor. That is kept for each directory, and not for each process. If it was reached in both ways, the copy decides.
-A shell turns `cd ..` into an absolute path, so any write outside `dir` and scratch is in doubt too ([bug 3509](bug-3509-a-program-was-killed-holding-a-lock.md)).
+A shell turns `cd ..` into an absolute path, so any write outside `dir` and scratch is in doubt too ([bug 3509](bugs/bug-3509-a-program-was-killed-holding-a-lock.md)).
 A process that calls a local daemon works in scratch, as it did with the mirror: `docker -v $PWD` would see no overlay. So does one that renames a file into `$TMPDIR` or to its output, which an overlay refuses.
 
 ## Options
@@ -50,7 +50,7 @@ The scripts of 2101, 2106, 2110, 2114, 2116, 2316, 2318, 2322, 2323, 2331 and 25
 **A wrong guess.** We took an overlay at the real path to be exact for reading. But it has a device number of its own, and git stops looking for its repository at such an edge: `git describe` failed in 4 of 4 tasks. The worker now sets `GIT_DISCOVERY_ACROSS_FILESYSTEM`.
 
 **Another.** At first only a write's own path was asked whether it was absolute. A review found that `cd /abs/dir/results; echo >x` was then lost in silence. So were `cp x /abs/dir/results/` and `tar -C`, which open the directory and write relative to that.
-A process that could not be traced got an overlay too, and lost all such writes ([bug 3185](bug-3185-an-overlay-lost-a-lasting-write.md)).
+A process that could not be traced got an overlay too, and lost all such writes ([bug 3185](bugs/bug-3185-an-overlay-lost-a-lasting-write.md)).
 
 **A third.** We left a file's bytes uncopied if a call was about to remove or empty it. But such a call can fail, as in `rmdir *`, and the program then read zeros. A trial of 48 more shell lines in each view found that.
 
@@ -80,5 +80,5 @@ The other roles took 5 to 16% less in the second plays too, so this shows no mor
 
 ## What it leaves
 
-- **Bug 3403** is the rest of [bug 3184](bug-3184-a-copy-had-another-time-of-change.md).
+- **Bug 3403** is the rest of [bug 3184](bugs/bug-3184-a-copy-had-another-time-of-change.md).
 - **Bug 1080** remains for a process that cannot be traced.

@@ -29,7 +29,7 @@ hashed and written as it comes.
 
 This is the detail behind [docs/wire.md](../docs/wire.md).
 
-Their fields are in [protocol.go](../internal/protocol/protocol.go) and [leases.go](../internal/protocol/leases.go). Frequent structs are CBOR
+Their fields are in [protocol.go](../internal/transport/protocol/protocol.go) and [leases.go](../internal/transport/protocol/leases.go). Frequent structs are CBOR
 arrays, in the order of their fields; the others are maps by field name.
 
 A **set of frames** is a CBOR byte string of pairs of unsigned varints: the gap before a range, then its length. `00 05 02 01` is 0-4 and 7.
@@ -42,11 +42,11 @@ vouch that the name was new, whose bit 1 says that it knew the name to be used (
 |---|---|
 | `GET /bulk/copy?copy=C&offset=N&rank=R` | C is a copy in base64url, of which the key and the sum count; a zero sum asks for whichever bytes are served. The answer describes them in `Butterfly-Copy`, and its body is the bytes from N on. R is the number of the copy's [rank](../docs/links.md#the-order) |
 | `GET /bulk/pieces` | A store opens a connection for pieces to a buffer or a store. After the answer's 200, it sends a CBOR `[key, sum, offset, length, rank]` whenever it wants a piece. The source answers each in turn with a header (the copy, or a problem) and the bytes. Requests and headers follow their length in two bytes |
-| `GET /bulk/orders` | A buffer keeps one such connection to each store. It sends numbered [orders](../internal/protocol/orders.go), each a `take` or the cancelling of one. The store answers each when it is done, and meanwhile says once a second whether it is busy. The framing is that of pieces |
+| `GET /bulk/orders` | A buffer keeps one such connection to each store. It sends numbered [orders](../internal/transport/protocol/orders.go), each a `take` or the cancelling of one. The store answers each when it is done, and meanwhile says once a second whether it is busy. The framing is that of pieces |
 | `PUT /bulk/copy?copy=C` | The body is a pack of results, a file, or an output that a redo has restored. 200 means verified and durable. At `/bulk/copy/within-share`, a new file gets 409 if files fill `file_share` |
 | `GET` and `PUT /bulk/leased?copy=C&permit=P` | The same for a worker, which may not use the other two: an input of its lease, and its output. 401 asks for a newer permit, 403 means that it does not allow this, and 409 that the lease has sent another output |
 
-A **permit** is base64url of: the issuer's ID and its uptime in nanoseconds, as eight big-endian bytes each; the [permit](../internal/permit/permit.go) in CBOR; and an HMAC-SHA256 of all that.
+A **permit** is base64url of: the issuer's ID and its uptime in nanoseconds, as eight big-endian bytes each; the [permit](../internal/transport/permit/permit.go) in CBOR; and an HMAC-SHA256 of all that.
 A keeper sends `[ID, key, uptime]` with each `watch` to the stores of its site.
 
 An **inventory** is read with `watch`: the keeper sends the boot and the version that it has, and the node answers, within a second, with every
@@ -55,7 +55,7 @@ Answers to `watch` and `recall`, and the records in a `note`, are cut into pages
 both ways, and `take`, `recall` and `read-run` are refused between nodes of different ones ([operations](../docs/operations.md#wipe-the-cluster)).
 A frame that a buffer took before a keeper vouched for its disk is asked for under none. Each answer to `watch` also lists the frames whose copies the node keeps and cannot read.
 
-A **worker** makes two calls, both in [leases.go](../internal/protocol/leases.go). `poll` says all that it holds, at least once a second, and is answered with what to
+A **worker** makes two calls, both in [leases.go](../internal/transport/protocol/leases.go). `poll` says all that it holds, at least once a second, and is answered with what to
 start, what to drop, and the permits that it has asked to have renewed; any poll or answer may be lost. `weigh` asks another keeper how many slots it has. [programs.md](../docs/programs.md) has the protocol between a worker and its program.
 
 ## What a keeper's statuses mean, request by request

@@ -35,7 +35,7 @@ But a copy wants its whole size, which is 0.6 s of its rate. So no store ever be
 The simulation hides this, since a read there is slow only on a machine that is really full. We first blamed the window, as [the last time](three-tenths-of-the-rate.md#a-wrong-guess-the-window), because it stood at just 0.6 s of the rate. It always does.
 Tripling the spare part too let a buffer reach 100% in `TestLargeOutputsCostNoFrameOnMachinesWithLittleToSpare`, against 80% before and 62% now.
 
-**Every full window gets a trial.** [Bug 303's stretch](bug-303-the-window-starves-itself.md) waited for the rate to fall short of its best, and the sum over many stores is too smooth for that.
+**Every full window gets a trial.** [Bug 303's stretch](bugs/bug-303-the-window-starves-itself.md) waited for the rate to fall short of its best, and the sum over many stores is too smooth for that.
 The trial is now a doubling, and the smoother the rate, the smaller the gain that wins it. In the model with one quick source, use went from 0.87 to 0.94.
 On the testbed it chose 1.8 horizons. We did not play it apart from the first mend, so it may gain nothing there.
 
@@ -69,7 +69,7 @@ Plain TCP was measured while the nodes started, and Butterfly later got 300 MB/s
 **We had assumed that a host gives the same at any size.** It does not. We did not find out whether the hosts shared machines, or whether tunnels to 255 peers cost more. There were four causes, which we cannot weigh against each other:
 
 1. **Five buffers' hosts had next to no idle time,** with 12 to 60% of it stolen. They had 403 of the 422. One sent 105 MB/s on average, where its streams make 150, so no scheduler could have saved all its frames.
-2. **The other four sent 163 to 229 MB/s,** which is enough if each frame leaves only once. We infer [bug 1440](bug-1440-busy-sites-bar-a-split.md), since no record says whether their frames were split.
+2. **The other four sent 163 to 229 MB/s,** which is enough if each frame leaves only once. We infer [bug 1440](bugs/bug-1440-busy-sites-bar-a-split.md), since no record says whether their frames were split.
 3. **The window collapsed at least four times.** A site's rate fell by half for about six seconds: Ridgeway's from 32 s and 120 s, and Corbel's from 113 s and 147 s. It looks just like the end of a stretch.
    The next trial then fails, since machines that are the limit cannot beat their best rate, and a rest follows.
    A stretch is now halved and not ended, and that is undone if the rate falls by a tenth. In the model, the worst two seconds went from 0.63 of the sources' speed to 0.90. The testbed has not tried it.

@@ -99,7 +99,7 @@ They were played on two cores, to find a regression early, and found none. Of 45
 | Cases | Why they could not be set up |
 |---|---|
 | Six, of bugs 106, 109, 110 and 111 | Our mistake: we rehearsed the part `access` on the same two cores, and their nodes did not answer within a minute. That rehearsal (`d78b3f2`, seed 1120001) was stopped after five minutes with no verdict. `reader-limits` had held in its 356 cases |
-| Two of bug 205 | A step of each is rightly refused. [Copies with the same demands held](bug-205-a-partial-calibration-is-called-whole.md) |
+| Two of bug 205 | A step of each is rightly refused. [Copies with the same demands held](bugs/bug-205-a-partial-calibration-is-called-whole.md) |
 | One of bug 208 | `gfal-copy` did not end within 150 s, on cores that CI was using too. Played again with its progress printed, it copied all 120 files in under 50 s. We infer that it was starved |
 
 ## The runs at `8007f79`
@@ -116,7 +116,7 @@ All were played on one machine of 32 cores, at load averages of up to 654. The r
 | The review's case for the open bug 503 | `886f618` | | 1 case | **Failed:** the result took 124 s, with a `deadline` of 60 s |
 
 In all five cases `gaps` was asked at a site that was cut off. It printed no gap, said that no keeper could confirm its answer, and exited 3. The rule demands 0 if no gap is printed.
-Exit 3 is what [the commands](../docs/commands.md) promise there since [bug 207](bug-207-keeper-behind.md), and what `cut-off-commands` demands. We hold the rule to be wrong, but did not change it or play again, so neither play is a pass.
+Exit 3 is what [the commands](../docs/commands.md) promise there since [bug 207](bugs/bug-207-keeper-behind.md), and what `cut-off-commands` demands. We hold the rule to be wrong, but did not change it or play again, so neither play is a pass.
 The case of bug 403 waits for a long gap to be recorded as lost, but its lone frame beyond the gap is now taken for a stray. It could not be set up in earlier plays either.
 
 They were played by a checker who wrote none of the code.
@@ -125,9 +125,9 @@ A play of `9d83854` with the same seed was stopped by hand after three minutes, 
 **The rule `gaps`.** Each play of the recorded check of the commands had a cut in which the cut-off site knew of no gap in a run. `gaps` then exits 3 for its doubt, as it has since `6da274d`.
 Both records were read again: every other exit 3 printed a gap, and no exit 0 did. The rule would be right if it allowed exit 3 with that warning, and only at a site that is cut off.
 
-**The mend of [bug 927](bug-927-a-cancelled-pass-hid-a-mark.md)** was attacked on real processes. It held with restarted keepers, at both sites, for a discarded pass and for a redo of a redo. The cure that it advises works, and a sound calibration's run can still be deleted.
-A redo and a deletion that were sent within 80 ms of each other were both taken at the fifteenth try, and the purge took the mark away. That is what is left of [bug 896](bug-896-restore-in-a-grace-loses-its-mark.md). With 1.5 s between them, the redo was refused in all 25 tries.
-In three plays of three, `reprocess` said of a redo with a new file that it was stalled, since no store had the file. One was awaited, and completed unaided. We infer that the keeper had not yet heard of the copies. That is [bug 930](bug-930-a-new-pass-says-stalled.md).
+**The mend of [bug 927](bugs/bug-927-a-cancelled-pass-hid-a-mark.md)** was attacked on real processes. It held with restarted keepers, at both sites, for a discarded pass and for a redo of a redo. The cure that it advises works, and a sound calibration's run can still be deleted.
+A redo and a deletion that were sent within 80 ms of each other were both taken at the fifteenth try, and the purge took the mark away. That is what is left of [bug 896](bugs/bug-896-restore-in-a-grace-loses-its-mark.md). With 1.5 s between them, the redo was refused in all 25 tries.
+In three plays of three, `reprocess` said of a redo with a new file that it was stalled, since no store had the file. One was awaited, and completed unaided. We infer that the keeper had not yet heard of the copies. That is [bug 930](bugs/bug-930-a-new-pass-says-stalled.md).
 
 ## The part `strangers`
 
@@ -158,7 +158,7 @@ A catalog's median time had risen from 0.03 s to 0.6 s. A `verify` of 1,564 that
 
 The review's cases were played at later commits. That of bug 106 gave up after 150 s of waiting for a repair that it slows on purpose. It was played twice more with its status printed, to trace that.
 Both times the repair ended within 90 s, and the case held. We infer that the first was slower on the busy machine, but its status was not kept.
-That of bug 403 cannot be set up as it is written, as at `33641c2`. That of bug 503 fails as [it did before](bug-503-a-deadly-frame-is-late.md), though its deaths stand for only a minute each.
+That of bug 403 cannot be set up as it is written, as at `33641c2`. That of bug 503 fails as [it did before](bugs/bug-503-a-deadly-frame-is-late.md), though its deaths stand for only a minute each.
 
 ## The runs from `09b0664` to `33641c2`
 
@@ -232,7 +232,7 @@ The machine had no idle time, and load averages of 200 to 1,300. The seed was 48
 
 - **`late-opening`.** The act was so slow that it opened its run 30 s after the first frame. The prompt pass rightly waits only 20 s there.
 - **`redone-outputs`.** The act sent its frames 10 to 15 s into a cut, when both buffers' other frames were already only `held`. Three went with the destroyed site, and got loss records. The record does not have their own state, so that they were held too is inferred.
-- **`ledger-restore`** owes nothing to the machine. A site's keepers and the ledger were destroyed from 40 s after that site's stores had been emptied. The frames had been repaired, but a full backup was made only once a minute. So `ledger recover` refused. That part of [bug 867](bug-867-backups-lost-with-the-ledger.md) has been mended since.
+- **`ledger-restore`** owes nothing to the machine. A site's keepers and the ledger were destroyed from 40 s after that site's stores had been emptied. The frames had been repaired, but a full backup was made only once a minute. So `ledger recover` refused. That part of [bug 867](bugs/bug-867-backups-lost-with-the-ledger.md) has been mended since.
 
 `mistakes`, `passes`, `access`, `overlaps`, `links`, `users` and `tasks` were not played to any verdict.
 
@@ -269,7 +269,7 @@ The two cases of bug 509 got no result even once the missing machine ran. Two mo
 **An independent recorded check of the commands** played seeds 510371, 510372 with wrong clocks, and 510373, at `b4c11ad`: 8,172 frames and 21 acts. The last two held. The first broke two rules.
 
 - Ten files of `get --pass --dir` were not the committed outputs. Since bug 209, `get` fetches an output's replacement, and says so. A rule that allowed any announced replacement was tried, but a second reader found it less strict, so the play counts as failed.
-  Eight of those originals could be read again after a cut, so `replaced_in` went away, and a later `get` gave other bytes than the earlier one. That is [bug 804](bug-804-a-replacement-is-taken-back.md).
+  Eight of those originals could be read again after a cut, so `replaced_in` went away, and a later `get` gave other bytes than the earlier one. That is [bug 804](bugs/bug-804-a-replacement-is-taken-back.md).
 - Two `verify` commands were stopped after 150 s. They began as the readout was cut off, and a catalog's median time then rose from 0.03 s to 2 s at load averages of up to 700, and `verify` took as long after the last fault.
   We put that down to the machine. In a shorter play with only that fault, twice, every `verify` ended within 40 s. That does not make the first play a pass.
 
@@ -352,7 +352,7 @@ the audit has 48 readers, not 16; and a buffer's 500 counts as an offer that may
 During the first run, filesystems took 45 GB of memory. We estimate that 20 GB of that was the zeros of 330 empty XFS logs, so the images now have holes there. The heavy load is also limited to five minutes.
 
 Seen in passing, and not followed up: at a load average of 570, with no fault in force, keepers went back and forth within a second between "Buffers are filling up" and "The readout has room". No frame was refused.
-In run 8, eight more frames that were already saved, on a buffer and the failed store, were also listed as missing and `unknown` until the restart. The change for C6 does not excuse those, so the act may fail on them again. [That answer was true](bug-708-four-cases-never-traced.md).
+In run 8, eight more frames that were already saved, on a buffer and the failed store, were also listed as missing and `unknown` until the restart. The change for C6 does not excuse those, so the act may fail on them again. [That answer was true](bugs/bug-708-four-cases-never-traced.md).
 In `relay`, in runs 8 and 10, some frames that were never sent stayed `unknown` for up to 40 s before they got their loss records. That was not followed up either.
 
 ### Planted bugs

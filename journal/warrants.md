@@ -2,7 +2,7 @@
 
 ## The problem
 
-A keeper's key can write any record of a run, and stores acted on it: [3161](bug-3161-forged-purge.md) and [3162](bug-3162-forged-eviction.md).
+A keeper's key can write any record of a run, and stores acted on it: [3161](bugs/bug-3161-forged-purge.md) and [3162](bugs/bug-3162-forged-eviction.md).
 `run delete` and HTTP's `DELETE` had to go on needing only the token, and eviction must run with no admin at all.
 
 ## A purge rests on an admin's signature
@@ -41,4 +41,4 @@ Reading the manifest was rejected, since that may need a tape, and says nothing 
 | Drop a parity | A store at each site, or one to which its archive has confirmed the frame. A draining store leaves any other parity to a neighbour |
 | Discard or decide outputs, replace the ledger's backups | Nothing |
 
-The last row, and the word that the other site has evicted a frame, are open [bug 3421](bug-3421-keepers-key-removes-outputs.md).
+The last row, and the word that the other site has evicted a frame, are open [bug 3421](bugs/bug-3421-keepers-key-removes-outputs.md).

@@ -23,7 +23,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/halcyon-daq/butterfly/internal/preempt"
+	"github.com/halcyon-daq/butterfly/internal/model/preempt"
 )
 
 // A Frame is one task: a frame in Data, or else the Inputs of a group of streams over a span of frames.

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/vbauerster/mpb/v8/decor"
 
-	"github.com/halcyon-daq/butterfly/internal/bytesize"
-	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/base/bytesize"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
 	"github.com/halcyon-daq/butterfly/lab/bench"
 	"github.com/halcyon-daq/butterfly/lab/bench/floor"
 )

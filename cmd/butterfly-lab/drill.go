@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/halcyon-daq/butterfly/internal/bytesize"
-	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/base/bytesize"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
 	"github.com/halcyon-daq/butterfly/lab/drill"
 	"github.com/halcyon-daq/butterfly/lab/drill/judge"
 	"github.com/halcyon-daq/butterfly/lab/drill/report"

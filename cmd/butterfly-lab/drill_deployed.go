@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig"
 	"github.com/halcyon-daq/butterfly/lab/drill/witness"

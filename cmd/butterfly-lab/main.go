@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
 )
 
 var root = &cobra.Command{

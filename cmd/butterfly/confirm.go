@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
 )
 
 // interactive reports whether there is a person to ask.

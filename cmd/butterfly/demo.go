@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/halcyon-daq/butterfly/internal/cli"
-	"github.com/halcyon-daq/butterfly/internal/demo"
-	"github.com/halcyon-daq/butterfly/internal/preempt"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
+	"github.com/halcyon-daq/butterfly/internal/command/demo"
+	"github.com/halcyon-daq/butterfly/internal/model/preempt"
 	"github.com/halcyon-daq/butterfly/program"
 )
 

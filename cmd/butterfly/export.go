@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/audit"
-	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/command/audit"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
 )
 
 func init() {

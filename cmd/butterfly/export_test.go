@@ -9,7 +9,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
-	"github.com/halcyon-daq/butterfly/internal/audit"
+	"github.com/halcyon-daq/butterfly/internal/command/audit"
 )
 
 func TestExportReplacesOnlyAManifest(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // An opening is a frame or an output that has been asked for, and whose bytes have yet to be read.

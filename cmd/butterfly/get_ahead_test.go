@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 func TestSmallFramesAreAskedForAheadAndWrittenInOrder(t *testing.T) {

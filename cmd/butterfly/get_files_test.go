@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // taskGetter gives a function that fetches a task which has the given empty files, and lists what is then on disk.

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
 )
 
 // printNewest lists the files that the cluster chooses for a pass.

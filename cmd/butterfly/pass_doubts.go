@@ -4,7 +4,7 @@ import (
 	"io"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
 )
 
 // printDoubts says what the cluster cannot check of a pass.

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
 )
 
 func init() {
@@ -26,7 +26,7 @@ so that other results come before it. A cursor of another run or pass is refused
 	}
 	pass := cmd.Flags().String("pass", client.Prompt, "the pass")
 	// This shows results as they come; there is no gain to measure. It is off because the command then waits for the pass. Turn it on to feed a
-	// program during a run. See journal/bug-209-incomplete-outputs-pass-for-whole.md for its exit status.
+	// program during a run. See journal/bugs/bug-209-incomplete-outputs-pass-for-whole.md for its exit status.
 	follow := cmd.Flags().BoolP("follow", "f", false, "go on until the pass is complete; exit 3 if it is cancelled, or a result is incomplete")
 	after := cmd.Flags().String("after", "", "resume behind the result with this `cursor`")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {

@@ -8,42 +8,42 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/internal/buffer"
-	"github.com/halcyon-daq/butterfly/internal/cli"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/node/wakeups"
 	"github.com/halcyon-daq/butterfly/internal/store"
-	"github.com/halcyon-daq/butterfly/internal/thrift"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // The ledger and the worker have flags or subcommands of their own, and so have their own files.
 func init() {
 	addRole(cluster.Buffer, "Run a readout node, which takes frames from the detector", runBuffer)
 	addRole(cluster.Store, "Run a storage machine of a site", runStore)
-	addRole(cluster.Keeper, "Run a site's public interface, catalog, repair and leases", thrifty(keeper.Run))
+	addRole(cluster.Keeper, "Run a site's public interface, catalog, repair and leases", withFewWakeups(keeper.Run))
 }
 
-// thrifty is for the roles that move no frames.
-func thrifty(run func(context.Context, *node.Node) error) func(context.Context, *node.Node) error {
+// withFewWakeups is for the roles that move no frames.
+func withFewWakeups(run func(context.Context, *node.Node) error) func(context.Context, *node.Node) error {
 	return func(ctx context.Context, n *node.Node) error {
 		var saving sync.WaitGroup
 		defer saving.Wait()
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
-		saving.Go(func() { thrift.Run(ctx) })
+		saving.Go(func() { wakeups.Run(ctx) })
 		return run(ctx, n)
 	}
 }
 
 func runBuffer(ctx context.Context, n *node.Node) error {
-	thrift.SetSlack()
+	wakeups.SetSlack()
 	return buffer.Run(ctx, n)
 }
 
 // runStore makes sure of a store's location before the store claims its disks for it.
 func runStore(ctx context.Context, n *node.Node) error {
-	thrift.SetSlack()
+	wakeups.SetSlack()
 	// Until the store listens, no keeper can hand it a map.
 	waiting, placed := context.WithCancel(ctx)
 	defer placed()

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cli"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 const aboutRuns = `RUNS is a number, or several as in 3-7,12. The numbers that you write must be runs.

@@ -18,11 +18,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/bytesize"
-	"github.com/halcyon-daq/butterfly/internal/cli"
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/pacing"
+	"github.com/halcyon-daq/butterfly/internal/base/bytesize"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
+	"github.com/halcyon-daq/butterfly/internal/flow/pacing"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // sendWindow is how many frames are on their way at once, beside those that are uploading to a slow buffer.
@@ -70,7 +70,7 @@ Sending the same bytes again is harmless, so after an interruption run the same 
 	wait := cmd.Flags().Duration("wait", 30*time.Second, "how long a frame may wait for room before it is recorded as lost")
 	// This sends frames of any size through a pipe, and never a part of one; there is no gain to measure. It is off because the writer must put a
 	// length before each. Turn it on whenever the writer can.
-	// journal/bug-110-part-of-a-frame.md is about parts of frames, but not about this switch.
+	// journal/bugs/bug-110-part-of-a-frame.md is about parts of frames, but not about this switch.
 	records := cmd.Flags().Bool("records", false, "read length-prefixed records from standard input")
 	follow := cmd.Flags().String("follow", "", "send the files in this `directory`, and each new one")
 	cmd.MarkFlagsMutuallyExclusive("records", "follow", "frame-size")

@@ -14,7 +14,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 )
 
 // followEvery is how often a directory is listed. Listing also works on network filesystems, where notifications do

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/statefile"
+	"github.com/halcyon-daq/butterfly/internal/base/statefile"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A numbering gives files their frames' numbers as they come. Each is synced to its file, as a line with the number

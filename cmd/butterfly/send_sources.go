@@ -11,7 +11,7 @@ import (
 	"iter"
 	"os"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A numbered is a frame that is to be sent.

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
 )
 
 func TestRecordsThatAreCutShortAreNotSent(t *testing.T) {

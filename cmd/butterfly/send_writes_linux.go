@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
 )
 
 // A writeWatch hears how this machine's processes make a directory's files. A listing cannot tell a rename from a write.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/halcyon-daq/butterfly/internal/version"
+	"github.com/halcyon-daq/butterfly/internal/base/version"
 )
 
 func init() {

@@ -1,4 +1,4 @@
-// Measures how fast a buffer brings frames to a second machine. The rule is that of internal/pacing.
+// Measures how fast a buffer brings frames to a second machine. The rule is that of internal/flow/pacing.
 #pragma once
 
 #include <algorithm>

@@ -7,9 +7,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 var errNoRoom = errors.New("the buffer is full of frames that no site has been able to take")

@@ -21,19 +21,19 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/sched"
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/disk"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/leisure"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 	"github.com/halcyon-daq/butterfly/internal/node"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/storage"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/storage/disk"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 const (
@@ -55,8 +55,8 @@ type buffer struct {
 	wake     chan struct{} // custody has heard something
 	saved    chan struct{} // unkept has grown
 	turns    turns
-	refusals leisure.Turnstile
-	sending  leisure.Gate
+	refusals sched.Turnstile
+	sending  sched.Gate
 
 	// recalled is closed once a keeper has said what became of earlier frames, or has had its chance.
 	recalled chan struct{}
@@ -107,7 +107,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	b := &buffer{
 		Node: n, storage: h, custody: custody.New(n.Config.Now(), n.Self),
 		turns: make(turns, maxTurns), wake: make(chan struct{}, 1), recalled: make(chan struct{}),
-		refusals: leisure.NewTurnstile(refusalBatch), sending: leisure.NewGate(),
+		refusals: sched.NewTurnstile(refusalBatch), sending: sched.NewGate(),
 		orders: map[*cluster.Node]*orderConn{}, followed: map[*cluster.Node]context.CancelFunc{},
 		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{}, takings: takings{},
 	}

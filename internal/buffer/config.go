@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // takeUp has the buffer follow a new map of the cluster.

@@ -6,10 +6,10 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/disk"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 	"github.com/halcyon-daq/butterfly/internal/storage"
+	"github.com/halcyon-daq/butterfly/internal/storage/disk"
 )
 
 // Bug 1421. A frame is kept anew if the stores' copies were destroyed, or their run was deleted.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // outageAfter is how long frames may come while no store takes one, before that is an outage. Senders count alike.

@@ -13,13 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/digest"
-	"github.com/halcyon-daq/butterfly/internal/disk"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
+	"github.com/halcyon-daq/butterfly/internal/storage/disk"
+	"github.com/halcyon-daq/butterfly/internal/transport/digest"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 const putFrame = "PUT /v1/runs/{run}/streams/{stream}/frames/{frame}"
@@ -30,7 +30,7 @@ type upload struct {
 	size int64 // -1 if the sender did not say
 	wait time.Duration
 	// spare=true leaves the buffer's room to live frames; the gain was not measured. It is off because a detector cannot send again. Turn it on
-	// for frames that are kept elsewhere, as a restore does. journal/bug-113-restore-crowds-out-live-frames.md is about restores.
+	// for frames that are kept elsewhere, as a restore does. journal/bugs/bug-113-restore-crowds-out-live-frames.md is about restores.
 	spare    bool // the sender can send it again at any time, so it gives way to the detector's frames and is never lost
 	closed   time.Time
 	doubt    frame.Origin // the flags of its origin
@@ -48,7 +48,7 @@ type upload struct {
 
 	// progress=true has the buffer say that it is working, so that the sender does not take it for stalled. It is off
 	// because some HTTP clients take the status 102 for the answer. Turn it on if yours does not.
-	// See journal/bug-897-a-silent-relay.md.
+	// See journal/bugs/bug-897-a-silent-relay.md.
 	reports bool
 	progress
 

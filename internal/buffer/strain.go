@@ -3,7 +3,7 @@ package buffer
 import (
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/strain"
+	"github.com/halcyon-daq/butterfly/internal/flow/queueing"
 )
 
 // noteWriting records that an upload has its room, and is being read and written until done is called.
@@ -13,15 +13,15 @@ func (b *buffer) noteWriting(u *upload) (done func()) {
 }
 
 // look describes the frames that are coming in, and those that have yet to go out.
-func (b *buffer) look() strain.Look {
+func (b *buffer) look() queueing.Look {
 	now := time.Now()
 	b.mu.Lock()
-	l := strain.Look{Queue: b.custody.Frames(), Oldest: b.custody.OldestUnplaced(now), Taken: b.taken}
+	l := queueing.Look{Queue: b.custody.Frames(), Oldest: b.custody.OldestUnplaced(now), Taken: b.taken}
 	b.mu.Unlock()
 	for u, began := range b.writing.Range {
 		if age := now.Sub(began.(time.Time)); age > l.Upload {
-			if l.Upload, l.WaitsFor = age, strain.Disk; u.(*upload).reading.Load() {
-				l.WaitsFor = strain.Source
+			if l.Upload, l.WaitsFor = age, queueing.Disk; u.(*upload).reading.Load() {
+				l.WaitsFor = queueing.Source
 			}
 		}
 	}

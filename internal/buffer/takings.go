@@ -3,7 +3,7 @@ package buffer
 import (
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // takings is the names that this process has taken: for each series, those taken once or more, twice or more, and so on.

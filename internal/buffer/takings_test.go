@@ -3,7 +3,7 @@ package buffer
 import (
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // Bug 115. Each taking of a name within one life needs an origin of its own.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // Large uploads take turns. If many share the disk they all end late, and

@@ -32,9 +32,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/archiving"
 	"github.com/halcyon-daq/butterfly/internal/keeper/backup"
 	"github.com/halcyon-daq/butterfly/internal/keeper/credit"
@@ -53,8 +52,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/tasks"
 	"github.com/halcyon-daq/butterfly/internal/keeper/upkeep"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 	"github.com/halcyon-daq/butterfly/internal/node"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // An Opener connects a keeper to the ledger.

@@ -3,7 +3,7 @@ package ledger
 import (
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // The choices that are made from a survey. Members are named by their index in it.

@@ -23,7 +23,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 )
 
 var rounds = flag.Int("rounds", 3, "how often members are damaged or killed, and in thousands how often a database is")

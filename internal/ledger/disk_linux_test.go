@@ -13,7 +13,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/namespace"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/volume"

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 )
 
 // errNamesake stops a member whose machine has been replaced. Two of one name take each other's places at their peers.

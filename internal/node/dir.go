@@ -12,10 +12,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/disk"
-	"github.com/halcyon-daq/butterfly/internal/statefile"
-	"github.com/halcyon-daq/butterfly/internal/version"
+	"github.com/halcyon-daq/butterfly/internal/base/statefile"
+	"github.com/halcyon-daq/butterfly/internal/base/version"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/storage/disk"
 )
 
 // ownerFile says whose a data directory is, and in which format.

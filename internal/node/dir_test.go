@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/statefile"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
+	"github.com/halcyon-daq/butterfly/internal/base/statefile"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 func claim(dir, clusterName, name string) (io.Closer, error) {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/storage/disk"
 )
 
 // tryDisk opens a store's first disk, and lets it go.
@@ -29,7 +29,7 @@ func tryDiskIn(config *cluster.Config, store cluster.Node) error {
 func TestADiskOfFormat1GetsNoOwnerFile(t *testing.T) {
 	for _, without := range []string{"nothing", "log"} {
 		dir := t.TempDir()
-		if err := errors.Join(os.CopyFS(dir, os.DirFS("../disk/testdata/format-1")), os.RemoveAll(filepath.Join(dir, without))); err != nil {
+		if err := errors.Join(os.CopyFS(dir, os.DirFS("../storage/disk/testdata/format-1")), os.RemoveAll(filepath.Join(dir, without))); err != nil {
 			t.Fatal(err)
 		}
 		if err := tryDisk(cluster.Node{Dir: dir}); !errors.Is(err, disk.ErrFormat) || claimed(dir) {

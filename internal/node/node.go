@@ -19,16 +19,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/halcyon-daq/butterfly/internal/auth"
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/clustermap"
-	"github.com/halcyon-daq/butterfly/internal/gossip"
-	"github.com/halcyon-daq/butterfly/internal/statefile"
-	"github.com/halcyon-daq/butterfly/internal/timing"
-	"github.com/halcyon-daq/butterfly/internal/version"
-	"github.com/halcyon-daq/butterfly/internal/wire"
-	"github.com/halcyon-daq/butterfly/internal/wire/tlsrecord"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/statefile"
+	"github.com/halcyon-daq/butterfly/internal/base/version"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/clustermap"
+	"github.com/halcyon-daq/butterfly/internal/model/timing"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
+	"github.com/halcyon-daq/butterfly/internal/transport/gossip"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire/tlsrecord"
 )
 
 // A Node is what a role is handed.

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/auth"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
-	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/command/local"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/storage/disk"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
 )
 
 func TestWhatEveryNodeServes(t *testing.T) {

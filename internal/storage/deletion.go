@@ -6,8 +6,8 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 // survey says which frames of a run the disks have, for a deletion to name.

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/storage/disk"
 )
 
 func exposeDisks(registry prometheus.Registerer, d *disk.Array) {

@@ -8,12 +8,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/auth"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
 )
 
 // Bug 115. The copies are from before disk format 3, and one is on a shelf while its run is deleted.

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"sync"
 
-	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // notices counts how often each buffer has said that it is about to stand in. It needs no disk, since keepers rely

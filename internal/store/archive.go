@@ -6,14 +6,14 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/halcyon-daq/butterfly/internal/bundle"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/disk"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/link"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/flow/link"
+	"github.com/halcyon-daq/butterfly/internal/model/bundle"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 	"github.com/halcyon-daq/butterfly/internal/storage"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/storage/disk"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // upload sends a bundle to the site's archive. Its frames are read as a client's are, behind all live work.

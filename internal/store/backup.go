@@ -9,9 +9,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // The names of notes. A backup is ledger/KEEPER/NUMBER, or if it has several parts ledger/KEEPER/NUMBER/SUM/PART/PARTS.

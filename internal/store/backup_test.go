@@ -10,13 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/command/local"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 	"github.com/halcyon-daq/butterfly/internal/node"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
 )
 
 // A bed is a real store, and a keeper's means to call it.
@@ -93,7 +93,7 @@ func TestABackupThatIsLargerThanOtherMessagesOutlastsARestart(t *testing.T) {
 
 // -large tries a backup of over 1 GiB on a real store; there is no gain to measure. It is off because it needs
 // several gigabytes of memory. Turn it on after a change to how backups are sent or kept.
-// See journal/bug-702-a-ledger-too-large-to-back-up.md.
+// See journal/bugs/bug-702-a-ledger-too-large-to-back-up.md.
 var large = flag.Bool("large", false, "run the tests that need several gigabytes of memory")
 
 // Bug 702.

@@ -5,9 +5,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/disk"
-	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/flow/link"
+	"github.com/halcyon-daq/butterfly/internal/storage/disk"
 )
 
 // A check is a read that nobody waits for: the scrubber's, or a witness's before a drop. It is a background read

@@ -4,8 +4,8 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // maxFiles is how many small files fill a store's share for them. Every keeper remembers each, however small it is.

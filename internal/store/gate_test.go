@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/flow/link"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A network moves 100 MiB a second, and serves its users in turn, as TCP does.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/flow/link"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A nearbyMeter measures the frames that move between a store and its own site: the prompt pass's reads, and extra

@@ -7,11 +7,11 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/stack"
-	"github.com/halcyon-daq/butterfly/internal/timing"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/sched"
+	"github.com/halcyon-daq/butterfly/internal/model/timing"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // maxOpenOrders is several times what a buffer has on order at a whole site.
@@ -65,7 +65,7 @@ func (s *store) serveOrders(ctx context.Context, buffer wire.Peer, receipts *pro
 }
 
 func (s *store) carryOut(ctx context.Context, buffer wire.Peer, order protocol.Order) protocol.Receipt {
-	stack.Grow()
+	sched.GrowStack()
 	if order.Take.From == buffer.Name {
 		s.receiver.setScarce(buffer, order.Take.Scarce)
 	}

@@ -8,14 +8,14 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/link"
-	"github.com/halcyon-daq/butterfly/internal/parity"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/flow/link"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/parity"
 	"github.com/halcyon-daq/butterfly/internal/storage"
 	"github.com/halcyon-daq/butterfly/internal/store/retention"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // admitParity refuses the parity of a deleted run. The purge would remove it, and spare its frames.

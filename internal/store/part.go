@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"net/url"
 
-	"github.com/halcyon-daq/butterfly/internal/annex"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/model/attachment"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // narrow cuts an object down to the output or the file that a keeper's redirect names, if it names one.
@@ -14,7 +14,7 @@ func narrow(c *wire.Content, query url.Values, answer http.Header) error {
 	if !query.Has("part") {
 		return nil
 	}
-	part, err := annex.ParseAddress(query.Get("part"), c.Size)
+	part, err := attachment.ParseAddress(query.Get("part"), c.Size)
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}

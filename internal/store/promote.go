@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/flow/link"
 )
 
 // The queue for the link and the disks is strictly ordered, so a full link would starve the last classes.

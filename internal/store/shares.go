@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/flow/link"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // leastShare is what each class may move out of its order, for each byte that the others move. So none starves.

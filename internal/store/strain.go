@@ -3,15 +3,15 @@ package store
 import (
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/strain"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/flow/queueing"
 )
 
 // look describes the copies that the store has yet to finish.
-func (s *store) look() strain.Look {
+func (s *store) look() queueing.Look {
 	now, config := time.Now(), s.Config.Now()
 	s.mu.Lock()
-	l := strain.Look{Queue: len(s.taking), Taken: s.orders.Load()}
+	l := queueing.Look{Queue: len(s.taking), Taken: s.orders.Load()}
 	for _, t := range s.taking {
 		if age := now.Sub(t.began); age > l.Oldest && t.rank().Urgent() {
 			if from := config.Node(t.from); from != nil && from.Role == cluster.Buffer {

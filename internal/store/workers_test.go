@@ -3,8 +3,8 @@ package store
 import (
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 func TestAnAttemptStoresOneOutput(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"reflect"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // allowed is the programs that the worker may run, by name. The result is never changed.

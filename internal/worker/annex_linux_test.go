@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/annex"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/attachment"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
 )
 
 // A harvest is what an attempt has stored, taken apart.
@@ -25,7 +25,7 @@ func (b bench) harvest(t *testing.T, line string) harvest {
 	report, _ := b.try(t.Context(), "p", "a", job)
 	var object string
 	b.site.locked(func() { object = string(b.site.outputs[report.Sum]) })
-	size, files, err := annex.Unpack(strings.NewReader(object), report.Size)
+	size, files, err := attachment.Unpack(strings.NewReader(object), report.Size)
 	if err != nil {
 		t.Fatal(err)
 	}

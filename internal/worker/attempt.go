@@ -12,12 +12,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/annex"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/wire"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/attachment"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -148,10 +148,10 @@ func (w *worker) produce(ctx context.Context, l *lease, job protocol.Job) (_ []b
 
 // pack makes one object of what a task has made, within the program's max_output.
 func (w *worker) pack(
-	program string, key frame.Key, output []byte, files []annex.File, log []byte,
-) ([]byte, *annex.Layout, error) {
+	program string, key frame.Key, output []byte, files []attachment.File, log []byte,
+) ([]byte, *attachment.Layout, error) {
 	limit := w.node.Config.Now().MaxOutput(program)
-	object, layout := annex.PackWithin(limit, key, output, files, log)
+	object, layout := attachment.PackWithin(limit, key, output, files, log)
 	if layout != nil && int64(len(object)) > limit {
 		return nil, nil, fmt.Errorf("packed with its files into %d bytes, %w", len(object), tooLarge(limit))
 	}
@@ -160,10 +160,10 @@ func (w *worker) pack(
 
 // packFailure gives the object with a failure's log. If max_output has no room for one, it gives only a layout, which
 // tells readers that there was a log.
-func (w *worker) packFailure(job protocol.Job, log []byte) ([]byte, *annex.Layout) {
-	object, layout := annex.PackWithin(w.node.Config.Now().MaxOutput(job.Program), job.Lease.Key, nil, nil, log)
+func (w *worker) packFailure(job protocol.Job, log []byte) ([]byte, *attachment.Layout) {
+	object, layout := attachment.PackWithin(w.node.Config.Now().MaxOutput(job.Program), job.Lease.Key, nil, nil, log)
 	if layout == nil && len(log) > 0 {
-		layout = &annex.Layout{LogSize: int64(len(log))}
+		layout = &attachment.Layout{LogSize: int64(len(log))}
 	}
 	return object, layout
 }

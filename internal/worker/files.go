@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
 )
 
 // files is the passes' files that a worker has in scratch. Each is fetched once, whatever the number of slots and tasks.

@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
 )
 
 // On a tmpfs, a write to a mapped page that was first read changes none of the file's times.

@@ -13,11 +13,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/halcyon-daq/butterfly/internal/annex"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/attachment"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
 	"github.com/halcyon-daq/butterfly/internal/worker/handover"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 	"github.com/halcyon-daq/butterfly/program"
@@ -59,7 +59,7 @@ type task struct {
 	room       taskRoom
 	// log is what the program wrote to standard error, and made is the files that it left, once it has run.
 	log   []byte
-	made  []annex.File
+	made  []attachment.File
 	timer *taskTimer // nil unless its program has a timeout: see runInTime
 }
 

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
 )
 
 // TestAProgramCannotReachAnotherWorkersScratch is expected to fail: bug 204.

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // Bug 2101.

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/halcyon-daq/butterfly/internal/annex"
+	"github.com/halcyon-daq/butterfly/internal/model/attachment"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -19,8 +19,8 @@ const (
 	// stderrKept is how much of a program's last words explain its failure.
 	stderrKept = 400
 	// A long log keeps its beginning and its end, and a line between them says how much is left out.
-	logHead = annex.MaxLog / 4
-	logEnd  = annex.MaxLog - logHead - 64
+	logHead = attachment.MaxLog / 4
+	logEnd  = attachment.MaxLog - logHead - 64
 )
 
 // A logbook keeps what a process has written to standard error for one task.

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // runLine has a program run a line, in which "$outsider" is a pipe. Each process whose number is written there is

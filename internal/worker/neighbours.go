@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // hangsAfter is how long another node's directory may take to answer. It is then left alone until it does.

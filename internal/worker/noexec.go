@@ -5,7 +5,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 )
 
 // checkRuns is for a scratch that is mounted noexec. It fails if a process has an executable file there, since a

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // ordinaryPrograms are lines for a shell, which read a frame and the files of installOrdinary.

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/halcyon-daq/butterfly/internal/annex"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/attachment"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
@@ -32,10 +32,10 @@ func (d outputDir) open() (dir *os.File, names []string, _ error) {
 		return nil, nil, err
 	}
 	dir = os.NewFile(uintptr(fd), string(d))
-	if names, err = dir.Readdirnames(annex.MaxFiles + 1); errors.Is(err, io.EOF) {
+	if names, err = dir.Readdirnames(attachment.MaxFiles + 1); errors.Is(err, io.EOF) {
 		err = nil
-	} else if len(names) > annex.MaxFiles {
-		names, err = nil, fmt.Errorf("it has more than %d files", annex.MaxFiles)
+	} else if len(names) > attachment.MaxFiles {
+		names, err = nil, fmt.Errorf("it has more than %d files", attachment.MaxFiles)
 	}
 	slices.Sort(names)
 	return dir, names, err
@@ -50,11 +50,11 @@ func (d outputDir) hasFiles() bool {
 // read gives all its files, or fails. They may have so many bytes together.
 func (d outputDir) read(
 	ctx context.Context, isWritten writeTest, room int64,
-) (files []annex.File, exists bool, _ error) {
+) (files []attachment.File, exists bool, _ error) {
 	dir, names, err := d.open()
 	defer closeAll(dir)
 	for i := 0; i < len(names) && err == nil; i++ {
-		f := annex.File{Name: names[i]}
+		f := attachment.File{Name: names[i]}
 		if f.Data, err = readFile(ctx, isWritten, dir, f.Name, room); err != nil {
 			err = fmt.Errorf("%.80q: %w", f.Name, err)
 		}
@@ -72,7 +72,7 @@ func (d outputDir) read(
 }
 
 func readFile(ctx context.Context, isWritten writeTest, dir *os.File, name string, room int64) ([]byte, error) {
-	if err := annex.CheckName(name); err != nil {
+	if err := attachment.CheckName(name); err != nil {
 		return nil, err
 	}
 	file, _, err := openPlain(dir, name)
@@ -122,7 +122,7 @@ var errNotPlain = errors.New("it is not a plain file, but a directory, a link or
 
 // unpack cuts a fetched object down to its output. It puts the object's files in a directory, if it is given one.
 func unpack(object *os.File, size int64, dir string) (paths map[string]string, _ error) {
-	outputSize, files, err := annex.Unpack(object, size)
+	outputSize, files, err := attachment.Unpack(object, size)
 	if err != nil || outputSize == size {
 		return nil, err
 	}

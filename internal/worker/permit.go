@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/permit"
-	"github.com/halcyon-daq/butterfly/internal/wire"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
+	"github.com/halcyon-daq/butterfly/internal/transport/permit"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // A heldPermit is a lease's permit for the stores. worker.mu guards it.

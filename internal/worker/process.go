@@ -14,14 +14,14 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/preempt"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/preempt"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/family"
 	"github.com/halcyon-daq/butterfly/internal/worker/memory"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
-	"github.com/halcyon-daq/butterfly/internal/worker/watch"
+	"github.com/halcyon-daq/butterfly/internal/worker/trace"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 	"github.com/halcyon-daq/butterfly/program"
 )
@@ -58,7 +58,7 @@ type process struct {
 
 	// How it was started, and whether that has turned out to be wrong. See watched.go.
 	watched, unconfined bool
-	held                watch.Stopwatch
+	held                trace.Stopwatch
 	watchesReads        bool
 	pipesOutput         bool        // its standard output is that of one task
 	hasPrinted          atomic.Bool // set before the first byte is taken from that
@@ -133,7 +133,7 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 		return nil, err
 	}
 	proc.stderr.pipe = stderr
-	// A process that is watched waits for watch.Serve, and so can start no other outside its cgroup.
+	// A process that is watched waits for trace.Serve, and so can start no other outside its cgroup.
 	proc.memory = memory.Start(cmd.Process.Pid, proc.watched, int64(in.spec.Memory), max(space.tasks, 1), proc.family)
 	proc.follow(hangUp, func() {
 		proc.memory.End()
@@ -146,8 +146,8 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd, stop
 	}
 	if proc.watched {
 		proc.watchesReads = proc.build.readsSignals.Load()
-		extra := watch.Extra{Reads: proc.watchesReads, Seeks: proc.pipesOutput}
-		go watch.Serve(cmd.Process.Pid, proc.watcher, extra, &proc.held, proc.note)
+		extra := trace.Extra{Reads: proc.watchesReads, Seeks: proc.pipesOutput}
+		go trace.Serve(cmd.Process.Pid, proc.watcher, extra, &proc.held, proc.note)
 	}
 	return proc, nil
 }

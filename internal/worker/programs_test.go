@@ -21,10 +21,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/preempt"
 	"github.com/halcyon-daq/butterfly/internal/node"
-	"github.com/halcyon-daq/butterfly/internal/preempt"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
 	"github.com/halcyon-daq/butterfly/program"
 )

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 	"github.com/halcyon-daq/butterfly/internal/worker/handover"
 	"github.com/halcyon-daq/butterfly/program"
 )

@@ -7,7 +7,7 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 

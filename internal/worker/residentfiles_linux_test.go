@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
 )
 
 // residentWriter is a resident program in Python, whose function is called reconstruct.

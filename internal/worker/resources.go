@@ -9,8 +9,8 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/memory"
 	"github.com/halcyon-daq/butterfly/program"
 )

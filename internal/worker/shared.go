@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 	"github.com/halcyon-daq/butterfly/internal/worker/handover"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )

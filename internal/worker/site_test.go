@@ -16,18 +16,18 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/command/local"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/leasing"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	tasks "github.com/halcyon-daq/butterfly/internal/model/task"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 	"github.com/halcyon-daq/butterfly/internal/node"
-	"github.com/halcyon-daq/butterfly/internal/permit"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
-	tasks "github.com/halcyon-daq/butterfly/internal/task"
-	"github.com/halcyon-daq/butterfly/internal/wire"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/transport/permit"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 var raw = frame.Series{Run: 1, Stream: "s000"}

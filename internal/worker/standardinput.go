@@ -5,7 +5,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/worker/handover"
 )
 

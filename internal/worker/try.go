@@ -10,12 +10,12 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/annex"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/attachment"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 	"github.com/halcyon-daq/butterfly/internal/node"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -33,7 +33,7 @@ type Trial struct {
 // An Outcome is what a task has made. One that has failed may still have a Log.
 type Outcome struct {
 	Output, Log []byte
-	Files       []annex.File
+	Files       []attachment.File
 	ProgramID   string
 	Used        work.Usage
 }

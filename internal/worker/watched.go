@@ -6,12 +6,12 @@ import (
 	"os"
 	"sync/atomic"
 
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/handover"
-	"github.com/halcyon-daq/butterfly/internal/worker/watch"
+	"github.com/halcyon-daq/butterfly/internal/worker/trace"
 )
 
-// The worker watches a program's signals and exits, unless the program is declared `unwatched`: see package watch.
+// The worker watches a program's signals and exits, unless the program is declared `unwatched`: see package trace.
 // What it sees can only void or fail a task.
 
 // habits are what a build's processes have shown.
@@ -38,36 +38,36 @@ var errSeeks = errors.New(
 )
 
 // note takes in what one of a program's processes does.
-func (p *process) note(e watch.Event) {
+func (p *process) note(e trace.Event) {
 	switch p.family.Note(e); e.Kind {
-	case watch.Forwards:
+	case trace.Forwards:
 		p.forwards.Store(true)
-	case watch.Seeks:
+	case trace.Seeks:
 		if p.seeksInOutput(e) {
 			p.abandon(errSeeks)
 		}
-	case watch.Queues:
+	case trace.Queues:
 		if p.build.readsSignals.Store(true); !p.watchesReads {
 			p.void(disturbed("it reads signals from a descriptor, so its reads are watched from now on"))
 		}
-	case watch.Wakes:
+	case trace.Wakes:
 		if p.family.Ignores(e.Thread, e.Signal) {
 			p.abandon(disturbed(fmt.Sprintf("the ignored signal %q cut a call short; if that recurs, %s",
 				e.Signal, addUnwatched)))
 		}
-	case watch.Starts:
+	case trace.Starts:
 		p.noteEarlierWrites(e.Thread)
 		if p.unconfined && wasDeniedPrivileges(e.Thread) {
 			p.abandon(unwatchable("it needs a setuid helper"))
 		}
-	case watch.Unobservable:
+	case trace.Unobservable:
 		p.abandon(unwatchable("it hides its memory, has 32-bit calls, or is a debugger"))
 	}
 }
 
 // seeksInOutput reports whether a seek is in the task's output, and would have changed it had that been a file.
 // Before the first byte, a seek that does not go forward only asks whether it is a file, as zip's to -1 does.
-func (p *process) seeksInOutput(e watch.Event) bool {
+func (p *process) seeksInOutput(e trace.Event) bool {
 	if e.Offset <= 0 && unread(p.stdout) == 0 && !p.hasPrinted.Load() {
 		return false
 	}

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 func TestAnOutputThatWasCutShortIsNoSuccess(t *testing.T) {

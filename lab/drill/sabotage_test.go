@@ -32,8 +32,8 @@ var sabotages = []struct {
 	detail        string
 }{
 	{"an acknowledgement before fsync", "buffer-power-loss", []patch{
-		{"internal/disk", `unix\.Fdatasync\(.*\)\) }`, "nil) }"},
-		{"internal/disk", `func \(root osFS\) SyncDir\(.*\{`, "$0 return nil;"},
+		{"internal/storage/disk", `unix\.Fdatasync\(.*\)\) }`, "nil) }"},
+		{"internal/storage/disk", `func \(root osFS\) SyncDir\(.*\{`, "$0 return nil;"},
 	}, 2, "was acknowledged as durable"},
 	{"a pin released early", "pins", []patch{
 		{"internal/buffer/custody", `func \(c \*Custody\) mayRelease\(.*\{`, "$0 return c.at(e, 0) || c.at(e, 1);"},
@@ -54,7 +54,7 @@ var sabotages = []struct {
 }
 
 // The judge is on trial here, so a node must not notice its own bug first.
-var noAssertions = patch{"internal/assert", `if !holds \{`, "if false {"}
+var noAssertions = patch{"internal/base/assert", `if !holds \{`, "if false {"}
 
 func TestSabotageIsCaught(t *testing.T) {
 	if testing.Short() {

@@ -15,8 +15,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/command/local"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // diskArchive serves the bundles of run 7, and has no tape. It calls onRead before it gives any bytes.

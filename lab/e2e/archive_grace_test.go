@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 func oftenScrubbed(t *testing.T, evictAbove float64) curator {

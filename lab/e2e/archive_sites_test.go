@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/auth"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/command/local"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
 )
 
 // slowToInstall skips a test whose servers CI has no time to install.

@@ -1,7 +1,7 @@
 package e2e
 
 // expectBesideALiveRun waits for a later pass while a run is being taken. That is expected to fail where the live run
-// fills every slot: see journal/bug-1758-a-later-pass-starves.md. The test's other demands are still judged.
+// fills every slot: see journal/bugs/bug-1758-a-later-pass-starves.md. The test's other demands are still judged.
 func (s *shift) expectBesideALiveRun(wait string) {
 	s.t.Helper()
 	switch o := s.pipe(nil, wait+" --timeout 1m"); o.code {

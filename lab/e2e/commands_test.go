@@ -17,11 +17,11 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/audit"
-	"github.com/halcyon-daq/butterfly/internal/auth"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/command/audit"
+	"github.com/halcyon-daq/butterfly/internal/command/local"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
 )
 
 // TestARunFromStartToDeletion has a run of four frames a stream, one of which is never sent.

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // Bug 2303. The units leave a node dead after the status 2, which is also Go's own after a crash.

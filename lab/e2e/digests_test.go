@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // putWith sends bytes, in chunks if there is a trailer, and returns the answer's status.

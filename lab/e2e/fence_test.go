@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // withThirdBuffer has taken run 1. The third buffer is the standby of both streams, and has none of its own.

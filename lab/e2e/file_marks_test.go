@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // Run 2 is processed with run 1's calibration, whose path has zeros before the run. Run 1 turns out longer, and goes once a part of run 2 has been redone.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
 )
 
 // Bug 967.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // Bug 1369. The reason must come long before a quarter of the deadline has passed.

@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/version"
+	"github.com/halcyon-daq/butterfly/internal/base/version"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // buildWithNextProtocol builds today's source, but for the version of its messages.
 func buildWithNextProtocol(t *testing.T) string {
-	dir, source := t.TempDir(), must(filepath.Abs("../../internal/version/version.go"))
+	dir, source := t.TempDir(), must(filepath.Abs("../../internal/base/version/version.go"))
 	edited, overlay, binary := dir+"/version.go", dir+"/overlay.json", dir+"/butterfly"
 	text := strings.Replace(string(must(os.ReadFile(source))),
 		fmt.Sprint("Protocol = ", version.Protocol), fmt.Sprint("Protocol = ", version.Protocol+1), 1)

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/auth"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
 )
 
 // Bug 955.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 const firstCalibration = "runs/1/passes/calibration/streams/all/frames/0"

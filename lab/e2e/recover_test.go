@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/command/local"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // Bug 2205. Of the two stores with the newest backups, one comes back empty, and one with an old disk.

@@ -14,9 +14,9 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/examples/pedestals"
-	"github.com/halcyon-daq/butterfly/internal/audit"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/command/audit"
+	"github.com/halcyon-daq/butterfly/internal/command/local"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // withOutputsAtRidgewayAlone has three runs of one frame a stream, whose stores at Ridgeway have just

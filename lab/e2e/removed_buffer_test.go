@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // Bugs 2010 and 2404.

@@ -4,8 +4,8 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/auth"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
 )
 
 // Bug 6020. One token is revoked and never renewed, and the other is replaced first.

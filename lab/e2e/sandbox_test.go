@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // Package sandbox tries many more ways in. This shows that workers use it, however they start a program.

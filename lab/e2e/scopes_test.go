@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/auth"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
 )
 
 func TestAPhysicistCannotTouchTheClusterFilesPassesOrTheirRedos(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 )
 
 func TestASenderThatTricklesIsNamedAndNotItsBuffer(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/command/local"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // Bug 3981. Corbel's nodes start from the first file, and have missed the second.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
 )
 
 // Bug 6102. This sbatch runs the job at once, with no more environment than SBATCH_EXPORT=NONE leaves.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // Bug 887. The program lacks its constants from frame 4 on, until there is a file of its pass's name. One frame is bad.

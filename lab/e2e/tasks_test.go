@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // listInputs prints a line for each input: its stream and frame, and then its bytes or why it has none.

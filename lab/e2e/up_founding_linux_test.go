@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/cli"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
+	"github.com/halcyon-daq/butterfly/internal/command/local"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/namespace"
 	"github.com/halcyon-daq/butterfly/lab/localtest"
 )

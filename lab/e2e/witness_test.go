@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // Bug 3142. Nobody reads Corbel's copy, so only the drop at Ridgeway can find that it has rotted.

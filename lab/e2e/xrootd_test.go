@@ -10,7 +10,7 @@ import (
 )
 
 // xrootdProgram prefers the server that .ci/run installs with ROOT. Debian's 5.5.3 crashes under load, and garbles
-// answers (journal/bug-1720-xrootd-loses-answers.md).
+// answers (journal/bugs/bug-1720-xrootd-loses-answers.md).
 func xrootdProgram() string {
 	if newer, err := exec.LookPath("/opt/root/bin/xrootd"); err == nil {
 		return newer

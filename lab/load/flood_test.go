@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/command/local"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 var (
@@ -27,7 +27,7 @@ var (
 )
 
 // BenchmarkFlood offers a real buffer more small frames than it and four real stores can pass on. Once the
-// buffer is full, the frames that it takes are those that it has finished. See journal/bug-952-too-many-frames.md.
+// buffer is full, the frames that it takes are those that it has finished. See journal/bugs/bug-952-too-many-frames.md.
 func BenchmarkFlood(b *testing.B) {
 	const streams, step = 300, 2 * time.Second
 	s := newStageWith(b, 30e6, 1, streams, local.SiteShape{Stores: 2, Keepers: 1})

@@ -16,13 +16,13 @@ import (
 	"github.com/prometheus/procfs"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/halcyon-daq/butterfly/internal/auth"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/command/local"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/ledger"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
 	"github.com/halcyon-daq/butterfly/lab/localtest"
 )
 

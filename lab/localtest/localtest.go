@@ -19,7 +19,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/command/local"
 	"github.com/halcyon-daq/butterfly/lab/sourcetree"
 )
 

@@ -17,7 +17,7 @@ import (
 	"syscall"
 	"unsafe"
 
-	"github.com/halcyon-daq/butterfly/internal/disk/vfs"
+	"github.com/halcyon-daq/butterfly/internal/storage/disk/vfs"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/halcyon-daq/butterfly/internal/sizing"
-	"github.com/halcyon-daq/butterfly/internal/strictyaml"
+	"github.com/halcyon-daq/butterfly/internal/base/strictyaml"
+	"github.com/halcyon-daq/butterfly/internal/config/sizing"
 )
 
 // Load reads and checks a scenario file.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/command/local"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // Random writes a scenario of under a minute that stays within the promises:

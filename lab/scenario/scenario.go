@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/sizing"
+	"github.com/halcyon-daq/butterfly/internal/config/sizing"
 )
 
 // A Scenario is a file that has been checked, with its defaults filled in.

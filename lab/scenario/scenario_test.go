@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/sizing"
+	"github.com/halcyon-daq/butterfly/internal/config/sizing"
 )
 
 const small = `name: small

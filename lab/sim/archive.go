@@ -15,8 +15,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/bundle"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/bundle"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // An archive is one site's WebDAV server. It is slow, has outages, loses answers, and spoils some of what it is sent

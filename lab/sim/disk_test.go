@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/disk"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/storage/disk"
 )
 
 // In schedule 131443 the checker forgot a corruption in this way, and then blamed the store for setting that copy aside.

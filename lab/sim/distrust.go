@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 func (r *runHistory) suspect() string { return cmp.Or(r.lastWorker, "nobody") }

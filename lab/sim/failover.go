@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/pacing"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/flow/pacing"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // Failover is BadDisks or Random with a detector that turns to standbys, and with more faults at its buffers.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // Corbel returns owing frames of every stream, while two of its three keepers cannot reach each other.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // Each trouble is there from 20 s at the latest, and stays. From 50 s on, the keepers must name it in most answers.

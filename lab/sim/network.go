@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 )
 
 // The sockets' buffers are Linux's defaults.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // busyDisks is six of Halcyon's streams on stores that can write each frame once, with room to spare, but not twice.
@@ -221,7 +221,7 @@ func TestCrawlingDisksAreNotTakenForAShortUplink(t *testing.T) {
 	}
 	if extras > 15*timings {
 		t.Skipf(
-			"expected to fail: %d extra copies in %d plays; see journal/bug-6581-crawling-disks-seem-a-short-uplink.md",
+			"expected to fail: %d extra copies in %d plays; see journal/bugs/bug-6581-crawling-disks-seem-a-short-uplink.md",
 			extras,
 			timings,
 		)

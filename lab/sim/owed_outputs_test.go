@@ -18,7 +18,7 @@ func TestOutputsThatASiteIsOwedAreNotMadeAgain(t *testing.T) {
 	control := play(t, s)
 	s.StoreGrace = 10 * time.Second
 	if f := play(t, s); f.Attempts > control.Attempts+f.Taken/20 {
-		t.Skipf("expected to fail: %d attempts, against %d; see journal/bug-971-a-needless-redo.md",
+		t.Skipf("expected to fail: %d attempts, against %d; see journal/bugs/bug-971-a-needless-redo.md",
 			f.Attempts, control.Attempts)
 	}
 }

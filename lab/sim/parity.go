@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/parity"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/parity"
 )
 
 // parities is the truth about every parity that has been on a disk.

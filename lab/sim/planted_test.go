@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/lab/sim/lockstep"
 )
 
@@ -34,7 +34,7 @@ var plantedBugs = []plantedBug{{
 	[]Fault{corbelDark, {At: 8 * time.Second, For: 10 * time.Second, Kind: SlowDisk, Role: cluster.Store}},
 }, {
 	"a disk does not sync a copy's bytes", 1,
-	[]lockstep.Edit{{File: "internal/disk/writer.go", Old: "err = s.writeAndSync(&rest)",
+	[]lockstep.Edit{{File: "internal/storage/disk/writer.go", Old: "err = s.writeAndSync(&rest)",
 		New: "s.writeAll([]*unwritten{&rest}); err = rest.err"}},
 	[]Fault{{At: 10 * time.Second, For: time.Second, Kind: PowerLoss, Location: Sites[0]}},
 }, {
@@ -82,7 +82,7 @@ var plantedBugs = []plantedBug{{
 	nil,
 }, {
 	"a handler panics now and then", 0,
-	[]lockstep.Edit{{File: "internal/wire/server.go", Old: "err := fn(w, r)", New: `if r.Method == "GET" && time.Now().Second() == 20 { panic("planted") }; err := fn(w, r)`}},
+	[]lockstep.Edit{{File: "internal/transport/wire/server.go", Old: "err := fn(w, r)", New: `if r.Method == "GET" && time.Now().Second() == 20 { panic("planted") }; err := fn(w, r)`}},
 	nil,
 }, {
 	"no frame is ever held", 6,
@@ -93,7 +93,7 @@ var plantedBugs = []plantedBug{{
 // These need commands or a lie, and only random schedules look for them.
 var operatedBugs = []plantedBug{{
 	name: "a deletion takes frames that it never saw", promise: 2,
-	edits: []lockstep.Edit{{File: "internal/inventory/deletion.go", Old: `(c.Key.Pass != "" || named(d.Removed, c))`, New: "true"}},
+	edits: []lockstep.Edit{{File: "internal/model/inventory/deletion.go", Old: `(c.Key.Pass != "" || named(d.Removed, c))`, New: "true"}},
 }, {
 	name: "an undelete does nothing", promise: 2,
 	edits: []lockstep.Edit{{File: "internal/keeper/runs/delete.go", Old: "record.Deletion.Undelete()"}},
@@ -111,7 +111,7 @@ var operatedBugs = []plantedBug{{
 }}
 
 // The checkers are on trial here, so a node must not notice its own bug first.
-var noAssertions = lockstep.Edit{File: "internal/assert/assert.go", Old: "if !holds {", New: "if false {"}
+var noAssertions = lockstep.Edit{File: "internal/base/assert/assert.go", Old: "if !holds {", New: "if false {"}
 
 // The tests that build the bugs are too slow for everyday work, which is when an edit stops fitting.
 func TestPlantedBugsStillFit(t *testing.T) {

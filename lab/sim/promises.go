@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/parity"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/parity"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
 )
 
 // These checks hold at every moment, under faults. Those in calm.go hold once they are over.

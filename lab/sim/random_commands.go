@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // Operated is Random with people at work. While the detector's run goes on, they take two more runs and do all

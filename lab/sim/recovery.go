@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A cluster can stay overloaded without refusing a frame: each new frame is held at one site, and none is saved.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // verdictWithin is how long a keeper that hears a buffer may take to tell the shift crew of a refusal.

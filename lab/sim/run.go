@@ -23,15 +23,15 @@ var plaintext = []lockstep.Edit{
 		for c.input.Len() == 0 {`},
 	{File: "std/crypto/tls/conn.go", Old: "c.closeNotifyErr = c.sendAlertLocked(alertCloseNotify)"},
 	{File: "std/crypto/tls/handshake_server_tls13.go", Old: "if hs.c.config.SessionTicketsDisabled {", New: "if true {"},
-	{File: "internal/wire/tlsrecord/handshake.go", Old: "suitable := ", New: "suitable := false && "},
+	{File: "internal/transport/wire/tlsrecord/handshake.go", Old: "suitable := ", New: "suitable := false && "},
 }
 
 // heavyBytes shrinks every limit that the roles set on a frame's bytes, so that one byte stands for a KiB.
 // The disk's own units shrink too, or it would begin to write a frame only when all of it had arrived.
 var heavyBytes = []lockstep.Edit{
-	{File: "internal/frame/size.go", Old: "KiB = 1 << 10", New: "KiB = 1"},
-	{File: "internal/disk/memory.go", Old: "blockSize = 64 << 10", New: "blockSize = 4 << 10"},
-	{File: "internal/disk/memory.go", Old: "chunkSize = 1 << 20", New: "chunkSize = 8 << 10"},
+	{File: "internal/model/frame/size.go", Old: "KiB = 1 << 10", New: "KiB = 1"},
+	{File: "internal/storage/disk/memory.go", Old: "blockSize = 64 << 10", New: "blockSize = 4 << 10"},
+	{File: "internal/storage/disk/memory.go", Old: "chunkSize = 1 << 20", New: "chunkSize = 8 << 10"},
 }
 
 // A Simulator plays setups with the roles as they are in this source tree. It is safe for concurrent use.

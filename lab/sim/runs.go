@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // The detector's run is never deleted or corrected, so promises.go can say exactly what must become of it.

@@ -78,7 +78,7 @@ func play(t *testing.T, setup Setup) Outcome {
 func playOn(t *testing.T, setup Setup, known *Violation, entry string) Outcome {
 	t.Helper()
 	outcome := play(t, setup)
-	t.Cleanup(func() { t.Skipf("expected to fail: %v; see journal/%s", known, entry) })
+	t.Cleanup(func() { t.Skipf("expected to fail: %v; see journal/bugs/%s", known, entry) })
 	return outcome
 }
 

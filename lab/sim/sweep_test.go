@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 var sweepPoint = flag.String("point", "", "the play of TestSweepPoint, such as story=dark,stores=16,disk=1.8")

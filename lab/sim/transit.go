@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // LinkFigures say how well the links were used. docs/drills.md defines transit and use.

@@ -7,8 +7,8 @@ import (
 	"os"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/strictyaml"
+	"github.com/halcyon-daq/butterfly/internal/base/strictyaml"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 

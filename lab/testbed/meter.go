@@ -19,7 +19,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
 )
 

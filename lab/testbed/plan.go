@@ -17,10 +17,10 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/statefile"
+	"github.com/halcyon-daq/butterfly/internal/base/statefile"
+	"github.com/halcyon-daq/butterfly/internal/command/local"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 	"github.com/halcyon-daq/butterfly/lab/drill/witness"
 	"github.com/halcyon-daq/butterfly/lab/scenario"
 )

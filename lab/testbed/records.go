@@ -13,8 +13,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/halcyon-daq/butterfly/internal/cli"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // Records are what the hosts measured. Their histories, which are judged, lie beside them.

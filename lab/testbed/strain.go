@@ -5,8 +5,8 @@ import (
 	"io"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/cli"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/command/cli"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // worstNode is the node of a role with the highest score, as "NAME SCORE". It is "-" if none scores above 0.

@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/namespace"
 	"github.com/halcyon-daq/butterfly/lab/localtest"
 )

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // Contacts is the stores that the buffer should report to StoreIs from now on. They are those near its

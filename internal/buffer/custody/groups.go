@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/link"
-	"github.com/halcyon-daq/butterfly/internal/parity"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/flow/link"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/parity"
 )
 
 // A Group is frames that one site is to hold with parity. gather.go chooses them, and this file sees it through.

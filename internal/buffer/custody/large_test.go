@@ -3,7 +3,7 @@ package custody
 import (
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // Bug 2407.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/model/timing"
 )
 
 // A buffer that keeps up sends each frame to both sites at once. A late one sends it to one site, and the other site

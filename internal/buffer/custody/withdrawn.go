@@ -1,8 +1,8 @@
 package custody
 
 import (
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // Withdrawn records that a store has found its copies of some frames or parities corrupt. Its answers to the orders so

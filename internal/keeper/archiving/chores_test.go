@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/model/bundle"
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
 

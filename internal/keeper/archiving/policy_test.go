@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 var ten = frame.Span(0, 10)

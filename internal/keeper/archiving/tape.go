@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/bundle"
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/model/bundle"
 )
 
 // A bundle that is read back from an archive's disk says nothing of its copy on tape. The Tape REST API cannot ask for

@@ -1,8 +1,8 @@
 package catalog
 
 import (
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 // A site's archive counts as a part of that site. What it has is never called lost, and what the site has evicted is

@@ -3,8 +3,8 @@ package catalog
 import (
 	"fmt"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 // maxRunBytes bounds the records of the runs that are not deleted, which are in the ledger and on every node.

@@ -3,7 +3,7 @@ package catalog
 import (
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // reviewSize is about how many series one review announces. Summing them up and

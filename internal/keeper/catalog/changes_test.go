@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 func TestAHundredStoresThatFallSilentHaveEachSeriesAnnouncedAFewTimes(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 // quietBeforeDrained is how long a buffer that is leaving must have been sent no frame. A sender may go to and fro

@@ -3,7 +3,7 @@ package catalog
 import (
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // The ledger's news of a result can come before the stores' news of its output. So an output that no store is known to

@@ -3,7 +3,7 @@ package catalog
 import (
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // Bug 102: a conflict was listed only while one store had both contents, so it went with that store's disk.

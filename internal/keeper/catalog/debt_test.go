@@ -4,8 +4,8 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 func (s *scene) owes(seconds int, want Debt) {

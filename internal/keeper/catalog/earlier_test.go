@@ -3,8 +3,8 @@ package catalog
 import (
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 // Bug 115. The only disk with the first content of frame 1 has been taken out, and its store runs on without it.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 // Each story is what a keeper hears, in order. NODE=N is an answer with incarnation N, NODE=x one from unstamped disks

@@ -3,8 +3,8 @@ package catalog
 import (
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/parity"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/parity"
 )
 
 // This file keeps track of the groups of frames that have parities. cover.go says what each group is worth.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 // Bug 3127. A start takes as long as the entries that it must take in, so this counts those and reads no clock.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/timing"
 )
 
 // Nobody says which frames an open run's stream has closed, and a frame may be misnumbered. So a gap counts only as far

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/timing"
 )
 
 // QuietAfter is how long a stream with the given period may go without a frame before it counts

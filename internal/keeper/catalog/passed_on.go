@@ -3,7 +3,7 @@ package catalog
 import (
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A buffer lets go of a saved frame only once both sites have acknowledged it, and a store may fall silent before it

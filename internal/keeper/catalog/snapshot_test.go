@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // answers is all that some Facts say of a run. It uses no summary that has been kept.

@@ -1,8 +1,8 @@
 package catalog
 
 import (
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 // A loss record means that a frame should have existed. A stream is in a run if the run's record names it, if it has a

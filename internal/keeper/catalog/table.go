@@ -3,7 +3,7 @@ package catalog
 import (
 	"maps"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A table has a run's series, in the order in which they were heard of. It is a list with an index, and not a map,

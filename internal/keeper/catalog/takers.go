@@ -3,7 +3,7 @@ package catalog
 import (
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 // Takers lists the buffers that take a stream now: its own, and then its standbys.

@@ -3,7 +3,7 @@ package catalog
 import (
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 func TestAStreamIsOnAStandbyOnlyOnceItHasLeftItsOwnBuffer(t *testing.T) {

@@ -3,8 +3,8 @@ package catalog
 import (
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 // Bug 2238. Frame 2 is saved by its pin.

@@ -3,7 +3,7 @@ package catalog
 import (
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 func pairedScene(t *testing.T) *scene {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 func copyOf(n uint32, data string, closed int64, origin frame.Origin) frame.Copy {

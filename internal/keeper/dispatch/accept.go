@@ -3,7 +3,7 @@ package dispatch
 import (
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/model/timing"
 )
 
 // A failure counts only beside a success in the same pass, and a pass of nothing but bad tasks has none.

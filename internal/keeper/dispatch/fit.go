@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/bytesize"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/base/bytesize"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 )
 
 // A task takes some of a worker's slots, and also its program's `memory` and `needs`. All must be free on one worker.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/model/timing"
 )
 
 // A hold keeps a keeper from claiming frames while any keeper of its site repairs exposed ones on busy stores.

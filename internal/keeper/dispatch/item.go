@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 )
 
 // maxAttempts bounds a frame's attempts at one time: the first, and speculative ones.

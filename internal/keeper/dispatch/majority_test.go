@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // Bug 214. Whether the one worker is stale, or is the first to be updated, a pass takes what most workers offer.

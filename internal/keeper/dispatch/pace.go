@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 )
 
 // A worker that reads or works far more slowly than its peers is the last resort. No frame of a pass with a deadline is

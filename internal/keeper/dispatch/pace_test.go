@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 )
 
 // slowFarm has five workers of eight slots at each site. One takes four times as long as the rest.

@@ -3,7 +3,7 @@ package dispatch
 import (
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // Bug 3061. The other site works through its own frames, but lacks one of them.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 )
 
 // Each keeper keeps headroom for the live run among its own workers. A later pass whose tasks take nearly all of one

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 )
 
 // handBacksLapse outlasts the longest pause of a worker that keeps returning attempts.

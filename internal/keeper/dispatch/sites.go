@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A program may fail at one site alone, where a database is stale or the machines have less memory. So:

@@ -3,7 +3,7 @@ package dispatch
 import (
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 )
 
 // Any number of processes may run under one worker node's name, and each says

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 )
 
 // Bug 3004. Every attempt at one frame has a transfer, and then its program's work.

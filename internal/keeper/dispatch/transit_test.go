@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // inTransit has one keeper and one worker at each site. The first site expects a frame.

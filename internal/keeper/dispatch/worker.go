@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/timing"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/model/timing"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 )
 
 // A worker is one process, with any number of slots.

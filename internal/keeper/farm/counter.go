@@ -10,7 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/tasks"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/node"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // A Counter takes the census of workers.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // vote counts six workers, each given by the letter of its build, or by a dot if it is down.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/docs"
-	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
 )
 
 func TestAllAdviceHasItsEntryInTheRunbook(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // maxMarks bounds what is remembered of one stream.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // Bug 2236.

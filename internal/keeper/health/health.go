@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/flow/queueing"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
-	"github.com/halcyon-daq/butterfly/internal/strain"
-	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/timing"
 )
 
 const (
@@ -60,7 +60,7 @@ type Sample struct {
 	OnStandby map[string]string
 	NoBuffer  []string
 	// Strains has the figures of each buffer and store that answers.
-	Strains map[string]strain.Figures
+	Strains map[string]queueing.Figures
 }
 
 // A Stream is one stream of a run that is unfinished or recent.

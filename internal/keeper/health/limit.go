@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/strain"
-	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/flow/queueing"
+	"github.com/halcyon-daq/butterfly/internal/model/timing"
 )
 
 // This file says what limits the cluster, as a function of its traffic alone. See journal/what-limits-the-cluster.md.
@@ -60,7 +60,7 @@ func (t traffic) bottleneckAt(site, other siteTraffic, slow []client.Limit) clie
 	// link.
 	case slices.ContainsFunc(slow, site.dependsOn):
 		return client.Limit{}
-	case site.waits(strain.Credit) > site.waits(strain.Source):
+	case site.waits(queueing.Credit) > site.waits(queueing.Source):
 		return site.link(slowFactor*site.rate() < site.LinkCapacity)
 	// The stores have asked for bytes, and these come slowly. It is the link only if their sources are not to blame.
 	case late(t.buffers):
@@ -78,7 +78,7 @@ func late(machines []machine) bool { return median(machines, delay) > timing.Fra
 func (s siteTraffic) rate() float64 { return s.LiveRate + s.BackfillRate }
 
 // waits is the share of the time for which the site's stores wait for any of these.
-func (s siteTraffic) waits(causes ...strain.Cause) (share float64) {
+func (s siteTraffic) waits(causes ...queueing.Cause) (share float64) {
 	for _, m := range s.stores {
 		for _, cause := range causes {
 			share += float64(m.Waits[cause]) / float64(len(s.stores))
@@ -88,9 +88,9 @@ func (s siteTraffic) waits(causes ...strain.Cause) (share float64) {
 }
 
 // busy reports whether the stores mostly wait for themselves, and starved whether they mostly wait for others.
-func (s siteTraffic) busy() bool { return s.waits(strain.Disk, strain.Network) > most }
+func (s siteTraffic) busy() bool { return s.waits(queueing.Disk, queueing.Network) > most }
 func (s siteTraffic) starved() bool {
-	return s.rate() > 0 && s.waits(strain.Credit, strain.Source) > most
+	return s.rate() > 0 && s.waits(queueing.Credit, queueing.Source) > most
 }
 
 // nearCapacity reports whether the link carries about as much as it has lately been seen to.
@@ -110,9 +110,9 @@ func (s siteTraffic) dependsOn(slow client.Limit) bool {
 func (s siteTraffic) congested() bool { return s.busy() || s.queues() }
 
 func (s siteTraffic) ownStores() client.Limit {
-	kind, cause, what := client.LimitStoreDisk, strain.Disk, "disks"
-	if s.waits(strain.Network) > s.waits(strain.Disk) {
-		kind, cause, what = client.LimitStoreNetwork, strain.Network, "own networks or processors"
+	kind, cause, what := client.LimitStoreDisk, queueing.Disk, "disks"
+	if s.waits(queueing.Network) > s.waits(queueing.Disk) {
+		kind, cause, what = client.LimitStoreNetwork, queueing.Network, "own networks or processors"
 	}
 	worst := slices.MaxFunc(s.stores, func(a, b machine) int { return cmp.Compare(a.Waits[cause], b.Waits[cause]) })
 	return client.Limit{Kind: kind, Name: s.Name, Detail: fmt.Sprintf(
@@ -184,8 +184,8 @@ func usualOf(peers []machine) usual {
 		delay:      median(peers, delay),
 		upload:     median(peers, func(m machine) float32 { return m.Upload }),
 		stopped:    median(peers, func(m machine) float32 { return m.Stopped }),
-		creditWait: median(peers, func(m machine) float32 { return m.Waits[strain.Credit] }),
-		diskWait:   median(peers, func(m machine) float32 { return m.Waits[strain.Disk] }),
+		creditWait: median(peers, func(m machine) float32 { return m.Waits[queueing.Credit] }),
+		diskWait:   median(peers, func(m machine) float32 { return m.Waits[queueing.Disk] }),
 		diskRate:   -median(peers, func(m machine) float32 { return -m.DiskRate }), // of two, the quicker
 	}
 }
@@ -202,7 +202,7 @@ func (u usual) slowStore(m machine, buffersDelay float32) (kind, why string) {
 	switch {
 	case standsOut(m.Stopped, u.stopped, shareMargin):
 		return client.LimitStoreNetwork, stopped(m)
-	case slowDisk && (ownDelay && diskDelay || standsOut(m.Waits[strain.Disk], u.diskWait, shareMargin)):
+	case slowDisk && (ownDelay && diskDelay || standsOut(m.Waits[queueing.Disk], u.diskWait, shareMargin)):
 		return client.LimitStoreDisk, fmt.Sprintf("a disk writes %s/s, where the others' write %s/s",
 			size(int64(m.DiskRate)), size(int64(u.diskRate)))
 	case !ownDelay || u.creditWait > most: // on a full link, some store is always last
@@ -218,7 +218,7 @@ func (u usual) slowBuffer(m machine, heldUp bool) (kind, why string) {
 	switch {
 	case standsOut(m.Stopped, u.stopped, shareMargin):
 		return client.LimitBuffer, stopped(m)
-	case slowUploads && m.Waits[strain.Disk] > m.Waits[strain.Source]:
+	case slowUploads && m.Waits[queueing.Disk] > m.Waits[queueing.Source]:
 		return client.LimitBuffer, waited("for its disk", m.Upload, u.upload)
 	case standsOut(m.Delay, u.delay, ageMargin) && !heldUp:
 		return client.LimitBuffer, waited("to reach a site", m.Delay, u.delay)

@@ -8,18 +8,18 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/strain"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/flow/queueing"
 )
 
 // soundTraffic has the figures of links that are 70% used, with so many machines in each location.
 func soundTraffic(machines int) traffic {
 	t := traffic{working: true, slots: 100, finished: 10}
 	for i := range machines {
-		t.buffers = append(t.buffers, machine{fmt.Sprint("b", i), strain.Figures{Delay: 0.4, Upload: 0.01}})
+		t.buffers = append(t.buffers, machine{fmt.Sprint("b", i), queueing.Figures{Delay: 0.4, Upload: 0.01}})
 		for site, name := range []string{"ridgeway", "corbel"} {
-			f := strain.Figures{Delay: 0.4, From: fmt.Sprint("b", i), DiskRate: 100}
-			f.Waits[strain.Credit], f.Waits[strain.Source] = 0.2, 0.7
+			f := queueing.Figures{Delay: 0.4, From: fmt.Sprint("b", i), DiskRate: 100}
+			f.Waits[queueing.Credit], f.Waits[queueing.Source] = 0.2, 0.7
 			t.sites[site].stores = append(t.sites[site].stores, machine{fmt.Sprint(name[:1], i), f})
 			t.sites[site].SiteHealth = client.SiteHealth{Name: name, LiveRate: 70, LinkCapacity: 100}
 		}
@@ -27,12 +27,12 @@ func soundTraffic(machines int) traffic {
 	return t
 }
 
-func (m *machine) waitFor(cause strain.Cause) {
-	m.Waits = [strain.Causes]float32{}
+func (m *machine) waitFor(cause queueing.Cause) {
+	m.Waits = [queueing.Causes]float32{}
 	m.Waits[cause] = 1
 }
 
-func (s *siteTraffic) fallBehind(cause strain.Cause, rate float64) {
+func (s *siteTraffic) fallBehind(cause queueing.Cause, rate float64) {
 	s.Behind, s.LiveRate = true, rate
 	for i := range s.stores {
 		s.stores[i].waitFor(cause)
@@ -55,26 +55,26 @@ func TestWhatLimitsTheCluster(t *testing.T) {
 		{"behind beside an idle link", "", func(_ *traffic, _, c site) { c.Behind = true }},
 		{"cut off", "", func(t *traffic, r, c site) {
 			t.delayBuffers()
-			r.fallBehind(strain.Source, 0)
-			c.fallBehind(strain.Credit, 0)
+			r.fallBehind(queueing.Source, 0)
+			c.fallBehind(queueing.Credit, 0)
 		}},
-		{"full link", "link corbel", func(_ *traffic, _, c site) { c.fallBehind(strain.Credit, 95) }},
-		{"full link, wide window", "link corbel", func(_ *traffic, _, c site) { c.fallBehind(strain.Source, 95) }},
-		{"small window", "window corbel", func(_ *traffic, _, c site) { c.fallBehind(strain.Credit, 30) }},
-		{"all disks", "store_disk corbel", func(_ *traffic, _, c site) { c.fallBehind(strain.Disk, 30) }},
+		{"full link", "link corbel", func(_ *traffic, _, c site) { c.fallBehind(queueing.Credit, 95) }},
+		{"full link, wide window", "link corbel", func(_ *traffic, _, c site) { c.fallBehind(queueing.Source, 95) }},
+		{"small window", "window corbel", func(_ *traffic, _, c site) { c.fallBehind(queueing.Credit, 30) }},
+		{"all disks", "store_disk corbel", func(_ *traffic, _, c site) { c.fallBehind(queueing.Disk, 30) }},
 		{"the repaying site's networks", "store_network ridgeway", func(_ *traffic, r, c site) {
-			r.fallBehind(strain.Network, 70)
-			c.fallBehind(strain.Source, 95)
+			r.fallBehind(queueing.Network, 70)
+			c.fallBehind(queueing.Source, 95)
 		}},
 		{"all uplinks", "buffer", func(t *traffic, r, c site) {
 			t.delayBuffers()
-			r.fallBehind(strain.Source, 95)
-			c.fallBehind(strain.Source, 95)
+			r.fallBehind(queueing.Source, 95)
+			c.fallBehind(queueing.Source, 95)
 		}},
 		{"two links with queues", "link ridgeway, link corbel", func(t *traffic, r, c site) {
 			t.delayBuffers()
 			for _, s := range []site{r, c} {
-				s.fallBehind(strain.Source, 95)
+				s.fallBehind(queueing.Source, 95)
 				for i := range s.stores {
 					s.stores[i].LinkQueues = 1
 				}
@@ -84,9 +84,9 @@ func TestWhatLimitsTheCluster(t *testing.T) {
 		{"a queue beside free slots", "", func(t *traffic, _, _ site) { t.queued = 30 }},
 		{"a stopped store", "store_network c1", func(_ *traffic, _, c site) { c.stores[1].Stopped = 0.7 }},
 		{"a stopped buffer", "buffer b1", func(t *traffic, _, _ site) { t.buffers[1].Stopped = 0.7 }},
-		{"a busy disk", "", func(_ *traffic, _, c site) { c.stores[1].Waits[strain.Disk] = 0.4 }},
+		{"a busy disk", "", func(_ *traffic, _, c site) { c.stores[1].Waits[queueing.Disk] = 0.4 }},
 		{"a slow disk", "store_disk c1", func(_ *traffic, _, c site) {
-			c.stores[1].Waits[strain.Disk], c.stores[1].DiskRate = 0.4, 10
+			c.stores[1].Waits[queueing.Disk], c.stores[1].DiskRate = 0.4, 10
 		}},
 		{"a slow disk that buffers avoid", "store_disk c1", func(_ *traffic, _, c site) {
 			c.stores[1].Delay, c.stores[1].DiskDelay = 5, 4
@@ -102,26 +102,26 @@ func TestWhatLimitsTheCluster(t *testing.T) {
 		}},
 		{"a slow buffer is not the link's fault", "buffer b1", func(t *traffic, _, c site) {
 			t.buffers[1].Delay = 5
-			c.fallBehind(strain.Source, 95)
+			c.fallBehind(queueing.Source, 95)
 		}},
 		{"a link that once had a queue", "buffer b1", func(t *traffic, _, c site) {
 			t.buffers[1].Delay = 5
-			c.fallBehind(strain.Source, 60)
+			c.fallBehind(queueing.Source, 60)
 			for i := range c.stores {
 				c.stores[i].LinkQueues = 1
 			}
 		}},
 		{"a store whose copies are moved away", "store_network c1", func(_ *traffic, _, c site) {
 			c.stores[1].Delay = 1.2
-			c.stores[1].waitFor(strain.Credit)
+			c.stores[1].waitFor(queueing.Credit)
 		}},
 		{"a slow sender", "sender b1", func(t *traffic, _, _ site) {
 			t.buffers[1].Upload = 2
-			t.buffers[1].waitFor(strain.Source)
+			t.buffers[1].waitFor(queueing.Source)
 		}},
 		{"a buffer's disk", "buffer b1", func(t *traffic, _, _ site) {
 			t.buffers[1].Upload = 2
-			t.buffers[1].waitFor(strain.Disk)
+			t.buffers[1].waitFor(queueing.Disk)
 		}},
 	} {
 		for _, machines := range []int{2, 5} {
@@ -147,7 +147,7 @@ func TestAMachineIsNamedOnlyWhileItKeepsBeingSlow(t *testing.T) {
 		s.Status.Nodes, s.Strains = append(
 			s.Status.Nodes,
 			peer,
-		), map[string]strain.Figures{
+		), map[string]queueing.Figures{
 			peer.Name: {Stopped: stopped},
 		}
 	}
@@ -180,9 +180,9 @@ func TestAMachineIsNamedForItsCommonestFault(t *testing.T) {
 }
 
 func TestASiteThatIsBehindGetsTheAdviceForItsLimit(t *testing.T) {
-	w, figures := newWorld(t), strain.Figures{}
+	w, figures := newWorld(t), queueing.Figures{}
 	w.alter = func(s *Sample) {
-		s.Strains = map[string]strain.Figures{"corbel-0": figures}
+		s.Strains = map[string]queueing.Figures{"corbel-0": figures}
 		s.Debt.Sites[1].Frames = 50
 	}
 	advice := func() string {
@@ -193,7 +193,7 @@ func TestASiteThatIsBehindGetsTheAdviceForItsLimit(t *testing.T) {
 	if got := advice(); strings.Contains(got, "link") || strings.Contains(got, "keepers") {
 		t.Errorf("with no limit, the advice is %q", got)
 	}
-	figures.Waits[strain.Disk] = 1
+	figures.Waits[queueing.Disk] = 1
 	if got := advice(); !strings.HasPrefix(got, "Corbel's disks are the limit.") {
 		t.Errorf("with slow disks, the advice is %q", got)
 	}
@@ -203,7 +203,7 @@ func TestASiteThatIsBehindGetsTheAdviceForItsLimit(t *testing.T) {
 func BenchmarkLimits(b *testing.B) {
 	config := cluster.Defaults()
 	config.Sites = [2]string{"ridgeway", "corbel"}
-	m, s, t := New(config), Sample{Strains: map[string]strain.Figures{}}, soundTraffic(240)
+	m, s, t := New(config), Sample{Strains: map[string]queueing.Figures{}}, soundTraffic(240)
 	for location, machines := range map[string][]machine{
 		cluster.Readout: t.buffers, "ridgeway": t.sites[0].stores, "corbel": t.sites[1].stores,
 	} {
@@ -225,7 +225,7 @@ func BenchmarkLimits(b *testing.B) {
 func TestOneSlowBufferOfManyDoesNotHideAFullLink(t *testing.T) {
 	traffic := soundTraffic(24)
 	traffic.buffers[1].Delay = 5
-	traffic.sites[1].fallBehind(strain.Credit, 99)
+	traffic.sites[1].fallBehind(queueing.Credit, 99)
 	isLink := func(l client.Limit) bool { return l.Kind == client.LimitLink && l.Name == "corbel" }
 	if limits := traffic.bottlenecks(traffic.slowMachines()); !slices.ContainsFunc(limits, isLink) {
 		t.Skipf("expected to fail: the link is not among %v; see journal/a-thousand-machines.md", limits)

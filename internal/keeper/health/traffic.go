@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/strain"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/flow/queueing"
 )
 
 // traffic is all that the limits are worked out from.
@@ -33,7 +33,7 @@ type siteTraffic struct {
 // A machine is a buffer or a store that answers.
 type machine struct {
 	name string
-	strain.Figures
+	queueing.Figures
 }
 
 // traffic gathers the latest figures, and gives the Health those that people are shown.

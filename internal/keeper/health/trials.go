@@ -2,7 +2,7 @@ package health
 
 import (
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
 )
 
 // concernsShift reports whether a pass is data taking's or the admin's. Any other's troubles are for its owner.

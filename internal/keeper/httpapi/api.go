@@ -7,9 +7,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/halcyon-daq/butterfly/internal/annex"
-	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
 	"github.com/halcyon-daq/butterfly/internal/keeper/archiving"
 	"github.com/halcyon-daq/butterfly/internal/keeper/backup"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
@@ -21,6 +19,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/runs"
 	"github.com/halcyon-daq/butterfly/internal/keeper/tasks"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/model/attachment"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
 
@@ -44,7 +44,7 @@ type API struct {
 	watch *watch.Watcher
 	db    *resultdb.DB
 	// indexes has the files of the results that were read last, since a reader of ranges asks again and again.
-	indexes *lru.Cache[frame.Sum, []annex.Part]
+	indexes *lru.Cache[frame.Sum, []attachment.Part]
 
 	mu       sync.Mutex
 	catalogs map[uint64]*catalogSnapshot
@@ -53,7 +53,7 @@ type API struct {
 // Serve adds the public routes to a keeper's server.
 func Serve(watcher *watch.Watcher, db *resultdb.DB, parts Parts) {
 	a := &API{Node: watcher.Node, Parts: parts, watch: watcher, db: db, catalogs: map[uint64]*catalogSnapshot{}}
-	a.indexes = assert.Must(lru.New[frame.Sum, []annex.Part](indexesKept))
+	a.indexes = assert.Must(lru.New[frame.Sum, []attachment.Part](indexesKept))
 	attempts.Serve(a.Server, a.attempts)
 	a.route()
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // A check says why the keeper may be behind for a request, or is nil.
@@ -156,7 +156,7 @@ func (a *API) refreshed(answer request.Handler) request.Handler {
 		request.ReadAhead(r)
 		// connected=true keeps a change from a site that is cut off; there is no gain to measure. It is off because
 		// such a site must still open and end runs. Send it on a first round of keepers, as the clients do. See
-		// journal/bug-207-keeper-behind.md.
+		// journal/bugs/bug-207-keeper-behind.md.
 		if a.watch.ReadRun(r.Context(), t.Run) < 2 && r.URL.Query().Get("connected") == "true" {
 			return wire.Errorf(http.StatusServiceUnavailable,
 				"the other site might not hear of it from this keeper: %v", watch.ErrCutOff)

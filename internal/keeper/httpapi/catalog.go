@@ -10,10 +10,10 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // A live run changes hundreds of times a second, hundreds of physicists ask for its catalog, and after

@@ -3,7 +3,7 @@ package httpapi
 import (
 	"net/http"
 
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // logChange logs a request that has changed something, or may have, with who sent it.

@@ -8,13 +8,13 @@ import (
 	"strconv"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/annex"
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/locate"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/model/attachment"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // redirect sends a client to a store with a copy of a frame or an output.
@@ -29,16 +29,16 @@ func (a *API) redirect(w http.ResponseWriter, r *http.Request, key request.Targe
 	if err != nil {
 		return err
 	}
-	var output *annex.Part
+	var output *attachment.Part
 	if l := c.Annex; l != nil {
-		output = &annex.Part{Size: l.Size, Checksum: l.Sum.String(), Adler: l.Adler}
+		output = &attachment.Part{Size: l.Size, Checksum: l.Sum.String(), Adler: l.Adler}
 	}
 	a.sendToStore(w, r, c, output)
 	return nil
 }
 
 // sendToStore redirects a client to a copy, or to a part of it.
-func (a *API) sendToStore(w http.ResponseWriter, r *http.Request, c locate.Copy, part *annex.Part) {
+func (a *API) sendToStore(w http.ResponseWriter, r *http.Request, c locate.Copy, part *attachment.Part) {
 	query := url.Values{"checksum": {c.Sum.String()}, "reader": {wire.Bearer(r)}, "ticket": {c.Ticket}}
 	if part != nil {
 		query.Set("part", part.Address())

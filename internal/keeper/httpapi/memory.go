@@ -6,8 +6,8 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/task"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/model/task"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // What a reader's request reserves from the keeper's budget before it begins the work: see wire.Reserve.

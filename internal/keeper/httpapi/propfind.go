@@ -8,7 +8,7 @@ import (
 	"path"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 )

@@ -13,15 +13,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/auth"
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
-	"github.com/halcyon-daq/butterfly/internal/task"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/task"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // listResults writes a line for each result, but for those beyond the run's end. With follow, it goes on until the pass
@@ -75,7 +75,7 @@ type listing struct {
 	plan task.Plan
 	// beyondEnd has the run listed as if it had no end. That lets `butterfly redo` find the results which a corrected
 	// end would bring back. It is off because they are no part of the pass. Turn it on to audit a worker. See
-	// journal/bug-879-redo-passes-over-hidden-results.md.
+	// journal/bugs/bug-879-redo-passes-over-hidden-results.md.
 	beyondEnd bool
 	// allowed checks the reader's token again, since a followed listing can outlast it.
 	allowed func() error

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/halcyon-daq/butterfly/internal/auth"
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // A lister gives the members of a collection.

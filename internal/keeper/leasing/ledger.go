@@ -5,15 +5,15 @@ import (
 	"errors"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/annex"
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/sched"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/stack"
-	"github.com/halcyon-daq/butterfly/internal/timing"
-	"github.com/halcyon-daq/butterfly/internal/wire"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/model/attachment"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/timing"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 const (
@@ -75,7 +75,7 @@ func (d *Dispatcher) claim(ctx context.Context, keys []frame.Key) {
 }
 
 func (d *Dispatcher) commit(ctx context.Context, c dispatch.Commit) {
-	stack.Grow()
+	sched.GrowStack()
 	start := time.Now()
 	outcome, err := d.copyAndCommit(ctx, c)
 	if err != nil && ctx.Err() == nil {
@@ -117,7 +117,7 @@ func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (disp
 	}
 	object, err := d.copyObject(ctx, c)
 	if err == nil && hasObject(c) && !c.Annex.Fits(object.Size) {
-		err = annex.ErrMalformed
+		err = attachment.ErrMalformed
 	}
 	if err != nil {
 		return dispatch.NotCopied, err

@@ -1,8 +1,8 @@
 package lineage
 
 import (
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/task"
 )
 
 // conflictsIn is, by stream, the frames of a run under whose names different bytes were sent.

@@ -8,9 +8,9 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // A FileSource is an output as a pass has taken it. The path alone may name other bytes after a restore.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // An overturning is the tasks of a series whose incomplete output a failure has replaced. They count as failures.

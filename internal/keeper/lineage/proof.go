@@ -6,11 +6,11 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
-	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/timing"
 )
 
 // A proof says that a file stands for as long as some premises hold, and other runs' files keep their verdicts.

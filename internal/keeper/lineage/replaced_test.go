@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/annex"
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/model/attachment"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 )
 
 // record begins a pass over the stream s, and commits results of its first tasks.
@@ -35,7 +35,7 @@ func TestProvenanceNamesAReplacementThatDiffersOnlyInItsFiles(t *testing.T) {
 	j := keeperWithResults(t)
 	withFiles := func(index string) results.Result {
 		sum := frame.SumOf([]byte(index))
-		return results.Result{Sum: sum, Size: 100, Annex: &annex.Layout{Files: 1, IndexSum: sum}}
+		return results.Result{Sum: sum, Size: 100, Annex: &attachment.Layout{Files: 1, IndexSum: sum}}
 	}
 	record(t, j, passOf("hits", client.PassSpec{}), withFiles("first"))
 	record(t, j, passOf("again", client.PassSpec{Redoes: "hits"}), withFiles("second"))

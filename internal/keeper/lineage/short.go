@@ -4,11 +4,11 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/task"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/task"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // A pass may have chosen just the frames of an output that its run's end cut short. If the end is moved on, that

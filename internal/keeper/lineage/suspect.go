@@ -3,8 +3,8 @@ package lineage
 import (
 	"context"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // suspect reports whether a result is a failure that is still in doubt.

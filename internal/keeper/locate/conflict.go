@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // choose picks the one to serve of the wanted copies that a site has. If other bytes were sent under a frame's name,

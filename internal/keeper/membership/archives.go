@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 // checkArchives refuses to drop or move an archive that has evicted frames, unless it is given up.

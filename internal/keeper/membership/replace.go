@@ -6,11 +6,11 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/clustermap"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/config/clustermap"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // replace makes a change that has passed its check. follow gives the map that is to follow another.

@@ -11,13 +11,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/flow/queueing"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/health"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
-	"github.com/halcyon-daq/butterfly/internal/strain"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 const (
@@ -72,7 +72,7 @@ func (mo *Monitor) judged() client.Status {
 func (mo *Monitor) sample() health.Sample {
 	found, changed := mo.survey(), mo.progress.SummariesOf(mo.healthState.changed.Take())
 	s := health.Sample{Status: mo.statusOf(found), Debt: found.debt, Runs: changed}
-	s.Revoked, s.Strains = mo.Gossip.ShutOut(), map[string]strain.Figures{}
+	s.Revoked, s.Strains = mo.Gossip.ShutOut(), map[string]queueing.Figures{}
 	mo.watch.Inspect(func(view *catalog.View) { s.OnStandby, s.NoBuffer = view.OnStandby(), view.NoBuffer() })
 	for _, source := range mo.watch.Sources() {
 		if source.Up {

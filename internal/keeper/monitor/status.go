@@ -5,10 +5,10 @@ import (
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 	"github.com/halcyon-daq/butterfly/internal/keeper/progress"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // GetStatus answers with the state of the cluster.

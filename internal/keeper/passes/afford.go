@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/halcyon-daq/butterfly/internal/auth"
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/task"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/task"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // Refusal is the answer to a definition with a mistake in it.

@@ -3,9 +3,9 @@ package passes
 import (
 	"fmt"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/task"
 )
 
 // Whether a result is whole depends on all that it rests on, and a keeper works that out again whenever the run

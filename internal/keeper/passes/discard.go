@@ -4,12 +4,12 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/auth"
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // A later pass's owner, or an admin, gets the room of its outputs back by discarding them. The ledger records that, and

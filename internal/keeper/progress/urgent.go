@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // FindUrgent keeps the list of urgent runs up to date.

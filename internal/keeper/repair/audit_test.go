@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 // taken is a stream of a run that can settle.
@@ -130,7 +130,7 @@ func TestStoresWithTheSameContentsComeToServeTheSame(t *testing.T) {
 	}
 }
 
-// See journal/bug-805-up-to-date-before-the-audit.md.
+// See journal/bugs/bug-805-up-to-date-before-the-audit.md.
 func TestASettledRunIsInDoubtWhileItWaitsForReview(t *testing.T) {
 	for _, settled := range []bool{false, true} {
 		s := newStory(t)
@@ -170,7 +170,7 @@ func TestARunSettlesOnlyOnceItsChecksumsAreCompared(t *testing.T) {
 	}
 }
 
-// See journal/bug-806-audited-for-good.md.
+// See journal/bugs/bug-806-audited-for-good.md.
 func TestARunThatAgreesCostsNothingUntilItChanges(t *testing.T) {
 	s := newStory(t)
 	a := NewAuditor(s.view)

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 // A backfill plays the planner against a link that carries ten frames a second, the oldest first.
@@ -171,7 +171,7 @@ func TestASlowStoreLosesItsFramesThoughItOnceKeptUp(t *testing.T) {
 			moved += len(l.review(now, 2, func(*flight) bool { return false }))
 		}
 		if moved != 18 && keptUp {
-			t.Skipf("expected to fail: %d of 18 fetches have moved; see journal/bug-6580-backfill-stays.md",
+			t.Skipf("expected to fail: %d of 18 fetches have moved; see journal/bugs/bug-6580-backfill-stays.md",
 				moved)
 		} else if moved != 18 {
 			t.Errorf("%d of 18 fetches have moved", moved)
@@ -184,6 +184,6 @@ func TestBackfillLeavesSlowStoresThatAreTheGreaterPart(t *testing.T) {
 	const every = 2 * time.Second
 	b := newBackfill(t, map[string]time.Duration{"r0": every, "r1": every, "r2": every, "r3": every})
 	if took := b.play(); took > linkAllows*13/10 {
-		t.Skipf("expected to fail: it took %s; see journal/bug-6580-backfill-stays.md", took)
+		t.Skipf("expected to fail: it took %s; see journal/bugs/bug-6580-backfill-stays.md", took)
 	}
 }

@@ -3,7 +3,7 @@ package repair
 import (
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 func (s *story) WantedLater(frame.Series, frame.Set) frame.Set { return nil }

@@ -11,9 +11,9 @@ package repair
 
 import (
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // needs is what one series lacks at this site, by what must be done about it.

@@ -3,7 +3,7 @@ package resultdb
 import (
 	"context"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // Annexed covers the results that have an annex, and those that have files. It may cover others too.

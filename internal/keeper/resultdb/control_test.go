@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 func (k *resultDB) control(t testing.TB, change func(*results.Control)) {

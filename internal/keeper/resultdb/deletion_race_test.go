@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 // Bug 2208.

@@ -8,8 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/halcyon-daq/butterfly/internal/base/statefile"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/statefile"
 )
 
 // memoryFile notes how far the ledger had come.

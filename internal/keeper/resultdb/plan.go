@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/task"
 )
 
 // IsDiscarded reports whether a series is outputs that were given up.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 var errRunChanged = errors.New("the run's record has just been changed")

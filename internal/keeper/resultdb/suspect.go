@@ -1,8 +1,8 @@
 package resultdb
 
 import (
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // Suspects says what has become of a series' suspect failures.

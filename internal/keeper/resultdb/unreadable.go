@@ -4,9 +4,9 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // Unreadable is a client's answer when a result cannot be looked up. Only one that may yet be read gets 503.

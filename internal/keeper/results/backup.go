@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A Backup is what a keeper puts in the stores, so that the ledger can be restored. A full one has

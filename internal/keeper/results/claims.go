@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A claim is one key in the ledger: a batch of frames that a keeper asked for.

@@ -11,10 +11,10 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/halcyon-daq/butterfly/internal/annex"
-	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
+	"github.com/halcyon-daq/butterfly/internal/model/attachment"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 )
 
 // Every value is a format byte and then CBOR.
@@ -97,7 +97,7 @@ func encodeResults(results []*Result) []byte {
 	var serials []int64
 	var places []Place
 	var suspects []bool
-	var annexes []*annex.Layout
+	var annexes []*attachment.Layout
 	var usages []work.Usage
 	previous := &Result{}
 	for _, r := range results {
@@ -160,7 +160,7 @@ func decodeResults(pass passID, data []byte) ([]*Result, error) {
 	serials, badSerials := inflateColumn[int64](t.Serials, len(c.Stream))
 	places, badPlaces := inflateColumn[Place](t.Places, len(c.Stream))
 	suspects, badSuspects := inflateColumn[bool](t.Suspects, len(c.Stream))
-	annexes, badAnnexes := inflateColumn[*annex.Layout](t.Annexes, len(c.Stream))
+	annexes, badAnnexes := inflateColumn[*attachment.Layout](t.Annexes, len(c.Stream))
 	usages, badUsages := inflateColumn[work.Usage](t.Usages, len(c.Stream))
 	if err := cmp.Or(badScopes, badSerials, badPlaces, badSuspects, badAnnexes, badUsages); err != nil {
 		return nil, err

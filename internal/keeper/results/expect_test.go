@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // emptiedArchive has no pack, and knows only of those that it is told to expect.

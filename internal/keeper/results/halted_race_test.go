@@ -3,7 +3,7 @@ package results_test
 import (
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/lab/resultstest"
 )

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // Marks are a keeper's proof of how far the ledger has come: the revision of

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A failingArchive gives no pack.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A passState is the mirror of one pass. Its results, in commit order, are those

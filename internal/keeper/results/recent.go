@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A pack is consecutive results of one pass.

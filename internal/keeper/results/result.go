@@ -18,10 +18,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/annex"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/task"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/model/attachment"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/task"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 )
 
 var (
@@ -60,7 +60,7 @@ type Result struct {
 	Sum   frame.Sum
 	Adler uint32
 	Size  int64
-	Annex *annex.Layout
+	Annex *attachment.Layout
 
 	Closed, Committed int64         // Unix milliseconds. Closed is zero if unknown. Commit fills in Committed if it is zero
 	Work              time.Duration // kept to the millisecond
@@ -90,7 +90,7 @@ func (r Result) Object() frame.Copy {
 func (r Result) Output() frame.Copy { return r.Annex.Output(r.Object()) }
 
 // Layout is the zero one if there is no annex.
-func (r Result) Layout() (l annex.Layout) {
+func (r Result) Layout() (l attachment.Layout) {
 	if r.Annex != nil {
 		l = *r.Annex
 	}

@@ -3,8 +3,8 @@ package results
 import (
 	"strconv"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 // A StoredRun is a run's record in the ledger, and the revision that wrote it, which is 0 if none has.

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/timing"
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/timing"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 	"github.com/halcyon-daq/butterfly/lab/resultstest"
 )
 

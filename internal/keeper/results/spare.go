@@ -5,7 +5,7 @@ import (
 	"maps"
 	"strings"
 
-	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/model/work"
 )
 
 // A Spare takes the place of a calibration with which a prompt pass began, and which can no longer be read. It serves

@@ -1,8 +1,8 @@
 package results
 
 import (
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/task"
 )
 
 // Suspects says what has become of the failures of a series that were committed as suspect. A result never changes,

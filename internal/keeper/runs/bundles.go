@@ -11,14 +11,14 @@ import (
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/bundle"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/tasks"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/model/bundle"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // maxGathered bounds the frames whose bundles are being laid out at once, since each takes a keeper 2.5 kB.

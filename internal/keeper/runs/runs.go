@@ -8,7 +8,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/keeper/progress"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // GetRun answers with a run's summary.

@@ -3,9 +3,9 @@ package tasks
 import (
 	"fmt"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/task"
 )
 
 // A definition outlasts every restart, so nothing is recorded that a keeper cannot afford to read again. Package task

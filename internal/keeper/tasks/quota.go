@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"maps"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // SetAtQuota names the owners whose outputs have reached their quotas, and has their passes stop or go on.

@@ -3,8 +3,8 @@ package upkeep
 import (
 	"context"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // fetches are the requests that are bringing frames to the site, so that they can be called off.

@@ -4,11 +4,11 @@ import (
 	"context"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/flow/link"
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
-	"github.com/halcyon-daq/butterfly/internal/link"
-	"github.com/halcyon-daq/butterfly/internal/parity"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/parity"
+	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
 )
 
 // dropParity suggests that a store drop a parity. A draining one that finds no proof hands it to a neighbour instead.

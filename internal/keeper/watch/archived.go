@@ -5,7 +5,7 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
 // ConfirmArchived returns nil if the keeper may say that frames of a run are in no store, as its view has it.

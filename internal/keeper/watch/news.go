@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // news has a lock of its own, since it is read and written for every frame, and must not queue for the view's.

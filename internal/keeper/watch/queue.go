@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A Queue has the runs that have changed since its owner last took them: in their records, frames, passes or results.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 func TestAQueueGivesOnlyTheRunsThatHaveChanged(t *testing.T) {

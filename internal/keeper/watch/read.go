@@ -3,9 +3,9 @@ package watch
 import (
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 // Live frames wait while the view's lock is held. So a question about a run goes to its Snapshot, and one about

@@ -1,6 +1,6 @@
 package web
 
-import "github.com/halcyon-daq/butterfly/internal/frame"
+import "github.com/halcyon-daq/butterfly/internal/model/frame"
 
 // maxFailures bounds a list of failures, since a broken program can have millions.
 const maxFailures = 300

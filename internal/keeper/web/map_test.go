@@ -7,8 +7,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
 
 func TestLayersAreSmallAndHideNoFrame(t *testing.T) {

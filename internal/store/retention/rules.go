@@ -2,7 +2,7 @@
 // They rest on the store's own disk and on fresh word, never on a keeper's view.
 package retention
 
-import "github.com/halcyon-daq/butterfly/internal/frame"
+import "github.com/halcyon-daq/butterfly/internal/model/frame"
 
 // Raised is the mark of a copy that is asked for again. It only rises, from
 // pending, to extra, to primary, so a late request cannot make a primary droppable.

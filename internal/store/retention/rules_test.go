@@ -3,7 +3,7 @@ package retention
 import (
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 func TestALateRequestDoesNotLowerAMark(t *testing.T) {

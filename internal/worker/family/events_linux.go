@@ -8,30 +8,30 @@ import (
 	"syscall"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/memory"
-	"github.com/halcyon-daq/butterfly/internal/worker/watch"
+	"github.com/halcyon-daq/butterfly/internal/worker/trace"
 )
 
 // maxHandlers bounds what is remembered of a resident program that starts process after process.
 const maxHandlers = 1024
 
 // Note takes in what one of the processes does, if the family is Watched.
-func (f *Family) Note(e watch.Event) {
-	if e.Kind == watch.Ends && e.Thread == f.first {
+func (f *Family) Note(e trace.Event) {
+	if e.Kind == trace.Ends && e.Thread == f.first {
 		f.reapFirst()
 		return
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch e.Kind {
-	case watch.Starts:
+	case trace.Starts:
 		f.noteOutput(e.Thread)
 		f.notePipes(e.Thread)
-	case watch.Exits:
+	case trace.Exits:
 		f.peak = max(f.peak, memory.Peak(e.Thread))
 		f.noteExit(e.Thread, e.Status)
-	case watch.LosesReader:
+	case trace.LosesReader:
 		f.dismissed[f.processOf(e.Thread)] = true
-	case watch.Ends:
+	case trace.Ends:
 		f.noteSpent(e.Thread)
 		f.noteOrphans(e.Thread, f.reap())
 		delete(f.aside, e.Thread)
@@ -39,18 +39,18 @@ func (f *Family) Note(e watch.Event) {
 		delete(f.dismissed, e.Thread)
 		delete(f.substitutes, e.Thread)
 		delete(f.present, e.Thread)
-	case watch.Appears:
+	case trace.Appears:
 		if f.noteJob(e.Thread); isProcess(e.Thread) {
 			f.living[e.Thread] = true
 			f.noteSubstitute(e.Thread)
 		}
-	case watch.Dies:
+	case trace.Dies:
 		f.noteDeath(e.Thread, e.Signal)
-	case watch.IsStopped:
+	case trace.IsStopped:
 		if !f.Ignores(e.Thread, e.Signal) {
 			f.stoppedBy = e.Signal
 		}
-	case watch.Gets:
+	case trace.Gets:
 		f.stopped, f.dismissed[f.processOf(e.Thread)] = true, true
 	default:
 		f.noteHandling(e)
@@ -58,16 +58,16 @@ func (f *Family) Note(e watch.Event) {
 }
 
 // noteHandling takes in what MayHideAStop goes by. The caller holds mu.
-func (f *Family) noteHandling(e watch.Event) {
+func (f *Family) noteHandling(e trace.Event) {
 	switch e.Kind {
-	case watch.Connects:
+	case trace.Connects:
 		f.connects = true
-	case watch.Catches:
+	case trace.Catches:
 		f.stopped = f.stopped || e.Signal == 0 // it takes signals without a handler, which a tracer does not see
 		if len(f.handlers) < maxHandlers {
 			f.handlers[handler{f.processOf(e.Thread), e.Signal}] = true
 		}
-	case watch.Uncatches:
+	case trace.Uncatches:
 		delete(f.handlers, handler{f.processOf(e.Thread), e.Signal})
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/worker/watch"
+	"github.com/halcyon-daq/butterfly/internal/worker/trace"
 )
 
 // New returns a family that has yet to Start.
@@ -27,7 +27,7 @@ func (f *Family) Start(cmd *exec.Cmd) error {
 func (*Family) Wait(cmd *exec.Cmd) { _ = cmd.Wait() }
 
 // Note does nothing here.
-func (*Family) Note(watch.Event) {}
+func (*Family) Note(trace.Event) {}
 
 // Orphans knows only of the first process's group here, and nothing of how its members end.
 func (f *Family) Orphans() (left string, failure error) {

@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/base/assert"
 )
 
 // Bug 2506.

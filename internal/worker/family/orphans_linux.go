@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/halcyon-daq/butterfly/internal/preempt"
+	"github.com/halcyon-daq/butterfly/internal/model/preempt"
 )
 
 // The worker is a subreaper: a process whose parent exits becomes the worker's child, and so the worker learns its

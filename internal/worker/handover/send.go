@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 )
 
 // A Delivery is one frame on its way into a pipe or socket.

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox/launcher"
-	"github.com/halcyon-daq/butterfly/internal/worker/watch"
+	"github.com/halcyon-daq/butterfly/internal/worker/trace"
 )
 
 // New finds the best kind of sandbox that works on this machine, by trying each. It hides
@@ -42,8 +42,8 @@ var canWatch = sync.OnceValue(func() (can bool) {
 	if (&Sandbox{Kind: None}).Confine(trial, Task{Watcher: theirs}); trial.Start() != nil {
 		return false
 	}
-	watch.Serve(trial.Process.Pid, gate, watch.Extra{}, new(watch.Stopwatch), func(e watch.Event) {
-		if can = can || e.Kind == watch.Exits; e.Kind == watch.Ends && e.Thread == trial.Process.Pid {
+	trace.Serve(trial.Process.Pid, gate, trace.Extra{}, new(trace.Stopwatch), func(e trace.Event) {
+		if can = can || e.Kind == trace.Exits; e.Kind == trace.Ends && e.Thread == trial.Process.Pid {
 			err = trial.Wait()
 		}
 	})

@@ -11,10 +11,10 @@ import (
 	"net"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/wire"
-	"github.com/halcyon-daq/butterfly/internal/wire/batch"
-	"github.com/halcyon-daq/butterfly/internal/wire/tlsrecord"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire/batch"
+	"github.com/halcyon-daq/butterfly/internal/transport/wire/tlsrecord"
 )
 
 const serverName = "floor"

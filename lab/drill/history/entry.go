@@ -1,6 +1,6 @@
 package history
 
-import "github.com/halcyon-daq/butterfly/internal/frame"
+import "github.com/halcyon-daq/butterfly/internal/model/frame"
 
 // Saved is the frames that the entry calls saved, by not listing them.
 func (e Entry) Saved() frame.Set { return frame.Span(0, e.Known).Minus(union(e.Unsaved, "")) }

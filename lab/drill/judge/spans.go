@@ -7,7 +7,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
 // A moment is a time since the detector's start.

@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/volume"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/wan"
 	"github.com/halcyon-daq/butterfly/lab/scenario"

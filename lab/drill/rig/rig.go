@@ -11,8 +11,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/model/frame"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/wan"
 	"github.com/halcyon-daq/butterfly/lab/scenario"
 )

@@ -69,7 +69,7 @@ var runtimeEdits = []Edit{
 		"//go:linkname lockstepHash\n//go:noescape\nfunc lockstepHash(*abi.MapType, unsafe.Pointer, uintptr) uintptr"),
 	{"std/runtime/mheap.go", "case _KindSpecialBubble:", "case _KindSpecialBubble, _KindSpecialName:"},
 	{"std/runtime/mgc.go", "if poolcleanup != nil {", "if false {"},
-	// Go counts as runnable only its own goroutines, such as the collector's, and package leisure would wait for those.
+	// Go counts as runnable only its own goroutines, such as the collector's, and package sched would wait for those.
 	{"std/runtime/metrics.go", "out.scalar = in.schedStats.gRunnable", "out.scalar = 0"},
 }
 

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/version"
+	"github.com/halcyon-daq/butterfly/internal/base/version"
 )
 
 // With another number, a thief is turned away for its version, and no check of its rights is made.

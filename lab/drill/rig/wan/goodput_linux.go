@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )

@@ -59,7 +59,7 @@ func tangle() {
 	}
 }
 
-// runnable is what package leisure reads to see whether the processors are busy.
+// runnable is what package sched reads to see whether the processors are busy.
 func runnable() uint64 {
 	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(sample)

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package wakeups
+
+// SetSlack does nothing here.
+func SetSlack() {}

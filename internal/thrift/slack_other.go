@@ -1,6 +1,0 @@
-//go:build !linux
-
-package thrift
-
-// SetSlack does nothing here.
-func SetSlack() {}
