@@ -247,7 +247,8 @@ type Pass struct {
 	Builds map[string]int `json:"builds,omitempty"`
 	// AcceptFailures says that failures are committed even if most frames fail.
 	// That lets a stalled pass end; there is no gain to measure. It is off because a broken program would fail every sound frame. Turn it on, with
-	// `pass accept-failures`, once you know that the frames are at fault. See journal/bugs/bug-501-accept-failures-does-nothing.md.
+	// `pass accept-failures`, once you know that the frames are at fault. See
+	// journal/bugs/bug-501-accept-failures-does-nothing.md.
 	AcceptFailures bool `json:"accept_failures,omitempty"`
 	// Discarded says that its outputs were given up. Its results stay, and it counts as cancelled.
 	Discarded bool `json:"discarded,omitempty"`

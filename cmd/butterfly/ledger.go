@@ -27,7 +27,8 @@ docs/operations.md has the whole procedure.`,
 	// on only when what the refusal names is gone for good. See journal/ledger-backups.md.
 	acceptLoss := cmd.Flags().Bool("accept-loss", false, "go on without keepers, stores or backups that are gone for good; frames that only they knew of get a second result")
 	role := addRole(cluster.Ledger,
-		"Run a member of the ledger, where the sites agree on results; or restore a lost ledger", withFewWakeups(ledger.Run))
+		"Run a member of the ledger, where the sites agree on results; or restore a lost ledger",
+		withFewWakeups(ledger.Run))
 	role.AddCommand(connected(cmd, func(ctx context.Context, s *session, _ []string) error {
 		r, err := s.client.RestoreLedger(ctx, *acceptLoss)
 		if err != nil {

@@ -24,7 +24,8 @@ const (
 func init() {
 	cmd := &cobra.Command{Use: "status", Short: "Show the cluster's machines, workers and recent runs", Args: cobra.NoArgs}
 	// This lets a script tell trouble without parsing. It is off because scripts use a plain `status` to see whether a
-	// keeper answers. Turn it on in a probe or a cron job. See journal/bugs/bug-1650-the-dashboard-said-what-was-not-so.md.
+	// keeper answers. Turn it on in a probe or a cron job. See
+	// journal/bugs/bug-1650-the-dashboard-said-what-was-not-so.md.
 	check := cmd.Flags().Bool("check", false, "exit 8 if a verdict is a warning, and 9 if one is an alarm")
 	// It is off because Halcyon's machines do not fit a screen. Turn it on to compare a slow one with its peers.
 	// See journal/what-limits-the-cluster.md.

@@ -30,7 +30,8 @@ type upload struct {
 	size int64 // -1 if the sender did not say
 	wait time.Duration
 	// spare=true leaves the buffer's room to live frames; the gain was not measured. It is off because a detector cannot send again. Turn it on
-	// for frames that are kept elsewhere, as a restore does. journal/bugs/bug-113-restore-crowds-out-live-frames.md is about restores.
+	// for frames that are kept elsewhere, as a restore does. journal/bugs/bug-113-restore-crowds-out-live-frames.md is
+	// about restores.
 	spare    bool // the sender can send it again at any time, so it gives way to the detector's frames and is never lost
 	closed   time.Time
 	doubt    frame.Origin // the flags of its origin

@@ -29,7 +29,8 @@ func tryDiskIn(config *cluster.Config, store cluster.Node) error {
 func TestADiskOfFormat1GetsNoOwnerFile(t *testing.T) {
 	for _, without := range []string{"nothing", "log"} {
 		dir := t.TempDir()
-		if err := errors.Join(os.CopyFS(dir, os.DirFS("../storage/disk/testdata/format-1")), os.RemoveAll(filepath.Join(dir, without))); err != nil {
+		old := os.DirFS("../storage/disk/testdata/format-1")
+		if err := errors.Join(os.CopyFS(dir, old), os.RemoveAll(filepath.Join(dir, without))); err != nil {
 			t.Fatal(err)
 		}
 		if err := tryDisk(cluster.Node{Dir: dir}); !errors.Is(err, disk.ErrFormat) || claimed(dir) {

@@ -15,7 +15,9 @@ func TestAnotherBuildWorksBesideThisOneAndShowsInItsMetrics(t *testing.T) {
 	u := newUser(t, leanShape())
 	next := filepath.Join(u.dir, "butterfly-next")
 	const module = "github.com/halcyon-daq/butterfly"
-	if o := finish(t, exec.Command("go", "build", "-buildvcs=false", "-ldflags=-X "+module+"/internal/base/version.release=v9.9.9", "-o", next, module+"/cmd/butterfly")); o.code != 0 {
+	build := exec.Command("go", "build", "-buildvcs=false",
+		"-ldflags=-X "+module+"/internal/base/version.release=v9.9.9", "-o", next, module+"/cmd/butterfly")
+	if o := finish(t, build); o.code != 0 {
 		t.Fatal(o)
 	}
 	if o := finish(t, exec.Command(next, "version")); !o.says("butterfly v9.9.9 (protocol 6") {

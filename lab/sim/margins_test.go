@@ -16,7 +16,8 @@ func expectLateRefusals(t *testing.T, s Setup, entry string) {
 	t.Helper()
 	s.SlowDrain = time.Hour
 	if o := play(t, s); o.LateRefusal > 0 {
-		t.Skipf("expected to fail: of %d refusals, one came when the sites could take frames for %s; see journal/bugs/%s",
+		t.Skipf("expected to fail: of %d refusals, one came when the sites could take frames for %s; "+
+			"see journal/bugs/%s",
 			o.Refused, o.LateRefusal, entry)
 	}
 }

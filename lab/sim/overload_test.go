@@ -221,7 +221,8 @@ func TestCrawlingDisksAreNotTakenForAShortUplink(t *testing.T) {
 	}
 	if extras > 15*timings {
 		t.Skipf(
-			"expected to fail: %d extra copies in %d plays; see journal/bugs/bug-6581-crawling-disks-seem-a-short-uplink.md",
+			"expected to fail: %d extra copies in %d plays; "+
+				"see journal/bugs/bug-6581-crawling-disks-seem-a-short-uplink.md",
 			extras,
 			timings,
 		)

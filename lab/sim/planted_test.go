@@ -82,7 +82,8 @@ var plantedBugs = []plantedBug{{
 	nil,
 }, {
 	"a handler panics now and then", 0,
-	[]lockstep.Edit{{File: "internal/transport/wire/server.go", Old: "err := fn(w, r)", New: `if r.Method == "GET" && time.Now().Second() == 20 { panic("planted") }; err := fn(w, r)`}},
+	[]lockstep.Edit{{File: "internal/transport/wire/server.go", Old: "err := fn(w, r)",
+		New: `if r.Method == "GET" && time.Now().Second() == 20 { panic("planted") }; err := fn(w, r)`}},
 	nil,
 }, {
 	"no frame is ever held", 6,
@@ -93,7 +94,8 @@ var plantedBugs = []plantedBug{{
 // These need commands or a lie, and only random schedules look for them.
 var operatedBugs = []plantedBug{{
 	name: "a deletion takes frames that it never saw", promise: 2,
-	edits: []lockstep.Edit{{File: "internal/model/inventory/deletion.go", Old: `(c.Key.Pass != "" || named(d.Removed, c))`, New: "true"}},
+	edits: []lockstep.Edit{{File: "internal/model/inventory/deletion.go",
+		Old: `(c.Key.Pass != "" || named(d.Removed, c))`, New: "true"}},
 }, {
 	name: "an undelete does nothing", promise: 2,
 	edits: []lockstep.Edit{{File: "internal/keeper/runs/delete.go", Old: "record.Deletion.Undelete()"}},

@@ -51,7 +51,8 @@ func (c checker) limits() {
 	readers := []string{everybodyElse, "token:admin", "token:physicist", "token:reader"}
 	for _, identity := range slices.Sorted(maps.Keys(c.config.Limits)) {
 		key, limit := "limits."+identity, c.config.Limits[identity]
-		c.must(slices.Contains(readers, identity) || strings.HasPrefix(identity, "user:"), key, "must be %s or user:SUBJECT", strings.Join(readers, ", "))
+		c.must(slices.Contains(readers, identity) || strings.HasPrefix(identity, "user:"), key,
+			"must be %s or user:SUBJECT", strings.Join(readers, ", "))
 		c.must(limit.Requests > 0 || !c.Has(key+".requests"), key+".requests", "must be more than 0")
 		c.must(limit.Bytes > 0 || !c.Has(key+".bytes"), key+".bytes", "must be more than 0")
 		c.must(limit.Passes > 0 || !c.Has(key+".passes"), key+".passes", "must be more than 0")

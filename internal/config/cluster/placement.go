@@ -21,7 +21,8 @@ const (
 	minSpan, maxSpan = 16, 1024
 	// These count a stream's spans from one doubling to the next.
 	minSpans, maxSpans, totalSpans = 16, 256, 4096
-	// The width is how many stores a stream's spans rotate over. Each costs an entry in an inventory, and a contact of a buffer.
+	// The width is how many stores a stream's spans rotate over. Each costs an entry in an inventory, and a contact of
+	// a buffer.
 	minWidth, maxWidth, totalWidth = 12, 32, 768
 	// spareStores are further stores that a buffer keeps in touch with.
 	spareStores = 2

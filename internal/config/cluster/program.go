@@ -100,7 +100,8 @@ func variableName(mention string) string { return strings.Trim(mention, "${}") }
 // Mentions reports whether one of the program's arguments has the variable in it.
 func (p Program) Mentions(name string) bool {
 	return slices.ContainsFunc(p.Arguments(), func(argument string) bool {
-		return slices.ContainsFunc(variable.FindAllString(argument, -1), func(mention string) bool { return variableName(mention) == name })
+		return slices.ContainsFunc(variable.FindAllString(argument, -1),
+			func(mention string) bool { return variableName(mention) == name })
 	})
 }
 

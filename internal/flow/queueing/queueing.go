@@ -1,4 +1,5 @@
-// Package queueing sums up how long frames wait at one buffer or store, and for what. It works like a sampling profiler:
+// Package queueing sums up how long frames wait at one buffer or store, and for what. It works like a sampling
+// profiler:
 // the machine looks at its own queues a few times a second, so moving a frame costs nothing more.
 // Keepers compare the machines' figures to name what limits the cluster. Nothing here steers it.
 package queueing

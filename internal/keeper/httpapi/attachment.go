@@ -124,7 +124,8 @@ func (a *API) filesOf(ctx context.Context, key request.Target) (results.Result, 
 	}
 	files, err := attachment.ParseIndex(index, result.Size)
 	if err != nil || key.SumOf(index) != result.Annex.IndexSum {
-		return result, nil, wire.Errorf(http.StatusConflict, "%s, by %s: %w", key, result.Worker, attachment.ErrMalformed)
+		return result, nil, wire.Errorf(http.StatusConflict, "%s, by %s: %w", key, result.Worker,
+			attachment.ErrMalformed)
 	}
 	a.indexes.Add(result.Sum, files)
 	return result, files, nil

@@ -16,7 +16,8 @@ import (
 type Origin uint64
 
 const (
-	// Unvouched is set unless the buffer knew that the name had never been used. Of several contents, only the first can lack it.
+	// Unvouched is set unless the buffer knew that the name had never been used. Of several contents, only the first
+	// can lack it.
 	Unvouched Origin = 1 << iota
 	// Again is set if the buffer knew that the name had been used, perhaps in this very life, or for these bytes.
 	Again

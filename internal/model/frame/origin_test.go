@@ -31,7 +31,8 @@ func TestABuildWithoutOriginsReadsACopyThatHasOne(t *testing.T) {
 		Size, Closed int64
 		Mark         Mark
 	}
-	data, err := cbor.Marshal(Copy{Key: Key{Run: 1, Stream: "s"}, Size: 3, Mark: Primary, Origin: OriginIn(1<<30-1) | Again})
+	data, err := cbor.Marshal(Copy{Key: Key{Run: 1, Stream: "s"}, Size: 3, Mark: Primary,
+		Origin: OriginIn(1<<30-1) | Again})
 	if err == nil {
 		err = cbor.Unmarshal(data, &old)
 	}

@@ -11,7 +11,8 @@ import (
 
 // A Supply is what a site knows of one series of inputs.
 type Supply struct {
-	// Here is the inputs that the site can read. Missing is those that will not come: they are lost, or their own task failed.
+	// Here is the inputs that the site can read. Missing is those that will not come: they are lost, or their own task
+	// failed.
 	Here, Missing frame.Set
 	// Unknown is those that may yet turn up, but have been waited for long enough.
 	Unknown frame.Set
@@ -23,7 +24,8 @@ type Supply struct {
 type Group struct {
 	// Ready is the tasks whose every input is here or is missing. It includes those that have a result.
 	Ready frame.Set
-	// TooLarge says why tasks that have their inputs are not Ready, or is nil. Every lease is of a Ready task, so none has too many inputs.
+	// TooLarge says why tasks that have their inputs are not Ready, or is nil. Every lease is of a Ready task, so none
+	// has too many inputs.
 	TooLarge error
 
 	width            uint32                 // the inputs of each member in a task
@@ -101,7 +103,8 @@ func (g Group) Scope(task uint32) (scope work.Scope) {
 		}
 	}
 	scope.Outside = outside.String()
-	scope.Without, scope.Joined, scope.Instead = without.String(), strings.Join(g.joined, " "), work.FormatReplaced(replaced)
+	scope.Without, scope.Joined = without.String(), strings.Join(g.joined, " ")
+	scope.Instead = work.FormatReplaced(replaced)
 	return scope
 }
 
@@ -159,7 +162,8 @@ func (p Plan) FallsShort(task frame.Key, scope work.Scope, owed Owed) bool {
 	return false
 }
 
-// Overruns reports whether a task's result was made with an input that lies beyond the run's end, which has been moved since.
+// Overruns reports whether a task's result was made with an input that lies beyond the run's end, which has been moved
+// since.
 // A missing one counts only below the longest end that the run has had, since the program took it for lost.
 func (p Plan) Overruns(task frame.Key, scope work.Scope, owed Owed, end, longestEnd uint32) bool {
 	if !p.Gathers() || task.N < end/p.span {

@@ -11,7 +11,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
-// A Scope says which of its task's inputs an attempt is given. The keeper fixes it with the lease, and the result keeps it.
+// A Scope says which of its task's inputs an attempt is given. The keeper fixes it with the lease, and the result keeps
+// it.
 // Its sets are text, so that leases and results can be compared.
 type Scope struct {
 	// Length is how many inputs the task has of each stream. The run's end cuts the last task short.

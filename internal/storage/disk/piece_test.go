@@ -13,7 +13,8 @@ func TestACopyCanBeAppendedInPiecesOfAnySize(t *testing.T) {
 	m := newMachine(t, "disk")
 	for n, lengths := range [][]int64{
 		{0}, {100}, {chunkSize}, {chunkSize, chunkSize}, {chunkSize, chunkSize, 1},
-		{4096, blockSize - 4096, chunkSize - blockSize, chunkSize, chunkSize, 5000}, {chunkSize, 100, chunkSize - 100, chunkSize},
+		{4096, blockSize - 4096, chunkSize - blockSize, chunkSize, chunkSize, 5000},
+		{chunkSize, 100, chunkSize - 100, chunkSize},
 	} {
 		var size int64
 		for _, length := range lengths {

@@ -20,7 +20,8 @@ const (
 	Redial = 250 * time.Millisecond
 )
 
-// NewBoot names one life of a process, or the part of one that follows a disk's loss. It is never 0, which stands for "down".
+// NewBoot names one life of a process, or the part of one that follows a disk's loss. It is never 0, which stands for
+// "down".
 func NewBoot() uint64 { return rand.Uint64() | 1 }
 
 // A Life says which of a node's acknowledgements still hold: those of its Boot, but for the frames that are Withdrawn.

@@ -294,7 +294,8 @@ func (v *visitor) leave() {
 // vouch says that a connection has the right to send frames, which speaks for the others of its machine.
 func (v *visitor) vouch() { v.change(func() { v.lobby.senders[sourceOf(v.RemoteAddr())] = true }) }
 
-// attend takes a connection out of the lobby while a request of some size has places. From then on it counts as their holder's.
+// attend takes a connection out of the lobby while a request of some size has places. From then on it counts as their
+// holder's.
 func (v *visitor) attend(holder string, size int64) (end func()) {
 	v.change(func() { v.requests++ })
 	return func() {
