@@ -1,7 +1,7 @@
 # A burst of frames must not be a burst of handshakes
 
 **Problem.** The first drill at 2,400 frames a second, on an overloaded machine, did not just lag. It never recovered: 90 s after the last frame,
-two thirds had no result ([its report](../docs/scale/tenfold-probe.json)). The logs had 36,000 failed TLS handshakes for 96,000 frames, and handshakes were 30% of a buffer's CPU.
+two thirds had no result ([its report](scale/tenfold-probe.json)). The logs had 36,000 failed TLS handshakes for 96,000 frames, and handshakes were 30% of a buffer's CPU.
 
 net/http opens a connection for each request that finds none idle, and goes on opening it when the request has been served by another. Frames close together, so hundreds were opened to
 one peer at once. They shared the CPU, all missed the 3 s limit together, and were tried again. Of those that did open, the pool kept 64.

@@ -2,7 +2,7 @@
 
 **Problem.** Butterfly had never run for longer than a quarter of an hour, and Halcyon's sag lasts 20 minutes and its outage two hours. Whatever grows with time would not have shown.
 
-We played both on ten small hosts of the testbed, with 240 streams, 90 s buffers, 10 s of work a frame, and a new run every 11 minutes. [The plot](../docs/scale/true-length.png) has both.
+We played both on ten small hosts of the testbed, with 240 streams, 90 s buffers, 10 s of work a frame, and a new run every 11 minutes. [The plot](scale/true-length.png) has both.
 **Neither play has a verdict,** because each time the testbed lost the host with the detector's record. The figures are the nodes' own metrics.
 
 | | [true-sag.yaml](../scenarios/testbed/true-sag.yaml), at `0b7f00f8` | [true-length.yaml](../scenarios/testbed/true-length.yaml), at `b64de13` |

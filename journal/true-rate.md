@@ -60,7 +60,7 @@ That is two seconds of a buffer's true rate. A frame still enters each site once
 
 **What went wrong.** The first version, `ea5f8c8`, refused frames in four seeds of `TestFullBuffersOnShortLinks`, all with one link at a tenth: pinned frames were left to come from that site. A crowded buffer now sends all its copies itself.
 
-**In a sag** the bound is reached too. Corbel's four stores were capped at 90 MB/s each for 30 s, once [before](../docs/scale/4-buffers-sag-before.json) and once [after](../docs/scale/4-buffers-sag.json), at `ea5f8c8`.
+**In a sag** the bound is reached too. Corbel's four stores were capped at 90 MB/s each for 30 s, once [before](scale/4-buffers-sag-before.json) and once [after](scale/4-buffers-sag.json), at `ea5f8c8`.
 Both passed. Catch-up took 21 s in place of 29, and transit p99 was 7.7 s in place of 15.5, but the worst added wait was 21 s in place of 12. Transit p99 during catch-up was poor in both, 14 and 19 s.
 
 **Still open.** A buffer that is both slow and over half full can fill the windows as before. So can a slow one with small frames, which never reaches the bound. Neither was run, nor were the machines of the 77% run tried again.

@@ -18,11 +18,11 @@ and their tunnels took two cores for it. So 256 hosts will do, with the workers 
 
 | Play | Hosts; cores | Outcome |
 |---|---|---|
-| 0.6 GB/s | 15; 47 | [Passed](../docs/scale/true-rate-4.json) |
-| 3.6 GB/s | 85; 274 | [Failed](../docs/scale/true-rate-24-half-empty-link.json). None was refused, but Corbel took 2,000 of its link's 5,400 MB/s until the detector stopped. The network's faults came 3 s late. We ended it at 185 s, before its audit, which is why the report finds no frame |
+| 0.6 GB/s | 15; 47 | [Passed](scale/true-rate-4.json) |
+| 3.6 GB/s | 85; 274 | [Failed](scale/true-rate-24-half-empty-link.json). None was refused, but Corbel took 2,000 of its link's 5,400 MB/s until the detector stopped. The network's faults came 3 s late. We ended it at 185 s, before its audit, which is why the report finds no frame |
 | 1.2 GB/s for 45 s, with one cut, not judged | 27; 98 | After the cut Corbel took 850 to 1,620 of 1,800 MB/s, and its window was seldom full |
 | The same, with the two mends below | the same | 1,740 to 1,920 MB/s |
-| 3.6 GB/s, at `067b6d94` | 85; 297 | [Passed](../docs/scale/true-rate-24.json). Corbel's stores also had four cores in place of three. After the cut it took 4,900 to 5,560 MB/s |
+| 3.6 GB/s, at `067b6d94` | 85; 297 | [Passed](scale/true-rate-24.json). Corbel's stores also had four cores in place of three. After the cut it took 4,900 to 5,560 MB/s |
 | 0.3 GB/s, at `6ad77b82` | 9; 32 | Passed, with a worst own wait of 8.5 s, now that workers read on their own hosts. Live p99 while catching up was 14 s. One of the two buffers' hosts had 38% of its time stolen |
 | 12 GB/s, at `6ad77b82` | 256; 1,033 | [**Failed**](#the-play-at-12-gbs) |
 
@@ -55,7 +55,7 @@ Its machines are all alike, and its buffers and workers have no limit, so it for
 
 ## The play at 12 GB/s
 
-[It failed](../docs/scale/true-rate-80.json): 422 of 28,800 frames were refused or timed out, 398 were lost on record, and 30 results missed their deadline. Every saved frame was at both sites by 220 s.
+[It failed](scale/true-rate-80.json): 422 of 28,800 frames were refused or timed out, 398 were lost on record, and 30 results missed their deadline. Every saved frame was at both sites by 220 s.
 The network's faults took effect up to 6 s late. Five of the keepers' hosts were stopped at 260 s, as the audit ended.
 
 | | 85 hosts | 256 hosts |
