@@ -144,6 +144,8 @@ type Reader struct {
 	Checksum string
 	// Files counts the files that were committed with an output.
 	Files int
+	// Attributes are what a frame's sender said about it, such as its "name" and "time". They may be any text.
+	Attributes map[string]string
 
 	ctx     context.Context
 	client  *Client
@@ -177,6 +179,7 @@ func (r *Reader) connect() error {
 		if r.offset == 0 {
 			r.Size, r.Checksum = resp.ContentLength, resp.Header.Get(checksumHeader)
 			r.Files, _ = strconv.Atoi(resp.Header.Get("Butterfly-Files")) // mostly there is none
+			r.Attributes = frame.Attributes(resp.Header.Get(frame.AttributesHeader)).Map()
 		}
 		r.body = resp.Body
 		return nil

@@ -95,6 +95,8 @@ type Frame struct {
 	Closed   time.Time `json:"closed,omitzero"`
 	// Conflict says that other bytes were sent under this name too, and may have come first. The Story has them all.
 	Conflict bool `json:"conflict,omitempty"`
+	// Attributes are what its sender said about it, such as its "name" and its detector's "time". They may be any text.
+	Attributes map[string]string `json:"attributes,omitempty"`
 }
 
 // RestoredFrom is the parameter of a restored run's prompt pass that has the number of the run in the archive.
@@ -419,6 +421,9 @@ type Copy struct {
 	Checksum string    `json:"checksum,omitempty"`
 	Adler32  string    `json:"adler32,omitempty"`
 	Closed   time.Time `json:"closed,omitzero"`
+	// Attributes are a frame's. With them, ContentChecksum covers them and the bytes, and OpenContent takes it too.
+	Attributes      map[string]string `json:"attributes,omitempty"`
+	ContentChecksum string            `json:"content_checksum,omitempty"`
 	// Unreachable says that the machine did not answer, and this is its last word.
 	Unreachable bool `json:"unreachable,omitempty"`
 }

@@ -17,6 +17,8 @@ type Input struct {
 	Path string `json:"path,omitempty"`
 	// Files has the path of each file that was committed with an output, by its name.
 	Files map[string]string `json:"files,omitempty"`
+	// Attributes are what a frame's sender said about it, such as its "name" and "time".
+	Attributes map[string]string `json:"attributes,omitempty"`
 	// Missing, if set, says why there are no bytes, such as "lost" or "failed".
 	Missing string `json:"missing,omitempty"`
 	// Data stands in for the file, in a test or a simulation.

@@ -39,6 +39,9 @@ type Frame struct {
 	Parameters map[string]string `json:"parameters"`
 	Size       int64             `json:"size"`
 	Data       []byte            `json:"-"`
+	// Attributes are what the frame's sender said about it, such as its "name" and "time".
+	// In a task of several inputs, each Input has its own.
+	Attributes map[string]string `json:"attributes,omitempty"`
 	// Inputs are in order of stream and frame. With them, Stream is the group's name and N the span's first frame.
 	Inputs []Input `json:"inputs,omitempty"`
 	// Files has the paths of the pass's files, for a resident or shared program. File works for any.
@@ -335,6 +338,7 @@ func frameFromEnvironment() (Frame, error) {
 	}
 	for name, into := range map[string]any{
 		"BUTTERFLY_RUN": &f.Run, "BUTTERFLY_FRAME": &f.N, "BUTTERFLY_PARAMETERS": &f.Parameters,
+		"BUTTERFLY_ATTRIBUTES": &f.Attributes,
 	} {
 		if text := os.Getenv(name); text != "" {
 			if err := json.Unmarshal([]byte(text), into); err != nil {

@@ -204,7 +204,7 @@ func (s *session) sendBundle(ctx context.Context, run uint64, old restorable, r 
 	var data bytes.Buffer
 	return r.Each(&data, func(m bundle.Member) error {
 		defer data.Reset()
-		if old.later[content{r.Index.Stream, m.Frame, m.Checksum}] {
+		if old.later[content{r.Index.Stream, m.Frame, m.Content()}] {
 			fmt.Fprintf(s.notes, "Note: %s is not restored. It has other bytes that were sent under its frame's name.\n", m.File)
 			return nil
 		}

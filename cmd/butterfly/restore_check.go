@@ -52,7 +52,7 @@ func checkBundles(files []string, partial bool) (restorable, error) {
 			old.lost[r.Index.Stream] = old.lost[r.Index.Stream].Union(r.Index.LostFrames())
 			for _, m := range r.Index.Members {
 				old.given[r.Index.Stream] = old.given[r.Index.Stream].With(m.Frame)
-				c := content{r.Index.Stream, m.Frame, m.Checksum}
+				c := content{r.Index.Stream, m.Frame, m.Content()}
 				if bundleOf[c] = r.Name; m.Conflict {
 					old.later[c] = true
 				}

@@ -20,7 +20,7 @@ import (
 
 func init() {
 	var clusterPath, outputDir string
-	var parameters, files []string
+	var parameters, files, attributes []string
 	var trial worker.Trial
 	cmd := &cobra.Command{
 		Use:   "try PROGRAM FILE... --cluster CLUSTER_FILE",
@@ -39,6 +39,9 @@ FILEs are the consecutive frames of one task, as in a pass with a span.`,
 			if err == nil {
 				err = describeTrial(&trial, config, parameters, files)
 			}
+			if err == nil {
+				trial.FrameAttributes, err = attributesOfTrial(attributes, len(trial.Paths))
+			}
 			if err != nil {
 				return cli.UsageError(err)
 			}
@@ -55,6 +58,7 @@ FILEs are the consecutive frames of one task, as in a pass with a span.`,
 	flags.StringVar(&trial.Pass, "pass", "", "be a task of the pass `NAME` (default: the file's first that runs it)")
 	flags.StringArrayVar(&parameters, "param", nil, "set a parameter, as `NAME=VALUE`")
 	flags.StringArrayVar(&files, "file", nil, "give the pass a file, as `NAME=PATH`")
+	flags.StringArrayVar(&attributes, "attributes", nil, "the frame's attributes, as `JSON`; repeat it for each FILE")
 	flags.StringVar(&outputDir, "output-dir", "", "put the task's output files in `DIR`")
 	flags.Uint64Var(&trial.Run, "run", 1, "the task's run `NUMBER`")
 	flags.StringVar(&trial.Stream, "stream", "", "the task's stream `NAME` (default: the file's first)")
@@ -88,6 +92,20 @@ func describeTrial(trial *worker.Trial, config *cluster.Config, parameters, file
 		err = errors.Join(err, missing)
 	}
 	return errors.Join(err, errParameters, cluster.CheckParameters(trial.Parameters))
+}
+
+func attributesOfTrial(texts []string, files int) (all []frame.Attributes, _ error) {
+	if len(texts) > 0 && len(texts) != files {
+		return nil, fmt.Errorf("give --attributes once for each of the %d files, or not at all", files)
+	}
+	for _, text := range texts {
+		attributes, err := frame.ParseAttributes(text)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, attributes)
+	}
+	return all, nil
 }
 
 func deliverTrial(outcome worker.Outcome, dir string, out, notes io.Writer) error {

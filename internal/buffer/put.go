@@ -29,6 +29,9 @@ type upload struct {
 	key  frame.Key
 	size int64 // -1 if the sender did not say
 	wait time.Duration
+
+	attributes frame.Attributes
+
 	// spare=true leaves the buffer's room to live frames; the gain was not measured. It is off because a detector cannot send again. Turn it on
 	// for frames that are kept elsewhere, as a restore does. journal/bugs/bug-113-restore-crowds-out-live-frames.md is
 	// about restores.
@@ -104,7 +107,7 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	w.Header().Set("Butterfly-Checksum", sum.String())
+	w.Header().Set("Butterfly-Checksum", u.attributes.Mix(sum).String())
 	w.WriteHeader(status)
 	return nil
 }
@@ -232,7 +235,8 @@ func (b *buffer) receive(ctx context.Context, u *upload) (status int, sum frame.
 
 func (u *upload) compare(earlier []frame.Copy) (status int, sum frame.Sum, err error) {
 	_, err = io.Copy(io.Discard, u)
-	return http.StatusOK, u.sum(), u.judge(err, u.sum(), earlier)
+	sum = u.attributes.Mix(u.sum())
+	return http.StatusOK, sum, u.judge(err, sum, earlier)
 }
 
 // keep finds room for a frame, and makes it durable unless it differs from the earlier copies.
@@ -278,11 +282,12 @@ func (b *buffer) write(ctx context.Context, u *upload, head *head, earlier []fra
 	failedBefore := b.storage.Record(u.key.Series()).Lost(inventory.BufferFailed).Has(u.key.N) // see turnAway
 	defer b.heads.admit(head, u, failedBefore)()
 	_, err = writer.ReadFrom(tee{u, head})
-	if err := u.judge(err, writer.Sum(), earlier); err != nil {
+	sum = u.attributes.Mix(writer.Sum())
+	if err := u.judge(err, sum, earlier); err != nil {
 		return sum, err
 	}
 	if err := b.reserve(ctx, u, writer.Size()); err != nil {
-		return writer.Sum(), err
+		return sum, err
 	}
 	if sum, err = b.commit(u, writer); err == nil {
 		u.reserved = 0 // the room is the frame's now
@@ -295,7 +300,9 @@ func (b *buffer) commit(u *upload, writer *disk.ArrayWriter) (frame.Sum, error) 
 	size := writer.Size()
 	mark := b.pin(u, size)
 	closed := u.closed.UnixMilli()
-	copy, err := writer.Commit(frame.Copy{Adler: u.adler.Sum32(), Closed: closed, Mark: mark, Origin: b.originOf(u)})
+	copy, err := writer.Commit(frame.Copy{
+		Adler: u.adler.Sum32(), Closed: closed, Mark: mark, Origin: b.originOf(u), Attributes: u.attributes,
+	})
 	// The disk may have had these very bytes, from a run that is deleted. They are now the new frame's.
 	again := err == nil && copy.Closed != closed
 	if again {
@@ -390,9 +397,18 @@ func (u *upload) judge(readErr error, sum frame.Sum, earlier []frame.Copy) error
 	case readErr != nil:
 		return readErr
 	case len(earlier) > 0 && !slices.ContainsFunc(earlier, func(c frame.Copy) bool { return c.Sum == sum }):
-		return wire.Errorf(http.StatusConflict, "%s was sent before with other bytes (checksum %s); frames never change", u.key, earlier[0].Sum)
+		return u.conflict(sum, earlier[0])
 	}
 	return nil
+}
+
+// conflict says how a frame with some Sum differs from an earlier one of its name.
+func (u *upload) conflict(sum frame.Sum, earlier frame.Copy) error {
+	other := fmt.Sprintf("bytes (checksum %s)", earlier.Checksum())
+	if earlier.Checksum() == u.attributes.Mix(sum) {
+		other = "attributes"
+	}
+	return wire.Errorf(http.StatusConflict, "%s was sent before with other %s; frames never change", u.key, other)
 }
 
 func tooLarge(limit int64) error {
@@ -409,6 +425,11 @@ func parseUpload(r *http.Request) (*upload, error) {
 		return malformed(errors.New("a frame is sent whole, with no Content-Range; nothing was kept"))
 	}
 	u := &upload{key: key, size: r.ContentLength, closed: clock.Now(), adler: frame.NewAdler()}
+	// Two headers are joined, and so are malformed.
+	attributes := strings.Join(r.Header.Values(frame.AttributesHeader), ",")
+	if u.attributes, err = frame.ParseAttributes(attributes); err != nil {
+		return malformed(fmt.Errorf("%s: %w; nothing was kept", key, err))
+	}
 
 	query := r.URL.Query()
 	u.spare, u.elsewhere = query.Get("spare") == "true", query.Get("elsewhere") == "true"

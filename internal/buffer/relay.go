@@ -36,8 +36,8 @@ func (b *buffer) relay(ctx context.Context, u *upload, head *head, earlier []fra
 	data, err := u.readWhole(ctx, head)
 	r := &relayed{data: data, since: time.Now(), released: make(chan struct{})}
 	r.copy = frame.Copy{
-		Key: u.key, Sum: frame.SumOf(r.data), Adler: u.adler.Sum32(), Size: int64(len(r.data)),
-		Closed: u.closed.UnixMilli(), Mark: frame.Unpinned,
+		Key: u.key, Sum: u.attributes.Mix(frame.SumOf(r.data)), Adler: u.adler.Sum32(), Size: int64(len(r.data)),
+		Closed: u.closed.UnixMilli(), Mark: frame.Unpinned, Attributes: u.attributes,
 	}
 	if err := u.judge(err, r.copy.Sum, earlier); err != nil {
 		return r.copy.Sum, err

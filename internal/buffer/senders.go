@@ -2,6 +2,7 @@ package buffer
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -64,7 +65,7 @@ func (b *buffer) tellCopies(w http.ResponseWriter, r *http.Request) error {
 			return wire.Errorf(http.StatusBadRequest, "%w", err)
 		}
 		key.N = question.Frame
-		copied, here := b.copied(key, sum)
+		copied, here := b.copied(key, b.sumWithChecksum(key, sum))
 		switch deletedSum, deleted := b.deletedSums.Peek(key); {
 		case copied, deleted && deletedSum == sum:
 			states[i] = client.Copied
@@ -89,6 +90,20 @@ func (b *buffer) tellCopies(w http.ResponseWriter, r *http.Request) error {
 	return wire.WriteJSON(w, http.StatusOK, states)
 }
 
+// sumWithChecksum finds the Sum of a frame whose sender knows only the checksum of its bytes.
+func (b *buffer) sumWithChecksum(key frame.Key, checksum frame.Sum) frame.Sum {
+	copies, _ := b.storage.Disk.Stat(key) // a disk that cannot say has nothing to rely on
+	if relayed, ok := b.relayedSums.Peek(key); ok {
+		copies = append(copies, relayed)
+	}
+	for _, c := range slices.Backward(copies) {
+		if c.Checksum() == checksum {
+			return c.Sum
+		}
+	}
+	return checksum
+}
+
 // sitesAreTaking lets a sender tell copies that are slow, for which it waits, from an outage. The caller holds mu.
 func (b *buffer) sitesAreTaking() bool {
 	return b.custody.HearsAStore() && b.custody.Patience(time.Now()) > 0
@@ -98,7 +113,7 @@ func (b *buffer) sitesAreTaking() bool {
 func (b *buffer) noteIfDeleted(c frame.Copy) bool {
 	deleted := b.storage.Destroys(c)
 	if deleted {
-		b.deletedSums.Add(c.Key, c.Sum)
+		b.deletedSums.Add(c.Key, c.Checksum())
 	}
 	return deleted
 }

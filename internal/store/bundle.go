@@ -23,12 +23,22 @@ const maxOffers, maxOffered = 256, 25 * bundle.MaxFrames
 // layoutMemory is what it takes to lay out each frame of a bundle. All who are reading that bundle share it.
 const layoutMemory = 2 << 10
 
+// weight counts a bundle's frames, and their attributes as the further frames that would take as much memory.
+func weight(c bundle.Contents) int {
+	const bytesPerFrame = 256
+	text := 0
+	for _, f := range c.Copies {
+		text += len(f.Attributes)
+	}
+	return len(c.Copies) + text/bytesPerFrame
+}
+
 // offer learns from a keeper what a bundle holds, and gives a ticket for the client that the keeper will send here.
 func (s *store) offer(_ context.Context, _ wire.Peer, o protocol.BundleOffer) (string, error) {
 	s.offers.Add(o.Name, o)
 	frames := 0
 	for _, kept := range slices.Backward(s.offers.Values()) {
-		if frames += len(kept.Contents.Copies); frames > maxOffered && kept.Name != o.Name {
+		if frames += weight(kept.Contents); frames > maxOffered && kept.Name != o.Name {
 			s.offers.Remove(kept.Name)
 		}
 	}
@@ -66,7 +76,8 @@ func (s *store) downloadBundle(w http.ResponseWriter, r *http.Request) error {
 		return wire.Errorf(http.StatusServiceUnavailable, "this store has forgotten what %s holds: ask a keeper again", name)
 	}
 	// The name fixes the bytes, but not where the frames are.
-	laid, err := wire.Share(r.Context(), name+whereabouts(offer), layoutMemory*int64(len(offer.Contents.Copies)), func() layout {
+	memory := layoutMemory * int64(weight(offer.Contents))
+	laid, err := wire.Share(r.Context(), name+whereabouts(offer), memory, func() layout {
 		return layout{offer.Contents.Lay(), offer.Holders}
 	})
 	if err != nil {

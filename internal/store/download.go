@@ -73,12 +73,15 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 	c := source.described
 	content := wire.Content{
 		Bytes: source, Size: c.Size, Type: "application/octet-stream",
-		Checksum: c.Sum.String(), Adler: c.Adler, Modified: time.UnixMilli(c.Closed),
+		Checksum: c.Checksum().String(), Adler: c.Adler, Modified: time.UnixMilli(c.Closed),
 	}
 	if err := narrow(&content, r.URL.Query(), w.Header()); err != nil {
 		return err
 	}
 	w.Header().Set("Butterfly-Checksum", content.Checksum)
+	if c.Attributes != "" {
+		w.Header().Set(frame.AttributesHeader, string(c.Attributes))
+	}
 	return s.serve(w, r, content)
 }
 

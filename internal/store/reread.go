@@ -19,7 +19,7 @@ func (s *store) reread(ctx context.Context, _ wire.Peer, req protocol.RereadRequ
 			return r, err
 		}
 		switch sum, err := s.checksum(ctx, c); {
-		case err == nil && sum == c.Sum:
+		case err == nil && sum == c.Checksum():
 			r.Sound = append(r.Sound, c)
 		case err == nil || errors.Is(err, disk.ErrCorrupt):
 			r.Corrupt = append(r.Corrupt, c)

@@ -202,14 +202,14 @@ func (s *store) write(c frame.Copy, body io.Reader) error {
 	if _, err := writer.ReadFrom(io.TeeReader(body, adler)); err != nil {
 		return storage.Explain(c.Key, err)
 	}
-	c.Adler, c.Closed, c.Origin = adler.Sum32(), clock.Now().UnixMilli(), 0
+	c.Adler, c.Closed, c.Origin, c.Attributes = adler.Sum32(), clock.Now().UnixMilli(), 0, ""
 	_, err = commit(writer, c)
 	return err
 }
 
 // commit makes bytes durable if they are the ones described.
 func commit(writer *disk.ArrayWriter, c frame.Copy) (frame.Copy, error) {
-	if writer.Sum() != c.Sum || writer.Size() != c.Size {
+	if writer.Sum() != c.Checksum() || writer.Size() != c.Size {
 		return c, wire.Errorf(http.StatusBadRequest, "%s arrived as %d bytes with checksum %s, not %d with %s", c.Key, writer.Size(), writer.Sum(), c.Size, c.Sum)
 	}
 	kept, err := writer.Commit(c)

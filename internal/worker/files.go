@@ -54,7 +54,7 @@ func (w *worker) fetchFiles(ctx context.Context, l *lease, inputs map[string]pro
 	t.Files = map[string]string{}
 	for name, in := range inputs {
 		if w.programs.scratch == nil {
-			_, err = w.fetchToHeap(ctx, l, in)
+			_, _, err = w.fetchToHeap(ctx, l, in)
 		} else {
 			f := givenFile{file: w.files.use(in.Key, t), name: name}
 			f.given, err = w.fetchFile(ctx, l, in, f.file)
@@ -84,7 +84,7 @@ func (w *worker) fetchFile(ctx context.Context, l *lease, in protocol.Input, f *
 		return seal{}, err
 	}
 	path := filepath.Join(dir, in.Sum.String())
-	if _, err = w.fetchToFile(ctx, l, in, path, ""); err == nil {
+	if _, _, err = w.fetchToFile(ctx, l, in, path, ""); err == nil {
 		f.verified, err = sealOf(ctx, path, w.programs.scratch.leases)
 	}
 	if err != nil {

@@ -28,7 +28,7 @@ func newBench(t *testing.T, spec cluster.Program, scratchIn string) bench {
 	t.Cleanup(w.programs.close)
 	b := bench{w, s}
 	eventually(t, "the stores answer", func() bool {
-		_, err := w.fetchToHeap(t.Context(), b.lease(), b.input(0))
+		_, _, err := w.fetchToHeap(t.Context(), b.lease(), b.input(0))
 		return err == nil
 	})
 	return b

@@ -35,6 +35,8 @@ const (
 type task struct {
 	program.Frame
 	installation *installation // see installationFor
+	// attributes are those of its one frame, as they were sent.
+	attributes frame.Attributes
 	// given is when the worker was given it. It must see all that was in its program's dir by then.
 	given time.Time
 	// memory has its frame, or is nil. If that is in a file, the task has no Data.
@@ -77,22 +79,30 @@ func (w *worker) gather(ctx context.Context, l *lease, job protocol.Job, t *task
 	if len(inputs) == 0 {
 		return w.fetchFrame(ctx, l, onlyInput(job), t)
 	}
-	return w.fetchInputs(ctx, l, inputs, t)
+	attributes, err := w.fetchInputs(ctx, l, inputs, t)
+	if len(job.Inputs) == 0 {
+		t.setAttributes(attributes[0])
+	}
+	return err
 }
+
+func (t *task) setAttributes(a frame.Attributes) { t.attributes, t.Attributes = a, a.Map() }
 
 // fetchFrame gives a task the frame for its standard input.
 func (w *worker) fetchFrame(ctx context.Context, l *lease, in protocol.Input, t *task) (err error) {
-	t.Data = l.arrival.take(ctx)
+	var got frame.Copy
+	t.Data, got.Attributes = l.arrival.take(ctx)
 	if t.Size = int64(len(t.Data)); t.Data == nil {
 		in.Holders = l.arrival.nextHolders(in.Holders)
 		hold := func(body io.Reader, size int64) (*handover.Buffer, error) {
 			return w.programs.holdFrame(t, body, size)
 		}
-		if t.memory, t.Size, err = w.fetchToBuffer(ctx, l, in, hold); err != nil {
+		if t.memory, got, err = w.fetchToBuffer(ctx, l, in, hold); err != nil {
 			return err
 		}
-		t.Data = t.memory.Bytes
+		t.Data, t.Size = t.memory.Bytes, got.Size
 	}
+	t.setAttributes(got.Attributes)
 	if t.installation != nil {
 		t.installation.hadSmallFrame.Store(t.Size <= protocol.MaxSmallInput)
 	}
@@ -160,7 +170,11 @@ func (w *worker) clear(t *task) {
 }
 
 // fetchInputs puts each input in a file, and lists them. A simulated worker has no files, and keeps them in memory.
-func (w *worker) fetchInputs(ctx context.Context, l *lease, inputs []protocol.Input, t *task) error {
+// It returns the attributes of each.
+func (w *worker) fetchInputs(
+	ctx context.Context, l *lease, inputs []protocol.Input, t *task,
+) ([]frame.Attributes, error) {
+	attributes := make([]frame.Attributes, len(inputs))
 	t.Inputs = make([]program.Input, len(inputs))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxTransfers)
@@ -170,23 +184,25 @@ func (w *worker) fetchInputs(ctx context.Context, l *lease, inputs []protocol.In
 			continue
 		}
 		group.Go(func() (err error) {
+			given := &t.Inputs[i]
 			if t.dir == "" {
-				t.Inputs[i].Data, err = w.fetchToHeap(ctx, l, in)
-				return err
+				given.Data, attributes[i], err = w.fetchToHeap(ctx, l, in)
+			} else {
+				given.Path = t.inputPath(*given)
+				given.Files, attributes[i], err = w.fetchToFile(ctx, l, in, given.Path, given.Path+".files")
 			}
-			t.Inputs[i].Path = t.inputPath(t.Inputs[i])
-			t.Inputs[i].Files, err = w.fetchToFile(ctx, l, in, t.Inputs[i].Path, t.Inputs[i].Path+".files")
+			given.Attributes = attributes[i].Map()
 			return err
 		})
 	}
 	stopped := ctx.Err() // before Wait, which ends ctx
 	if err := group.Wait(); err != nil {
-		return err
+		return attributes, err
 	}
 	if stopped != nil || t.dir == "" {
-		return stopped
+		return attributes, stopped
 	}
-	return t.listInputs()
+	return attributes, t.listInputs()
 }
 
 func (t *task) inputPath(in program.Input) string {
@@ -205,55 +221,56 @@ func (t *task) listInputs() error {
 	return errors.Join(os.WriteFile(filepath.Join(t.dir, inputsFile), lines.Bytes(), 0o400), os.WriteFile(filepath.Join(t.dir, inputListFile), paths.Bytes(), 0o400))
 }
 
-func (w *worker) fetchToHeap(ctx context.Context, l *lease, in protocol.Input) ([]byte, error) {
+func (w *worker) fetchToHeap(ctx context.Context, l *lease, in protocol.Input) ([]byte, frame.Attributes, error) {
 	var heap *handover.Pool
-	held, _, err := w.fetchToBuffer(ctx, l, in, heap.Read)
+	held, got, err := w.fetchToBuffer(ctx, l, in, heap.Read)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	return held.Bytes, nil
+	return held.Bytes, got.Attributes, nil
 }
 
 // fetchToBuffer has `hold` read an input, and gives what it returned for the bytes whose checksum has held.
 func (w *worker) fetchToBuffer(
 	ctx context.Context, l *lease, in protocol.Input, hold func(io.Reader, int64) (*handover.Buffer, error),
-) (held *handover.Buffer, heldSize int64, err error) {
-	err = w.fetch(ctx, l, in, func(size int64, body io.Reader) (_ frame.Sum, err error) {
+) (held *handover.Buffer, got frame.Copy, err error) {
+	err = w.fetch(ctx, l, in, func(described frame.Copy, body io.Reader) (_ frame.Sum, err error) {
 		held.Release()
 		hasher := in.Key.Hasher()
-		held, err = hold(io.TeeReader(body, hasher), size)
-		heldSize = size
+		held, err = hold(io.TeeReader(body, hasher), described.Size)
+		got = described
 		return hasher.Sum(), err
 	})
 	if err != nil {
 		held.Release()
-		return nil, 0, err
+		return nil, got, err
 	}
-	return held, heldSize, nil
+	return held, got, nil
 }
 
 // fetchToFile puts an input at a path. If it is an output that has files, those go to filesDir, unless that is empty.
 func (w *worker) fetchToFile(
 	ctx context.Context, l *lease, in protocol.Input, path, filesDir string,
-) (files map[string]string, err error) {
-	err = w.fetch(ctx, l, in, func(size int64, body io.Reader) (frame.Sum, error) {
+) (files map[string]string, attributes frame.Attributes, err error) {
+	err = w.fetch(ctx, l, in, func(described frame.Copy, body io.Reader) (frame.Sum, error) {
+		attributes = described.Attributes
 		_ = os.Remove(path) // an earlier store may have broken off
 		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o400)
 		if err != nil {
 			return frame.Sum{}, err
 		}
 		hasher := in.Key.Hasher()
-		err = handover.Copy(file, io.TeeReader(body, hasher), size)
+		err = handover.Copy(file, io.TeeReader(body, hasher), described.Size)
 		if from := in.Key.Series(); err == nil && !from.Raw() && !from.File() {
-			files, err = unpack(file, size, filesDir)
+			files, err = unpack(file, described.Size, filesDir)
 		}
 		return hasher.Sum(), errors.Join(err, file.Close())
 	})
-	return files, err
+	return files, attributes, err
 }
 
 // A sink takes an input's bytes, in place of any that it was given before, and returns their checksum.
-type sink func(size int64, body io.Reader) (frame.Sum, error)
+type sink func(described frame.Copy, body io.Reader) (frame.Sum, error)
 
 // fetch gives an input to a sink, from one store after another until the bytes are the right ones.
 func (w *worker) fetch(ctx context.Context, l *lease, in protocol.Input, keep sink) error {
@@ -284,12 +301,12 @@ func (w *worker) fetchFrom(ctx context.Context, from *cluster.Node, use *permitU
 	if described.Size < 0 { // max_frame bounds what enters, and may have been higher when this did
 		return fmt.Errorf("%d bytes is not the size of a frame", described.Size)
 	}
-	sum, err := keep(described.Size, body)
+	sum, err := keep(described, body)
 	if w.reads.Note(from, began, described.Size, err == nil); err != nil {
 		return err
 	}
-	if sum != described.Sum {
-		return fmt.Errorf("the checksum is %s, not %s", sum, described.Sum)
+	if sum != described.Checksum() {
+		return fmt.Errorf("the checksum is %s, not %s", sum, described.Checksum())
 	}
 	w.metrics.bytes.WithLabelValues("fetched").Add(float64(described.Size))
 	return nil

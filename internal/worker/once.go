@@ -47,7 +47,7 @@ func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (outp
 		return nil, fmt.Errorf("%w: making its standard input: %w", errEnvironment, err)
 	}
 	defer endInput()
-	cmd := p.command(command, t.share, environment(t.Frame, paths)...)
+	cmd := p.command(command, t.share, environment(t, paths)...)
 	cmd.Stdin = input
 	proc, err := p.start(in, t.space, cmd, func(*process) {})
 	if err != nil {
@@ -221,13 +221,15 @@ func (t *task) paths() map[string][]string {
 	return paths
 }
 
-func environment(f program.Frame, paths map[string][]string) []string {
+func environment(t *task, paths map[string][]string) []string {
+	f := t.Frame
 	env := []string{
 		"BUTTERFLY_RUN=" + strconv.FormatUint(f.Run, 10),
 		"BUTTERFLY_STREAM=" + f.Stream,
 		"BUTTERFLY_FRAME=" + strconv.FormatUint(uint64(f.N), 10),
 		"BUTTERFLY_PASS=" + f.Pass,
 		"BUTTERFLY_ATTEMPT=" + f.Attempt,
+		"BUTTERFLY_ATTRIBUTES=" + cmp.Or(string(t.attributes), "{}"),
 		cluster.ParametersVariable(f.Parameters),
 	}
 	for _, name := range slices.Sorted(maps.Keys(f.Parameters)) {

@@ -51,8 +51,8 @@ func (w *worker) fitsAlone(ctx context.Context, l *lease, job protocol.Job, t *t
 func (w *worker) sizeOf(ctx context.Context, l *lease, in protocol.Input) (size int64) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	_ = w.fetch(ctx, l, in, func(described int64, _ io.Reader) (frame.Sum, error) {
-		size = described
+	_ = w.fetch(ctx, l, in, func(described frame.Copy, _ io.Reader) (frame.Sum, error) {
+		size = described.Size
 		hangUp()
 		return frame.Sum{}, ctx.Err()
 	})

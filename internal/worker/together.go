@@ -16,15 +16,16 @@ import (
 type arrival struct {
 	ended       chan struct{}
 	data        []byte // nil unless it has come, and is verified
+	attributes  frame.Attributes
 	storeFailed bool
 }
 
 // take gives the frame once, or nil. The arrival may be nil.
-func (a *arrival) take(ctx context.Context) (data []byte) {
+func (a *arrival) take(ctx context.Context) (data []byte, attributes frame.Attributes) {
 	if a != nil && clock.Await(ctx, a.ended) {
-		data, a.data = a.data, nil
+		data, attributes, a.data = a.data, a.attributes, nil
 	}
-	return data
+	return data, attributes
 }
 
 // nextHolders is for after take. A store that has just stalled is asked last, so that it costs its time only once.
@@ -79,9 +80,9 @@ func (w *worker) fetchTogether(ctx context.Context, c *convoy) {
 	defer w.transfers.take(ctx)()
 	left := c.arrivals
 	for _, from := range w.stores([]string{c.store}) {
-		err := protocol.GetSmallInputs(ctx, w.node.Client, from, c.wanted, func(data []byte) {
+		err := protocol.GetSmallInputs(ctx, w.node.Client, from, c.wanted, func(data []byte, a frame.Attributes) {
 			w.metrics.bytes.WithLabelValues("fetched").Add(float64(len(data)))
-			left[0].data = data
+			left[0].data, left[0].attributes = data, a
 			close(left[0].ended)
 			left = left[1:]
 		})

@@ -24,7 +24,7 @@ func TestSmallFramesComeTogetherAndOnlyIfTheyAreSound(t *testing.T) {
 		t.Errorf("they take %d requests", len(all))
 	}
 	for n, a := range arrivals {
-		got := a.take(t.Context())
+		got, _ := a.take(t.Context())
 		if sound := n%3 == 0; sound && string(got) != raw.At(uint32(n)).String() || !sound && got != nil {
 			t.Errorf("frame %d came as %q", n, got)
 		}

@@ -28,6 +28,8 @@ type Trial struct {
 	// Paths are those of the inputs. More than one make a task of several inputs, as Several does.
 	Paths   []string
 	Several bool
+	// FrameAttributes are those of the inputs, in turn. It may be shorter than Paths.
+	FrameAttributes []frame.Attributes
 }
 
 // An Outcome is what a task has made. One that has failed may still have a Log.
@@ -95,7 +97,13 @@ func (w *worker) stage(trial Trial, t *task) (err error) {
 			return err
 		}
 	}
-	onDisk := trial.Several || len(trial.Paths) > 1 || len(w.inputsOnDisk(protocol.Job{Program: trial.Program}, t)) > 0
+	attributes := make([]frame.Attributes, len(trial.Paths))
+	copy(attributes, trial.FrameAttributes)
+	several := trial.Several || len(trial.Paths) > 1
+	if !several {
+		t.setAttributes(attributes[0])
+	}
+	onDisk := several || len(w.inputsOnDisk(protocol.Job{Program: trial.Program}, t)) > 0
 	if !onDisk {
 		t.Data, err = os.ReadFile(trial.Paths[0])
 		t.Size = int64(len(t.Data))
@@ -104,7 +112,7 @@ func (w *worker) stage(trial Trial, t *task) (err error) {
 		return err
 	}
 	for i, path := range trial.Paths {
-		in := program.Input{Stream: t.Stream, Frame: t.N + uint32(i)}
+		in := program.Input{Stream: t.Stream, Frame: t.N + uint32(i), Attributes: attributes[i].Map()}
 		in.Path = t.inputPath(in)
 		if err := copyInput(path, in.Path); err != nil {
 			return err

@@ -74,8 +74,8 @@ func (a *API) listFrames(w http.ResponseWriter, r *http.Request, t request.Targe
 	err := a.Locator.EachCopy(r.Context(), t.Series(), a.Locator.SitesToRead(r), due, 0, func(c frame.Copy) error {
 		empty = false
 		return lines.Encode(client.Frame{
-			Frame: c.Key.N, Size: c.Size, Checksum: c.Sum.String(), Adler32: frame.FormatAdler(c.Adler),
-			Closed: watch.MilliTime(c.Closed), Conflict: conflicts.Has(c.Key.N),
+			Frame: c.Key.N, Size: c.Size, Checksum: c.Checksum().String(), Adler32: frame.FormatAdler(c.Adler),
+			Closed: watch.MilliTime(c.Closed), Conflict: conflicts.Has(c.Key.N), Attributes: c.Attributes.Map(),
 		})
 	})
 	if err != nil || local || !empty {

@@ -32,7 +32,7 @@ func (a *API) reread(w http.ResponseWriter, r *http.Request, t request.Target) e
 		checked := make([]client.Checked, len(copies))
 		for i, c := range copies {
 			c, _ = a.db.AsServed(r.Context(), c) // a reader who gets another checksum reads the output itself
-			checked[i] = client.Checked{Frame: plan.First(c.Key.N), Size: c.Size, Checksum: c.Sum.String()}
+			checked[i] = client.Checked{Frame: plan.First(c.Key.N), Size: c.Size, Checksum: c.Checksum().String()}
 		}
 		return checked
 	}

@@ -171,14 +171,22 @@ func (a *API) copies(ctx context.Context, key frame.Key) []client.Copy {
 		}
 		for _, c := range stated.Copies {
 			c, _ = a.db.AsServed(ctx, c) // or else as it is stored
-			copies = append(copies, client.Copy{
-				Node: store.Name, Location: store.Location, Mark: c.Mark.String(),
-				Size: c.Size, Checksum: c.Sum.String(), Adler32: frame.FormatAdler(c.Adler),
-				Closed: watch.MilliTime(c.Closed),
-			})
+			copies = append(copies, publicCopy(store, c))
 		}
 	}
 	return copies
+}
+
+func publicCopy(store *cluster.Node, c frame.Copy) client.Copy {
+	public := client.Copy{
+		Node: store.Name, Location: store.Location, Mark: c.Mark.String(),
+		Size: c.Size, Checksum: c.Checksum().String(), Adler32: frame.FormatAdler(c.Adler),
+		Closed: watch.MilliTime(c.Closed), Attributes: c.Attributes.Map(),
+	}
+	if c.Attributes != "" {
+		public.ContentChecksum = c.Sum.String()
+	}
+	return public
 }
 
 // processingOf gathers a frame's result in one pass, and its attempts from some keepers. It drops those that are

@@ -114,7 +114,7 @@ func (a *API) statFile(w http.ResponseWriter, r *http.Request, key request.Targe
 
 func (a *API) fileEntry(c frame.Copy) entry {
 	return entry{
-		name: fmt.Sprint(a.db.PublicKey(c.Key).N), checksum: c.Sum.String(), size: c.Size,
+		name: fmt.Sprint(a.db.PublicKey(c.Key).N), checksum: c.Checksum().String(), size: c.Size,
 		modified: watch.MilliTime(c.Closed),
 	}
 }

@@ -60,7 +60,7 @@ func (j *Judge) ChecksumOf(ctx context.Context, key frame.Key) string {
 		); len(
 			copies,
 		) > 0 {
-			return copies[0].Sum.String()
+			return copies[0].Checksum().String()
 		}
 	}
 	return ""

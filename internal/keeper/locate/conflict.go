@@ -45,20 +45,29 @@ func (l *Locator) choose(ctx context.Context, here []Copy, wanted func(frame.Cop
 		"%s has only the later of the contents that were sent as %s, and of the earlier, %w", site, key, ErrUnderWay)
 }
 
-// withChecksum finds the content of a frame that the reader has named.
+// withChecksum finds the content of a frame that the reader has named, by its Sum or by the checksum of its bytes.
 func (l *Locator) withChecksum(r *http.Request, key frame.Key, wanted func(frame.Copy) bool) (Copy, error) {
 	sum, err := frame.ParseSum(r.URL.Query().Get("checksum"))
 	if err != nil {
 		return Copy{}, wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
 	denied := true
+	var sameBytes *Copy // has attributes, and may have a twin that has none
 	for _, site := range l.SitesToRead(r) {
 		req := protocol.StatRequest{Key: key, Reader: wire.Bearer(r)}
 		copies, silent := l.Find(r.Context(), req, l.watch.Holders(key, site))
-		if i := slices.IndexFunc(copies, func(c Copy) bool { return c.Sum == sum && wanted(c.Copy) }); i >= 0 {
-			return copies[i], nil
+		for _, c := range only(copies, wanted) {
+			if c.Sum == sum {
+				return c, nil
+			}
+			if c.Checksum() == sum && sameBytes == nil {
+				sameBytes = &c
+			}
 		}
 		denied = denied && silent == nil && len(copies) > 0
+	}
+	if sameBytes != nil {
+		return *sameBytes, nil
 	}
 	if denied && !l.outOfReach(key) {
 		return Copy{}, wire.Errorf(http.StatusNotFound, "no store has %s with the checksum %s", key, sum)

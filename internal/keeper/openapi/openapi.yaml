@@ -43,6 +43,7 @@ components:
 
   headers:
     Checksum: {required: true, schema: {$ref: "#/components/schemas/Checksum"}, description: "Of all the bytes, also in the answer to a range"}
+    Attributes: {schema: {type: string}, description: "A frame's attributes, exactly as they were sent. It is absent if there are none"}
 
   responses:
     Malformed: {description: The request is malformed, content: &problem {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
@@ -92,11 +93,12 @@ components:
         description: The bytes. A store verifies each block before it sends it, and breaks the answer off if it finds no good copy
         headers:
           Butterfly-Checksum: {$ref: "#/components/headers/Checksum"}
+          Butterfly-Attributes: {$ref: "#/components/headers/Attributes"}
           Digest: {required: true, schema: {type: string, pattern: "^adler32=[0-9a-f]{8}$"}}
         content: {application/octet-stream: {}}
       "206":
         description: The ranges that were asked for
-        headers: {Butterfly-Checksum: {$ref: "#/components/headers/Checksum"}}
+        headers: {Butterfly-Checksum: {$ref: "#/components/headers/Checksum"}, Butterfly-Attributes: {$ref: "#/components/headers/Attributes"}}
         content: {application/octet-stream: {}, multipart/byteranges: {}}
       "416": &badRange {description: The range is malformed or beyond the end, content: *problem}
 
@@ -108,6 +110,7 @@ components:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$"}
     Time: {type: string, format: date-time}
     Duration: {type: string, pattern: "^([-+]?(0|([0-9]*\\.?[0-9]*(ns|us|µs|μs|ms|s|m|h))+))?$", description: "As in Go: 30s, 1.5s or 1m30s", examples: [1s]}
+    Attributes: {type: object, additionalProperties: {type: string}, description: "What a frame's sender said about it, such as its `name` and its detector's `time`. They may be any text"}
     Checksum: {type: string, pattern: "^[0-9a-f]{32}$", description: "A frame's XXH3-128, as `xxhsum -H2` prints it, or the first half of an output's SHA-256"}
     Adler32: {type: string, pattern: "^[0-9a-f]{8}$"}
     FrameState: {enum: [unknown, buffered, held, saved, lost, not_in_run], description: Only a frame that is saved would survive the loss of a site. One that is not_in_run should not exist since its stream had no part in the run then}
@@ -312,6 +315,7 @@ components:
         adler32: {$ref: "#/components/schemas/Adler32"}
         closed: {$ref: "#/components/schemas/Time", description: When it reached its buffer}
         conflict: {type: boolean, description: "Other bytes were sent under this name too, and may have come first"}
+        attributes: {$ref: "#/components/schemas/Attributes"}
 
     PassSpec:
       type: object
@@ -496,6 +500,8 @@ components:
         checksum: {$ref: "#/components/schemas/Checksum"}
         adler32: {$ref: "#/components/schemas/Adler32"}
         closed: {$ref: "#/components/schemas/Time"}
+        attributes: {$ref: "#/components/schemas/Attributes"}
+        content_checksum: {type: string, description: "Covers the bytes and the attributes, if there are any. A frame's `checksum` parameter takes it too"}
         unreachable: {type: boolean, description: "The machine did not answer, and this is what it last said"}
 
     Processing:
@@ -877,6 +883,7 @@ paths:
         - {name: declined, in: query, schema: {type: string}, description: "With `true` and `elsewhere`, every buffer has declined the frame, so this one takes it if it can at all"}
         - {name: spare, in: query, schema: {type: string}, description: "With `true`, the frame gives way to the detector's, and waits until the buffer is nearly idle"}
         - {name: Butterfly-Checksum, in: header, schema: {type: string, pattern: "^([0-9a-fA-F]{32})?$"}, description: The XXH3-128. Other bytes get 400}
+        - {name: Butterfly-Attributes, in: header, schema: {type: string, maxLength: 1024}, example: '{"name": "run7-0.raw", "time": "2027-01-04T10:00:00Z"}', description: "A JSON object of strings, of at most 1,024 bytes, that is part of the frame. Its `time` is in RFC 3339. Anything else gets 400"}
         - {name: Digest, in: header, schema: {type: string}, description: "Checksums by adler32, crc32, crc32c, md5, sha, sha-256 or sha-512. Other bytes, or another algorithm, get 400. `Content-Digest`, `Repr-Digest`, `Content-MD5` and trailers are checked too"}
       requestBody: {content: {application/octet-stream: {schema: {type: string, format: binary}}}}
       responses:
@@ -885,7 +892,7 @@ paths:
         "201": {description: It is durable in the buffer. The catalog says when it is saved, headers: {Butterfly-Checksum: {$ref: "#/components/headers/Checksum"}}}
         "202": {description: "With `until`: it is durable in this buffer only, so keep it if you can", headers: {Butterfly-Checksum: {$ref: "#/components/headers/Checksum"}}}
         "404": {description: This buffer does not take the stream, content: *problem}
-        "409": {description: Other bytes were sent under this name, content: *problem}
+        "409": {description: Other bytes or attributes were sent under this name, content: *problem}
         "410": {description: "It was refused before, and has a loss record", content: *problem}
         "413": {$ref: "#/components/responses/TooLarge"}
         "500": {description: The buffer's disk failed. Send it again, content: *problem}

@@ -9,6 +9,7 @@ package bundle
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -117,7 +118,13 @@ type Member struct {
 	Checksum       string `json:"xxh128,omitempty"`
 	OutputChecksum string `json:"sha256_128,omitempty"`
 	Adler32        string `json:"adler32"`
+	// Attributes are a frame's header, exactly as it was sent. With them, ContentChecksum is its frame.Copy's Sum.
+	Attributes      frame.Attributes `json:"attributes,omitempty"`
+	ContentChecksum string           `json:"content_checksum,omitempty"`
 }
+
+// Content tells apart all that was sent under one frame's name.
+func (m Member) Content() string { return cmp.Or(m.ContentChecksum, m.Checksum) }
 
 // Contents are all that decides a bundle's bytes.
 type Contents struct {

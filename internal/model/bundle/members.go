@@ -34,8 +34,11 @@ type member struct {
 func (c Contents) members(dir string) (members []member) {
 	add := func(file string, source *frame.Copy, from int64, f frame.Copy) *member {
 		m := Member{File: file, Frame: f.Key.N, Size: f.Size, Adler32: frame.FormatAdler(f.Adler)}
-		if m.Checksum = f.Sum.String(); c.Pass != nil {
+		if m.Checksum = f.Checksum().String(); c.Pass != nil {
 			m.Checksum, m.OutputChecksum = "", m.Checksum
+		}
+		if f.Attributes != "" {
+			m.Attributes, m.ContentChecksum = f.Attributes, f.Sum.String()
 		}
 		members = append(members, member{m, Part{Copy: source, From: from, To: from + f.Size}, f.Adler})
 		return &members[len(members)-1]

@@ -10,8 +10,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
-// maxIndex is several times the index of a bundle with MaxFrames.
-const maxIndex = 64 << 20
+// maxIndex is twice the index of a bundle with MaxFrames, all of whose attributes JSON has had to escape.
+const maxIndex = 128 << 20
 
 // A Reader reads a bundle from its start.
 type Reader struct {
@@ -62,6 +62,9 @@ func (r *Reader) Each(to io.Writer, checked func(Member) error) error {
 		}
 		if sum, listed := hasher.Sum().String(), m.Checksum+m.OutputChecksum; sum != listed {
 			return fmt.Errorf("%s is damaged: its checksum is %s, and the index says %s", m.File, sum, listed)
+		}
+		if m.Checksum != "" && m.Attributes.Mix(hasher.Sum()).String() != m.Content() {
+			return fmt.Errorf("%s is damaged: its attributes in the index do not match their checksum", m.File)
 		}
 		if err := checked(m); err != nil {
 			return err

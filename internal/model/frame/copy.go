@@ -90,12 +90,14 @@ func (m Mark) String() string {
 type Copy struct {
 	_      struct{} `cbor:",toarray"`
 	Key    Key
-	Sum    Sum
+	Sum    Sum    // of the bytes and the attributes; see Checksum
 	Adler  uint32 // adler32, for grid tools; computed once, where the bytes enter
 	Size   int64
 	Closed int64 // when the bytes entered, in Unix milliseconds
 	Mark   Mark
 	Origin Origin `cbor:"-"` // see MarshalCBOR
+
+	Attributes Attributes `cbor:"-"` // only a raw frame has any
 }
 
 // Compare is the order in which the contents of one name are listed. It may rest on the clocks, so it does not

@@ -80,10 +80,23 @@ const (
 
 type plainCopy Copy
 
+// arrayOfTwo is the first byte of an attributedCopy.
+const arrayOfTwo = 0x82
+
+type attributedCopy struct {
+	_          struct{} `cbor:",toarray"`
+	Copy       cbor.RawMessage
+	Attributes Attributes
+}
+
 // MarshalCBOR writes the origin, unless it is 0, as a tag on the array of the other fields.
 // A build from before origins passes over a tag, where it would refuse one more item.
+// A copy with attributes is written as a pair: the other fields, and those.
 func (c Copy) MarshalCBOR() ([]byte, error) {
 	data, err := cbor.Marshal(plainCopy(c))
+	if err == nil && c.Attributes != "" {
+		data, err = cbor.Marshal(attributedCopy{Copy: data, Attributes: c.Attributes})
+	}
 	if err != nil || c.Origin == 0 {
 		return data, err
 	}
@@ -95,6 +108,13 @@ func (c *Copy) UnmarshalCBOR(data []byte) error {
 	*c = Copy{}
 	if len(data) > 8 && data[0] == longTag {
 		c.Origin, data = Origin(binary.BigEndian.Uint64(data[1:])^originTag), data[9:]
+	}
+	if len(data) > 0 && data[0] == arrayOfTwo {
+		var pair attributedCopy
+		if err := cbor.Unmarshal(data, &pair); err != nil {
+			return err
+		}
+		c.Attributes, data = pair.Attributes, pair.Copy
 	}
 	return cbor.Unmarshal(data, (*plainCopy)(c))
 }

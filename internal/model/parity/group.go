@@ -24,7 +24,7 @@ const (
 	MaxParities = 2
 	MaxMembers  = 256
 	// MaxHeader bounds the bytes before a parity's shard.
-	MaxHeader = 256 * MaxMembers
+	MaxHeader = (256 + frame.MaxAttributes) * MaxMembers
 )
 
 // A Group is frames of one run that are protected together.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/halcyon-daq/butterfly/internal/base/optional"
 	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
@@ -59,23 +61,52 @@ type entry struct {
 	Mark   frame.Mark
 	At     extent // zero once Released
 	Origin frame.Origin
+
+	Attributes frame.Attributes `cbor:"-"`
 }
 
 type plainEntry entry
 
-func (e entry) MarshalCBOR() ([]byte, error) { return optional.Marshal(plainEntry(e), e.Origin == 0) }
+// An entry with attributes is written as a pair, whose first byte is arrayOfTwo.
+type attributedEntry struct {
+	_          struct{} `cbor:",toarray"`
+	Entry      plainEntry
+	Attributes frame.Attributes
+}
+
+const arrayOfTwo = 0x82
+
+func (e entry) MarshalCBOR() ([]byte, error) {
+	if e.Attributes != "" {
+		return cbor.Marshal(attributedEntry{Entry: plainEntry(e), Attributes: e.Attributes})
+	}
+	return optional.Marshal(plainEntry(e), e.Origin == 0)
+}
 
 func (e *entry) UnmarshalCBOR(data []byte) error {
 	*e = entry{}
+	if len(data) > 0 && data[0] == arrayOfTwo {
+		var pair attributedEntry
+		err := decoder.Unmarshal(data, &pair)
+		*e = entry(pair.Entry)
+		e.Attributes = pair.Attributes
+		return err
+	}
 	return optional.Unmarshal(data, (*plainEntry)(e), 8)
 }
 
 func entryOf(c frame.Copy, at extent) entry {
-	return entry{N: c.Key.N, Sum: c.Sum, Adler: c.Adler, Size: c.Size, Closed: c.Closed, Mark: c.Mark, At: at, Origin: c.Origin}
+	return entry{
+		N: c.Key.N, Sum: c.Sum, Adler: c.Adler, Size: c.Size, Closed: c.Closed, Mark: c.Mark, At: at,
+		Origin: c.Origin, Attributes: c.Attributes,
+	}
 }
 
 func (e entry) copy(s frame.Series) frame.Copy {
-	return frame.Copy{Key: s.At(e.N), Sum: e.Sum, Adler: e.Adler, Size: e.Size, Closed: e.Closed, Mark: e.Mark, Origin: e.Origin}
+	return frame.Copy{
+		Key: s.At(e.N), Sum: e.Sum, Adler: e.Adler, Size: e.Size, Closed: e.Closed, Mark: e.Mark,
+		Origin: e.Origin, Attributes: e.Attributes,
+	}
 }
 
 func (e entry) hasBytes() bool { return e.At.File != 0 }

@@ -167,7 +167,7 @@ func (r *Reader) tryOpen() (err error) {
 		}
 	}
 	if whole := r.offset == 0 && r.end == r.copy.Size; r.copy.Size <= blockSize || whole && r.copy.Size <= int64(r.window.room()) {
-		if r.verified, err = r.fetch(0, r.copy.Size); err == nil && r.copy.Key.SumOf(r.verified) != r.copy.Sum {
+		if r.verified, err = r.fetch(0, r.copy.Size); err == nil && r.copy.Key.SumOf(r.verified) != r.copy.Checksum() {
 			return fmt.Errorf("%w: wrong checksum", ErrCorrupt)
 		}
 		return err
@@ -240,7 +240,7 @@ func (r *Reader) verifyAll(see func([]byte)) error {
 		_, _ = hash.Write(data)
 		see(data)
 	}
-	if hash.Sum() != r.copy.Sum {
+	if hash.Sum() != r.copy.Checksum() {
 		return fmt.Errorf("%w: wrong checksum", ErrCorrupt)
 	}
 	return nil

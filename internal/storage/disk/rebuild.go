@@ -181,7 +181,7 @@ func (k secret) allRecords(data []byte, p place) (intact, corrupt []change) {
 		}
 		at := extent{File: p.file, Offset: offset - c.Size, Length: recordSize(c.Size, payload)}
 		put := change{Op: opPut, Series: c.Key.Series(), Entry: entryOf(c, at)}
-		if at.Offset >= p.offset && c.Key.SumOf(data[at.Offset-p.offset:][:c.Size]) != c.Sum {
+		if at.Offset >= p.offset && c.Key.SumOf(data[at.Offset-p.offset:][:c.Size]) != c.Checksum() {
 			corrupt = append(corrupt, put)
 		} else {
 			intact = append(intact, put)

@@ -96,8 +96,8 @@ func (d *Disk) salvageFile(id uint64, gaps frame.Set) (puts []change, err error)
 // rewriteIfIntact verifies a record, and writes its bytes over themselves. They may be
 // only in the page cache, marked clean by a sync that failed, and another sync would skip them.
 func rewriteIfIntact(f file, key frame.Key, e entry) (bool, error) {
-	hash := key.Hasher()
-	if _, err := io.Copy(hash, io.NewSectionReader(f, e.At.Offset, e.Size)); err != nil || hash.Sum() != e.Sum {
+	hash, want := key.Hasher(), e.Attributes.Mix(e.Sum)
+	if _, err := io.Copy(hash, io.NewSectionReader(f, e.At.Offset, e.Size)); err != nil || hash.Sum() != want {
 		return false, unreadable(err)
 	}
 	_, err := io.Copy(io.NewOffsetWriter(f, e.At.Offset), io.NewSectionReader(f, e.At.Offset, e.At.Length))

@@ -155,12 +155,12 @@ func (w *Writer) giveBackWindow() {
 	w.window = nil
 }
 
-// Commit makes the copy durable, with c's Adler, Closed and Mark, and returns
+// Commit makes the copy durable, with c's Adler, Closed, Mark, Origin and Attributes, and returns
 // it. If these bytes are already here under this key, it keeps and returns the
 // earlier copy as it is. Whatever the outcome, the Writer is finished.
 func (w *Writer) Commit(c frame.Copy) (frame.Copy, error) {
 	defer w.Abort()
-	c.Key, c.Sum, c.Size = w.key, w.Sum(), w.Size()
+	c.Key, c.Sum, c.Size = w.key, c.Attributes.Mix(w.Sum()), w.Size()
 	e, err := w.commit(c)
 	if err != nil {
 		return frame.Copy{}, fmt.Errorf("storing %s: %w", w.key, err)

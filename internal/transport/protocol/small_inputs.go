@@ -15,7 +15,8 @@ import (
 )
 
 // A request costs far more than a small input does, so a worker may ask for several in one.
-// The answer has, for each in turn, its size in four bytes, its checksum and its bytes.
+// The answer has, for each in turn, its size in four bytes, its attributes' in two, its Sum, its bytes and its
+// attributes.
 // A size of 0 says that the store has passed it over, and GetInput then says why.
 
 const smallInputsPath = leasedPath + "/small"
@@ -26,7 +27,7 @@ const (
 	MaxSmallInputs = 64
 )
 
-const smallHead = 4 + len(frame.Sum{})
+const smallHead = 4 + 2 + len(frame.Sum{})
 
 // A Wanted is an input, and the permit to read it.
 type Wanted struct {
@@ -34,8 +35,10 @@ type Wanted struct {
 	Key   frame.Key
 }
 
-// GetSmallInputs calls got for one input after another, with its verified bytes, or else with nil.
-func GetSmallInputs(ctx context.Context, c *wire.Client, from *cluster.Node, all []Wanted, got func([]byte)) error {
+// GetSmallInputs calls got for one input after another, with its verified bytes and attributes, or else with nil.
+func GetSmallInputs(
+	ctx context.Context, c *wire.Client, from *cluster.Node, all []Wanted, got func([]byte, frame.Attributes),
+) error {
 	query := url.Values{}
 	for _, w := range all {
 		query.Add("permit", string(w.Token))
@@ -51,14 +54,16 @@ func GetSmallInputs(ctx context.Context, c *wire.Client, from *cluster.Node, all
 		if _, err := io.ReadFull(resp.Body, head[:]); err != nil {
 			return err
 		}
-		data := make([]byte, min(binary.BigEndian.Uint32(head[:]), MaxSmallInput))
+		size := min(binary.BigEndian.Uint32(head[:]), MaxSmallInput)
+		data := make([]byte, size+uint32(binary.BigEndian.Uint16(head[4:])))
 		if _, err := io.ReadFull(resp.Body, data); err != nil {
 			return err
 		}
-		if len(data) == 0 || w.Key.SumOf(data) != frame.Sum(head[4:]) {
-			data = nil
+		data, attributes := data[:size:size], frame.Attributes(data[size:])
+		if size == 0 || attributes.Mix(w.Key.SumOf(data)) != frame.Sum(head[6:]) {
+			data, attributes = nil, ""
 		}
-		got(data)
+		got(data, attributes)
 	}
 	_, _ = resp.Body.Read(head[:]) // at its end, the connection is kept
 	return nil
@@ -105,6 +110,7 @@ func fillSmall(entry []byte, source Source) []byte {
 		return entry[:smallHead]
 	}
 	binary.BigEndian.PutUint32(entry, uint32(c.Size))
-	copy(entry[4:], c.Sum[:])
-	return entry
+	binary.BigEndian.PutUint16(entry[4:], uint16(len(c.Attributes)))
+	copy(entry[6:], c.Sum[:])
+	return append(entry, c.Attributes...)
 }
