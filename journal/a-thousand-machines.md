@@ -78,7 +78,7 @@ No frame was refused. The catch-up took 1.28 times what the link allows. The liv
 **What stands in the way** is the kernel's time in the tunnels, at Ridgeway's stores above all: their busiest host was 90 to 97% busy from 40 s on. A play at the full size should give Ridgeway more stores, or hosts of three cores.
 The long transits are second copies that were left to backfill, [as at the smaller size](a-short-uplink.md#what-is-left).
 
-**The verdict did badly here.** It never named Corbel's link, which was full for half of the play, and it named up to nine of the 24 buffers at once. Some of those were short of processor, but a shifter would have looked in the wrong place. That is bug 6483, which is open.
+**The verdict did badly here.** It never named Corbel's link, which was full for half of the play, and it named up to nine of the 24 buffers at once. Some of those were short of processor, but a shifter would have looked in the wrong place. That was [bug 6483](what-limits-the-cluster.md#among-many-machines-bug-6483).
 The rule lets any slow machine explain a site's waiting, since the link's measured capacity follows whatever arrives. With one slow buffer in five that is right. A mend must weigh how much of the debt the slow machines could have caused.
 
 ## Halcyon's counts on 500 machines

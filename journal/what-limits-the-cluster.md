@@ -41,6 +41,29 @@ So a site that is late is limited by what takes over half of its stores' time. A
 - **That a window which is kept small proves a queue.** The limit stays after the queue has gone, and two links were named for 30 s beside a starved buffer. The link must also carry four fifths of its measured rate.
 - **That the dispatcher knows every slow worker.** It compares only the workers of one keeper, and a drill with one worker at each keeper named none. Such a worker is now compared with the usual time, unless over half of all workers are slow. The dispatcher still gives it frames.
 
+## Among many machines (bug 6483)
+
+On 83 and on 500 hosts [the verdict did badly](a-thousand-machines.md), in three ways.
+
+**Any slow machine hid a full link,** and among hundreds one is always slow. Slow machines now excuse a site's waiting only if their queues could hold its overdue frames. These are the answers that named the link, of 46, in a simulated sag of a link that drops packets and shows no delay. There are four buffers and four stores a site, which is the hard case, since one machine is a quarter of them.
+
+| Slow machines excuse the link | Beside a short uplink | Beside a stopped store |
+|---|---|---|
+| If their queues are half of the overdue frames | 14 | 0 |
+| **The same, but a wait for credit needs all of them, and a store counts only with what it has beyond its peers** | 46 | 39 |
+
+A slow buffer counts with its whole queue. Its excess would be the wrong figure: while one site lags, every buffer keeps its frames, and the other site's link would be blamed for the slow buffer's.
+
+**Up to ten machines were listed at once.** More than three of one group are now one entry, which names the most constant and counts the rest. To compare each machine with its ninth decile was rejected, since a third of the buffers could then starve with nothing named.
+
+**A dark site's keepers called its stores slow.** A store that gets nothing remembers its last delay for minutes, and the cut had caught each at another moment. A keeper that hears no buffer now forgets what it had found of stores.
+
+The last two are tested only on made-up figures, and none of the three has been played on many machines.
+
+## Keepers do not agree to the second
+
+A test found a stopped store in one keeper's answer, and not in the next, which was another keeper's. That was eleven seconds after the stops began. We asked all four keepers twice a second through a minute of such stops. Each named the store after about 11 s, within one look of the others, and none dropped it until the frames had stopped for 10 s. So nothing flickers, but each keeper counts its own ten samples. The test now goes on stopping the store until each question has its answer.
+
 ## What it cannot tell
 
 Before the change in [a-short-uplink.md](a-short-uplink.md), uplinks that were all short had the stores wait for credit four fifths of the time for 15 to 60 s, while each site took under half of the data rate and its link had room for three times that. The window had followed what the buffers gave. The verdict calls such a state `link`, since the measured rate has followed the window down. `window` has been seen only for some seconds after a cut, and once wrongly as a sag began, when the measured rate had yet to fall.

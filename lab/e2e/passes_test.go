@@ -209,8 +209,9 @@ func TestPausingResumingAndCancelling(t *testing.T) {
 	p.expect(0, "pass pause 1 prompt", "is paused")
 	p.expect(exitUnfinished, "wait 1 --timeout 1s", "pass resume 1 prompt")
 	// On a slow machine the deadline passes first, and its alarm takes the headline.
-	if o := p.pipe(nil, "status"); o.code != 0 || !o.says("The prompt pass of run 1 is paused") || !o.says("A prompt pass is paused") && !o.says("Results are late") {
-		t.Errorf("status does not warn of the pause: %s", o)
+	if said := p.eventually(0, "status", "The prompt pass of run 1 is paused"); !strings.Contains(said,
+		"A prompt pass is paused") && !strings.Contains(said, "Results are late") {
+		t.Errorf("status does not warn of the pause: %s", said)
 	}
 
 	follower, followed := p.command("results 1 --pass again --follow"), make(chan outcome)

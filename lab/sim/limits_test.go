@@ -30,7 +30,13 @@ func TestTheKeepersNameWhatLimitsTheCluster(t *testing.T) {
 		"uneven but sound": {point: "noise=0.2,machine=8,bufferlink=6,skew=1,link=2"},
 		"a sag":            {point: "story=sag", want: []string{"link corbel"}},
 		"two sags":         {point: "story=sags", want: []string{"link corbel", "link ridgeway"}},
-		"a stopped store":  {faults: stops, want: []string{"store_network " + store}},
+		"a sag that drops packets, beside a stopped store": {
+			point: "story=sag,drops=y", faults: stops, want: []string{"link corbel", "store_network " + store},
+		},
+		"a sag that drops packets, beside a short uplink": {
+			point: "story=sag,drops=y,short=0.8", want: []string{"link corbel", "buffer readout-buffer-0"},
+		},
+		"a stopped store": {faults: stops, want: []string{"store_network " + store}},
 		"a slow disk": {
 			point: "disk=4,slowstores=1,slowdisks=y,slowto=0.05",
 			want:  []string{"store_disk " + store, "store_disk ridgeway-store-0"},
@@ -58,7 +64,7 @@ func TestTheKeepersNameWhatLimitsTheCluster(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if test.faults == nil && test.point != "story=" && test.point != "story=sag" {
+			if test.point != "" && test.point != "story=" && test.point != "story=sag" {
 				needs(t, full, takesAMinute)
 			}
 			t.Parallel()

@@ -56,14 +56,13 @@ func (t traffic) bottleneckAt(site, other siteTraffic, slow []client.Limit) clie
 		return client.Limit{}
 	case site.queues():
 		return site.link(false)
-	// The link's measured rate follows whatever arrives, so copies that wait for one slow machine look like a full
-	// link.
-	case slices.ContainsFunc(slow, site.dependsOn):
-		return client.Limit{}
-	case site.waits(queueing.Credit) > site.waits(queueing.Source):
+	// The link's measured rate follows whatever arrives, so copies that wait for slow machines look like a full link.
+	// A wait for credit is the stronger sign, and stands unless those machines could hold all the overdue frames.
+	case site.waits(queueing.Credit) > site.waits(queueing.Source) && !site.heldUpBy(slow, t.buffers, 1):
 		return site.link(slowFactor*site.rate() < site.LinkCapacity)
 	// The stores have asked for bytes, and these come slowly. It is the link only if their sources are not to blame.
-	case late(t.buffers):
+	case site.heldUpBy(slow, t.buffers, most),
+		late(t.buffers) && totalQueue(t.buffers) >= most*float64(site.overdue):
 		return client.Limit{}
 	case other.busy():
 		return other.ownStores()
@@ -101,10 +100,35 @@ func (s siteTraffic) queues() bool {
 	return s.nearCapacity() && median(s.stores, func(m machine) float32 { return m.LinkQueues }) > most
 }
 
-// dependsOn reports whether a slow machine is a buffer, or one of the site's stores.
-func (s siteTraffic) dependsOn(slow client.Limit) bool {
-	isStore := func(m machine) bool { return m.name == slow.Name }
-	return slow.Kind == client.LimitBuffer || slices.ContainsFunc(s.stores, isStore)
+// heldUpBy reports whether slow buffers, or slow stores of the site, could hold a share of its overdue frames.
+// Among hundreds of machines some are always slow, but they account for little of a whole site's debt.
+func (s siteTraffic) heldUpBy(slow []client.Limit, buffers []machine, share float64) bool {
+	buffers, stores := named(slow, buffers), named(slow, s.stores)
+	// A full link lengthens every store's queue, so only the excess is a slow store's own doing.
+	usual := median(s.stores, func(m machine) float32 { return float32(m.Queue) })
+	held := totalQueue(buffers) + max(totalQueue(stores)-usual*float64(len(stores)), 0)
+	return len(buffers)+len(stores) > 0 && held >= share*float64(s.overdue)
+}
+
+func totalQueue(machines []machine) (frames float64) {
+	for _, m := range machines {
+		frames += float64(m.Queue)
+	}
+	return frames
+}
+
+// named returns the machines that are themselves slow. A slow sender holds up no copy.
+func named(slow []client.Limit, machines []machine) (found []machine) {
+	isSlow := map[string]bool{}
+	for _, l := range slow {
+		isSlow[l.Name] = l.Kind != client.LimitSender
+	}
+	for _, m := range machines {
+		if isSlow[m.name] {
+			found = append(found, m)
+		}
+	}
+	return found
 }
 
 func (s siteTraffic) congested() bool { return s.busy() || s.queues() }

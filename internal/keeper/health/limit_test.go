@@ -221,13 +221,72 @@ func BenchmarkLimits(b *testing.B) {
 	}
 }
 
-// Bug 6483. Among many buffers, one is always slow.
-func TestOneSlowBufferOfManyDoesNotHideAFullLink(t *testing.T) {
+// Bug 6483. Among many machines, some are always slow.
+func TestSlowMachinesHideAFullLinkOnlyIfTheyCouldHoldItsDebt(t *testing.T) {
+	for _, cause := range []queueing.Cause{queueing.Credit, queueing.Source} {
+		for queue, want := range map[int]string{100: "[link corbel]", 1200: "[]"} {
+			traffic := soundTraffic(24)
+			corbel := &traffic.sites[1]
+			corbel.fallBehind(cause, 99)
+			corbel.overdue = 2400
+			traffic.buffers[1].Delay, traffic.buffers[1].Queue = 5, queue
+			corbel.stores[2].Stopped, corbel.stores[2].Queue = 0.7, queue
+			if got := fmt.Sprint(traffic.bottlenecks(traffic.slowMachines())); got != want {
+				t.Errorf("waiting for cause %d, with queues of %d: got %s, want %s", cause, queue, got, want)
+			}
+		}
+	}
+}
+
+func TestLateBuffersDoNotHideALinkThatRepaysWhatTheyHaveReleased(t *testing.T) {
 	traffic := soundTraffic(24)
-	traffic.buffers[1].Delay = 5
-	traffic.sites[1].fallBehind(queueing.Credit, 99)
-	isLink := func(l client.Limit) bool { return l.Kind == client.LimitLink && l.Name == "corbel" }
-	if limits := traffic.bottlenecks(traffic.slowMachines()); !slices.ContainsFunc(limits, isLink) {
-		t.Skipf("expected to fail: the link is not among %v; see journal/a-thousand-machines.md", limits)
+	traffic.delayBuffers()
+	traffic.sites[1].fallBehind(queueing.Source, 99)
+	traffic.sites[1].overdue = 2400
+	if got := fmt.Sprint(traffic.bottlenecks(nil)); got != "[link corbel buffer]" {
+		t.Errorf("got %s", got)
+	}
+}
+
+// lastingLimits is what m names once the traffic has lasted.
+func lastingLimits(m *Monitor, t traffic) (got []client.Limit) {
+	for range slowSamples {
+		got = m.limits(t, false)
+	}
+	return got
+}
+
+// Bug 6483.
+func TestManySlowMachinesOfOneGroupAreOneEntry(t *testing.T) {
+	traffic := soundTraffic(24)
+	for i := range 9 {
+		traffic.buffers[i].Delay = 5
+	}
+	for i := range maxSlow {
+		traffic.sites[1].stores[20+i].Stopped = 0.7
+	}
+	got := lastingLimits(New(cluster.Defaults()), traffic)
+	if fmt.Sprint(got) != "[buffer b0 store_network c20 store_network c21 store_network c22]" {
+		t.Fatalf("got %v", got)
+	}
+	if detail := got[0].Detail; !strings.Contains(detail, "8 of its peers") || !strings.Contains(detail, "b1, b2, b3") {
+		t.Errorf("got %q", detail)
+	}
+}
+
+// Bug 6483. A store that is given nothing remembers its last delay for minutes.
+func TestTheStoresOfADarkSiteAreNotCalledSlow(t *testing.T) {
+	m, lit := New(cluster.Defaults()), soundTraffic(5)
+	lit.sites[1].stores[1].Delay = 5
+	if got := lastingLimits(m, lit); len(got) != 1 {
+		t.Fatalf("before the cut: %v", got)
+	}
+	dark := lit
+	dark.buffers, dark.sites[0].stores = nil, nil
+	if got := lastingLimits(m, dark); len(got) != 0 {
+		t.Errorf("during the cut: %v", got)
+	}
+	if got := m.limits(lit, false); len(got) != 0 {
+		t.Errorf("just after the cut: %v", got)
 	}
 }

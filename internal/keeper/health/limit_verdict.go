@@ -2,20 +2,22 @@ package health
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math/bits"
 	"slices"
 	"strings"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
 const (
 	// A machine is named once it has been slow in slowSamples of the last 32. A hiccup is over sooner, and a store that
 	// is slow only while buffers give it frames stays named in between.
 	slowSamples = 10
-	// maxSlow bounds the slow machines that are listed.
-	maxSlow = 10
+	// maxSlow bounds the slow machines of one group that are listed apart. More have a common cause, and are one entry.
+	maxSlow = 3
 )
 
 // A slowRecord is what has been found of one machine, by the kind of limit.
@@ -60,23 +62,55 @@ func (m *Monitor) limits(t traffic, early bool) []client.Limit {
 	if !early {
 		maps.DeleteFunc(m.slow, func(_ string, r slowRecord) bool { r.age(); return len(r) == 0 })
 	}
-	slowNow := t.slowMachines()
+	slowNow, groups := t.slowMachines(), t.groups()
 	for _, l := range slowNow {
 		if m.slow[l.Name] == nil {
 			m.slow[l.Name] = slowRecord{}
 		}
 		m.slow[l.Name][l.Kind] = finding{l, m.slow[l.Name][l.Kind].samples | 1}
 	}
-	var named []finding
+	if len(t.buffers) == 0 {
+		// The keeper's site is cut off from the readout. Its stores differ only in how the cut has caught them.
+		maps.DeleteFunc(m.slow, func(name string, _ slowRecord) bool { return groups[name] != "" })
+	}
+	var lasting []finding
 	for name, r := range m.slow {
 		if f := r.summary(); bits.OnesCount32(f.samples) >= slowSamples && !t.silent[name] {
-			named = append(named, f)
+			lasting = append(lasting, f)
 		}
 	}
-	slices.SortFunc(named, byConstancy)
-	all := t.bottlenecks(slowNow)
-	for _, f := range named[:min(len(named), maxSlow)] {
-		all = append(all, f.Limit)
+	slices.SortFunc(lasting, byConstancy)
+	return append(t.bottlenecks(slowNow), summarize(lasting, groups)...)
+}
+
+// groups gives the location of each buffer and store that answers. The workers are one group, with an empty name.
+func (t traffic) groups() map[string]string {
+	groups := map[string]string{}
+	for _, b := range t.buffers {
+		groups[b.name] = cluster.Readout
+	}
+	for _, site := range t.sites {
+		for _, store := range site.stores {
+			groups[store.name] = site.Name
+		}
+	}
+	return groups
+}
+
+// summarize lists the findings in order. If a group has more than maxSlow, its first stands for all of them.
+func summarize(findings []finding, groups map[string]string) (all []client.Limit) {
+	members := map[string][]string{}
+	for _, f := range findings {
+		members[groups[f.Name]] = append(members[groups[f.Name]], f.Name)
+	}
+	for _, f := range findings {
+		if group := members[groups[f.Name]]; len(group) <= maxSlow {
+			all = append(all, f.Limit)
+		} else if f.Name == group[0] {
+			f.Detail += fmt.Sprintf(" So are %d of its peers, which suggests a common cause. They include %s.",
+				len(group)-1, strings.Join(group[1:1+maxSlow], ", "))
+			all = append(all, f.Limit)
+		}
 	}
 	return all
 }

@@ -28,6 +28,8 @@ type traffic struct {
 type siteTraffic struct {
 	client.SiteHealth
 	stores []machine
+	// overdue counts the frames that the site should have by now, and lacks.
+	overdue int
 }
 
 // A machine is a buffer or a store that answers.
@@ -63,7 +65,7 @@ func (m *Monitor) traffic(s Sample, h *client.Health) traffic {
 	}
 	for i := range t.sites {
 		h.Sites[i].LinkCapacity = median(t.sites[i].stores, func(m machine) float32 { return m.LinkRate })
-		t.sites[i].SiteHealth = h.Sites[i]
+		t.sites[i].SiteHealth, t.sites[i].overdue = h.Sites[i], s.Debt.Sites[i].Frames
 	}
 	t.queued = slices.MinFunc(w, func(a, b reading) int { return a.queued - b.queued }).queued
 	t.working = h.IntakeRate > 0 || h.Sites[0].Behind || h.Sites[1].Behind || t.queued > 0
