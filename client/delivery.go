@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/flow/pacing"
@@ -25,6 +25,7 @@ type delivery struct {
 	route  *route
 	name   Name
 	data   []byte
+	about  string // its attributes
 	sum    string
 	wait   time.Duration
 	query  url.Values
@@ -43,17 +44,31 @@ type receipt struct {
 	trip   *pacing.Trip // has ended if the frame is copied
 }
 
-func (c *Client) newDelivery(name Name, data []byte, wait time.Duration, query url.Values) *delivery {
-	if wait > 0 {
-		query.Set("wait", wait.String())
+func (c *Client) newDelivery(f Outgoing, query url.Values) *delivery {
+	if f.Wait > 0 {
+		query.Set("wait", f.Wait.String())
+	}
+	if f.Spare {
+		query.Set("spare", "true")
 	}
 	query.Set("progress", "true")
-	return &delivery{c, c.route(name.Stream), name, data, frame.SumOf(data).String(), wait, query, 0, false, nil, nil}
+	return &delivery{
+		client: c, route: c.route(f.Name.Stream), name: f.Name, data: f.Data, about: f.Attributes,
+		sum: frame.SumOf(f.Data).String(), wait: f.Wait, query: query, queued: f.Queued,
+	}
+}
+
+// check refuses what could not be put in a request.
+func (d *delivery) check() error {
+	if strings.ContainsFunc(d.about, func(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f }) {
+		return malformed(errors.New("the attributes must be one line, with control characters escaped"))
+	}
+	return malformed(d.name.key().Check())
 }
 
 // run goes round the buffers until the frame has a final answer.
 func (d *delivery) run(ctx context.Context) (receipt, error) {
-	if _, err := d.name.path(); err != nil {
+	if err := d.check(); err != nil {
 		return receipt{}, err
 	}
 	began, longest, ownIsFull := time.Now(), d.client.stall+d.wait, false
@@ -173,7 +188,7 @@ func (d *delivery) offer(ctx context.Context, buffer string, silence time.Durati
 	if silence == 0 || d.hastened {
 		timed.End()
 	}
-	taken, err := d.put(ctx, d.client, buffer, silence)
+	taken, err := d.putInCompany(ctx, buffer, silence)
 	if errors.Is(err, ErrRevoked) { // the connection may be older than the buffer's new certificate
 		d.client.http.CloseIdleConnections()
 		anew := *d.client
@@ -199,16 +214,26 @@ func (d *delivery) offer(ctx context.Context, buffer string, silence time.Durati
 	return taken, err
 }
 
-func (d *delivery) put(ctx context.Context, c *Client, buffer string, silence time.Duration) (receipt, error) {
-	query, do := maps.Clone(d.query), c.do
+// terms is the query of an offer.
+func (d *delivery) terms(silence time.Duration) string {
 	if silence > 0 {
-		query.Set("elsewhere", "true")
+		return d.query.Encode() + "&elsewhere=true"
+	}
+	return d.query.Encode()
+}
+
+func (d *delivery) put(ctx context.Context, c *Client, buffer string, silence time.Duration) (receipt, error) {
+	do, header := c.do, http.Header{checksumHeader: {d.sum}}
+	if silence > 0 {
 		do = c.doOnce
+	}
+	if d.about != "" {
+		header.Set(frame.AttributesHeader, d.about)
 	}
 	streamExists := false
 	resp, err := do(ctx, request{
-		method: http.MethodPut, url: buffer + "/v1/" + d.name.String() + "?" + query.Encode(),
-		header: http.Header{checksumHeader: {d.sum}}, body: d.data, wait: d.wait, silence: silence,
+		method: http.MethodPut, url: buffer + "/v1/" + d.name.String() + "?" + d.terms(silence),
+		header: header, body: d.data, wait: d.wait, silence: silence,
 		heard: func(answer http.Header) {
 			d.route.learn(buffer, answer)
 			streamExists = answer.Get(BuffersHeader) != ""

@@ -41,15 +41,13 @@ func (n Name) path() (string, error) { return "/v1/" + n.String(), malformed(n.k
 // Sending the same bytes again is a success. If no buffer has room within `wait`, the frame
 // is recorded as lost and the error is ErrRefused. After ErrRevoked it may or may not be durable.
 func (c *Client) Send(ctx context.Context, name Name, data []byte, wait time.Duration) error {
-	_, err := c.newDelivery(name, data, wait, url.Values{}).run(ctx)
-	return err
+	return c.SendFrame(ctx, Outgoing{Name: name, Data: data, Wait: wait})
 }
 
 // SendSpare is Send for a frame that can be sent again at any time, such as a restored one. It waits
 // until the buffer is nearly idle, so that it costs the detector no room, and is never recorded as lost for want of any.
 func (c *Client) SendSpare(ctx context.Context, name Name, data []byte, wait time.Duration) error {
-	_, err := c.newDelivery(name, data, wait, url.Values{"spare": {"true"}}).run(ctx)
-	return err
+	return c.SendFrame(ctx, Outgoing{Name: name, Data: data, Wait: wait, Spare: true})
 }
 
 // Frames lists the frames of a stream that the stores have, in order, and fails rather than leave one out.

@@ -88,7 +88,7 @@ func (s *Sender) handBack(k *keptFrame, why error) {
 			fate = "does not say that it still has it"
 		}
 		why = fmt.Errorf("%s %s, and no buffer took it again: %w", k.holder.url, fate, why)
-		s.lost.Frames = append(s.lost.Frames, Unsent{k.name, k.delivery.data, why})
+		s.lost.Frames = append(s.lost.Frames, Unsent{k.name, k.delivery.data, why, k.delivery.about})
 	} else if !k.done {
 		s.lost.Forgotten = append(s.lost.Forgotten, k.name)
 	}
@@ -153,7 +153,7 @@ func (s *Sender) endSweep() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	isDone := func(k *keptFrame) bool { return k.done }
-	s.kept = slices.DeleteFunc(s.kept, isDone)
+	s.kept, s.needed = slices.DeleteFunc(s.kept, isDone), 0
 	count, late := len(s.kept), slices.ContainsFunc(s.kept, func(k *keptFrame) bool {
 		return k.holder.cutOff || !k.stranded.IsZero()
 	})

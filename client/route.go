@@ -34,6 +34,7 @@ type route struct {
 	given  []string // by the connection file
 	others []string // that file's other buffers, which can say where the stream has gone
 	paces  pacing.Table
+	lanes  lanes
 
 	mu      sync.Mutex
 	buffers []string // the stream's own first

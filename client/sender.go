@@ -37,6 +37,7 @@ type Sender struct {
 
 	mu       sync.Mutex
 	kept     []*keptFrame // oldest first
+	needed   int          // so many of the oldest are known not to be expendable; a sweep resets it
 	bytes    int64
 	holders  map[string]*holder // by address
 	flushes  int                // that are waiting
@@ -85,6 +86,8 @@ type Unsent struct {
 	Name Name
 	Data []byte
 	Err  error
+	// Attributes are as in Outgoing.
+	Attributes string
 }
 
 // An UnsentError has the frames that were acknowledged, and for which no buffer vouches any longer.
@@ -141,9 +144,16 @@ func (s *Sender) SendQueued(
 	wait, queued time.Duration,
 ) error {
 	name := Name{Run: run, Stream: s.stream, Frame: frame}
-	d := s.client.newDelivery(name, data, wait, url.Values{"until": {"copied"}, "async": {"true"}})
+	return s.SendFrame(ctx, Outgoing{Name: name, Data: data, Wait: wait, Queued: queued})
+}
+
+// SendFrame is Send for a frame that may have attributes. The stream in its name is taken to be the Sender's.
+func (s *Sender) SendFrame(ctx context.Context, f Outgoing) error {
+	f.Name.Stream = s.stream
+	name, data := f.Name, f.Data
+	d := s.client.newDelivery(f, url.Values{"until": {"copied"}, "async": {"true"}})
 	began := time.Now()
-	d.queued = max(queued, s.caller.begin(began))
+	d.queued = max(f.Queued, s.caller.begin(began))
 	taken, err := d.run(ctx)
 	s.caller.end(began)
 	if err != nil || taken.copied {
@@ -181,8 +191,11 @@ func (s *Sender) outOfPatience(k *keptFrame) bool {
 // makeRoom forgets expendable frames as far as that is needed, and reports whether the rest fit.
 func (s *Sender) makeRoom() bool {
 	for len(s.kept) > MaxKept || len(s.kept) > 1 && s.bytes > s.memory {
-		i := slices.IndexFunc(s.kept, func(k *keptFrame) bool { return k.expendable && !k.done })
-		if i < 0 {
+		for s.needed < len(s.kept) && (!s.kept[s.needed].expendable || s.kept[s.needed].done) {
+			s.needed++
+		}
+		i := s.needed
+		if i == len(s.kept) {
 			return s.bytes <= s.memory
 		}
 		k := s.kept[i]

@@ -28,9 +28,9 @@ import (
 // sendWindow is how many frames are on their way at once, beside those that are uploading to a slow buffer.
 const sendWindow = 3
 
-// A small frame spends its time waiting for a sync, which many can share. So this many may be on their way, within this
-// many bytes, while frames are queuing and each is acknowledged within this time. At a slow buffer all would be stuck.
-const smallFrames, smallBytes, quickUpload = 16, 1 << 20, 150 * time.Millisecond
+// Small frames share requests and syncs. So this many may be on their way, within this many bytes,
+// while frames are queuing and each is acknowledged within this time. At a slow buffer all would be stuck.
+const smallFrames, smallBytes, quickUpload = client.MaxBatchFrames, 1 << 20, 150 * time.Millisecond
 
 // sendMemory bounds the frames that send keeps until a second machine has them. It is 3 s at 150 MB/s.
 const sendMemory = 512 << 20

@@ -151,6 +151,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	})
 	protocol.List.Serve(n.Server, b.list)
 	n.Server.Public(putFrame, auth.Write, b.namingBuffers(b.put))
+	n.Server.Public(postBatch, auth.Write, b.namingBuffers(b.putBatch))
 	n.Server.Public(postCopies, auth.Write, b.namingBuffers(b.tellCopies))
 	n.Server.Refused = b.turnAway
 	return h.Serving(ctx, n)

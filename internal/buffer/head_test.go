@@ -47,6 +47,7 @@ func TestRelayedUploadsOfUnknownLengthWaitForMemory(t *testing.T) {
 			sources[i] = bytes.NewReader(data)
 			go func() {
 				u := upload{size: -1, body: io.MultiReader(sources[i], end), adler: frame.NewAdler()}
+				u.progress = new(progress)
 				read := head{budget: budget}
 				defer read.free()
 				if got, err := u.readWhole(t.Context(), &read); err != nil || !bytes.Equal(got, data) {

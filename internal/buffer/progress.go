@@ -19,13 +19,19 @@ const (
 // progress is how far an upload has got, for the goroutine that tells its sender.
 type progress struct {
 	steps   atomic.Int64 // reads of the body
-	waiting atomic.Bool  // see await
+	waiting atomic.Int64 // see await
+}
+
+// Write counts a read of a batch's body as a step.
+func (p *progress) Write(read []byte) (int, error) {
+	p.steps.Add(1)
+	return len(read), nil
 }
 
 // await runs a wait for the sites, which has a limit of its own. The upload counts as advancing meanwhile.
 func (p *progress) await(wait func()) {
-	p.waiting.Store(true)
-	defer p.waiting.Store(false)
+	p.waiting.Add(1)
+	defer p.waiting.Add(-1)
 	wait()
 }
 
@@ -34,7 +40,7 @@ func (p *progress) report(w http.ResponseWriter, work func() error) error {
 	var steps, idle int64
 	return wire.ReportProgress(w, progressEvery, func() bool {
 		idle++
-		if now := p.steps.Load() + wire.Arrived(w); now != steps || p.waiting.Load() {
+		if now := p.steps.Load() + wire.Arrived(w); now != steps || p.waiting.Load() > 0 {
 			steps, idle = now, 0
 		}
 		return idle <= stepReports

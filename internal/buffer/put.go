@@ -53,8 +53,8 @@ type upload struct {
 	// progress=true has the buffer say that it is working, so that the sender does not take it for stalled. It is off
 	// because some HTTP clients take the status 102 for the answer. Turn it on if yours does not.
 	// See journal/bugs/bug-897-a-silent-relay.md.
-	reports bool
-	progress
+	reports   bool
+	*progress // the frames of a batch share one
 
 	read    int64 // bytes of the body
 	body    io.Reader
@@ -78,25 +78,14 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	// A sender that is still writing would see a broken connection instead of our answer.
 	defer io.Copy(io.Discard, body) //nolint:errcheck // the answer is already decided
 
-	u, err := parseUpload(r)
+	u, err := b.prepare(r, body)
 	if err != nil {
-		return err
-	}
-	checked, err := digest.Check(r, body, frame.NewHasher)
-	if err != nil {
-		return wire.Errorf(http.StatusBadRequest, "%w", err)
-	}
-	u.body, u.sum = checked, checked.Own()
-	if err := b.checkStream(u.key.Stream); err != nil {
 		return err
 	}
 	var status int
 	var sum frame.Sum
 	work := func() (err error) {
-		status, sum, err = b.take(r.Context(), u)
-		if err == nil && u.untilCopied && !u.stored && !b.awaitCopy(r.Context(), u, sum) {
-			status = http.StatusAccepted
-		}
+		status, sum, err = b.settle(r.Context(), u)
 		return err
 	}
 	if u.reports {
@@ -110,6 +99,29 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Butterfly-Checksum", u.attributes.Mix(sum).String())
 	w.WriteHeader(status)
 	return nil
+}
+
+// prepare checks all of a frame's PUT that comes before its body.
+func (b *buffer) prepare(r *http.Request, body io.Reader) (*upload, error) {
+	u, err := parseUpload(r)
+	if err != nil {
+		return nil, err
+	}
+	checked, err := digest.Check(r, body, frame.NewHasher)
+	if err != nil {
+		return nil, wire.Errorf(http.StatusBadRequest, "%w", err)
+	}
+	u.body, u.sum = checked, checked.Own()
+	return u, b.checkStream(u.key.Stream)
+}
+
+// settle takes a frame, and waits for as many copies as its sender has asked for.
+func (b *buffer) settle(ctx context.Context, u *upload) (status int, sum frame.Sum, err error) {
+	status, sum, err = b.take(ctx, u)
+	if err == nil && u.untilCopied && !u.stored && !b.awaitCopy(ctx, u, sum) {
+		status = http.StatusAccepted
+	}
+	return status, sum, err
 }
 
 // checkStream says why the buffer's map does not let it take a stream.
@@ -174,7 +186,7 @@ func decline(u *upload, cause error) error {
 // only those that are on their way to another buffer. If the fault was the buffer's own, the frame also gets a record.
 // That waits for no disk, since the disk is the likely fault.
 func (b *buffer) turnAway(r *http.Request, cause error) {
-	if r.Pattern != putFrame {
+	if r.Pattern != putFrame && r.Pattern != postBatch {
 		return
 	}
 	status := cmp.Or(wire.Status(cause), http.StatusInternalServerError)
@@ -424,7 +436,7 @@ func parseUpload(r *http.Request) (*upload, error) {
 	if strings.Join(r.Header.Values("Content-Range"), "") != "" {
 		return malformed(errors.New("a frame is sent whole, with no Content-Range; nothing was kept"))
 	}
-	u := &upload{key: key, size: r.ContentLength, closed: clock.Now(), adler: frame.NewAdler()}
+	u := &upload{key: key, size: r.ContentLength, closed: clock.Now(), adler: frame.NewAdler(), progress: new(progress)}
 	// Two headers are joined, and so are malformed.
 	attributes := strings.Join(r.Header.Values(frame.AttributesHeader), ",")
 	if u.attributes, err = frame.ParseAttributes(attributes); err != nil {

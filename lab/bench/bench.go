@@ -17,6 +17,9 @@ import (
 const (
 	// senders is how many frames are in flight, for Butterfly and floor alike.
 	senders = 8
+	// smallInFlight replaces that for frames that are small enough to share a request, as in the shipped senders.
+	// The floor shares nothing among frames, and keeps to senders.
+	smallInFlight = 512
 	// senderMemory bounds the frames in flight, when they are huge.
 	senderMemory = 2e9
 	// roundBytes bounds the disk in use: three copies of this and of the warm-up, removed after each round.

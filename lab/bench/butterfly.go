@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/command/local"
@@ -112,10 +115,21 @@ func (r *round) warm(ctx context.Context, c *client.Client) error {
 
 // send returns when both sites' catalogs list every frame as theirs.
 func (r *round) send(ctx context.Context, c *client.Client, run uint64) error {
-	err := r.eachFrame(ctx, func(ctx context.Context, _, n int, data []byte) error {
-		defer r.Progress()
-		return c.Send(ctx, client.Name{Run: run, Stream: stream, Frame: uint32(n)}, data, patience)
+	small, sending := errgroup.WithContext(ctx)
+	small.SetLimit(smallInFlight)
+	err := r.eachFrame(sending, func(ctx context.Context, _, n int, data []byte) error {
+		send := func(ctx context.Context, data []byte) error {
+			defer r.Progress()
+			return c.Send(ctx, client.Name{Run: run, Stream: stream, Frame: uint32(n)}, data, patience)
+		}
+		if len(data) > client.SmallFrame {
+			return send(ctx, data)
+		}
+		own := bytes.Clone(data)
+		small.Go(func() error { return send(sending, own) })
+		return nil
 	})
+	err = cmp.Or(small.Wait(), err)
 	for _, site := range c.Sites() {
 		if err == nil {
 			err = r.awaitArrival(ctx, c, run, site)

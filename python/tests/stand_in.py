@@ -1,5 +1,6 @@
 """A stand-in for a buffer, whose behaviour a test scripts."""
 
+import io
 import json
 import socket
 import threading
@@ -64,6 +65,7 @@ class Buffer(ThreadingTCPServer):
         self.extents, self.extent_status = [], 200  # as a keeper: each statement's path and body, and the answer to it
         self.frames, self.refused, self.copied = {}, set(), set()
         self.offers, self.questions = [], []  # each PUT's frame and query; each question's frames
+        self.batches, self.attributes = [], {}  # each batch's frames; the attributes that each frame was taken with
         threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
 
     def finish_request(self, request, address):
@@ -98,7 +100,7 @@ class _Handler(BaseHTTPRequestHandler):
             if not (piece := self.rfile.read(min(length - len(body), 200_000))):
                 raise ConnectionAbortedError
             body += piece
-            crossed = self.server.intake.cross(len(piece)) if self.command == "PUT" else 0
+            crossed = self.server.intake.cross(len(piece)) if "/frames" in self.path else 0
             while (left := crossed - time.monotonic()) > 0 and self.server.mood != "dead":
                 self.show_progress(min(left, 0.2))
             if self.server.mood == "slow":
@@ -131,27 +133,47 @@ class _Handler(BaseHTTPRequestHandler):
         frame, query = int(address.path.rpartition("/")[2]), dict(parse_qsl(address.query))
         buffer.offers.append((frame, query))
         data, mood = self.read(), self.living_mood()
+        status, said = self.take(frame, query, data, self.headers.get("Butterfly-Attributes", "").encode("latin-1"), mood)
+        if status < 300:
+            return self.answer(status, Butterfly_Checksum=said["checksum"])
+        self.answer(status, said or None, **({"Retry_After": 1} if mood == "draining" and status == 503 else {}))
+
+    def take(self, frame: int, query: dict[str, str], data: bytes, attributes: bytes, mood: str | int) -> tuple[int, dict[str, str]]:
+        buffer = self.server
+        if len(attributes) > 1024:
+            return 400, {"detail": "the attributes are too long"}
         if frame in buffer.refused:
-            return self.answer(410, {"detail": "it was refused before"})
-        if mood in ("full", "crowded") and "elsewhere" in query:
-            return self.answer(507, {"detail": "send it to another buffer"})
-        if mood == "diskless" and "elsewhere" in query and "declined" not in query:
-            return self.answer(507, {"detail": "send it to another buffer"})
+            return 410, {"detail": "it was refused before"}
+        if "elsewhere" in query and (mood in ("full", "crowded") or (mood == "diskless" and "declined" not in query)):
+            return 507, {"detail": "send it to another buffer"}
         if mood == "full":
             buffer.refused.add(frame)
-            return self.answer(503, {"detail": "it is refused, with a loss record"})
+            return 503, {"detail": "it is refused, with a loss record"}
         if mood == "proxied" and [offered for offered, _ in buffer.offers].count(frame) == 1:
-            return self.answer(503)
+            return 503, {}
         if mood == "draining":
-            return self.answer(503, {"detail": "not now"}, Retry_After=1)
+            return 503, {"detail": "not now"}
         if mood == "moved" or isinstance(mood, int):
-            return self.answer(404 if mood == "moved" else mood, {"detail": "as scripted"})
+            return 404 if mood == "moved" else mood, {"detail": "as scripted"}
         for _ in range(20 * (mood == "slow")):
             self.show_progress(0.1)
         time.sleep(1.5 * (mood == "sluggish"))
         buffer.copied_at[frame] = buffer.uplink.cross(len(data)) + buffer.delay
+        buffer.attributes[frame] = json.loads(attributes or "{}")
         buffer.frames[frame] = data
-        self.answer(202 if query.get("until") == "copied" else 201, Butterfly_Checksum=xxhash.xxh3_128_hexdigest(data))
+        return 202 if query.get("until") == "copied" else 201, {"checksum": xxhash.xxh3_128_hexdigest(data)}
+
+    def take_batch(self) -> None:
+        body, query, frames = io.BytesIO(self.read()), dict(parse_qsl(urlsplit(self.path).query)), []
+        while line := body.readline():
+            frame, size, _, attributes = line[:-1].split(b" ", 3)
+            frames.append((int(frame), query, body.read(int(size)), attributes))
+        self.server.batches.append([frame for frame, *_ in frames])
+        self.server.offers += [(frame, query) for frame, *_ in frames]
+        mood = self.living_mood()
+        moods = [mood] + ["well" if mood in ("slow", "sluggish") else mood] * (len(frames) - 1)  # its frames share one delay
+        answers = [self.take(*frame, mood) for frame, mood in zip(frames, moods, strict=True)]
+        self.answer(200, [{"status": status, **said} for status, said in answers])
 
     def do_GET(self) -> None:
         """Answers a lookout, as a keeper would."""
@@ -159,6 +181,8 @@ class _Handler(BaseHTTPRequestHandler):
         self.answer(200, certificate.split() == self.server.revoked.split())
 
     def do_POST(self):
+        if "/frames" in self.path:
+            return self.take_batch()
         buffer, asked = self.server, json.loads(self.read())
         buffer.on_question()
         if buffer.question_status != 200:

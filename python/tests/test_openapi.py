@@ -11,7 +11,7 @@ import schemathesis
 from cluster import take_run
 
 SETTINGS = Path(__file__).parent / "openapi"
-AT_BUFFERS = "^(sendFrame|askCopies)$"
+AT_BUFFERS = "^(sendFrames?|askCopies)$"
 
 
 @pytest.fixture(scope="module")

@@ -831,6 +831,32 @@ paths:
       responses:
         <<: *ofRun
         "200": {description: A JSON line for each frame, content: {application/jsonl: {schema: {type: array, items: {$ref: "#/components/schemas/Frame"}}}}}
+    post:
+      operationId: sendFrames
+      summary: Hand a batch of small frames to their stream's buffer, and get an answer for each
+      description: >-
+        Each frame is a line, `NUMBER SIZE CHECKSUM` and perhaps a space and its attributes, and then its bytes.
+        Each is treated as its own PUT would be, with this request's query. A batch has at most 256 frames and 2 MiB.
+        Unless the answer is 200, no frame was kept.
+      servers: [{url: "https://{buffer}", description: The stream's buffer, variables: {buffer: {default: "localhost:7001"}}}]
+      security: [{token: [write]}]
+      requestBody: {content: {application/octet-stream: {schema: {type: string, format: binary}, example: "7 0 99aa06d3014798d86001c324468d497f\n"}}}
+      responses:
+        <<: *refusals
+        "200":
+          description: What a PUT would have answered, for each frame in turn
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [status]
+                  properties:
+                    status: {type: integer}
+                    checksum: {type: string, description: Of the bytes that were kept}
+                    detail: {type: string, description: Why the frame was not taken}
+        "413": {$ref: "#/components/responses/TooLarge"}
 
   /v1/runs/{run}/streams/{stream}/rereading:
     parameters: [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/stream"}]
