@@ -34,8 +34,10 @@ var plantedBugs = []plantedBug{{
 	[]Fault{corbelDark, {At: 8 * time.Second, For: 10 * time.Second, Kind: SlowDisk, Role: cluster.Store}},
 }, {
 	"a disk does not sync a copy's bytes", 1,
-	[]lockstep.Edit{{File: "internal/storage/disk/writer.go", Old: "err = s.writeAndSync(&rest)",
-		New: "s.writeAll([]*unwritten{&rest}); err = rest.err"}},
+	[]lockstep.Edit{
+		{File: "internal/storage/disk/writer.go", Old: "err = s.sync()", New: "err = nil"},
+		{File: "internal/storage/disk/pack.go", Old: "err := s.sync()", New: "var err error"},
+	},
 	[]Fault{{At: 10 * time.Second, For: time.Second, Kind: PowerLoss, Location: Sites[0]}},
 }, {
 	"a buffer lets go of a pinned frame that is only held", 2,

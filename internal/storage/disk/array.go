@@ -233,8 +233,9 @@ func (a *Array) FinishDeletion(run uint64, removes func(frame.Copy) bool) error 
 }
 
 // onEach works on all the disks in service at once.
-func (a *Array) onEach(work func(*Volume) error) error {
-	volumes := a.inService()
+func (a *Array) onEach(work func(*Volume) error) error { return inParallel(a.inService(), work) }
+
+func inParallel(volumes []*Volume, work func(*Volume) error) error {
 	if len(volumes) == 1 {
 		return work(volumes[0])
 	}

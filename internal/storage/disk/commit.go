@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/fxamacker/cbor/v2"
@@ -59,10 +60,21 @@ func (d *Disk) submit(changes []change) (kept entry, err error) {
 		}
 	}
 	r := &request{changes: changes, encoded: encoded.Bytes()}
-	if err := d.commits.Join(r, d.commitBatch); err != nil && r.refused == nil {
-		return entry{}, err
+	if d.submitAll(r); r.refused != nil {
+		return entry{}, r.refused
 	}
-	return r.kept, r.refused
+	return r.kept, nil
+}
+
+// submitAll puts some requests in one batch, and leaves each with its outcome.
+func (d *Disk) submitAll(requests ...*request) {
+	if len(requests) == 0 {
+		return
+	}
+	err := d.commits.joinAll(requests, d.commitBatch)
+	for _, r := range requests {
+		r.refused = cmp.Or(r.refused, err)
+	}
 }
 
 // commitBatch appends some requests to the log with one sync, applies them to the index, and tells the owner.

@@ -109,6 +109,7 @@ type Disk struct {
 	noting ioLock // one PutNotes at a time, so that each knows which files it replaces
 
 	packed, aligned lane
+	packings        Group[*packing]
 
 	// Whoever has the turn of commits is the only one to touch these, and the
 	// only one to change the index, which it may therefore read without mu.

@@ -18,27 +18,44 @@ type round[T any] struct {
 }
 
 // Join returns the outcome of a call to run that began after Join did.
-func (g *Group[T]) Join(item T, run func([]T) error) error {
+func (g *Group[T]) Join(item T, run func([]T) error) error { return g.joinAll([]T{item}, run) }
+
+func (g *Group[T]) joinAll(items []T, run func([]T) error) error {
+	return g.gather(items, func(claim func() []T) error {
+		g.turn.Lock()
+		defer g.turn.Unlock()
+		return run(claim())
+	})
+}
+
+// gather adds items to the next round, and returns its outcome. The first to come leads it, and must claim it.
+// That gives all of its items, or none if it has been claimed before.
+func (g *Group[T]) gather(items []T, lead func(claim func() []T) error) error {
 	g.mu.Lock()
 	leader := g.next == nil
 	if leader {
 		g.next = &round[T]{done: make(chan struct{})}
 	}
 	r := g.next
-	r.items = append(r.items, item)
+	r.items = append(r.items, items...)
 	g.mu.Unlock()
 
 	if leader {
-		g.turn.Lock()
-		g.mu.Lock()
-		g.next = nil
-		g.mu.Unlock()
-		r.err = run(r.items)
-		g.turn.Unlock()
+		r.err = lead(func() []T { return g.claim(r) })
 		close(r.done)
 	}
 	<-r.done
 	return r.err
+}
+
+func (g *Group[T]) claim(r *round[T]) []T {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.next != r {
+		return nil
+	}
+	g.next = nil
+	return r.items
 }
 
 // An ioLock is a mutex that is held while the disk works. It is made of a channel, because

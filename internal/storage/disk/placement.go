@@ -71,10 +71,7 @@ func (a *Array) Create(key frame.Key, size int64) (*ArrayWriter, error) {
 
 // CreateWhere is Create, on one of the disks that the caller allows.
 func (a *Array) CreateWhere(key frame.Key, size int64, allowed func(*Volume) bool) (*ArrayWriter, error) {
-	var candidates []candidate
-	for _, v := range a.inService() {
-		candidates = append(candidates, candidate{v, v.sureRoom(), v.disk.needs(size), v.disk.Lag(), v.has(key)})
-	}
+	candidates := withKey(a.candidates(size), key)
 	if len(candidates) == 0 {
 		return nil, cmp.Or(a.Problem(), ErrOutOfService)
 	}
@@ -90,15 +87,40 @@ func (a *Array) CreateWhere(key frame.Key, size int64, allowed func(*Volume) boo
 	}
 	writer := &ArrayWriter{volume: v, writer: w, sum: w.Sum(), promised: max(size, 0)}
 	v.disk.promised.Add(writer.promised)
-	if _, room := v.disk.room(); room < 0 {
-		// A buffer's refusal is for good, so it must not rest on an old figure. If the disk hangs, the figure stays.
-		_ = v.change(func(d *Disk) error { d.measureRoom(); return nil })
-	}
-	if _, room := v.disk.room(); room < 0 {
+	if err := v.checkRoom(); err != nil {
 		writer.Abort()
-		return nil, cmp.Or(v.disk.failure(), ErrFull)
+		return nil, err
 	}
 	return writer, nil
+}
+
+// candidates lists the disks in service, for a copy of this size.
+func (a *Array) candidates(size int64) (all []candidate) {
+	for _, v := range a.inService() {
+		all = append(all, candidate{volume: v, free: v.sureRoom(), needs: v.disk.needs(size), lag: v.disk.Lag()})
+	}
+	return all
+}
+
+// withKey notes in each candidate whether it has a key.
+func withKey(all []candidate, key frame.Key) []candidate {
+	for i := range all {
+		all[i].hasKey = len(all) > 1 && all[i].volume.has(key)
+	}
+	return all
+}
+
+// checkRoom says whether the disk has room for all that it has promised.
+func (v *Volume) checkRoom() error {
+	if _, room := v.disk.room(); room >= 0 {
+		return nil
+	}
+	// A buffer's refusal is for good, so it must not rest on an old figure. If the disk hangs, the figure stays.
+	_ = v.change(func(d *Disk) error { d.measureRoom(); return nil })
+	if _, room := v.disk.room(); room < 0 {
+		return cmp.Or(v.disk.failure(), ErrFull)
+	}
+	return nil
 }
 
 // needs is how long the disk would take for its unfinished copies and one more. The pace knows only of large copies.
@@ -188,6 +210,13 @@ func (w *ArrayWriter) Append(p Piece) error {
 
 // Commit is Writer.Commit. If it gives up, the copy may still appear when the disk is back in service.
 func (w *ArrayWriter) Commit(c frame.Copy) (frame.Copy, error) {
+	if w.err == nil { // or else an abandoned call may have the writer
+		if p := w.writer.packing(c); p != nil {
+			outcome := w.volume.pack(p)[0]
+			w.committed = true // nothing is left to abort
+			return outcome.Kept, outcome.Err
+		}
+	}
 	w.volume.disk.free.Add(-w.size) // until it is next measured
 	kept, err := use(w, func() (frame.Copy, error) { return w.writer.Commit(c) })
 	w.committed = err == nil

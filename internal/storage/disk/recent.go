@@ -49,8 +49,11 @@ func (r *recent) keep(w window, offset int64) bool {
 }
 
 // keepSmall keeps all of a copy that is not worth a chunk, if there is memory to spare.
-func (r *recent) keepSmall(data []byte) {
-	if len(data) > 0 && r.within.takeSmall(int64(len(data))) {
+func (r *recent) keepSmall(data []byte, borrowed bool) {
+	if len(data) == 0 || !r.within.takeSmall(int64(len(data))) {
+		return
+	}
+	if r.small = data; borrowed {
 		r.small = bytes.Clone(data)
 	}
 }
@@ -85,6 +88,13 @@ func (all recents) add(at extent, r *recent) {
 	all[at] = r
 	r.users.Add(1)
 	r.within.written.add(at.Length)
+}
+
+// addRecent must come before anybody can hear of the copy.
+func (d *Disk) addRecent(at extent, r *recent) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.recents.add(at, r)
 }
 
 // use gives nil, or a recent that the caller must let go of.

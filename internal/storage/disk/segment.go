@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -27,7 +26,7 @@ type segment struct {
 	// promised is its part of Disk.allocated.
 	promised int64
 
-	syncs  Group[*unwritten]
+	syncs  Group[struct{}]
 	listed bool  // its name is durable
 	failed error // of any sync so far
 }
@@ -74,22 +73,28 @@ func (s *segment) take(length int64) extent {
 
 // sync makes durable every write that has returned. One failure fails all later
 // calls: the kernel reports lost writes once, and then calls the file clean.
-func (s *segment) sync() error { return s.writeAndSync(&unwritten{}) }
+func (s *segment) sync() error {
+	return s.syncs.Join(struct{}{}, func([]struct{}) error {
+		if s.failed == nil {
+			s.failed = s.file.Sync()
+		}
+		if s.failed == nil && !s.listed {
+			s.failed, s.listed = s.disk.fs.SyncDir(dataDir), true
+		}
+		return s.failed
+	})
+}
 
-// maxUnwritten is the size up to which copying a record costs less than a write of its own.
-const maxUnwritten = blockSize / 2
-
-// An unwritten is a small record that is written together with all that share its sync. It may be empty.
+// An unwritten is part of a small record, which is written together with its neighbours. It may be empty.
 type unwritten struct {
 	bytes  []byte
 	offset int64
 	err    error
 }
 
-// writeAll makes one write of each run of adjacent records.
+// writeAll makes one write of each run of adjacent parts, which come in their order.
 func (s *segment) writeAll(records []*unwritten) {
 	records = slices.DeleteFunc(records, func(r *unwritten) bool { return len(r.bytes) == 0 })
-	slices.SortFunc(records, func(a, b *unwritten) int { return cmp.Compare(a.offset, b.offset) })
 	for len(records) > 0 {
 		var run [][]byte
 		for end := records[0].offset; len(run) < min(len(records), maxRun) && records[len(run)].offset == end; {
@@ -107,21 +112,6 @@ func (s *segment) writeAll(records []*unwritten) {
 
 // maxRun is well within the parts that one system call takes.
 const maxRun = 256
-
-// writeAndSync is sync, for a record that has yet to be written.
-func (s *segment) writeAndSync(record *unwritten) error {
-	err := s.syncs.Join(record, func(records []*unwritten) error {
-		s.writeAll(records)
-		if s.failed == nil {
-			s.failed = s.file.Sync()
-		}
-		if s.failed == nil && !s.listed {
-			s.failed, s.listed = s.disk.fs.SyncDir(dataDir), true
-		}
-		return s.failed
-	})
-	return cmp.Or(record.err, err)
-}
 
 // writeVisibly writes in two halves what might take a crawling disk so long that it seemed to hang.
 func (s *segment) writeVisibly(p []byte, offset int64) error {

@@ -18,7 +18,7 @@ func TestSmallCopiesOfManyPagesAreWrittenSideBySide(t *testing.T) {
 	for round := range uint32(3) {
 		var writers sync.WaitGroup
 		for page := range uint32(2 * manyPages) {
-			c := newCopy(raw.At(page*pageFrames+round), page, int64(page)*maxUnwritten/150, frame.Primary)
+			c := newCopy(raw.At(page*pageFrames+round), page, int64(page)*blockSize/300, frame.Primary)
 			m = m.after(put(c))
 			writers.Go(func() {
 				if _, err := write(d, c); err != nil {

@@ -159,23 +159,47 @@ func (w *Writer) giveBackWindow() {
 // it. If these bytes are already here under this key, it keeps and returns the
 // earlier copy as it is. Whatever the outcome, the Writer is finished.
 func (w *Writer) Commit(c frame.Copy) (frame.Copy, error) {
+	if p := w.packing(c); p != nil {
+		return p.outcome(w.disk.pack([]*packing{p}, unguarded))
+	}
 	defer w.Abort()
-	c.Key, c.Sum, c.Size = w.key, c.Attributes.Mix(w.Sum()), w.Size()
-	e, err := w.commit(c)
+	e, err := w.commit(w.describe(c))
 	if err != nil {
 		return frame.Copy{}, fmt.Errorf("storing %s: %w", w.key, err)
 	}
 	return e.copy(w.key.Series()), nil
 }
 
-func (w *Writer) commit(c frame.Copy) (entry, error) {
+// describe completes c with what the Writer knows.
+func (w *Writer) describe(c frame.Copy) frame.Copy {
+	c.Key, c.Sum, c.Size = w.key, c.Attributes.Mix(w.Sum()), w.Size()
+	return c
+}
+
+func (w *Writer) check(c frame.Copy) error {
 	switch {
 	case w.err != nil:
-		return entry{}, w.err
+		return w.err
 	case w.declared >= 0 && c.Size != w.declared:
-		return entry{}, fmt.Errorf("%w: %d bytes of %d", io.ErrUnexpectedEOF, c.Size, w.declared)
+		return fmt.Errorf("%w: %d bytes of %d", io.ErrUnexpectedEOF, c.Size, w.declared)
 	case c.Mark >= frame.Marks:
-		return entry{}, errMalformed
+		return errMalformed
+	}
+	return nil
+}
+
+// packing finishes the Writer and gives its copy, if that is whole and small. It never waits for the device.
+func (w *Writer) packing(c frame.Copy) *packing {
+	if c = w.describe(c); w.check(c) != nil || direct(c.Size) {
+		return nil
+	}
+	defer w.Abort()
+	return &packing{Small: Small{Copy: c, Bytes: bytes.Clone(w.window[:w.filled])}}
+}
+
+func (w *Writer) commit(c frame.Copy) (entry, error) {
+	if err := w.check(c); err != nil {
+		return entry{}, err
 	}
 	d := w.disk
 	if old, err := d.find(c.Key, c.Sum); err != nil || old.hasBytes() {
@@ -188,26 +212,17 @@ func (w *Writer) commit(c frame.Copy) (entry, error) {
 		return entry{}, err
 	}
 	defer s.letGo()
-	// A small copy reaches the device only with its sync.
-	written, synced := int64(w.filled), int64(0)
-	if !direct(c.Size) {
-		written, synced = 0, written
-	}
-	d.backlog.give(written + synced)
-	var rest unwritten
-	err = w.writeEnd(s, at, payload, &rest)
+	written := int64(w.filled)
+	d.backlog.give(written)
+	err = w.writeEnd(s, at, payload)
 	if d.backlog.done(written); err == nil {
-		err = s.writeAndSync(&rest)
+		err = s.sync()
 	}
-	d.backlog.done(synced)
 	if err != nil {
-		d.abandon(at)
-		d.laneFor(c.Size).seal(func(open *segment) bool { return open == s })
+		d.giveUpRecord(s, at, c.Size)
 		return entry{}, err
 	}
-	d.mu.Lock()
-	d.recents.add(at, w.recent) // before anybody can hear of the copy
-	d.mu.Unlock()
+	d.addRecent(at, w.recent)
 	e, err := d.submit([]change{{Op: opPut, Series: c.Key.Series(), Entry: entryOf(c, at)}})
 	if errors.Is(err, errLogFull) {
 		s.void(at, c.Size)
@@ -215,24 +230,27 @@ func (w *Writer) commit(c frame.Copy) (entry, error) {
 	return e, err
 }
 
-func (d *Disk) laneFor(size int64) *lane {
+// giveUpRecord follows a write or a sync that has failed. No more is put in its segment.
+func (d *Disk) giveUpRecord(s *segment, at extent, size int64) {
+	d.abandon(at)
+	lane := &d.packed
 	if direct(size) {
-		return &d.aligned
+		lane = &d.aligned
 	}
-	return &d.packed
+	lane.seal(func(open *segment) bool { return open == s })
 }
 
 // place says where the record lies. The caller must let go of the segment.
 func (w *Writer) place(length int64) (*segment, extent, error) {
 	if w.own == nil {
-		return w.disk.laneFor(w.Size()).take(length)
+		return w.disk.aligned.take(length)
 	}
 	w.own.users.Add(1)
 	return w.own, w.own.take(length), nil
 }
 
-// writeEnd writes what was not spilled, the trailer and the padding. It leaves a small record in rest.
-func (w *Writer) writeEnd(s *segment, at extent, trailerPayload []byte, rest *unwritten) error {
+// writeEnd writes what was not spilled, the trailer and the padding.
+func (w *Writer) writeEnd(s *segment, at extent, trailerPayload []byte) error {
 	defer w.giveBackWindow() // before the syncs, which are the long wait
 	end := []byte(w.window)
 	length := int(at.Length - w.spilled)
@@ -242,14 +260,9 @@ func (w *Writer) writeEnd(s *segment, at extent, trailerPayload []byte, rest *un
 	}
 	used := len(w.disk.secret.appendEnvelope(end[:w.filled], trailerPayload, at.start().plus(w.Size()), single))
 	clear(end[used:length])
-	var err error
-	if at.Length <= maxUnwritten {
-		*rest = unwritten{bytes: bytes.Clone(end[:length]), offset: at.Offset}
-	} else {
-		err = s.writeVisibly(end[:length], at.Offset+w.spilled)
-	}
+	err := s.writeVisibly(end[:length], at.Offset+w.spilled)
 	if w.Size() < minRecent && w.spilled == 0 {
-		w.recent.keepSmall(w.window[:w.filled])
+		w.recent.keepSmall(w.window[:w.filled], true)
 	} else if w.recent.keep(w.window, w.spilled) {
 		w.window = nil
 	}
