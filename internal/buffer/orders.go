@@ -83,30 +83,38 @@ func (b *buffer) connect(ctx context.Context, store *cluster.Node) *orderConn {
 // readReceipts returns when the connection has failed, or has long been idle.
 func (b *buffer) readReceipts(ctx context.Context, store *cluster.Node, conn *orderConn) {
 	for b.awaitOrders(ctx, conn) {
-		receipt, err := conn.Receive()
+		receipts, err := conn.Receive()
 		if err != nil {
 			return
 		}
-		b.tell(func(c *custody.Custody) {
-			c.StoreSays(
-				time.Now(),
-				store,
-				custody.Load{Busy: receipt.Busy, Full: receipt.Full, Outpaced: receipt.Outpaced},
-			)
-			switch o := conn.open[receipt.Number]; {
-			case o == nil:
-			case receipt.Status == http.StatusOK:
-				c.Taken(time.Now(), o, receipt.Boot)
-				b.firstCopies.taken(o.Copy)
-				b.outage.taken()
-			case receipt.Status == http.StatusBadGateway:
-				c.Broke(time.Now(), o)
-			default:
-				c.Refused(time.Now(), o)
+		b.tell(func(*custody.Custody) {
+			for _, receipt := range receipts {
+				b.takeReceipt(store, conn, receipt)
 			}
-			delete(conn.open, receipt.Number)
 		})
 	}
+}
+
+// takeReceipt tells custody of a receipt. The caller holds mu.
+func (b *buffer) takeReceipt(store *cluster.Node, conn *orderConn, receipt protocol.Receipt) {
+	c, now := b.custody, time.Now()
+	c.StoreSays(
+		now,
+		store,
+		custody.Load{Busy: receipt.Busy, Full: receipt.Full, Outpaced: receipt.Outpaced},
+	)
+	switch o := conn.open[receipt.Number]; {
+	case o == nil:
+	case receipt.Status == http.StatusOK:
+		c.Taken(now, o, receipt.Boot)
+		b.firstCopies.taken(o.Copy)
+		b.outage.taken()
+	case receipt.Status == http.StatusBadGateway:
+		c.Broke(now, o)
+	default:
+		c.Refused(now, o)
+	}
+	delete(conn.open, receipt.Number)
 }
 
 // awaitOrders waits until a receipt is due, since a store that owes none is silent. It reports whether one is.

@@ -117,7 +117,7 @@ func TestACopyThatHasBegunStopsOnlyIfItIsNeedless(t *testing.T) {
 	for cause, stops := range map[error]bool{errNeedless: true, context.Canceled: false} {
 		synctest.Test(t, func(t *testing.T) {
 			r := &receiver{life: t.Context()}
-			in := r.begin(&cluster.Node{}, link.Late, frame.Copy{Key: scrubbed.At(0), Size: frame.MiB}, frame.KiB)
+			in := r.begin(&cluster.Node{}, link.Late, frame.Copy{Key: scrubbed.At(0), Size: frame.MiB}, frame.KiB, nil)
 			ctx, callOff := context.WithCancelCause(t.Context())
 			var stopped atomic.Bool
 			go func() { stopped.Store(r.receive(ctx, in, func(frame.Copy, disk.Piece) error { return nil }) != nil) }()

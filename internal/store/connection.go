@@ -18,8 +18,15 @@ type connection struct {
 	*receiver
 	link *link.Connection[*incoming]
 	// unsent and unanswered are guarded by receiver.mu. toSend and toRead say that they have grown.
-	unsent, unanswered []protocol.Piece
-	toSend, toRead     chan struct{}
+	unsent         []protocol.Piece
+	unanswered     []inquiry
+	toSend, toRead chan struct{}
+}
+
+// An inquiry is one of the link's pieces. Its source is asked for that as it is, unless it is of a span.
+type inquiry struct {
+	parts []protocol.Piece
+	span  *spanPiece
 }
 
 // connection finds the one for a link.Connection, or opens it. The caller holds mu.
@@ -32,8 +39,12 @@ func (r *receiver) connection(on *link.Connection[*incoming]) *connection {
 }
 
 // ask has a piece requested. The caller holds mu.
-func (c *connection) ask(p protocol.Piece) {
-	c.unsent, c.unanswered = append(c.unsent, p), append(c.unanswered, p)
+func (c *connection) ask(p protocol.Piece, of *span) {
+	q := inquiry{parts: []protocol.Piece{p}}
+	if of != nil {
+		q.span, q.parts = of.cut(p)
+	}
+	c.unsent, c.unanswered = append(c.unsent, q.parts...), append(c.unanswered, q)
 	clock.Wake(c.toSend)
 	clock.Wake(c.toRead)
 }
@@ -94,15 +105,15 @@ func (c *connection) receive(ctx context.Context, pieces *protocol.Pieces) error
 }
 
 // receivePiece reads one answer, straight into the memory from which it will be written.
-func (c *connection) receivePiece(pieces *protocol.Pieces, asked protocol.Piece) error {
-	header, length, refusal := pieces.Answer(asked)
+func (c *connection) receivePiece(pieces *protocol.Pieces, asked inquiry) error {
+	if asked.span != nil {
+		return c.receiveParts(pieces, asked)
+	}
+	header, length, refusal := pieces.Answer(asked.parts[0])
 	if refusal != nil && !errors.Is(refusal, protocol.ErrPieceRefused) {
 		return refusal
 	}
-	c.mu.Lock()
-	c.queue.Answered(time.Now(), c.link, header.Took)
-	c.queue.Timed(time.Now(), c.link, header.RoundTrip)
-	c.mu.Unlock()
+	c.answered(header)
 	piece := disk.NewPiece(length)
 	if err := pieces.ReadFull(piece.Bytes); err != nil {
 		piece.Free()
@@ -110,4 +121,12 @@ func (c *connection) receivePiece(pieces *protocol.Pieces, asked protocol.Piece)
 	}
 	c.arrived(c.link, header.Copy, piece, refusal)
 	return nil
+}
+
+// answered times the connection, once the answer for its oldest piece has begun.
+func (c *connection) answered(header protocol.PieceHeader) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queue.Answered(time.Now(), c.link, header.Took)
+	c.queue.Timed(time.Now(), c.link, header.RoundTrip)
 }

@@ -61,6 +61,7 @@ type receiver struct {
 type incoming struct {
 	key     frame.Key
 	size    int64         // it may be a guess
+	span    *span         // if set, the copy is all of that, and has the key of its first member
 	changed chan struct{} // there is a piece to write, or it is over
 
 	// The rest is guarded by receiver.mu.
@@ -114,7 +115,7 @@ func (r *receiver) step() {
 		in := p.Transfer.Owner
 		r.connection(p.On).ask(protocol.Piece{
 			Key: in.key, Sum: in.source.Sum, Offset: p.Offset, Length: p.Length, Rank: in.rank,
-		})
+		}, in.span)
 	}
 }
 
@@ -136,10 +137,10 @@ func (r *receiver) stepNearby() {
 }
 
 // begin queues a copy from an offset on. The caller must then receive it.
-func (r *receiver) begin(from *cluster.Node, rank link.Rank, wanted frame.Copy, offset int64) *incoming {
+func (r *receiver) begin(from *cluster.Node, rank link.Rank, wanted frame.Copy, offset int64, of *span) *incoming {
 	in := &incoming{
 		key: wanted.Key, changed: make(chan struct{}, 1), source: frame.Copy{Sum: wanted.Sum},
-		pieces: map[int64]disk.Piece{}, next: offset, inOrder: offset, rank: rank, size: wanted.Size,
+		pieces: map[int64]disk.Piece{}, next: offset, inOrder: offset, rank: rank, size: wanted.Size, span: of,
 	}
 	r.change(func() {
 		in.transfer = r.queue.Add(time.Now(), in, from, rank, wanted.Key, offset, wanted.Size)

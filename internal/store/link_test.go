@@ -22,7 +22,7 @@ func TestACopyFailsIfItsSourceChangesItsSize(t *testing.T) {
 		r := &receiver{life: t.Context()}
 		whole := frame.Copy{Key: frame.Key{Run: 1, Stream: "s"}, Sum: frame.Sum{1}, Size: frame.MiB}
 		diskIsReady := make(chan struct{})
-		in := r.begin(&cluster.Node{}, link.Late, whole, 0)
+		in := r.begin(&cluster.Node{}, link.Late, whole, 0, nil)
 		var err error
 		go func() {
 			err = r.receive(t.Context(), in, func(frame.Copy, disk.Piece) error {
@@ -56,7 +56,7 @@ func TestACopyThatWaitsForItsDiskHoldsUpNoOther(t *testing.T) {
 		var copies []frame.Copy
 		for n := range uint32(2) {
 			c := frame.Copy{Key: frame.Key{Run: 1, Stream: "s", N: n}, Sum: frame.Sum{1}, Size: frame.KiB}
-			in := r.begin(from, link.Late, c, 0)
+			in := r.begin(from, link.Late, c, 0, nil)
 			copies = append(copies, c)
 			go func() {
 				_ = r.receive(t.Context(), in, func(frame.Copy, disk.Piece) error {

@@ -54,10 +54,10 @@ func newMetrics(s *store) *metrics {
 	return m
 }
 
-func (m *metrics) fetched(err error) {
+func (m *metrics) fetched(copies int, err error) {
+	outcome := "done"
 	if err != nil {
-		m.fetches.WithLabelValues("failed").Inc()
-	} else {
-		m.fetches.WithLabelValues("done").Inc()
+		outcome = "failed"
 	}
+	m.fetches.WithLabelValues(outcome).Add(float64(copies))
 }

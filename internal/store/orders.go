@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/halcyon-daq/butterfly/internal/base/clock"
@@ -34,50 +35,95 @@ func newOpenOrders() *openOrders {
 	return &openOrders{begun: make(chan struct{}, 1), callOff: map[uint64]context.CancelCauseFunc{}}
 }
 
+// An openOrder is one that has no receipt yet. Its context ends when it is called off.
+type openOrder struct {
+	protocol.Order
+	ctx context.Context
+}
+
+// An orderDesk is the store's end of one buffer's connection.
+type orderDesk struct {
+	*store
+	buffer   wire.Peer
+	receipts *protocol.Receipts
+	open     *openOrders
+	tasks    sync.WaitGroup
+}
+
 // serveOrders carries out a buffer's orders, until its connection ends.
 func (s *store) serveOrders(ctx context.Context, buffer wire.Peer, receipts *protocol.Receipts) {
-	var tasks sync.WaitGroup
+	d := &orderDesk{store: s, buffer: buffer, receipts: receipts, open: newOpenOrders()}
 	ctx, stop := context.WithCancel(ctx)
-	defer tasks.Wait()
+	defer d.tasks.Wait()
 	defer stop()
-	open := newOpenOrders()
 	// The buffer would give up on a store that owes it a receipt and is silent.
-	tasks.Go(func() { open.beat(ctx, func() { receipts.Send(s.receiver.receipt(buffer)) }) })
+	d.tasks.Go(func() { d.open.beat(ctx, func() { receipts.Send(s.receiver.receipt(buffer)) }) })
 	for {
-		order, err := receipts.Receive()
-		switch {
-		case err != nil:
+		orders, err := receipts.Receive()
+		if err != nil {
 			return
-		case order.Take == nil && order.Needless:
-			open.cancel(order.Number, errNeedless)
-		case order.Take == nil:
-			open.cancel(order.Number, nil)
-		case order.Take.Check() != nil || open.count() >= maxOpenOrders:
-			receipts.Send(protocol.Receipt{Number: order.Number, Status: http.StatusBadRequest})
-		default:
-			ctx := open.begin(ctx, order.Number)
-			tasks.Go(func() {
-				defer open.end(order.Number)
-				receipts.Send(s.carryOut(ctx, buffer, order))
-			})
+		}
+		for _, sp := range s.formSpans(d.accept(ctx, orders)) {
+			if len(sp.members) == 1 {
+				d.takeAlone(sp.members...)
+			} else {
+				d.tasks.Go(func() { s.takeSpan(sp, d) })
+			}
 		}
 	}
 }
 
-func (s *store) carryOut(ctx context.Context, buffer wire.Peer, order protocol.Order) protocol.Receipt {
-	sched.GrowStack()
-	if order.Take.From == buffer.Name {
-		s.receiver.setScarce(buffer, order.Take.Scarce)
+// accept takes in some messages, and returns the new orders among them.
+func (d *orderDesk) accept(ctx context.Context, orders []protocol.Order) (opened []openOrder) {
+	var own *protocol.TakeRequest // the last that is to be fetched from the buffer itself
+	for _, order := range orders {
+		switch {
+		case order.Take == nil && order.Needless:
+			d.open.cancel(order.Number, errNeedless)
+		case order.Take == nil:
+			d.open.cancel(order.Number, nil)
+		case order.Take.Check() != nil || d.open.count() >= maxOpenOrders:
+			d.receipts.Send(protocol.Receipt{Number: order.Number, Status: http.StatusBadRequest})
+		default:
+			opened = append(opened, openOrder{order, d.open.begin(ctx, order.Number)})
+			if order.Take.From == d.buffer.Name {
+				own = order.Take
+			}
+		}
 	}
-	s.orders.Add(1)
-	taken, err := s.take(ctx, buffer, *order.Take)
-	status := http.StatusOK
-	if err != nil {
-		status = cmp.Or(wire.Status(err), http.StatusInternalServerError)
+	if own != nil {
+		d.receiver.setScarce(d.buffer, own.Scarce)
 	}
-	receipt := s.receiver.receipt(buffer)
-	receipt.Number, receipt.Status, receipt.Boot = order.Number, status, taken.Boot
-	return receipt
+	d.orders.Add(int64(len(opened)))
+	return opened
+}
+
+// takeAlone has each of some orders carried out by itself.
+func (d *orderDesk) takeAlone(orders ...*member) {
+	for _, o := range orders {
+		d.tasks.Go(func() {
+			sched.GrowStack()
+			taken, err := d.take(o.ctx, d.buffer, *o.Take)
+			status := http.StatusOK
+			if err != nil {
+				status = cmp.Or(wire.Status(err), http.StatusInternalServerError)
+			}
+			d.answer(status, taken.Boot, o)
+		})
+	}
+}
+
+// answer ends some orders, which have fared alike.
+func (d *orderDesk) answer(status int, boot uint64, orders ...*member) {
+	if len(orders) == 0 {
+		return
+	}
+	receipts := slices.Repeat([]protocol.Receipt{d.receiver.receipt(d.buffer)}, len(orders))
+	for i, o := range orders {
+		receipts[i].Number, receipts[i].Status, receipts[i].Boot = o.Number, status, boot
+		d.open.end(o.Number)
+	}
+	d.receipts.Send(receipts...)
 }
 
 // setScarce takes in a buffer's word on its uplink.

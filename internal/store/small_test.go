@@ -16,7 +16,7 @@ func TestOutputsBypassWaitingFramesOnlyWithinTheirShare(t *testing.T) {
 		if r.bypassed(link.Prompt, frame.MiB); !r.welcomes(link.PromptClass) {
 			t.Error("an output is not welcome, although nothing waits")
 		}
-		r.begin(&cluster.Node{}, link.Live, frame.Copy{Size: frame.MiB}, 0)
+		r.begin(&cluster.Node{}, link.Live, frame.Copy{Size: frame.MiB}, 0, nil)
 		const frames, size = 10_000, 10 * frame.KiB
 		brought := 0
 		for range frames {

@@ -73,7 +73,7 @@ func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequ
 	}
 	if errors.Is(err, disk.ErrNotFound) {
 		kept, err = s.fetch(ctx, t, from, req)
-		if s.metrics.fetched(err); err == nil {
+		if s.metrics.fetched(1, err); err == nil {
 			t.fetched = kept.Sum
 		}
 	}
@@ -314,7 +314,8 @@ func (s *store) awaitIntake(ctx context.Context, t *turn, size int64) (*flow, er
 // fetchOverLink reads the rest of a copy from another location, in pieces.
 func (s *store) fetchOverLink(ctx context.Context, t *turn, from *cluster.Node, req protocol.TakeRequest, p *partial) error {
 	s.mu.Lock()
-	in := s.receiver.begin(from, t.rank(), frame.Copy{Key: req.Key, Sum: p.source.Sum, Size: cmp.Or(p.source.Size, req.Size)}, p.size())
+	wanted := frame.Copy{Key: req.Key, Sum: p.source.Sum, Size: cmp.Or(p.source.Size, req.Size)}
+	in := s.receiver.begin(from, t.rank(), wanted, p.size(), nil)
 	t.incoming = in
 	s.mu.Unlock()
 	return s.receiver.receive(ctx, in, func(source frame.Copy, piece disk.Piece) error {

@@ -89,10 +89,18 @@ func (e *Exchange[Out, In]) Send(messages ...Out) {
 	clock.Wake(e.toSend)
 }
 
-// Receive waits for the other end's next message.
-func (e *Exchange[Out, In]) Receive() (message In, err error) {
-	err = readMessage(e.conn, &message)
-	return message, err
+// maxReceived bounds the messages that Receive gives at once.
+const maxReceived = 1024
+
+// Receive waits for the other end's next message, and gives it with those that have come with it.
+func (e *Exchange[Out, In]) Receive() (messages []In, _ error) {
+	for len(messages) == 0 || e.conn.Buffered() > 0 && len(messages) < maxReceived {
+		messages = append(messages, *new(In))
+		if err := readMessage(e.conn, &messages[len(messages)-1]); err != nil {
+			return nil, err
+		}
+	}
+	return messages, nil
 }
 
 func (e *Exchange[Out, In]) write(ctx context.Context) {

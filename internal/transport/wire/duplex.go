@@ -105,6 +105,9 @@ func (d *Duplex) Read(p []byte) (n int, err error) {
 	return n, d.explain(err)
 }
 
+// Buffered is how many bytes are known to have arrived, and have yet to be read.
+func (d *Duplex) Buffered() int { return d.reader.Buffered() }
+
 // ReadFull fills p with bytes that the peer has announced.
 func (d *Duplex) ReadFull(p []byte) error {
 	_, err := io.ReadFull(batch.Under(d.conn).Reader(d, int64(len(p))), p)
