@@ -1,6 +1,6 @@
 # Bugs 6580 and 6582: backfill stays at slow stores
 
-Both are open. Backfill leaves a slow store [only once half of the stores are idle](../a-thousand-machines.md#bug-6481-equal-stores-passed-for-slow-ones), and in these two cases it does not leave then. Neither loses a frame, but frames stay at one site for longer.
+Both are [mended](#the-mend). Backfill left a slow store [only once half of the stores are idle](../a-thousand-machines.md#bug-6481-equal-stores-passed-for-slow-ones), and in these two cases it did not leave then. Neither loses a frame, but frames stay at one site for longer.
 Each drill was played once, with three keepers a site, on a machine of 32 cores that other work loaded. A catch-up was read from a keeper's catalog, except where the judge's yardstick is given.
 
 ## Bug 6580: a store that has once kept up is excused for good
@@ -19,7 +19,6 @@ Counters, which were not kept, showed the cause in the second play. One keeper h
 Another keeper had seven there that never counted as overtaken, since they were the newest and were more than the "last few". The first play had no counters, so its cause is an inference.
 
 The third row's change passes the unit test, but it is not a whole mend and was not kept. About 40 fetches were called off and went to the same slow store again. We suspect that the idle source got the blame, and did not trace it.
-`TestASlowStoreLosesItsFramesThoughItOnceKeptUp` is expected to fail.
 
 ## Bug 6582: if most stores are slow, half are never idle
 
@@ -33,4 +32,16 @@ The rule assumes that the link has work enough while most stores have fetches. T
 | Four slow links of seven, with the same debt | Not measured | 130 s, at 75 to 135 |
 
 With up to three slow stores of six, the model takes 60 or 61 s. A mend should ask whether the link is full, and not count stores. It must be played with a hundred stores too.
-`TestBackfillLeavesSlowStoresThatAreTheGreaterPart` is expected to fail.
+
+## The mend
+
+Each machine's bytes of about the last minute are summed, and three rules follow from those sums.
+
+| Rule | In place of | Its test |
+|---|---|---|
+| The link has room once no fetch has waited a second at machines that carried half of the bytes | Half of the stores have no fetch. Among equal stores that is nearly the same rule, so bug 6481 stays mended | Four slow stores of six: 60 s in the model, against 195 |
+| The end that would need over twice as long for what waits at it takes all the blame | `keptUp` | `TestASlowStoreLosesItsFramesThoughItOnceKeptUp` |
+| If the link has room and the rate has halved, all fetches count as overtaken | Only the last few did, so a quick store with a long queue finished alone | `TestAStoreThatIsLeftAloneWithALongQueueSharesIt` |
+
+By our reading, the fetches that went back to the same slow store did so because a source that was once blamed excused the target of every older fetch. A fetch now remembers whether its source was avoided when it began.
+The window's own "full" was not used: it follows the rate, so slow stores fill it too, and only one keeper knows it.

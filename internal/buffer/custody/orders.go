@@ -222,7 +222,8 @@ func (c *Custody) order(now time.Time, s *slot, why kind, actions *Actions) {
 		if o.Rank, o.From = link.Late, c.spareSource(s); o.From == nil && c.uplink.late && !s.slowSource {
 			return // the uplink is needed for frames that no site has
 		}
-		if e.once && (o.From != nil || s.slowSource) {
+		// What an outage has left is a debt, and would keep the second copies of new frames waiting.
+		if e.once && (o.From != nil || s.slowSource) && !c.leftByOutage(e) {
 			o.Rank = link.Stranded
 		}
 	case s.site == c.quickerSite(now, e):

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/flow/link"
 	"github.com/halcyon-daq/butterfly/internal/model/frame"
 	"github.com/halcyon-daq/butterfly/internal/model/timing"
 )
@@ -160,7 +161,11 @@ func TestASiteThatComesBackDoesNotTakeWhatItMissedFromAScarceUplink(t *testing.T
 	s.lands(1, "ridgeway", frame.Primary)
 	s.siteIs("corbel", 1)
 	s.wait(moment)
-	if s.order(1, "corbel", frame.Primary).From == nil {
+	missed := s.order(1, "corbel", frame.Primary)
+	if missed.From == nil {
 		t.Error("it comes from the buffer")
+	}
+	if missed.Rank <= link.Stranded {
+		t.Error("it goes before the second copies of new frames")
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 // The link serves all of a site's fetches in one order. So they end in about that order, however short the link is,
 // unless a machine at one end is slow. A fetch that later ones have long overtaken therefore shows a slow machine,
-// whatever makes it so. Once others are idle, that machine keeps as many fetches as it has lately finished. The rest
+// whatever makes it so. Once the link has room, that machine keeps as many fetches as it has lately finished. The rest
 // move to the frames' next homes, or to another source, and it gets no new ones for a while.
 // See journal/slow-stores.md.
 const (
@@ -24,6 +24,10 @@ const (
 	reviewEvery = 250 * time.Millisecond
 	// longestAvoidance bounds how long a machine that finishes nothing is left alone.
 	longestAvoidance = time.Minute
+	// carriedFor is about how long the bytes that a machine has carried count toward its speed.
+	carriedFor = time.Minute
+	// clearedBy is how many times sooner one end of a fetch must be done for the other to take all the blame.
+	clearedBy = 2
 )
 
 // A flight is a fetch from the other site's store.
@@ -34,6 +38,8 @@ type flight struct {
 	sent     time.Time
 	passed   time.Time // when it was first seen to be overtaken
 	ended    time.Time // when it ended, or was called off
+	// onlySource says that its source was known to be slow, and was chosen for want of another.
+	onlySource bool
 }
 
 // laggards finds the machines that fall behind in a site's fetches.
@@ -41,6 +47,8 @@ type laggards struct {
 	flights  []*flight // in the order in which they were sent; some have ended
 	finished []*flight // the latest that succeeded
 	since    time.Time // when the time began in which those ended
+	carried  fading    // the bytes of all that have ended since began, when none was last under way
+	began    time.Time
 	reviewed time.Time
 	machines map[*cluster.Node]*record
 }
@@ -48,8 +56,20 @@ type laggards struct {
 // A record is what the fetches have shown of a store, of this site as a target or of the other as a source.
 type record struct {
 	finishes []time.Time // the latest finishesKept
-	keptUp   time.Time   // when it last finished one that was not overtaken
+	carried  fading      // their bytes, and those of the ones before
 	avoided  backoff
+}
+
+// A fading sum forgets in about carriedFor.
+type fading struct {
+	sum  float64
+	asOf time.Time
+}
+
+func (f *fading) add(now time.Time, bytes int64) { f.sum, f.asOf = f.at(now)+float64(bytes), now }
+
+func (f *fading) at(now time.Time) float64 {
+	return f.sum * math.Exp(-now.Sub(f.asOf).Seconds()/carriedFor.Seconds())
 }
 
 func (l *laggards) of(n *cluster.Node) *record {
@@ -67,11 +87,11 @@ func (l *laggards) avoids(now time.Time, n *cluster.Node) bool {
 // begin follows a fetch.
 func (l *laggards) begin(now time.Time, r Request) *flight {
 	if len(l.flights) == 0 {
-		l.finished, l.since = nil, now
+		l.finished, l.since, l.began, l.carried = nil, now, now, fading{}
 	}
 	key := r.Series.At(r.Frames[0].From)
 	f := &flight{key: key, place: link.PlaceOf(r.Rank(), key, r.Size), to: r.To, from: r.From, sent: now}
-	l.flights = append(l.flights, f)
+	l.flights, f.onlySource = append(l.flights, f), l.avoids(now, r.From)
 	return f
 }
 
@@ -84,11 +104,10 @@ func (l *laggards) end(now time.Time, f *flight, succeeded bool) {
 	if l.finished = append(l.finished, f); len(l.finished) > finishesKept {
 		l.since, l.finished = l.finished[0].ended, l.finished[1:]
 	}
+	l.carried.add(now, f.place.Size)
 	for _, m := range []*record{l.of(f.to), l.of(f.from)} {
 		m.finishes = append(m.finishes[max(len(m.finishes)+1-finishesKept, 0):], now)
-		if f.passed.IsZero() {
-			m.keptUp = now
-		}
+		m.carried.add(now, f.place.Size)
 	}
 }
 
@@ -123,23 +142,44 @@ func (l *laggards) review(now time.Time, stores float64, hasOtherSource func(*fl
 	return moved
 }
 
-// halfAreIdle reports whether half of the targets, or half of the sources, have no fetch left. Until then a move gains
-// nothing, since the link has work enough. It may cost, since a fetch that has begun is finished, and so crosses twice.
-func (l *laggards) halfAreIdle() bool {
-	busy := map[*cluster.Node]bool{}
+// waiting is the bytes of each machine's fetches that have had to wait.
+func (l *laggards) waiting(now time.Time) map[*cluster.Node]float64 {
+	bytes := map[*cluster.Node]float64{}
 	for _, f := range l.flights {
-		busy[f.to], busy[f.from] = true, true
+		if now.Sub(f.sent) >= patience {
+			bytes[f.to] += float64(f.place.Size)
+			bytes[f.from] += float64(f.place.Size)
+		}
 	}
-	idleOverBusy := map[string]int{} // by site
-	for n := range busy {
-		idleOverBusy[n.Location]--
-	}
-	for n := range l.machines { // it has every machine that has finished a fetch
-		if !busy[n] {
-			idleOverBusy[n.Location]++
+	return bytes
+}
+
+// linkHasRoom reports whether nothing waits at the targets, or at the sources, that have lately carried half of all
+// bytes. On a full link fetches wait everywhere, and a move gains nothing. It may cost, since a fetch that has begun is
+// finished, and so crosses twice.
+func (l *laggards) linkHasRoom(now time.Time, waiting map[*cluster.Node]float64) bool {
+	idleOverBusy := map[string]int64{} // by site
+	for n, m := range l.machines {
+		if _, busy := waiting[n]; busy {
+			idleOverBusy[n.Location] -= int64(m.carried.at(now))
+		} else {
+			idleOverBusy[n.Location] += int64(m.carried.at(now))
 		}
 	}
 	return slices.Max(slices.Collect(maps.Values(idleOverBusy))) >= 0
+}
+
+// toBlame is the ends of a fetch that may be holding it up. One is cleared if, at the speed that it has shown, it
+// would be done with all that waits for it much sooner than the other.
+func (l *laggards) toBlame(now time.Time, f *flight, waiting map[*cluster.Node]float64) []*cluster.Node {
+	needs := func(n *cluster.Node) float64 { return waiting[n] / max(l.of(n).carried.at(now), 1) }
+	switch to, from := needs(f.to), needs(f.from); {
+	case to > clearedBy*from:
+		return []*cluster.Node{f.to}
+	case from > clearedBy*to || f.onlySource:
+		return []*cluster.Node{f.from}
+	}
+	return []*cluster.Node{f.from, f.to}
 }
 
 func byPlace(a, b *flight) int { return a.place.Compare(b.place) }
@@ -150,31 +190,38 @@ func (l *laggards) findSlow(now time.Time, stores float64) map[*cluster.Node]int
 	front := slices.SortedFunc(slices.Values(l.finished), byPlace)[len(l.finished)/2]
 	middle, last := l.finished[len(l.finished)/2], l.finished[len(l.finished)-1]
 	secondsForAByte := l.pace(stores)
-	// Nothing comes after the last few fetches, and nothing is left for them to wait behind.
-	lastFew := float64(len(l.flights)) <= stores
-
-	keep, othersIdle := map[*cluster.Node]int{}, l.halfAreIdle()
+	keep, waiting := map[*cluster.Node]int{}, l.waiting(now)
+	hasRoom := l.linkHasRoom(now, waiting)
+	// Nothing comes after the last fetches, and nothing is left for them to wait behind. Many may be left, if a few
+	// stores had more than their share.
+	theLast := float64(len(l.flights)) <= stores || hasRoom && l.hasSlackened(now)
 	for _, f := range l.flights {
-		overtaken := f.sent.Before(middle.ended) && byPlace(f, front) < 0 || lastFew && f.sent.Before(last.ended)
+		overtaken := f.sent.Before(middle.ended) && byPlace(f, front) < 0 || theLast && f.sent.Before(last.ended)
 		if overtaken && f.passed.IsZero() {
 			f.passed = now
 		}
 		// In this time, a store at the site's pace would have done it twice.
 		patience := max(timing.FrameLate, time.Duration(2*secondsForAByte*float64(f.place.Size)*float64(time.Second)))
-		if !othersIdle || f.passed.IsZero() || now.Sub(f.passed) < patience {
+		if !hasRoom || f.passed.IsZero() || now.Sub(f.passed) < patience {
 			continue
 		}
-		suspects := []*cluster.Node{f.from, f.to}
-		if l.avoids(f.sent, f.from) { // it had to come from there
-			suspects = suspects[:1]
-		}
-		for _, n := range suspects {
-			if m := l.of(n); m.keptUp.Before(f.passed) && now.Sub(m.struck()) >= patience {
+		for _, n := range l.toBlame(now, f, waiting) {
+			if m := l.of(n); now.Sub(m.struck()) >= patience {
 				keep[n] = m.strike(now, 2*patience)
 			}
 		}
 	}
 	return keep
+}
+
+// hasSlackened reports whether the latest fetches have come at under half of the site's usual rate.
+func (l *laggards) hasSlackened(now time.Time) bool {
+	var latest float64
+	for _, f := range l.finished {
+		latest += float64(f.place.Size)
+	}
+	lasted := carriedFor.Seconds() * (1 - math.Exp(-now.Sub(l.began).Seconds()/carriedFor.Seconds()))
+	return 2*latest*lasted < l.carried.at(now)*now.Sub(l.since).Seconds()
 }
 
 // pace is a usual store's seconds for a byte. A busy site's rate shows that, and so does a fetch that did not wait.

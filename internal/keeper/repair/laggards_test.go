@@ -170,10 +170,7 @@ func TestASlowStoreLosesItsFramesThoughItOnceKeptUp(t *testing.T) {
 			}
 			moved += len(l.review(now, 2, func(*flight) bool { return false }))
 		}
-		if moved != 18 && keptUp {
-			t.Skipf("expected to fail: %d of 18 fetches have moved; see journal/bugs/bug-6580-backfill-stays.md",
-				moved)
-		} else if moved != 18 {
+		if moved != 18 {
 			t.Errorf("%d of 18 fetches have moved", moved)
 		}
 	}
@@ -184,6 +181,36 @@ func TestBackfillLeavesSlowStoresThatAreTheGreaterPart(t *testing.T) {
 	const every = 2 * time.Second
 	b := newBackfill(t, map[string]time.Duration{"r0": every, "r1": every, "r2": every, "r3": every})
 	if took := b.play(); took > linkAllows*13/10 {
-		t.Skipf("expected to fail: it took %s; see journal/bugs/bug-6580-backfill-stays.md", took)
+		t.Errorf("it took %s", took)
+	}
+}
+
+// The store is as quick as any, and the only fetches that end are its own, so none is overtaken.
+func TestAStoreThatIsLeftAloneWithALongQueueSharesIt(t *testing.T) {
+	l, now := laggards{machines: map[*cluster.Node]*record{}}, time.Unix(0, 0)
+	from := &cluster.Node{Location: "there"}
+	stores, queues := make([]cluster.Node, 8), make([][]*flight, 8)
+	for n := range uint32(300) {
+		for i := range stores {
+			if n < 20 || i == 0 {
+				r := Request{Series: raw, Frames: frame.SetOf(n), To: &stores[i], From: from, Size: 1e6}
+				queues[i] = append(queues[i], l.begin(now, r))
+			}
+		}
+	}
+	moved := 0
+	for n := 0; n < 60 && moved == 0; n++ {
+		now = now.Add(500 * time.Millisecond)
+		for _, queue := range queues {
+			if n < len(queue) {
+				l.end(now, queue[n], true)
+			}
+		}
+		if moved = len(l.review(now, 8, func(*flight) bool { return false })); moved > 0 && n < 19 {
+			t.Fatal("fetches have moved while all stores had work")
+		}
+	}
+	if moved < 200 {
+		t.Errorf("%d fetches have moved", moved)
 	}
 }

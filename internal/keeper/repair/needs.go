@@ -38,10 +38,12 @@ type needs struct {
 	rebuild, dropParity frame.Set
 	// arrived is no need: a store that is up has the site's primary copy.
 	arrived frame.Set
+	// awaited is those that a buffer has, crowded or not, and that have not arrived.
+	awaited frame.Set
 }
 
 func (n needs) empty() bool {
-	return n.fetch.Empty() && n.undelivered.Empty() && n.restore.Empty() && n.silent.Empty() &&
+	return n.fetch.Empty() && n.awaited.Empty() && n.restore.Empty() && n.silent.Empty() &&
 		n.double.Empty() && n.drop.Empty() && n.pending.Empty() && n.rebuild.Empty() && n.dropParity.Empty()
 }
 
@@ -145,9 +147,11 @@ func needsOf(view *catalog.View, name frame.Series) needs {
 		wantedTwice = here.up.Minus(here.down)
 	}
 	surplus := keptOnce(view, name, here.upTwice)
-	undelivered := deliverable.Minus(here.up).Minus(here.primaryDown).Minus(evicted)
+	awaited := buffered.Minus(here.up).Minus(here.primaryDown).Minus(evicted)
+	undelivered := awaited.Intersect(deliverable)
 	return needs{
 		fetch:       lacking.Minus(here.up),
+		awaited:     awaited,
 		undelivered: undelivered,
 		unplaced:    undelivered.Minus(there.up),
 		silent:      silent.Minus(evicted),

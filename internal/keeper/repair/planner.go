@@ -59,8 +59,8 @@ const (
 	// A silent store has one part in silentShare of the deadline to come back with the frames that workers wait for.
 	silentShare = 8
 
-	// recentFrames is how many of a stream's newest frames are fetched ahead of older debt. A buffer lets
-	// go of a frame whose second copy is a few seconds late, and it should not then wait for hours of backfill.
+	// A buffer lets go of a frame whose second copy is some seconds late, and it should not then wait for hours of
+	// backfill. So it goes first, as do a stream's recentFrames newest, which may never have been seen in their buffer.
 	recentFrames = 8
 
 	// retryPause keeps a frame out of the plan after a request: a failure then blocks no
@@ -168,6 +168,9 @@ type work struct {
 	inFlight                                                        [kinds]frame.Set
 	paused                                                          [kinds]frame.Set
 	pausedUntil                                                     time.Time
+
+	// wasAwaited is the frames that a buffer still had at the last Plan.
+	wasAwaited frame.Set
 
 	// wasSilent is the frames that were silent when later passes were last asked, and forLater those that they wanted.
 	wasSilent, forLater frame.Set
@@ -320,8 +323,10 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 		due[Later] = p.forLaterPasses(now, name, w).Minus(due[Stranded])
 		if !w.fetch.Empty() {
 			known := p.view.Summary(name).Known
-			due[Recent] = w.fetch.Intersect(frame.Span(known-min(known, recentFrames), known)).Minus(due[Stranded])
+			recent := w.wasAwaited.Union(frame.Span(known-min(known, recentFrames), known))
+			due[Recent] = w.fetch.Intersect(recent).Minus(due[Stranded])
 		}
+		w.wasAwaited = w.awaited
 	} else if name.File() {
 		due[Stranded] = w.fetch
 	} else if deciding && !w.pending.Empty() {

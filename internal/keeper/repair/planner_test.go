@@ -283,6 +283,16 @@ func TestTheNewestFramesOfAnOpenRunGoAheadOfOlderDebt(t *testing.T) {
 	}
 }
 
+func TestAFrameThatItsBufferLetsGoLateStillGoesAheadOfOlderDebt(t *testing.T) {
+	s := newStory(t)
+	s.has("r0", raw, frame.Primary, slices.Collect(frame.Span(1, 100).All())...)
+	s.has("c0", raw, frame.Primary, slices.Collect(frame.Span(0, 100).All())...)
+	s.has("buffer", raw, frame.Unpinned, 0)
+	s.plans(aWhile)
+	s.has("buffer", raw, frame.Released, 0)
+	s.plans(aWhile, "fetch recent 0 at r0 as primary")
+}
+
 func TestALaterPassesOutputsDoNotUseUpTheFetchesOfFrames(t *testing.T) {
 	s, all := newStory(t), slices.Collect(frame.Span(0, 2000).All())
 	for _, want := range []link.Rank{link.Background, link.Backfill} {
