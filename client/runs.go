@@ -10,6 +10,9 @@ import (
 // Prompt is the pass that every run gets.
 const Prompt = "prompt"
 
+// NoProgram stands for the prompt program of a run that was taken with `processing: false`.
+const NoProgram = "(none)"
+
 func runPath(run uint64) string { return fmt.Sprintf("/v1/runs/%d", run) }
 
 func get[T any](ctx context.Context, c *Client, path string) (T, error) {

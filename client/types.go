@@ -231,6 +231,10 @@ type PassSpec struct {
 // Gathers reports whether the pass gives its program a list of inputs, in place of one frame on standard input.
 func (s PassSpec) Gathers() bool { return len(s.Groups) > 0 || s.Span != nil || s.Input != "" }
 
+// Void reports whether this only holds the place of a prompt pass that its run does not have. It has no tasks, is not
+// among the run's Passes, and is complete once the run has settled.
+func (s PassSpec) Void() bool { return s.Program == NoProgram }
+
 // MaxRanges bounds a PassSpec's Only.
 const MaxRanges = 1 << 16
 

@@ -152,8 +152,7 @@ func (s *session) openRestored(
 	if slices.ContainsFunc(runs, func(r client.Run) bool { return r.Run == run && r.Ended && r.Frames == old.Frames }) {
 		// An ended run cannot be opened, and this very restore may have ended it.
 		prompt, err := s.client.Pass(ctx, run, client.Prompt)
-		if err != nil ||
-			maps.Equal(prompt.Parameters, spec.Parameters) && prompt.Program == cmp.Or(spec.Program, client.Prompt) {
+		if err != nil || openedWith(prompt, spec) {
 			return err
 		}
 	}
@@ -162,6 +161,11 @@ func (s *session) openRestored(
 	}
 	s.noteGoneSources(ctx, run, spec)
 	return nil
+}
+
+func openedWith(prompt client.Pass, spec client.RunSpec) bool {
+	return maps.Equal(prompt.Parameters, spec.Parameters) &&
+		(prompt.Void() || prompt.Program == cmp.Or(spec.Program, client.Prompt))
 }
 
 // spec opens a run like the old one, in a cluster with some streams.

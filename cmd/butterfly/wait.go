@@ -28,7 +28,8 @@ func init() {
 loss record, and every output or its replacement can be read. Then exit 0, even if
 some of those results are failures. If the pass is cancelled or in doubt, or has a
 suspect failure or an incomplete result that has not been redone, exit 3. Also exit 3
-once all that is left is frames that only a silent buffer could account for.`,
+once all that is left is frames that only a silent buffer could account for.
+If a run has no prompt pass, wait until each of its frames is saved or lost.`,
 		Args: cobra.ExactArgs(1),
 	}
 	name := cmd.Flags().String("pass", client.Prompt, "the pass")
@@ -58,6 +59,10 @@ once all that is left is frames that only a silent buffer could account for.`,
 
 func (s *session) printComplete(pass client.Pass) error {
 	return s.print(pass, func(w io.Writer) {
+		if pass.Void() {
+			fmt.Fprintf(w, "Run %d has settled, with %d frames lost. It has no prompt pass.\n", pass.Run, pass.Lost)
+			return
+		}
 		fmt.Fprintf(w, "Pass %s of run %d is complete: %d results, %d of them failures; %d frames lost.\n",
 			pass.Name, pass.Run, pass.Done, pass.Failed, pass.Lost)
 		if pass.Recovered > 0 {

@@ -76,6 +76,8 @@ type Config struct {
 	// Retention archives runs and frees their room, unasked.
 	Retention Retention `yaml:"retention,omitempty"`
 
+	// Processing is false in a cluster that only keeps frames. See Processes.
+	Processing *bool `yaml:"processing,omitempty"`
 	// Programs are all that workers will run, by name. The prompt pass runs "prompt".
 	Programs map[string]Program `yaml:"programs,omitempty"`
 	// Passes are begun for every run, together with its prompt pass. The one named prompt has the defaults of that.

@@ -37,6 +37,9 @@ func (p Pass) Fill(spec client.PassSpec) client.PassSpec {
 	return withFiles(spec, p.Files)
 }
 
+// Processes reports whether a new run gets a prompt pass, and the file's other passes.
+func (c *Config) Processes() bool { return c.Processing == nil || *c.Processing }
+
 // TakesData reports whether a pass's name belongs to data taking: it is that of the prompt pass,
 // of one of the file's passes, or of the kind that keepers and `butterfly redo` give to their redos.
 func (c *Config) TakesData(name string) bool {
@@ -90,6 +93,9 @@ func ParametersVariable(parameters map[string]string) string {
 
 // Chain is the passes that a run begins with: the given prompt pass, and the file's others. See task.Chain.
 func (c *Config) Chain(run uint64, prompt client.PassSpec, streams []string) ([]task.Pass, error) {
+	if prompt.Void() {
+		return []task.Pass{{Run: run, Name: frame.Prompt, PassSpec: prompt}}, nil
+	}
 	specs := map[string]client.PassSpec{}
 	for name, pass := range c.Passes {
 		pass.Program = cmp.Or(pass.Program, frame.Prompt)

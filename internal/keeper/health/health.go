@@ -252,7 +252,8 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 		losing: now.Sub(m.lastLoss) < lossAlarm, refusing: now.Sub(m.lastRefusal) < rateWindow,
 		overrunning: now.Sub(m.lastOverrun) < lossAlarm, overdue: m.overdue,
 		holdingUp: now.Sub(m.lastHoldUp) < rateWindow, standingWait: m.standingWait(), fullDisks: s.FullDisks,
-		debtIsNew: [2]bool{len(m.indebted(0)) < minTrend, len(m.indebted(1)) < minTrend},
+		processingOff: !m.config.Processes(),
+		debtIsNew:     [2]bool{len(m.indebted(0)) < minTrend, len(m.indebted(1)) < minTrend},
 	}
 	for i, n := range s.Status.Nodes {
 		if n.TurnedAway > m.last(rateWindow)[0].nodes[i].TurnedAway {

@@ -29,6 +29,7 @@ type facts struct {
 	revoked                       []string
 	fullDisks                     []string
 	standingWait                  float64
+	processingOff                 bool              // the cluster file has turned processing off
 	turningAway                   client.NodeStatus // a buffer that has just done so, if any has
 }
 
@@ -146,6 +147,10 @@ func (f facts) disks(d *draft) {
 // processing is promise 4.
 func (f facts) processing() client.Verdict {
 	d := begin("processing", "Processing is on time")
+	if f.processingOff {
+		d.Headline = "Processing is off"
+		d.say("New runs get no prompt pass, since the cluster file has `processing: false`.")
+	}
 	// A pause comes first, since it is the cause of the backlog that follows it.
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return promptIs(r, client.Paused) }) {
 		d.raise(client.Warning, "A prompt pass is paused", promptStopped, "The prompt pass of run %d is paused, so its frames get no results until `butterfly pass resume %[1]d prompt`.", r.Run)
@@ -215,7 +220,7 @@ func (f facts) workers(d *draft) {
 		if w := f.status.Workers[site.Name]; w.Quarantined > 0 {
 			d.say("%s quarantined at %s, after repeated failures. The fault may be the machine's or the program's.",
 				count(w.Quarantined, "worker"), title(site.Name))
-		} else if w.Slots == 0 {
+		} else if w.Slots == 0 && !f.processingOff {
 			d.say("No workers are heard from at %s.", title(site.Name))
 		}
 	}

@@ -101,9 +101,9 @@ func (mo *Monitor) sample() health.Sample {
 }
 
 func (mo *Monitor) sampleRun(run uint64, onStandby map[string]string) (streams []health.Stream) {
-	awaited := mo.db.Loaded() && !mo.db.Control(run, frame.Prompt).Cancelled
 	view := mo.watch.Snapshot(run)
 	opening, _ := view.Run(run)
+	awaited := mo.db.Loaded() && mo.tasks.ExpectsResults(run, opening)
 	silentBuffers := slices.DeleteFunc(mo.watch.Sources(), func(s *catalog.Source) bool {
 		return s.Up || s.Role != cluster.Buffer
 	})

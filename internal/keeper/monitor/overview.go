@@ -70,9 +70,9 @@ func (mo *Monitor) GetFailures(w http.ResponseWriter, r *http.Request, t request
 
 func (mo *Monitor) mapOf(run uint64, view frame.Range) *web.Map {
 	var streams []web.Stream
-	cancelled := mo.db.Control(run, frame.Prompt).Cancelled
 	facts := mo.watch.Snapshot(run)
 	record, _ := facts.Run(run)
+	cancelled := !mo.tasks.ExpectsResults(run, record)
 	for _, name := range facts.RawSeries(run) {
 		s := web.Stream{Name: name.Stream, Summary: facts.Summary(name), Cancelled: cancelled}
 		s.AtSite = [2]frame.Set{s.KeptHere(), facts.NotOwedThere(name)}

@@ -939,7 +939,7 @@ paths:
     parameters: &pass [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/pass"}]
     get:
       operationId: getPass
-      summary: A pass, and how far it has got
+      summary: "A pass, and how far it has got. For a run that has no prompt pass, `prompt` has the program `(none)` and no tasks, and is complete once the run has settled"
       security: *read
       responses: {<<: *ofRun, "200": {$ref: "#/components/responses/Pass"}}
     put:

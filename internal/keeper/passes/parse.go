@@ -35,6 +35,10 @@ func checkParameters(parameters map[string]string) error {
 // checkAgainstRun refuses a pass that cannot be what was meant, given its run.
 func (m *Manager) checkAgainstRun(p results.Pass) error {
 	record := m.watch.RunRecord(p.Run)
+	if slices.Contains([]string{p.Name, p.Input, p.Redoes}, frame.Prompt) && !m.tasks.HasPrompt(p.Run, record) {
+		return wire.Errorf(http.StatusConflict, "run %d was taken with `processing: false`, and has no prompt pass: "+
+			"process its frames under another name", p.Run)
+	}
 	if opened := m.tasks.PromptOf(p.Run, record); p.Name == frame.Prompt && record.Opened != 0 &&
 		!tasks.SameSpec(p, opened) {
 		return wire.Errorf(http.StatusConflict, "run %d was opened with %s for its prompt pass: choose a new name",

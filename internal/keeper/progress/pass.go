@@ -291,6 +291,9 @@ func (tr *Tracker) Pass(ctx context.Context, t request.Target) (client.Pass, err
 		return client.Pass{}, err
 	}
 	i := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return p.Name == t.Pass })
+	if i < 0 && t.Pass == frame.Prompt && run.Deleted.IsZero() {
+		return tr.void(run), nil
+	}
 	if i < 0 {
 		if pass, waits := tr.toBegin(run, t.Pass); waits {
 			return pass, nil

@@ -185,7 +185,9 @@ func (tr *Tracker) sumUp(view *catalog.Facts, id uint64) *client.Run {
 	}
 	if !record.Deleted() {
 		for _, pass := range tr.db.PassesWithPrompt(id) {
-			run.Passes = append(run.Passes, abridged(tr.count(view, pass)))
+			if pass.Name != frame.Prompt || tr.tasks.HasPrompt(id, record) {
+				run.Passes = append(run.Passes, abridged(tr.count(view, pass)))
+			}
 		}
 	}
 	return run

@@ -33,13 +33,13 @@ func (db *DB) PublicKey(key frame.Key) frame.Key {
 	return key.Series().At(db.Plan(key.Run, key.Pass).First(key.N))
 }
 
-// PassesWithPrompt lists a run's passes. Every run has the prompt pass, begun or not.
+// PassesWithPrompt lists a run's passes. It has the prompt pass, begun or not, unless that is void.
 func (db *DB) PassesWithPrompt(run uint64) []results.Pass {
 	passes := db.Passes(run)
 	if !slices.ContainsFunc(passes, func(p results.Pass) bool { return p.Name == frame.Prompt }) {
 		passes = append([]results.Pass{{Run: run, Name: frame.Prompt}}, passes...)
 	}
-	return passes
+	return slices.DeleteFunc(slices.Clone(passes), results.Pass.Void)
 }
 
 // Package task decides what the tasks of a pass with groups, a span or an input are, and which are ready.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/passes"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
@@ -195,6 +196,9 @@ func promptKeys(spec client.RunSpec) client.PassSpec {
 func (m *Manager) readPrompt(
 	w http.ResponseWriter, r *http.Request, run uint64, spec client.RunSpec,
 ) (none results.Pass, _ error) {
+	if spec.Program == client.NoProgram || !m.tasks.HasPrompt(run, m.watch.RunRecord(run)) {
+		return voidPrompt(run, spec)
+	}
 	if err := m.passes.ResolveFiles(w, r, run, spec.Files); err != nil {
 		return none, err
 	}
@@ -209,4 +213,20 @@ func (m *Manager) readPrompt(
 		err = m.passes.FixFilesFrom(r, &prompt, spec.FileSources)
 	}
 	return prompt, err
+}
+
+// voidPrompt is readPrompt for a run that gets no prompt pass. Its parameters are kept, for its bundles.
+func voidPrompt(run uint64, spec client.RunSpec) (results.Pass, error) {
+	void := results.Pass{Run: run, Name: frame.Prompt}
+	void.Program, void.Parameters = client.NoProgram, spec.Parameters
+	keys := promptKeys(spec)
+	asks := keys.Program != "" && !keys.Void() || keys.Gathers() || len(keys.Files) > 0
+	if asks && !spec.Exact { // a restore repeats what the archived run had
+		return void, wire.Errorf(http.StatusConflict, "run %d gets no prompt pass, because of `processing: false`: "+
+			"open it with no program, files, groups or span, and process it with `butterfly reprocess`", run)
+	}
+	if err := cluster.CheckParameters(spec.Parameters); err != nil {
+		return void, wire.Errorf(http.StatusBadRequest, "%w", err)
+	}
+	return void, nil
 }

@@ -23,13 +23,32 @@ import (
 // PromptOf is the prompt pass that a run's record asks for. That of a run that nobody has opened is the cluster file's.
 func (b *Board) PromptOf(run uint64, record inventory.RunRecord) results.Pass {
 	spec := client.PassSpec{Program: record.Program, Parameters: record.Parameters}
-	if record.Opened == 0 {
+	if record.Opened == 0 && !b.HasPrompt(run, record) {
+		spec.Program = client.NoProgram
+	} else if record.Opened == 0 {
 		spec = b.Config.Now().Passes[frame.Prompt].Fill(spec)
 	} else if record.Keys != "" && len(record.Keys) <= MaxKeys { // or else the pass is set aside
 		_ = json.Unmarshal([]byte(record.Keys), &spec) // withPrompt wrote it
 	}
 	spec.Program = cmp.Or(spec.Program, frame.Prompt)
 	return results.Pass{Run: run, Name: frame.Prompt, PassSpec: spec}
+}
+
+// HasPrompt reports whether a run has a prompt pass, or will get one. A void pass in the ledger records that it has
+// none, so a later change of the cluster file's `processing` leaves the run as it is.
+func (b *Board) HasPrompt(run uint64, record inventory.RunRecord) bool {
+	if p, begun := b.db.Pass(run, frame.Prompt); begun {
+		return !p.Void()
+	}
+	if record.Opened != 0 {
+		return record.Program != client.NoProgram
+	}
+	return b.Config.Now().Processes()
+}
+
+// ExpectsResults reports whether a run has a prompt pass that is not cancelled.
+func (b *Board) ExpectsResults(run uint64, record inventory.RunRecord) bool {
+	return b.HasPrompt(run, record) && !b.db.Control(run, frame.Prompt).Cancelled
 }
 
 // WithPrompt is a run's record that asks for a prompt pass.

@@ -59,7 +59,7 @@ func (s site) Chain(run uint64) ([]results.Pass, bool) {
 	}
 	// Opening the run found no mistake. If the cluster file has changed since, the prompt pass must begin all the same.
 	chain, _ := s.Config.Now().Chain(run, prompt.PassSpec, s.watch.StreamsOf(run))
-	return chain, record.Opened != 0
+	return chain, record.Opened != 0 || record.Ended && prompt.Void()
 }
 
 func (s site) Urgent() []uint64 { return *s.urgent.Load() }
@@ -71,6 +71,8 @@ func (s site) Halts(run uint64, pass string) string {
 	switch record := s.mailbox.runRecord(run); {
 	case record.Deleted():
 		return "the run was deleted"
+	case pass == frame.Prompt && !s.HasPrompt(run, record):
+		return "the run has no prompt pass"
 	case s.SetAside(s.db.Plan(run, pass), record) != nil:
 		return "the pass costs too much"
 	case pass == frame.Prompt && s.Conflict(run, frame.Prompt, record) != "":

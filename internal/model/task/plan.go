@@ -279,6 +279,9 @@ func (p Plan) GroupNames(streams []string) []string {
 
 // GroupOf names the group that reads a stream, or a group of the input pass. It is empty if none does.
 func (p Plan) GroupOf(member string) string {
+	if p.Void() {
+		return ""
+	}
 	if p.Members == nil {
 		return member
 	}
@@ -404,7 +407,7 @@ func (p Plan) selected(group string, frames frame.Set) frame.Set {
 // names reports whether a pass's Streams let a group in.
 func (p Plan) names(group string) bool {
 	_, found := slices.BinarySearch(p.Streams, group) // a keeper sorts them before it records a pass
-	return found || len(p.Streams) == 0
+	return !p.Void() && (found || len(p.Streams) == 0)
 }
 
 // Owed gives the frames that a stream owes its run, and for "" those that any stream does.
