@@ -222,6 +222,8 @@ type request struct {
 	heard func(http.Header)
 	// onlyWhole has the keeper refuse an output that is incomplete or in doubt.
 	onlyWhole bool
+	// ticketed says that the address carries its own authority, so that the token is not sent.
+	ticketed bool
 	// lastResort is the keeper's.
 	lastResort bool
 	// command is set if the request may undo another, and version is then this attempt's.
@@ -277,7 +279,7 @@ func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) 
 	if r.method == http.MethodGet {
 		req.Header.Set("Cache-Control", "no-cache") // a keeper then confirms even a catalog
 	}
-	if token := c.bearer.current(); token != "" {
+	if token := c.bearer.current(); token != "" && !r.ticketed {
 		req.Header.Set("Authorization", "Bearer "+token)
 	}
 	if len(r.body) > 0 {

@@ -138,6 +138,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.Retrieve.Serve(n.Server, s.retrieve)
 	n.Server.Public("GET /v1/runs/{run}/bundles/{stream}/{bundle}", auth.None, s.downloadBundle)
 	n.Server.Public("GET /v1/runs/{run}/passes/{pass}/bundles/{stream}/{bundle}", auth.None, s.downloadBundle)
+	protocol.SliceTicket.Serve(n.Server, s.sliceTicket)
+	n.Server.Public("GET /v1/runs/{run}/slices/{frame}", auth.None, s.downloadSlice)
 	n.Server.Public("GET /v1/files/{checksum}", auth.None, s.download)
 	n.Server.Public("GET /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.None, s.download)
 	n.Server.Public("GET /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}", auth.None, s.download)

@@ -12,6 +12,7 @@ from cluster import take_run
 
 SETTINGS = Path(__file__).parent / "openapi"
 AT_BUFFERS = "^(sendFrames?|askCopies)$"
+AT_STORES = "^readSliceSource$"
 
 
 @pytest.fixture(scope="module")
@@ -34,7 +35,7 @@ def fuzz(cluster, node, directory, *arguments):
 
 
 def test_a_keeper(cluster, tmp_path):
-    fuzz(cluster, cluster.info["sites"]["corbel"][0], tmp_path, "--exclude-operation-id-regex", AT_BUFFERS)
+    fuzz(cluster, cluster.info["sites"]["corbel"][0], tmp_path, "--exclude-operation-id-regex", f"{AT_BUFFERS}|{AT_STORES}")
 
 
 def test_a_buffer(cluster, tmp_path):

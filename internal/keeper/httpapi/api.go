@@ -46,6 +46,8 @@ type API struct {
 	// indexes has the files of the results that were read last, since a reader of ranges asks again and again.
 	indexes *lru.Cache[frame.Sum, []attachment.Part]
 
+	fed fedRuns
+
 	mu       sync.Mutex
 	catalogs map[uint64]*catalogSnapshot
 }

@@ -73,6 +73,7 @@ func (a *API) route() {
 	a.routeTree()
 	a.routeBundles()
 	a.routeAnnexes()
+	a.routeFeed()
 	// A restore does not wait for the ledger to be usable.
 	a.handle("POST /v1/ledger/restore", auth.Admin, watch.OnFrames, a.Restorer.RestoreLedger)
 }
@@ -159,7 +160,7 @@ func (a *API) vouched(answer request.Handler) request.Handler {
 func checkFlags(query url.Values) error {
 	for _, name := range []string{
 		"accept_loss", "beyond_end", "connected", "follow", "force", "inputs", "local", "now", "once", "passes",
-		"skip_archive_check",
+		"skip_archive_check", "sources",
 	} {
 		if values := query[name]; len(values) > 1 || len(values) == 1 && values[0] != "true" && values[0] != "false" {
 			return fmt.Errorf("give %s once, as true or false, and not as %.40q", name, strings.Join(values, ","))

@@ -375,6 +375,33 @@ components:
         conflict: {type: boolean, description: It is stalled because it began otherwise than its run was opened or because two runs share its number}
         waiting: {type: string, description: Why a prompt pass has not begun}
 
+    FeedStep:
+      type: object
+      required: [cursor]
+      properties:
+        cursor: {type: string}
+        slice: {$ref: "#/components/schemas/SliceNotice"}
+        ended: {type: boolean, description: "The run that was named has ended, and has no more slices"}
+        sources: {type: array, items: {type: string}, description: "Addresses at stores, each of which gives some of the slice's frames in one answer"}
+
+    SlicedFrame:
+      type: object
+      required: [stream, size, checksum]
+      properties:
+        stream: {type: string}
+        size: {type: integer}
+        checksum: {type: string, description: The XXH3-128 of the frame's bytes}
+
+    SliceNotice:
+      type: object
+      required: [run, frame, streams, missing, skipped]
+      properties:
+        run: {$ref: "#/components/schemas/RunNumber"}
+        frame: {type: integer}
+        streams: {type: array, items: {type: string}, description: Those whose frame of this number can be read}
+        missing: {type: object, additionalProperties: {enum: [lost, archived, unknown]}, description: "The other streams that owe it, and why it cannot be read"}
+        skipped: {type: integer, description: "The slices that were left out just before this one, because the reader was too slow or they had no frame"}
+
     Owner:
       type: object
       required: [name, weight, passes, unfinished, output_bytes]
@@ -965,6 +992,34 @@ paths:
   /v1/runs/{run}/passes/{pass}/discard:
     parameters: *pass
     post: {operationId: discardPass, summary: Cancel a later pass and delete its outputs for good. Its results stay, security: *process, parameters: *versioned, responses: *ofPassChange}
+
+  /v1/slices:
+    get:
+      operationId: nextSlice
+      summary: A live reader's next time slice. With `after`, the answer waits up to 2 s for one
+      security: *read
+      parameters:
+        - {name: run, in: query, schema: {$ref: "#/components/schemas/RunNumber"}, description: "Only this run, from its first slice on. By default, whichever is being taken, from its newest slice on"}
+        - {name: every, in: query, schema: {type: integer, minimum: 1, maximum: 4294967295}, description: Only the slices whose numbers are multiples of this}
+        - {name: streams, in: query, schema: {type: string}, description: "Only these streams, separated by commas. * matches as in a shell"}
+        - {name: sources, in: query, schema: {type: boolean}, description: Give the slice's `sources` too}
+        - {name: after, in: query, schema: {type: string}, description: "The last answer's cursor, from any keeper. Keep the other parameters as they were"}
+      responses:
+        <<: *ofRun
+        "200":
+          description: The slice, if there is one, and the cursor for the next request
+          content: {application/json: {schema: {$ref: "#/components/schemas/FeedStep"}}}
+
+  /v1/runs/{run}/slices/{frame}:
+    parameters: [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/frame"}]
+    get:
+      operationId: readSliceSource
+      summary: One of a slice's `sources`, at a store. Use that address as it was given, with no token
+      responses:
+        <<: *refusals
+        "200":
+          description: "For each frame, a SlicedFrame in a line of JSON, and then its bytes. Get any frame that is left out by its own address"
+          content: {application/octet-stream: {}}
 
   /v1/owners:
     get:

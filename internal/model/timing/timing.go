@@ -109,3 +109,11 @@ func Check(deadline, storeGrace time.Duration) (problems []string) {
 	need("store_grace", storeGrace, PeerSilence, "the copies of a store that only restarts are made anew")
 	return problems
 }
+
+// The live feed.
+const (
+	// FeedLag is for how long a reader may have a backlog of slices before it skips to the newest.
+	FeedLag = 5 * time.Second
+	// FeedWait is how long a slice waits for its last frames, before it is given without them.
+	FeedWait = 10 * time.Second
+)

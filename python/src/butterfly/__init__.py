@@ -16,6 +16,7 @@ from .errors import (
     Unsent,
     UnsentError,
 )
+from .feed import Slice
 from .program import Input, Settings, Task, serve
 from .sender import Sender
 from .types import (
@@ -66,6 +67,7 @@ __all__ = [
     "Run",
     "Sender",
     "Settings",
+    "Slice",
     "StatusError",
     "StreamCatalog",
     "Task",

@@ -28,6 +28,7 @@ from .errors import (
     UnreachableError,
     Unsent,
 )
+from .feed import FeedStep, Slice, SliceNotice, read_source
 from .parallel import in_parallel
 from .sender import CONNECTIONS, Sender
 from .spans import outside, some
@@ -342,6 +343,36 @@ class Client:
             if file is not None:
                 return self._read(f"{_task_path(run, stream, frame, pass_name, 'files')}/{file}")
         return self._read(path_of(run, stream, frame, pass_name))
+
+    def slices(self, run: int | None = None, every: int = 1, *, streams: Sequence[str] | None = None) -> Iterator[Slice]:
+        """Yields each time slice as it becomes whole, in order. A caller that falls behind skips to the newest, and `skipped` says so.
+
+        With no `run` it follows whichever is being taken, from the newest slice on. With one it begins at the first, and ends with the run.
+        `every` keeps only the slices whose numbers are its multiples. In `streams`, `*` matches as in a shell.
+        """
+        query: dict[str, object] = {"every": every, "sources": "true"} | ({} if run is None else {"run": f"{run:d}"})
+        if streams is not None:
+            query["streams"] = streams if isinstance(streams, str) else ",".join(streams)
+
+        def ask(**cursor: str) -> FeedStep:
+            attempt = self._attempt("GET", f"slices?{urlencode(query | cursor)}", None)
+            return msgspec.json.decode(self._connection.ask(attempt, outwait=True), type=FeedStep)
+
+        def follow(step: FeedStep) -> Iterator[Slice]:
+            while not step.ended:
+                if step.slice:
+                    yield self._read_slice(step.slice, step.sources)
+                step = ask(after=step.cursor)
+
+        return follow(ask())  # the feed begins now, and not when the caller first asks for a slice
+
+    def _read_slice(self, notice: SliceNotice, sources: Sequence[str]) -> Slice:
+        got: dict[str, bytes] = {}
+        for frames in in_parallel(lambda source: read_source(self._connection, source), sources):
+            got |= frames
+        rest = [stream for stream in notice.streams if stream not in got]
+        got.update(zip(rest, in_parallel(lambda stream: self._read(path_of(notice.run, stream, notice.frame)), rest), strict=True))
+        return Slice(notice.run, notice.frame, {stream: got[stream] for stream in notice.streams}, notice.missing, notice.skipped)
 
     def _standing_pass(self, run: int, stream: str, frame: int, pass_name: str) -> str:
         """The pass from which to read a task's output and files: its own, or its replacement's."""

@@ -248,10 +248,12 @@ class Connection:
         even_behind: bool = False,
         silence: float | None = None,
         heard: Callable[[Mapping[str, str]], None] | None = None,
+        redirected: bool = False,
     ) -> BaseHTTPResponse:
         """Makes one attempt, and returns a success whose body is unread. `wait` is how long the node may hold its answer back.
 
         `silence` is how long it may show no progress, if another could be asked. `heard` is given the headers of any answer.
+        `redirected` says that a keeper gave the address.
         """
         headers = dict(headers or {})
         headers["Cache-Control"] = "no-cache"  # a keeper then confirms even a catalog
@@ -261,7 +263,6 @@ class Connection:
         timeout = urllib3.Timeout(connect=STALL_TIMEOUT + wait if is_large else CONNECT_TIMEOUT, read=STALL_TIMEOUT + wait)
         if silence:
             timeout = urllib3.Timeout(connect=silence, read=silence)
-        redirected = False
         while True:
             sent = headers if redirected else headers | self._bearer.header()  # a store's address carries its own authority
             with _network(url):
