@@ -186,6 +186,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [What limits the cluster](what-limits-the-cluster.md) | Machines sample what their queues wait for, and one verdict names the limit |
 | [A thousand machines](a-thousand-machines.md) | Backfill moves only once others are idle. It has the plays, and where their time went |
 | [The last wrong outputs of programs](the-last-wrong-outputs.md) | Refusals, and four limits with their proofs |
+| [A frame's attributes](attributes.md) | They travel in a copy's description, and are mixed into its checksum |
 | [Placing tasks](placing-tasks.md) | By memory, devices and loaded processes. The vote on builds stays |
 | [The tape is asked once](the-tape-is-asked-once.md) | Several runs are proven at a time |
 | [Three refusals of a founding](three-refusals-of-a-founding.md) | Used secrets, one computer, and a hand-written file |

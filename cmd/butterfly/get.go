@@ -37,6 +37,10 @@ that it has. With --file and --dir it goes on past tasks that lack the file, and
 Without FRAMES it fetches all that the run or the stream has, and needs --dir. It says how many
 frames are lost or have failed, and exits 3 if more are still to come.
 
+--since and --until choose frames by their detector's time, or else by when they reached
+a buffer. With --names, a frame's file has the name that it was sent with. It keeps its
+number if that name is not a plain file's, or is another frame's or another file's.
+
 If an output has been replaced for good, it fetches the replacement. If it is only out of reach,
 and a redo has made other bytes, it fetches neither, and exits 3. If it is incomplete and
 awaits a redo, it fetches it all the same, and exits 3.
@@ -50,6 +54,8 @@ With FRAMES, --local fetches no replacement, and exits 3 if the site knows its c
 	local := cmd.Flags().Bool("local", false, "read --site's own copy or fail")
 	checksum := cmd.Flags().String("checksum", "", "of different bytes sent as one frame, fetch those with this `SUM`")
 	file := cmd.Flags().String("file", "", "fetch each task's file of this `NAME`, in place of its output")
+	var wanted choice
+	wanted.addFlags(cmd)
 	cmd.MarkFlagsMutuallyExclusive("file", "local")
 	cmd.MarkFlagsMutuallyExclusive("file", "checksum")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
@@ -59,27 +65,45 @@ With FRAMES, --local fetches no replacement, and exits 3 if the site knows its c
 		if *checksum != "" && (len(args) < 2 || *pass != "") {
 			return cli.UsageError(errors.New("--checksum needs a stream and a frame, and no --pass"))
 		}
-		g := getter{session: s, dir: *dir, local: *local, checksum: *checksum, file: *file}
+		if err := wanted.check(*dir); err != nil {
+			return cli.UsageError(err)
+		}
+		g := getter{session: s, dir: *dir, local: *local, checksum: *checksum, file: *file, choice: wanted}
 		if *file != "" {
 			*pass = cmp.Or(*pass, client.Prompt)
 		}
-		if len(args) < 2 {
-			return cmp.Or(g.getAll(ctx, run, *pass, strings.Join(args, "")), g.checkFile(false))
+		if len(args) == 2 {
+			return g.getNumbered(ctx, client.Name{Run: run, Pass: *pass, Stream: args[0]}, args[1])
 		}
-		frames, err := frame.ParseSet(args[1])
-		if err != nil {
-			return cli.UsageError(err)
+		stream := strings.Join(args, "")
+		if err := g.choose(ctx, run, stream, nil); err != nil {
+			return err
 		}
-		name := client.Name{Run: run, Pass: *pass, Stream: args[0]}
-		if *local {
-			return g.getOwnCopies(ctx, name, frames)
-		}
-		return cmp.Or(g.getSome(ctx, name, frames), g.checkFile(true))
+		return cmp.Or(g.getAll(ctx, run, *pass, stream), g.checkFile(false))
 	}))
+}
+
+// getNumbered fetches the frames of one stream that the user has listed, or their outputs.
+func (g *getter) getNumbered(ctx context.Context, name client.Name, list string) error {
+	frames, err := frame.ParseSet(list)
+	if err != nil {
+		return cli.UsageError(err)
+	}
+	if err := g.choose(ctx, name.Run, name.Stream, frames); err != nil {
+		return err
+	}
+	if frames, err = g.narrow(name.Stream, frames); err != nil {
+		return err
+	}
+	if g.local {
+		return g.getOwnCopies(ctx, name, frames)
+	}
+	return cmp.Or(g.getSome(ctx, name, frames), g.checkFile(true))
 }
 
 type getter struct {
 	*session
+	choice
 	dir      string
 	local    bool
 	checksum string
@@ -94,6 +118,8 @@ type fetched struct {
 	File     string `json:"file"`
 	Size     int64  `json:"size"`
 	Checksum string `json:"checksum"`
+	// Attributes are a frame's.
+	Attributes map[string]string `json:"attributes,omitempty"`
 }
 
 // getOwnCopies is getSome for one site's copies. It takes no replacement, and asks no other site,
@@ -260,6 +286,9 @@ func (g *getter) open(ctx context.Context, name client.Name) (*client.Reader, er
 // getOneOfAll is getFrom, but the rest of a run is fetched though a frame has two contents, or something was lost
 // after the manifest was read.
 func (g *getter) getOneOfAll(ctx context.Context, name client.Name, redo string) error {
+	if g.leavesOut(name) {
+		return nil
+	}
 	err := g.getFrom(ctx, name, redo)
 	switch status := client.StatusOf(err); {
 	case status == http.StatusConflict:
@@ -301,6 +330,9 @@ func (g *getter) take(ctx context.Context, o *opening) error {
 }
 
 func (g *getter) pathOf(name client.Name) string {
+	if f, named := g.named[name]; named {
+		return filepath.Join(g.dir, f.Attributes["name"])
+	}
 	path := filepath.Join(g.dir, fmt.Sprintf("%d.%s.%06d", name.Run, name.Stream, name.Frame))
 	if name.Pass != "" {
 		path += "." + name.Pass
@@ -316,7 +348,7 @@ func (g *getter) save(r *client.Reader, path string) error {
 	if err := copyWhole(path, r); err != nil {
 		return err
 	}
-	return g.report(fetched{path, r.Size, r.Checksum})
+	return g.report(fetched{path, r.Size, r.Checksum, r.Attributes})
 }
 
 func (g *getter) report(f fetched) error {

@@ -45,7 +45,7 @@ func (g *getter) getFiles(ctx context.Context, task client.Name, output string) 
 		err = os.Rename(partial, dir)
 	}
 	for i := 0; i < len(files) && err == nil; i++ {
-		err = g.report(fetched{filepath.Join(dir, files[i].Name), files[i].Size, files[i].Checksum})
+		err = g.report(fetched{filepath.Join(dir, files[i].Name), files[i].Size, files[i].Checksum, nil})
 	}
 	return err
 }

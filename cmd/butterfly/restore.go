@@ -212,6 +212,9 @@ func (s *session) sendBundle(ctx context.Context, run uint64, old restorable, r 
 			fmt.Fprintf(s.notes, "Note: %s is not restored. It has other bytes that were sent under its frame's name.\n", m.File)
 			return nil
 		}
-		return s.client.SendSpare(ctx, client.Name{Run: run, Stream: r.Index.Stream, Frame: m.Frame}, data.Bytes(), restoreWait)
+		return s.client.SendFrame(ctx, client.Outgoing{
+			Name: client.Name{Run: run, Stream: r.Index.Stream, Frame: m.Frame}, Data: data.Bytes(),
+			Attributes: string(m.Attributes), Wait: restoreWait, Spare: true,
+		})
 	})
 }

@@ -26,6 +26,7 @@ func init() {
 		Long: `Copy the frames out of a stopped buffer's or store's data directory, or out of a set-aside-N in it.
 It needs no cluster, checks every frame, and writes nothing to DISK. It lists the files that it writes, as
 OUT/RUN/STREAM/FRAME. Other bytes under the same name go to OUT/RUN/STREAM.CHECKSUM/FRAME.
+A frame's attributes go beside it, to .FRAME.attributes.
 It exits 1 if a frame on DISK may be left out, or the disk's log names one that is gone, and says which.
 
 "butterfly send RUN STREAM --follow OUT/RUN/STREAM --pattern '{frame}'" sends them to a cluster.`,
@@ -94,6 +95,12 @@ func salvageCopy(from *disk.Disk, c frame.Copy, out string) (path string, _ erro
 	defer reader.Close()
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return path, err
+	}
+	if c.Attributes != "" {
+		if err := renameio.WriteFile(filepath.Join(dir, "."+name+".attributes"), []byte(c.Attributes), 0o666,
+			renameio.WithTempDir(dir)); err != nil {
+			return path, err
+		}
 	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir), renameio.WithPermissions(0o666))
 	if err != nil {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -30,6 +32,27 @@ func init() {
 	}))
 }
 
+// printAttributes quotes them, since they may be any text. In a conflict, it says which content has which.
+func printAttributes(w io.Writer, copies []client.Copy) {
+	contents := map[string]map[string]string{}
+	for _, c := range copies {
+		if c.Checksum != "" {
+			contents[cmp.Or(c.ContentChecksum, c.Checksum)] = c.Attributes
+		}
+	}
+	for _, sum := range slices.Sorted(maps.Keys(contents)) {
+		var pairs []string
+		for _, key := range slices.Sorted(maps.Keys(contents[sum])) {
+			pairs = append(pairs, fmt.Sprintf("%q: %q", key, contents[sum][key]))
+		}
+		if text := strings.Join(pairs, ", "); text != "" && len(contents) > 1 {
+			fmt.Fprintf(w, "Attributes of --checksum %s: %s\n", sum, text)
+		} else if text != "" {
+			fmt.Fprintln(w, "Attributes:", text)
+		}
+	}
+}
+
 func printStory(w io.Writer, story client.Story) {
 	if story.State == "" {
 		fmt.Fprintf(w, "%s is a group in run %d. These are its tasks that have frame %d.\n", story.Stream, story.Run, story.Frame)
@@ -43,6 +66,7 @@ func printStory(w io.Writer, story client.Story) {
 	if story.Why != "" {
 		fmt.Fprintln(w, "Why:", story.Why)
 	}
+	printAttributes(w, story.Copies)
 	if len(story.Copies) > 0 {
 		fmt.Fprintln(w)
 		cli.Row(w, "NODE", "COPY", "SIZE", "CHECKSUM")

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -168,7 +169,15 @@ func (h *Host) publishParity(l parity.Listing) {
 
 // ParityHeader reads which frames a parity protects.
 func (h *Host) ParityHeader(key frame.Key, sum frame.Sum) (parity.Header, error) {
-	reader, err := h.Disk.ReadRange(key, sum, 0, parity.MaxHeader)
+	header, err := h.parityHeaderWithin(key, sum, disk.BlockSize) // which is enough unless its frames have attributes
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return h.parityHeaderWithin(key, sum, parity.MaxHeader)
+	}
+	return header, err
+}
+
+func (h *Host) parityHeaderWithin(key frame.Key, sum frame.Sum, length int64) (parity.Header, error) {
+	reader, err := h.Disk.ReadRange(key, sum, 0, length)
 	if err != nil {
 		return parity.Header{}, Explain(key, err)
 	}

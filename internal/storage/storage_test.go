@@ -1,9 +1,12 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -13,15 +16,14 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/model/frame"
 	"github.com/halcyon-daq/butterfly/internal/model/inventory"
+	"github.com/halcyon-daq/butterfly/internal/model/parity"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/storage/disk"
 	"github.com/halcyon-daq/butterfly/internal/transport/auth"
 	"github.com/halcyon-daq/butterfly/lab/memfs"
 )
 
-// Something else has filled the disk, and records have used up the log's reserve.
-func TestADiskWithNoRoomForADeletionsRecordIsFreedAllTheSame(t *testing.T) {
-	fs := memfs.New()
+func openHost(t *testing.T, fs *memfs.FS) (*Host, *cluster.Config) {
 	self := &cluster.Node{Name: "store", Location: "a", Role: cluster.Store, Dir: "disk"}
 	config := &cluster.Config{Name: "test", Secrets: t.TempDir(), Nodes: []*cluster.Node{self}}
 	assert.Must(auth.Init(config, false))
@@ -33,7 +35,14 @@ func TestADiskWithNoRoomForADeletionsRecordIsFreedAllTheSame(t *testing.T) {
 			return disk.Open(dir, opt)
 		}},
 	}))
-	defer h.Disk.Close()
+	t.Cleanup(func() { h.Disk.Close() })
+	return h, config
+}
+
+// Something else has filled the disk, and records have used up the log's reserve.
+func TestADiskWithNoRoomForADeletionsRecordIsFreedAllTheSame(t *testing.T) {
+	fs := memfs.New()
+	h, config := openHost(t, fs)
 	w := assert.Must(h.Disk.Create(frame.Key{Run: 1, Stream: "s"}, 5))
 	defer w.Abort()
 	assert.Must(w.ReadFrom(strings.NewReader("frame")))
@@ -53,5 +62,23 @@ func TestADiskWithNoRoomForADeletionsRecordIsFreedAllTheSame(t *testing.T) {
 	_ = h.Purge() // which may have no room to say that it has finished
 	if used, _ := h.Disk.Usage(); used > 0 {
 		t.Errorf("%d bytes are left", used)
+	}
+}
+
+func TestTheLargestGroupWithTheLongestAttributesCanBeRead(t *testing.T) {
+	h, _ := openHost(t, memfs.New())
+	g := parity.Group{Parities: 1, Rows: make([][]frame.Copy, parity.MaxRows)}
+	for n := range uint32(parity.MaxMembers) {
+		c := frame.Describe(frame.Key{Run: 1 << 52, Stream: strings.Repeat("s", 64), N: frame.MaxN - n}, nil)
+		c.Origin, c.Attributes = frame.OriginIn(7), frame.Attributes(strings.Repeat(" ", frame.MaxAttributes))
+		g.Rows[n%parity.MaxRows] = append(g.Rows[n%parity.MaxRows], c)
+	}
+	empty := func(frame.Key, frame.Sum, int64) (io.ReadCloser, error) { return http.NoBody, nil }
+	data := assert.Must(g.Encode(empty, func(size int) []byte { return make([]byte, size) }))[0]
+	w := assert.Must(h.Disk.Create(g.Key(), int64(len(data))))
+	assert.Must(w.ReadFrom(bytes.NewReader(data)))
+	kept := assert.Must(w.Commit(frame.Copy{Mark: frame.Extra}))
+	if header, err := h.ParityHeader(kept.Key, kept.Sum); err != nil || header.ID() != g.ID() {
+		t.Errorf("another group was read, or none: %v", err)
 	}
 }

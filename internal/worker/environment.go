@@ -10,7 +10,7 @@ import (
 
 // taskVariable matches those that describe a task. To leave one unset says something too.
 var taskVariable = regexp.MustCompile(`^BUTTERFLY_(PARAM_|FILE_|RESOURCE_|(RUN|STREAM|FRAME|PASS|ATTEMPT|PARAMETERS|` +
-	`DIR|INPUT|INPUTS|INPUT_LIST|OUTPUT|OUTPUT_DIR|UNFINISHED|PIPES|` +
+	`ATTRIBUTES|DIR|INPUT|INPUTS|INPUT_LIST|OUTPUT|OUTPUT_DIR|UNFINISHED|PIPES|` +
 	`SETUP|SETUP_FILES|OUTPUT_FD|RESIDENT|SHARED|SITE|WORKER)=)`)
 
 // commonEnvironment is what all of a worker's programs get.

@@ -92,7 +92,7 @@ func (w *world) size(key frame.Key) int64 {
 func (w *world) content(key frame.Key) []byte {
 	data := bytes.Repeat([]byte{filler}, headSize+int(w.size(key)/w.weight()))
 	binary.BigEndian.PutUint32(data[copy(data, "\xb7F"):], uint32(len(w.heads)))
-	w.heads[key.SumOf(data)] = bytes.Clone(data[:headSize])
+	w.heads[w.attributesOf(key).Mix(key.SumOf(data))] = bytes.Clone(data[:headSize])
 	return data
 }
 
@@ -116,7 +116,7 @@ func (w *world) detect() {
 // emit sends a frame only once, like the real detector, unless the setup says otherwise.
 func (w *world) emit(s *stream, key frame.Key) {
 	data := w.content(key)
-	s.sums[key] = frame.SumOf(data)
+	s.sums[key] = w.attributesOf(key).Mix(frame.SumOf(data))
 	stray := chance(w.Strays)
 	if stray {
 		time.Sleep(time.Second + rand.N(24*time.Second))
@@ -208,7 +208,7 @@ func (m *machine) runProgram(ctx context.Context, _ string, f program.Frame) (ou
 	w, key := m.world, frame.Key{Run: f.Run, Stream: f.Stream, N: f.N}
 	if len(f.Inputs) > 0 {
 		w.given[f.Attempt] = w.checkInputs(f)
-	} else if !w.isFrame(key, frame.SumOf(f.Data)) {
+	} else if !w.isFrame(key, sumOfGiven(f.Data, f.Attributes)) {
 		w.broken(4, "the program is given other bytes than %s", key)
 	}
 	key, work := key.InPass(f.Pass), w.Work

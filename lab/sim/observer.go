@@ -67,6 +67,9 @@ func (p *process) askWith(
 	request := value(http.NewRequestWithContext(p.alive, method, "https://"+p.Addr+path, bytes.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+token)
 	request.Header.Set(client.DoubtHeader, "true") // so that a cut-off site's listings are judged too
+	if a := p.world.attributesOfPut(method, request.URL.Path); a != "" {
+		request.Header.Set(frame.AttributesHeader, string(a))
+	}
 	if version != "" {
 		request.Header.Set(client.VersionHeader, version)
 	}

@@ -73,7 +73,7 @@ func (w *world) checkInputs(f program.Frame) (given []givenInput) {
 		key := frame.Key{Run: f.Run, Pass: from, Stream: in.Stream, N: in.Frame}
 		given = append(given, givenInput{in.Stream, in.Frame, in.Missing, key.SumOf(in.Data)})
 		switch {
-		case in.Missing == "" && from == "" && !w.isFrame(key, key.SumOf(in.Data)):
+		case in.Missing == "" && from == "" && !w.isFrame(key, sumOfGiven(in.Data, in.Attributes)):
 			w.broken(4, "the program is given other bytes than %s", key)
 		case in.Missing == client.Unknown && w.now() < closeOf(in.Frame)+w.Deadline/3:
 			w.broken(4, "a task of pass %s has not waited for %s", f.Pass, key)

@@ -11,6 +11,8 @@ def describe(task: butterfly.Task) -> bytes:
     os.write(1, b"and nor must a library's.\n")
     if task.parameters.get("fail") == f"{task.stream}/{task.frame}":
         raise ValueError("this frame is not to my taste")
+    if task.parameters.get("show") == "attributes":
+        return json.dumps([task.attributes, *(i.attributes for i in task.inputs)]).encode()
     return json.dumps(
         {
             "task": [task.run, task.pass_name, task.stream, task.frame],

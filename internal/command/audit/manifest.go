@@ -70,6 +70,8 @@ type Row struct {
 	// ReplacedIn and Redo are the result's: the pass whose row to use instead, and the command that the result awaits.
 	ReplacedIn string `parquet:"replaced_in,dict,optional"`
 	Redo       string `parquet:"redo,optional"`
+	// Attributes are a frame's, as a JSON object.
+	Attributes string `parquet:"attributes,optional"`
 }
 
 // Manifest calls each with a Row for every frame that the run should have, then
@@ -138,6 +140,11 @@ func object[V any](m map[string]V) string {
 	return string(assert.Must(json.Marshal(m)))
 }
 
+// attributesCell escapes semicolons. Some spreadsheets begin a new cell at one, and that cell could be a formula.
+func attributesCell(attributes map[string]string) string {
+	return strings.ReplaceAll(object(attributes), ";", `\u003b`)
+}
+
 func newRow(name client.Name, state string) Row {
 	return Row{
 		Name: name.String(), Run: int64(name.Run), Pass: name.Pass, Stream: name.Stream, Frame: int64(name.Frame), State: state,
@@ -180,6 +187,7 @@ func frameRows(run uint64, stream client.StreamCatalog, frames []client.Frame, e
 		if len(frames) > 0 && frames[0].Frame == n {
 			f := frames[0]
 			row.Size, row.Checksum, row.Adler32, row.Closed = &f.Size, f.Checksum, f.Adler32, f.Closed
+			row.Attributes = attributesCell(f.Attributes)
 			row.noteConflict(f.Conflict)
 		}
 		if err := each(row); err != nil {

@@ -22,8 +22,8 @@ import (
 const (
 	// manifests is the archive's directory for all that is no bundle.
 	manifests = "manifests/"
-	// maxManifest is room for a stream of ten million frames.
-	maxManifest = 1 << 30
+	// maxManifest is room for a stream of ten million frames, each with the longest attributes.
+	maxManifest = 12 << 30
 	// LeftOut stands in an index for a frame that is in another bundle, or was not yet saved.
 	LeftOut = "left_out"
 )

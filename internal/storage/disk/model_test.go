@@ -215,7 +215,8 @@ func observe(d *Disk) (model, error) {
 				return m, fmt.Errorf("%v is listed, but Stat gives %v", c, all)
 			}
 			data, err := read(d, c)
-			if c.Mark == frame.Released && !errors.Is(err, ErrNotFound) || c.Mark != frame.Released && (err != nil || c.Key.SumOf(data) != c.Sum) {
+			if c.Mark == frame.Released && !errors.Is(err, ErrNotFound) ||
+				c.Mark != frame.Released && (err != nil || c.Key.SumOf(data) != c.Checksum()) {
 				return m, fmt.Errorf("%v reads as %d bytes: %w", c, len(data), err)
 			}
 		}

@@ -2,6 +2,7 @@
 
 import hashlib
 import io
+import json
 import os
 import re
 import time
@@ -425,11 +426,19 @@ class Client:
 
     def stat(self, path: str) -> tuple[int, str]:
         """The size and the checksum of the bytes at a path below /v1/."""
+        headers = self._head(path)
+        return int(headers["Content-Length"]), headers[CHECKSUM_HEADER]
 
-        def head(keeper: str) -> tuple[int, str]:
+    def attributes(self, run: int, stream: str, frame: int) -> dict[str, str]:
+        """What a frame's sender said about it, such as its "name" and "time". `frames` has those of a whole stream."""
+        text = self._head(path_of(run, stream, frame)).get("Butterfly-Attributes", "{}")
+        return dict(json.loads(text.encode("latin-1")))  # which is how Python has read the header's UTF-8
+
+    def _head(self, path: str) -> Mapping[str, str]:
+        def head(keeper: str) -> Mapping[str, str]:
             answer = self._connection.request_bytes("HEAD", keeper, quote(path), {})
             answer.drain_conn()
-            return int(answer.headers["Content-Length"]), answer.headers[CHECKSUM_HEADER]
+            return answer.headers
 
         try:
             return self._connection.ask(head)

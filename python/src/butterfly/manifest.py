@@ -38,6 +38,7 @@ SCHEMA = pa.schema(
         pa.field("possible_inputs", _NAMES, nullable=False),
         pa.field("replaced_in", pa.string()),
         pa.field("redo", pa.string()),
+        pa.field("attributes", pa.string()),
     ]
 )
 
@@ -70,6 +71,12 @@ def _object(values: Mapping[str, object]) -> str | None:
     return json.dumps(values, separators=(",", ":"), ensure_ascii=False) if values else None
 
 
+def _attributes(frame: Frame) -> str | None:
+    """As in `export`, which escapes what a spreadsheet or a page could take for its own."""
+    text = _object(frame.attributes)
+    return text and text.translate({ord(c): f"\\u{ord(c):04x}" for c in ";<>&\u2028\u2029"})
+
+
 def _rows_of(gap: Gap, ended: bool) -> range:
     if gap.state == "not_in_run":
         return range(0)
@@ -82,6 +89,7 @@ def frame_rows(run: int, part: StreamCatalog, ended: bool, frames: Mapping[int, 
         row = _row(run, None, part.stream, n, *unsaved.get(n, ("saved", None)))
         if frame := frames.get(n):
             row.update(size=frame.size, checksum=frame.checksum, adler32=frame.adler32, closed=frame.closed)
+            row.update(attributes=_attributes(frame))
             _note_conflict(row, frame)
         yield row
 

@@ -69,6 +69,8 @@ class Input:
     missing: str | None = None
     files: Mapping[str, Path] = field(default_factory=dict, hash=False)
     """The files that were committed with it, if it is another pass's output."""
+    attributes: Mapping[str, str] = field(default_factory=dict, hash=False)
+    """What its sender said about it, if it is a frame."""
 
     def read(self) -> bytes:
         if self.path is None:
@@ -108,6 +110,8 @@ class Task:
     """What the `setup` that was given to `serve` has returned for the pass."""
     files: Mapping[str, Path] = field(default_factory=dict)
     """Where the pass's files are, by their names in capitals. `file` takes the name as the pass gave it."""
+    attributes: Mapping[str, str] = field(default_factory=dict, kw_only=True)
+    """What the frame's sender said about it, such as its "name" and "time". In a task of several inputs, each has its own."""
     _output_dir: Path | None = field(default=None, kw_only=True, repr=False)
 
     @property
@@ -333,7 +337,8 @@ def _path(text: str) -> Path:
 
 def _input(line: Mapping[str, Any]) -> Input:
     files = {name: _path(path) for name, path in line.get("files", {}).items()}
-    return Input(line["stream"], line["frame"], _path(line["path"]) if "path" in line else None, line.get("missing"), files)
+    path = _path(line["path"]) if "path" in line else None
+    return Input(line["stream"], line["frame"], path, line.get("missing"), files, line.get("attributes", {}))
 
 
 def _summary(error: Exception) -> str:
@@ -399,6 +404,7 @@ def _task_from_environment() -> Task:
         pass_name=env.get("PASS", ""),
         attempt=env.get("ATTEMPT", ""),
         parameters=json.loads(os.fsencode(env.get("PARAMETERS", "{}"))) or {},
+        attributes=json.loads(os.fsencode(env.get("ATTRIBUTES") or "{}")),
         data=_beside_inputs() if "INPUTS" in env else sys.stdin.buffer.read(),
         inputs=_inputs(map(json.loads, Path(env["INPUTS"]).read_bytes().splitlines())) if "INPUTS" in env else [],
         files={name.removeprefix("FILE_"): Path(value) for name, value in env.items() if name.startswith("FILE_")},
@@ -417,6 +423,7 @@ def _task_from_line(line: Mapping[str, Any], data: bytes) -> Task:
         data=data,
         inputs=_inputs(line.get("inputs", [])),
         files=settings.files,
+        attributes=line.get("attributes", {}),
         _output_dir=_path(line["output_dir"]) if "output_dir" in line else None,
     )
 

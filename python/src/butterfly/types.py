@@ -90,6 +90,11 @@ class Frame(Struct, frozen=True):
     adler32: str
     closed: datetime | None = None
     conflict: bool = False
+    attributes: Mapping[str, str] = field(default_factory=dict)
+    """What its sender said about it, such as its "name" and its detector's "time". They may be any text."""
+
+    def __hash__(self) -> int:
+        return hash((self.frame, self.checksum))
 
 
 class OutputFile(Struct, frozen=True):

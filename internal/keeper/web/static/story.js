@@ -43,6 +43,7 @@ function custody(story) {
     el('h3', {className: level}, `${SIGNS[level]} ${title(story.state)}${outOfReach ? ', but cannot be read now' : ''}`),
     el('p', {}, title(story.why ?? 'at both sites').replace(UTC_TIME, moment) + '.'),
     copy && note(`${size(copy.size ?? 0)}, closed ${moment(copy.closed)}.`),
+    copy?.attributes && table(['Attribute', 'Value'], Object.entries(copy.attributes)),
     el('h2', {}, 'Copies'),
     story.copies.length ? table(['Machine', 'Mark', 'Checksum'], story.copies.map(c =>
       [c.node, c.mark, c.unreachable ? `${SIGNS.warning} silent: as last heard` : el('code', {}, c.checksum)])) : el('p', {}, 'None.'),
