@@ -881,7 +881,8 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [6300](bugs/bug-6300-a-far-readout.md): a far readout has frames refused (open)
 - [6301](bugs/bug-6301-a-thread-passed-for-a-process.md): a Go program's thread passed for a process that its task had left
 - [6480](bugs/bug-6480-many-passes-hid-their-lack-of-room.md): an owner's many passes did not say that they had no room
-- [6502](bugs/bug-6502-a-foreign-proc-hides-a-job.md): another namespace's /proc hides a job from the worker (open)
+- [6380](bugs/bug-6380-a-stage-that-is-read-back.md): a failed stage in a pipeline that is read back (open in part)
+- [6502](bugs/bug-6502-a-foreign-proc-hides-a-job.md): another namespace's /proc hides a job from the worker
 - [6520](bugs/bug-6520-a-quota-fails-every-repeat.md): a quota failed every repeat of an upload
 - [6521](bugs/bug-6521-a-frame-took-its-programs-room.md): a huge frame took the scratch room that its program wanted
 - [6580 and 6582](bugs/bug-6580-backfill-stays.md): backfill stayed at slow stores, and the tail of live transit

@@ -345,11 +345,48 @@ func TestAFailedProcessSubstitutionFailsItsTask(t *testing.T) {
 	}
 }
 
-// TestAFailedStageThatHasReadTheFrameFailsItsTask is expected to fail: bug 6380. Unlike a question about the machine,
-// this stage reads the task's input.
+// Bug 6380. Unlike a question about the machine, these stages have data to work on.
 func TestAFailedStageThatHasReadTheFrameFailsItsTask(t *testing.T) {
 	t.Parallel()
-	const line = `printf frame >input; hits=$(gzip -d <input | wc -l); echo $hits`
+	p := evaluating(t, "")
+	run := func(line string) (string, error) {
+		task := frameOf("no gzip file")
+		task.Parameters["line"] = line + "; echo whole"
+		output, err := p.run(t.Context(), "p", task)
+		return string(output), err
+	}
+	for _, line := range []string{
+		`n=$(zcat | wc -l)`,
+		`bash -c 'n=$(zcat | wc -l)'`,
+		`n=$(cat | zcat | wc -l)`,
+		`n=$(zcat /dev/stdin | wc -l)`,
+		`cat >input; n=$(gzip -d <input | wc -l)`,
+		`cat | sh -c 'n=$(zcat | wc -l)'`,
+		`frame=$(cat); n=$(echo "$frame" | zcat | wc -l)`,
+		`python3 -c 'import os; os.popen("zcat | wc -l").read()'`,
+	} {
+		if output, err := run(line); !strings.Contains(fmt.Sprint(err), "which a shell hid") {
+			t.Errorf("%s gave %q, %v", line, output, err)
+		}
+	}
+	for _, line := range []string{
+		`n=$(ls /no/such | wc -l)`,
+		`cat >input; n=$(ls /no/such | wc -l)`,
+		`n=$(ls /no/such </dev/null | wc -l)`,
+		`cat | sh -c 'n=$(no-such-compiler -v 2>&1 | sed -n p); cat >&2'`, // as ROOT asks
+		`cat | sh -c '{ n=$(ls /no/such | wc -l); } </dev/null; cat >&2'`,
+		`n=$({ zcat || true; } | wc -l)`,
+	} {
+		if output, err := run(line); output != "whole\n" {
+			t.Errorf("%s gave %q, %v", line, output, err)
+		}
+	}
+}
+
+// TestAFailedStageThatOpensTheFrameItselfFailsItsTask is expected to fail: what is left of bug 6380.
+func TestAFailedStageThatOpensTheFrameItselfFailsItsTask(t *testing.T) {
+	t.Parallel()
+	const line = `printf frame >input; hits=$(perl -e 'open F, "input"; <F> eq "sound" or die' | wc -l); echo $hits`
 	if output, err := runLine(t, evaluating(t, ""), line, 0); err == nil {
 		t.Skipf("expected to fail: the task is ok with %q", output)
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/model/work"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
+	"github.com/halcyon-daq/butterfly/internal/worker/family"
 )
 
 type worker struct {
@@ -103,6 +104,9 @@ func Run(ctx context.Context, n *node.Node) error {
 
 // open prepares this machine for programs. When end returns, none of their processes or files is left.
 func (p *programs) open() (end func(), err error) {
+	if err := family.CheckProc(); err != nil {
+		return nil, err
+	}
 	dir := p.node.Self.Dir
 	p.scratch, err = openScratch(cmp.Or(dir, os.TempDir()))
 	if err != nil && dir == "" { // a batch job may inherit the $TMPDIR of the machine that submitted it

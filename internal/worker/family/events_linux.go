@@ -36,6 +36,7 @@ func (f *Family) Note(e trace.Event) {
 		f.noteOrphans(e.Thread, f.reap())
 		delete(f.aside, e.Thread)
 		delete(f.outputs, e.Thread)
+		delete(f.inputs, e.Thread)
 		delete(f.dismissed, e.Thread)
 		delete(f.substitutes, e.Thread)
 		delete(f.present, e.Thread)
@@ -43,6 +44,7 @@ func (f *Family) Note(e trace.Event) {
 		if f.noteJob(e.Thread); isProcess(e.Thread) {
 			f.living[e.Thread] = true
 			f.noteSubstitute(e.Thread)
+			f.noteInherited(e.Thread)
 		}
 	case trace.Dies:
 		f.noteDeath(e.Thread, e.Signal)
@@ -100,8 +102,7 @@ func (f *Family) LeftChild() bool {
 	return false
 }
 
-// isProcess reports whether a thread is the first of its process. It asks the kernel, since /proc may be that of
-// another PID namespace, where the number means something else.
+// isProcess reports whether a thread is the first of its process.
 func isProcess(thread int) bool { return syscall.Tgkill(thread, thread, 0) == nil }
 
 func waitsForChild(pid int) bool {

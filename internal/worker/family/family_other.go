@@ -84,3 +84,6 @@ func (*Family) LeftChild() bool { return false }
 
 // Members are not known here.
 func (*Family) Members() []int { return nil }
+
+// CheckProc has nothing to check here.
+func CheckProc() error { return nil }

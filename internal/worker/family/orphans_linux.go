@@ -42,7 +42,7 @@ func New() *Family {
 		outlived: map[int]bool{}, aside: map[int]bool{}, reaped: make(chan struct{}),
 		stages: stages{
 			piped: map[string]bool{}, outputs: map[int]string{}, dismissed: map[int]bool{},
-			substitutions: map[string]bool{}, substitutes: map[int]bool{},
+			substitutions: map[string]bool{}, substitutes: map[int]bool{}, inputs: map[int]input{},
 		},
 		mishaps: mishaps{orphans: map[int][]*Losses{}}, usage: usage{living: map[int]bool{}},
 	}

@@ -16,6 +16,7 @@ import (
 type stages struct {
 	piped     map[string]bool // the pipes that have been a process's standard input
 	outputs   map[int]string  // the standard outputs of those that live
+	inputs    map[int]input   // and their standard inputs
 	dismissed map[int]bool    // those that the program has signalled, or whose reader has had enough
 	exits     []exit
 	// substitutions has the pipes of <(...) and >(...), and substitutes the living processes that were forked for them.
@@ -30,8 +31,8 @@ type exit struct {
 	output, parentsOutput string
 	// isDropped says that it is a job or a substitute, whose status is dropped wherever its output leads.
 	isDropped bool
-	// isOwn says that its command names one of the task's own files.
-	isOwn bool
+	// hadData says that it may have read its standard input, or that its command names one of the task's own files.
+	hadData bool
 }
 
 func descriptor(pid, number int) string {
@@ -47,7 +48,8 @@ func (f *Family) notePipes(pid int) {
 	if f.Output == "" || pid == f.first {
 		return
 	}
-	if input := descriptor(pid, 0); isPipe(input) {
+	input := descriptor(pid, 0)
+	if f.noteInput(pid, input); isPipe(input) {
 		f.piped[input] = true
 	}
 	if output := descriptor(pid, 1); output != "" && !isPipe(f.outputs[pid]) {
@@ -78,6 +80,9 @@ func (f *Family) namesOwnFile(s status) bool {
 	// An option's value may be a path too, as in --input=PATH.
 	words := strings.Split(line+"\x00"+strings.ReplaceAll(line, "=", "\x00"), "\x00")
 	return line != commandLine(s.parent) && slices.ContainsFunc(words, func(path string) bool {
+		if path == "/dev/stdin" { // to open it anew moves no offset
+			return true
+		}
 		if !filepath.IsAbs(path) {
 			path = filepath.Join(dir, path)
 		}
@@ -123,7 +128,7 @@ func (f *Family) noteExit(thread, code int) {
 	}
 	// A process that shares its parent's output is a step of that stage, as in: { grep hit || true; } | wc
 	if e.isDropped || isPipe(e.output) && e.output != e.parentsOutput && !hasPipefail(s.parent) {
-		e.isOwn = f.namesOwnFile(s)
+		e.hadData = f.mayHaveRead(s) || f.namesOwnFile(s)
 		f.exits = append(f.exits, e)
 	}
 }
@@ -138,15 +143,15 @@ func foundNoMatch(name []byte, status syscall.WaitStatus) bool {
 
 // HiddenFailure is for when all the processes have ended. It names a stage or a job that has failed, or is nil.
 //
-// It passes over a pipeline whose output the program has read back, as by $(...) or popen, unless the stage names
-// one of the task's own files. ROOT and most setup scripts ask about the machine so, and expect some stages to fail.
+// It passes over a pipeline whose output the program has read back, as by $(...) or popen, unless the stage had
+// data to work on. ROOT and most setup scripts ask about the machine so, and expect some stages to fail.
 func (f *Family) HiddenFailure() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, e := range f.exits {
 		readBack := isPipe(e.parentsOutput) && e.parentsOutput != f.Output && !f.piped[e.parentsOutput] &&
 			!f.substitutions[e.parentsOutput]
-		if (!readBack || e.isOwn) && (e.isDropped || f.piped[e.output]) {
+		if (!readBack || e.hadData) && (e.isDropped || f.piped[e.output]) {
 			return e.err
 		}
 	}

@@ -127,6 +127,9 @@ func (m *machine) start() error {
 	defer log.Close()
 	fmt.Fprintf(log, "--- started at %s\n", time.Now().Format(time.RFC3339Nano))
 	argv := m.rig.Cluster.Argv(m.Node)
+	if m.Role == cluster.Worker { // it follows its programs in /proc, which must be that of its PID namespace
+		argv = append([]string{"unshare", "--mount-proc", "--propagation=slave"}, argv...)
+	}
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, isolated()
 	// Each node would take the whole machine for its own, and a hundred Go
