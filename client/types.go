@@ -460,6 +460,8 @@ type Story struct {
 	Why    string       `json:"why,omitempty"`
 	Copies []Copy       `json:"copies"`
 	Passes []Processing `json:"passes"`
+	// Stages are those of each copy whose store remembers its arrival, and then those of each result.
+	Stages []Stage `json:"stages,omitempty"`
 }
 
 // A NodeStatus is a buffer or a store as a keeper last heard it.

@@ -19,7 +19,7 @@ import (
 func init() {
 	cmd := &cobra.Command{
 		Use:   "where RUN STREAM FRAME",
-		Short: "Tell one frame's story: its copies, state, attempts and results",
+		Short: "Tell one frame's story: its copies, state, attempts and results, and its time in each stage",
 		Args:  cobra.ExactArgs(3),
 	}
 	root.AddCommand(connected(cmd, func(ctx context.Context, s *session, args []string) error {
@@ -99,4 +99,32 @@ func printStory(w io.Writer, story client.Story) {
 			cli.Row(w, "  attempt "+a.Attempt, a.Worker, a.State, firstLine(a.Error))
 		}
 	}
+	printStages(w, story.Stages)
+}
+
+// printStages has a table for the copies and one for the results, with a row for each.
+func printStages(w io.Writer, stages []client.Stage) {
+	var copies, results [][]any
+	took := map[string]string{}
+	for _, s := range stages {
+		took[s.Kind] = fmt.Sprintf("%.3fs", s.Seconds)
+		switch s.Kind {
+		case client.StageSync:
+			queue, transfer := took[client.StageQueue], took[client.StageTransfer]
+			copies = append(copies, []any{s.Store, s.From, queue, transfer, took[s.Kind]})
+		case client.StageWork:
+			results = append(results, []any{s.Pass, cmp.Or(took[client.StageWait], "-"), took[s.Kind]})
+			clear(took)
+		}
+	}
+	table := func(rows [][]any, heads ...any) {
+		if len(rows) > 0 {
+			fmt.Fprintln(w)
+			for _, row := range append([][]any{heads}, rows...) {
+				cli.Row(w, row...)
+			}
+		}
+	}
+	table(copies, "TIME TO STORE", "FROM", "QUEUE", "TRANSFER", "SYNC")
+	table(results, "TIME TO RESULT", "WAIT", "WORK")
 }

@@ -55,6 +55,7 @@ type store struct {
 	permits       permit.Checker
 	outputs       outputs
 	room          room
+	arrivals      arrivals
 	tooLarge      *lru.Cache[frame.Key, int64] // the true sizes of copies that then found no room
 	readScheduler *readScheduler
 	metrics       *metrics
@@ -115,6 +116,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.ServeOrders(ctx, n.Server, s.serveOrders)
 	protocol.ReadSmall.Serve(n.Server, s.readSmall)
 	protocol.Stat.Serve(n.Server, s.stat)
+	protocol.Arrivals.Serve(n.Server, s.arrivals.of)
 	protocol.List.Serve(n.Server, s.list)
 	protocol.Reread.Serve(n.Server, s.reread)
 	protocol.Vouch.Serve(n.Server, s.vouch)

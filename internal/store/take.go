@@ -224,7 +224,12 @@ func (s *store) fetch(ctx context.Context, t *turn, from *cluster.Node, req prot
 			return frame.Copy{}, err
 		}
 	}
-	return commit(p.writer, p.source)
+	received := time.Now()
+	kept, err := commit(p.writer, p.source)
+	if err == nil {
+		s.arrivals.note(kept, t, received)
+	}
+	return kept, err
 }
 
 // admit promises room to a copy, before any of the link is spent on it.

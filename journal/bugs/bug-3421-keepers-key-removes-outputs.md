@@ -25,11 +25,20 @@ Two relatives were mended with it. A record of an eviction was believed of a sit
 
 ## What is left
 
-- **The extra copy of a held frame** goes if a record says that the other site has evicted the frame, and that site has an archive. One copy stays. `TestAForgedEvictionAtTheOtherSiteCostsNoExtraCopy` is expected to fail.
-  A witness was weighed, and not built. A drain needs that answer years later, when the witnesses may all have been replaced, and would then never end. To excuse drains gains nothing while a keeper's key can begin one.
-  Nor can a store ask for a witness only if the frame is held. A keeper may promote the extra copy and drain the other's store, and that drop looks just like one in any drain.
-  What remains is to pass the witnesses' notes to every store that joins, and to take the evictions of earlier releases on trust. That was not built.
 - **A later pass's outputs** go when a store is told to discard them. `TestAKeepersWordAloneDiscardsNoOutput` is expected to fail. An owner may discard with an issuer's token, which can sign nothing.
 - **Undecided outputs, the ledger and its backups** are the keepers' to write, by reading.
 
 Outputs and results can be made again from the frames.
+
+## Why the rest is neither mended nor a limit
+
+An owner must be able to have a pass's outputs deleted with nothing but an issuer's token. That token signs nothing, and only a keeper sees it. So a store gets the same message from an honest keeper as from a thief. These were reasoned about, and none was built.
+
+| A store could | But |
+|---|---|
+| Refuse without an admin's warrant | An owner's discard would delete nothing. If the quota came back all the same, an owner who writes and discards would fill the outputs' room, and all later passes would wait for an admin |
+| Wait for `delete_grace` | The room stays taken for that long, and a thief only has to wait too. It gives people time, if there were also an alarm and a way to undo a discard |
+| Wait until it needs the room | A keeper's key can fill a store |
+| Check the owner's token itself | That ends the bug for outputs, so it is no limit. But every store would see tokens that may do far more, which [warrants](../warrants.md) were made to avoid. Stores would also have to record each output's owner, and count the issuers among their safeguards |
+
+Results are no limit either. The ledger's guard could refuse to remove one without a warrant, and stores could keep replaced backups for `delete_grace`. But keepers remove results from the ledger whenever they pack them, so the guard would have to read the packs. To keep old backups needs a bound that a thief's flood cannot use up, and a way to choose one in a recovery.

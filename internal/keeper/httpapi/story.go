@@ -58,6 +58,7 @@ func (a *API) getStory(w http.ResponseWriter, r *http.Request, key request.Targe
 			)
 		}
 	}
+	story.Stages = append(a.copyStages(r.Context(), key, story.Copies), resultStages(story.Passes)...)
 	return wire.WriteJSON(w, http.StatusOK, story)
 }
 
@@ -73,6 +74,7 @@ func (a *API) groupStory(ctx context.Context, key frame.Key) client.Story {
 			story.Passes = append(story.Passes, a.processingOf(ctx, &keepers, task, false))
 		}
 	}
+	story.Stages = resultStages(story.Passes)
 	return story
 }
 

@@ -515,6 +515,21 @@ components:
         why: {type: string, description: Explains any state but saved at both sites}
         copies: {type: array, items: {$ref: "#/components/schemas/Copy"}}
         passes: {type: array, items: {$ref: "#/components/schemas/Processing"}}
+        stages:
+          description: Those of each copy whose store remembers its arrival, and then those of each result
+          type: array
+          items: {$ref: "#/components/schemas/Stage"}
+
+    Stage:
+      description: A part of the time from a frame's reaching its buffer until a store had it, or a pass had its result
+      type: object
+      required: [kind, seconds]
+      properties:
+        kind: {type: string, description: "queue, transfer and sync for a copy; wait and work for a result"}
+        seconds: {type: number, minimum: 0}
+        store: {type: string}
+        from: {type: string, description: The buffer or store that gave the bytes}
+        pass: {$ref: "#/components/schemas/Name"}
 
     Copy:
       type: object

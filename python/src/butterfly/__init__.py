@@ -35,6 +35,8 @@ from .types import (
     Result,
     ResultInput,
     Run,
+    Stage,
+    Story,
     StreamCatalog,
 )
 
@@ -69,6 +71,8 @@ __all__ = [
     "Settings",
     "Slice",
     "StatusError",
+    "Stage",
+    "Story",
     "StreamCatalog",
     "Task",
     "UnreachableError",

@@ -33,7 +33,23 @@ from .feed import FeedStep, Slice, SliceNotice, read_source
 from .parallel import in_parallel
 from .sender import CONNECTIONS, Sender
 from .spans import outside, some
-from .types import Bundle, Catalog, Extent, Frame, Limit, OutputFile, Owner, Pass, PassKeys, Recall, Result, Run, Status, StreamCatalog
+from .types import (
+    Bundle,
+    Catalog,
+    Extent,
+    Frame,
+    Limit,
+    OutputFile,
+    Owner,
+    Pass,
+    PassKeys,
+    Recall,
+    Result,
+    Run,
+    Status,
+    Story,
+    StreamCatalog,
+)
 from .values import as_bytes, as_numbers
 
 if TYPE_CHECKING:
@@ -386,6 +402,10 @@ class Client:
         if result.doubt:
             warnings.warn(_in_doubt(run, pass_name, result.doubt), GapWarning, stacklevel=3)
         return result.replaced_in or pass_name
+
+    def story(self, run: int, stream: str, frame: int) -> Story:
+        """A frame's state and its time in each stage, as `butterfly where` gives them."""
+        return self._call("GET", f"{path_of(run, stream, frame)}/story", Story)
 
     def output_files(self, run: int, stream: str, frame: int, pass_name: str = PROMPT) -> list[OutputFile]:
         """The files that were committed with a task's output, in order of name. Like `get`, it gives a replacement's."""

@@ -49,6 +49,24 @@ class Gap(Struct, frozen=True):
         return range(self.start, self.stop)
 
 
+class Stage(Struct, frozen=True):
+    """A part of a frame's time: its queue, transfer or sync on the way from `source` to `store`, or its wait or work in a pass."""
+
+    kind: str
+    seconds: float
+    store: str | None = None
+    source: str | None = field(name="from", default=None)
+    pass_name: str | None = field(name="pass", default=None)
+
+
+class Story(Struct, frozen=True):
+    """What became of one frame. `why` explains any state but saved at both sites."""
+
+    state: str | None = None
+    why: str | None = None
+    stages: list[Stage] = []
+
+
 class Extent(Struct, frozen=True):
     """A stream owes its run the frames from start to stop - 1. It has no stop until it or its run is given an end."""
 
