@@ -104,8 +104,12 @@ func (s *store) takeSpan(sp *span, orders *orderDesk) {
 		s.metrics.fetched(len(rest), err)
 		orders.answer(http.StatusBadGateway, 0, rest...)
 	}
+	received := time.Now()
 	s.keepSpan(sp, sp.members[:whole], func(kept, others []*member) {
 		s.metrics.fetched(len(kept), nil)
+		for _, m := range kept {
+			s.arrivals.note(m.source, t, received)
+		}
 		orders.answer(http.StatusOK, boot, kept...)
 		orders.takeAlone(others...)
 	})
