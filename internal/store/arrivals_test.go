@@ -25,7 +25,9 @@ func TestAStoreRemembersTheStagesOfItsLatestFrames(t *testing.T) {
 			a.note(frame.Copy{Key: series.At(n), Closed: closed}, fetch, received)
 			a.note(frame.Copy{Key: series.InPass("prompt").At(n), Closed: closed}, fetch, received)
 		}
-		kept := []protocol.Arrival{{From: "buffer", Queue: 5 * time.Second, Transfer: 3 * time.Second, Sync: time.Second}}
+		kept := []protocol.Arrival{
+			{From: "buffer", Queue: 5 * time.Second, Transfer: 3 * time.Second, Sync: time.Second},
+		}
 		for n, want := range map[uint32][]protocol.Arrival{0: nil, 1: kept, maxArrivals: kept} {
 			if got := assert.Must(a.of(t.Context(), wire.Peer{}, series.At(n))); !slices.Equal(got, want) {
 				t.Errorf("frame %d: got %v, want %v", n, got, want)
