@@ -18,6 +18,9 @@ import (
 // turnAfter is how long a buffer may show no progress before its frame is offered to the next.
 const turnAfter = time.Second
 
+// longestHeader cuts attributes short that a buffer will refuse anyway. It might not answer a header of any length.
+const longestHeader = 8 << 10
+
 // A delivery brings one frame to any of its stream's buffers. A standby can only help: if none takes
 // the frame, the answer of the stream's own buffer counts, as if that were the only one.
 type delivery struct {
@@ -228,7 +231,7 @@ func (d *delivery) put(ctx context.Context, c *Client, buffer string, silence ti
 		do = c.doOnce
 	}
 	if d.about != "" {
-		header.Set(frame.AttributesHeader, d.about)
+		header.Set(frame.AttributesHeader, d.about[:min(len(d.about), longestHeader)])
 	}
 	streamExists := false
 	resp, err := do(ctx, request{

@@ -55,6 +55,10 @@ matches as in a shell. With no {frame}, files are numbered as they come, and the
 are recorded in a file, so that a restart gives each the same. Write a file under a name
 that does not match, and then rename it. One that is written under its own name is not sent.
 
+A file's name, without its directory, is kept as the frame's attribute "name", unless it is only the
+frame's number. If .NAME.attributes lies beside the file, its JSON object is all the frame's attributes.
+Attributes are part of a frame, so to send it again, use the same name and the same --attribute.
+
 --extent-from and --extent-to say where the stream begins and ends in the run, if that is not
 where the run does. No frame waits for that. The end of the input says nothing of the stream's.
 
@@ -62,7 +66,7 @@ If the stream's buffer is away, slow or full, frames go to a standby. The comman
 once two machines have every frame, or one buffer alone if no site takes any for two
 seconds; "butterfly gaps" says when they are saved. It fails, and names the frames, if
 their buffer has lost them or is silent, and none takes them again within 30 seconds.
-Sending the same bytes again is harmless, so after an interruption run the same command again.`,
+Sending the same frames again is harmless, so after an interruption run the same command again.`,
 		Args: cobra.MinimumNArgs(2),
 	}
 	first := cmd.Flags().Uint32("first", 0, "the first frame's number (default 0, or --extent-from)")
@@ -79,6 +83,7 @@ Sending the same bytes again is harmless, so after an interruption run the same 
 	names := cmd.Flags().String("pattern", "", "with --follow, the `names` that are frames, such as 'run7-{frame}.raw'")
 	numbers := cmd.Flags().String("numbers", "",
 		"the `file` that records the numbers, if the pattern has no {frame} (default DIR/.butterfly-RUN-STREAM)")
+	pairs := cmd.Flags().StringArray("attribute", nil, "an attribute of every frame, as `KEY=VALUE` (repeatable)")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
 		cutAt, err := bytesize.Parse(*frameSize)
 		if err != nil || cutAt <= 0 {
@@ -97,8 +102,9 @@ Sending the same bytes again is harmless, so after an interruption run the same 
 			return cli.UsageError(errors.New("each FILE is one frame; to cut one by --frame-size, give it as standard input"))
 		}
 		to := client.Name{Run: run, Stream: args[0]}
+		common, malformed := parseAttributes(*pairs)
 		extent, err := extentIn(cmd)
-		if err != nil {
+		if err = cmp.Or(err, malformed); err != nil {
 			return err
 		}
 		if extent.From != nil && !cmd.Flags().Changed("first") {
@@ -116,11 +122,11 @@ Sending the same bytes again is harmless, so after an interruption run the same 
 		return s.send(ctx, to, extent, total, *wait, func(ctx context.Context) iter.Seq2[numbered, error] {
 			switch {
 			case following != nil:
-				return following.frames(ctx)
+				return withAttributes(common, following.frames(ctx))
 			case *records || len(files) == 0:
-				return number(*first, readStandardInput(ctx, s.in, *records, int64(cutAt)))
+				return withAttributes(common, number(*first, readStandardInput(ctx, s.in, *records, int64(cutAt))))
 			}
-			return number(*first, readFiles(files))
+			return withAttributes(common, numberFiles(*first, files))
 		})
 	}))
 }
@@ -187,11 +193,11 @@ func (s *session) send(
 	if extent != (client.Extent{}) {
 		sender.StateExtent(to.Run, extent)
 	}
-	sendOne := func(ctx context.Context, name client.Name, data []byte, queued time.Duration) error {
-		if total > 0 { // files can wait
-			queued = 0
+	sendOne := func(ctx context.Context, f client.Outgoing) error {
+		if f.Wait = wait; total > 0 { // files can wait
+			f.Queued = 0
 		}
-		err := sender.SendQueued(ctx, name.Run, name.Frame, data, wait, queued)
+		name, data, err := f.Name, f.Data, sender.SendFrame(ctx, f)
 		progress.IncrBy(len(data))
 		mu.Lock()
 		defer mu.Unlock()
@@ -259,7 +265,7 @@ func undelivered(to client.Name, refused, revoked frame.Set) (err error) {
 // unless no buffer answers or they would take wrong names.
 func sendEach(
 	ctx context.Context, to client.Name, grace time.Duration, frames func(context.Context) iter.Seq2[numbered, error],
-	sendOne func(context.Context, client.Name, []byte, time.Duration) error, slowUploads func() int,
+	sendOne func(context.Context, client.Outgoing) error, slowUploads func() int,
 ) error {
 	group, reading := errgroup.WithContext(ctx)
 	room := window{ended: make(chan struct{}, 1), slowUploads: slowUploads}
@@ -275,19 +281,20 @@ func sendEach(
 	first := true
 	var stopped error
 	for f, err := range frames(reading) {
-		name, data := client.Name{Run: to.Run, Stream: to.Stream, Frame: f.n}, f.data
+		next := client.Outgoing{Name: to, Data: f.data, Attributes: f.attributes}
+		next.Name.Frame = f.n
 		switch stopped = err; {
 		case stopped != nil, misnamed():
 		case first:
 			// It goes alone. If its name has other bytes, the run, stream or frame size is
 			// wrong, and the frames after it must not take names, which they would keep for good.
-			first, stopped = false, sendOne(sending, name, data, 0)
+			first, stopped = false, sendOne(sending, next)
 		default:
-			queued := room.enter(len(data))
+			next.Queued = room.enter(len(f.data))
 			group.Go(func() error {
 				began := time.Now()
-				defer func() { room.leave(len(data), time.Since(began)) }()
-				return sendOne(sending, name, data, queued)
+				defer func() { room.leave(len(f.data), time.Since(began)) }()
+				return sendOne(sending, next)
 			})
 		}
 		if stopped = cmp.Or(stopped, reading.Err()); stopped != nil {

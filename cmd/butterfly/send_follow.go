@@ -89,6 +89,7 @@ func (f *follower) frames(ctx context.Context) iter.Seq2[numbered, error] {
 // read reads a file that is due, which may have waited long for its turn.
 func (f *follower) read(name string) (next numbered, err error) {
 	path := filepath.Join(f.dir, name)
+	next.file = path
 	if next.data, err = readWhole(path); err != nil {
 		return next, err
 	}

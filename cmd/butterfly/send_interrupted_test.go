@@ -26,9 +26,9 @@ func sendThenInterrupt(t *testing.T, s *session) error {
 		0,
 		func(context.Context) iter.Seq2[numbered, error] {
 			return func(yield func(numbered, error) bool) {
-				_ = yield(numbered{0, nil}, nil) && yield(numbered{1, nil}, nil)
+				_ = yield(numbered{n: 0}, nil) && yield(numbered{n: 1}, nil)
 				interrupt()
-				yield(numbered{2, nil}, nil)
+				yield(numbered{n: 2}, nil)
 			}
 		},
 	)

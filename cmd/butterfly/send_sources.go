@@ -16,8 +16,22 @@ import (
 
 // A numbered is a frame that is to be sent.
 type numbered struct {
-	n    uint32
-	data []byte
+	n          uint32
+	data       []byte
+	file       string // its path, if it is a file
+	attributes string // see withAttributes
+}
+
+// numberFiles yields files as the frames from `first` on.
+func numberFiles(first uint32, files []string) iter.Seq2[numbered, error] {
+	return func(yield func(numbered, error) bool) {
+		for f, err := range number(first, readFiles(files)) {
+			f.file = files[f.n-first]
+			if !yield(f, err) {
+				return
+			}
+		}
+	}
 }
 
 var errNoNumberLeft = fmt.Errorf("there are more frames than numbers: the highest is %d", uint32(frame.MaxN))
@@ -29,7 +43,7 @@ func number(next uint32, frames iter.Seq2[[]byte, error]) iter.Seq2[numbered, er
 			if next > frame.MaxN {
 				err = errNoNumberLeft
 			}
-			if !yield(numbered{next, data}, err) {
+			if !yield(numbered{n: next, data: data}, err) {
 				return
 			}
 			next++

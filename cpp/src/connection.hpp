@@ -38,6 +38,17 @@ struct Answer {
   }
 };
 
+// Spells a frame's attributes, or gives "". A buffer refuses far less than is cut off here, and might not answer a header of any length.
+inline std::string attributes_of(const Frame& frame) {
+  constexpr std::size_t longest_header = 8 << 10;
+  if (frame.attributes.empty()) return "";
+  std::string text;
+  for (const char c : nlohmann::json(frame.attributes).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)) {
+    c == '\x7f' ? text += "\\u007f" : text += c;
+  }
+  return text.substr(0, longest_header);
+}
+
 // A Connection makes one request at a time of one node, and keeps its socket between them.
 class Connection {
  public:
@@ -85,7 +96,9 @@ class Connection {
 
   Answer put(const std::string& url, const Frame& frame, Clock::duration silence, bool on_new_socket) {
     prepare("PUT", url, frame.data.data(), frame.data.size(), on_new_socket);
-    return perform({"Butterfly-Checksum: " + frame.checksum, "Content-Type: application/octet-stream"}, silence);
+    std::vector<std::string> lines{"Butterfly-Checksum: " + frame.checksum, "Content-Type: application/octet-stream"};
+    if (!frame.attributes.empty()) lines.push_back("Butterfly-Attributes: " + attributes_of(frame));
+    return perform(std::move(lines), silence);
   }
 
   Answer put(const std::string& url, const std::string& json, Clock::duration silence) {
@@ -93,9 +106,9 @@ class Connection {
     return perform({"Content-Type: application/json"}, silence);
   }
 
-  Answer post(const std::string& url, const std::string& json, Clock::duration silence) {
-    prepare("POST", url, json.data(), json.size(), false);
-    return perform({"Content-Type: application/json"}, silence);
+  Answer post(const std::string& url, const std::string& body, Clock::duration silence, const std::string& type = "application/json") {
+    prepare("POST", url, body.data(), body.size(), false);
+    return perform({"Content-Type: " + type}, silence);
   }
 
  private:
@@ -124,7 +137,7 @@ class Connection {
     // An error's status stands even if the upload then broke. A success counts only if all its headers came.
     if (!failure.empty() && (answer.status < 300 || answer.headers.empty())) return {0, failure, "", ""};
 
-    const auto problem = nlohmann::json::parse(answer.body, nullptr, false);
+    const auto problem = answer.status < 300 ? nlohmann::json() : nlohmann::json::parse(answer.body, nullptr, false);
     const bool is_problem = problem.contains("detail") && problem["detail"].is_string();
     const std::string detail = is_problem ? problem["detail"].get<std::string>() : answer.body;
     answer.detail = "HTTP " + std::to_string(answer.status) + (detail.empty() ? "" : ": " + detail);

@@ -1,6 +1,7 @@
 // Offers frames to the stream's buffers. The rules are those of client/delivery.go.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -23,6 +24,7 @@ inline std::optional<Outcome> judge(const Frame& frame, const Answer& answer) {
     case 410:
       return Outcome::refused;
     case 400:
+      if (!frame.attributes.empty() && answer.detail.find("attribute") != std::string::npos) return Outcome::rejected;
       // The name is well-formed, so the upload broke off or the bytes did not match. If ours still do, they were harmed on the way.
       return checksum(frame.data) == frame.checksum ? std::nullopt : std::optional(Outcome::damaged);
     case 404:
@@ -111,6 +113,29 @@ class Courier {
   // Offers a frame to one more buffer, which neither waits for room nor records a loss.
   Verdict hasten(const std::string& buffer, const Frame& frame) { return offer(buffer, frame, "&elsewhere=true", connect_timeout, true); }
 
+  // Offers frames of one run in one request to a buffer, which neither waits for room nor records a loss.
+  // It gives a verdict for each, or none if the buffer is silent, failing or revoked.
+  std::vector<Verdict> offer_batch(const std::string& buffer, const std::vector<const Frame*>& frames) {
+    std::string body;
+    for (const Frame* frame : frames) {
+      body += std::to_string(frame->number) + ' ' + std::to_string(frame->data.size()) + ' ' + frame->checksum + ' ' + attributes_of(*frame) + '\n';
+      body.append(reinterpret_cast<const char*>(frame->data.data()), frame->data.size());
+    }
+    std::vector<std::uint64_t> trips;
+    for (const Frame* frame : frames) trips.push_back(cluster_.route.begin(buffer, frame->data.size()));
+    const std::vector<Answer> answers = post_batch(buffer, frames.front()->run, body, frames.size());
+    std::vector<Verdict> verdicts;
+    for (std::size_t i = 0; i < answers.size(); ++i) {
+      const Verdict& verdict = verdicts.emplace_back(Verdict{buffer, answers[i].status, judge(*frames[i], answers[i]), answers[i].detail, trips[i]});
+      if (verdict.outcome == Outcome::durable) cluster_.route.see(buffer, trips[i], Clock::now());
+    }
+    for (std::size_t i = 0; i < trips.size(); ++i) {
+      if (verdicts.empty() || !verdicts[i].is_only_copy()) cluster_.route.end(buffer, trips[i]);
+    }
+    if (std::any_of(verdicts.begin(), verdicts.end(), std::mem_fn(&Verdict::is_final))) cluster_.route.trust(buffer);
+    return verdicts;
+  }
+
   // Asks a buffer what has become of frames that it has acknowledged. A revoked key's answer has no body.
   Answer ask_copies(const std::string& buffer, std::uint64_t run, const std::string& frames, Clock::duration silence) {
     Answer answer = to(buffer).post(url(buffer, run) + "/copies", frames, silence);
@@ -123,6 +148,31 @@ class Courier {
   }
 
  private:
+  // Gives the answer that each frame's PUT would have had, or an empty one if that is unknown.
+  std::vector<Answer> post_batch(const std::string& buffer, std::uint64_t run, const std::string& body, std::size_t count) {
+    const Answer whole = to(buffer).post(url(buffer, run) + "/frames" + query("&elsewhere=true"), body, turn_after, "application/octet-stream");
+    cluster_.route.learn(buffer, whole);
+    if (whole.status == 0 || whole.status >= 500 || cluster_.lookout.is_revoked(to(buffer).certificate())) {
+      cluster_.route.shun(buffer);
+      return {};
+    }
+    std::vector<Answer> answers;
+    try {
+      for (const auto& each : nlohmann::json::parse(whole.body)) {
+        const long status = each.at("status");
+        const std::string detail = each.contains("detail") ? ": " + each.value("detail", "") : "";
+        answers.push_back({status, "HTTP " + std::to_string(status) + detail, "Butterfly-Checksum: " + each.value("checksum", "") + "\r\n", ""});
+      }
+    } catch (const nlohmann::json::exception&) {  // it has refused the batch as a whole
+      answers.clear();
+    }
+    return whole.status == 200 && answers.size() == count ? answers : std::vector<Answer>(count);
+  }
+
+  std::string query(const char* terms) const {
+    return "?wait=" + std::to_string(cluster_.options.wait_for_room.count()) + "s&progress=true&until=copied&async=true" + terms;
+  }
+
   // Offers a frame again to the buffers that have declined it. One that is draining, or without its disk, now takes it.
   Verdict insist(const std::vector<std::string>& declining, const Frame& frame, Clock::duration silence, Verdict verdict) {
     for (const std::string& buffer : declining) {
@@ -148,9 +198,7 @@ class Courier {
 
   // A full buffer neither waits nor records a loss if the terms have `elsewhere`.
   Verdict offer(const std::string& buffer, const Frame& frame, const char* terms, Clock::duration silence, bool is_hastened = false) {
-    const std::string address = url(buffer, frame.run) + "/frames/" + std::to_string(frame.number) +
-                                "?wait=" + std::to_string(cluster_.options.wait_for_room.count()) +
-                                "s&progress=true&until=copied&async=true" + terms;
+    const std::string address = url(buffer, frame.run) + "/frames/" + std::to_string(frame.number) + query(terms);
     const std::uint64_t trip = cluster_.route.begin(buffer, frame.data.size());
     // A wait for room says nothing of the buffer's speed. Nor does a frame that a store may be fetching from a slow one.
     if (*terms == '\0' || is_hastened) cluster_.route.end(buffer, trip);

@@ -54,6 +54,13 @@ class Route {
     return {buffers_.front(), ranked(shunned, size, queued), buffers_.size() > 1 || (heard_.empty() && !others_.empty())};
   }
 
+  // Gives the buffer with which a plan would begin, or nothing if it is time for a frame to try one that has failed.
+  std::optional<std::string> first(std::size_t size, Clock::duration queued) {
+    const std::lock_guard lock(mutex_);
+    const auto is_due = [](const auto& failure) { return Clock::now() - failure.second >= come_back_after; };
+    return std::any_of(failed_.begin(), failed_.end(), is_due) ? std::nullopt : std::optional(ranked(failed_, size, queued).front());
+  }
+
   // These three are those of the buffer's Pace.
   std::uint64_t begin(const std::string& buffer, std::size_t size) {
     const std::lock_guard lock(mutex_);

@@ -16,14 +16,25 @@ using namespace detail;
 
 constexpr std::chrono::milliseconds first_pause = 50ms, longest_pause = 1s;
 
-// A small frame spends its time waiting for a sync, which many can share. So this many may be on their way, within this many bytes,
-// while frames are queuing and each is acknowledged within this time. At a slow buffer they would all be stuck.
-constexpr std::size_t small_frames = 16, small_bytes = 1 << 20;
+// A batch has at most so many frames, which have at most so many bytes together. With their lines, that is within a buffer's bound.
+constexpr std::size_t batch_frames = 256, batch_bytes = 1 << 20;
+// A larger frame goes alone, as does one whose attributes a buffer will refuse.
+constexpr std::size_t small_frame = 256 << 10, max_attributes = 1024;
+// Frames go in batches only to a buffer that has just acknowledged an upload within this time. At a slow one they would all be stuck.
 constexpr std::chrono::milliseconds quick_upload = 150ms;
 
 // The highest numbers that a buffer takes.
 constexpr std::uint64_t max_run = (std::uint64_t{1} << 53) - 1;
 constexpr std::uint32_t max_frame = 0xfffffffe;
+
+bool has_valid_name(const Frame& frame) { return frame.run <= max_run && frame.number <= max_frame; }
+
+struct Queued {
+  Frame frame;
+  bool alone;  // it may not go in a batch
+  std::uint64_t turn = 0;
+  Clock::time_point since = Clock::now();
+};
 
 // Copies a frame, into the given memory if that is of about its size.
 Frame copy_of(Frame& frame, std::vector<std::uint8_t> memory) {
@@ -52,8 +63,8 @@ std::string checksum(const std::vector<std::uint8_t>& data) {
   return digits;
 }
 
-Frame::Frame(std::uint64_t run, std::uint32_t number, std::vector<std::uint8_t> bytes)
-    : run(run), number(number), data(std::move(bytes)), checksum(butterfly::checksum(data)) {}
+Frame::Frame(std::uint64_t run, std::uint32_t number, std::vector<std::uint8_t> bytes, Attributes attributes)
+    : run(run), number(number), data(std::move(bytes)), checksum(butterfly::checksum(data)), attributes(std::move(attributes)) {}
 
 const char* to_string(Outcome outcome) {
   constexpr const char* names[] = {"durable", "refused", "rejected", "damaged", "abandoned", "revoked"};
@@ -91,7 +102,9 @@ class Sender::State {
   void start() {
     threads_.emplace_back([this, &courier = couriers_.emplace_back(cluster_)] { kept_.watch(courier); });
     // Half of them stand in for those that are uploading to a slow buffer.
-    for (unsigned i = 0; i < 2 * options_.connections; ++i) add_worker();
+    for (unsigned i = 0; i < 2 * options_.connections; ++i) {
+      threads_.emplace_back([this, &courier = couriers_.emplace_back(cluster_)] { work(courier); });
+    }
   }
 
   ~State() {
@@ -105,14 +118,16 @@ class Sender::State {
   }
 
   void send(Frame frame) {
+    const bool alone = frame.data.size() > small_frame || attributes_of(frame).size() > max_attributes || !has_valid_name(frame) ||
+                       options_.connections < Options{}.connections;
     std::unique_lock lock(mutex_);
     ++held_back_;
     changed_.wait(lock, [&] { return make_room(frame.data.size()); });
     --held_back_;
-    queue_.emplace_back(std::move(frame), Clock::now());
-    owed_bytes_ += queue_.back().first.data.size();
-    ++owed_frames_;
-    queued_.notify_one();
+    owed_bytes_ += frame.data.size();
+    queue_.push_back({std::move(frame), alone, next_turn_});
+    owed_.insert(owed_.end(), next_turn_++);
+    if (queue_.size() == 1) queued_.notify_one();
   }
 
   void state_extent(std::uint64_t run, Extent extent) {
@@ -130,15 +145,11 @@ class Sender::State {
   }
 
  private:
-  void add_worker() {
-    threads_.emplace_back([this, &courier = couriers_.emplace_back(cluster_)] { work(courier); });
-  }
-
   void flush_frames() {
     std::unique_lock lock(mutex_);
-    const std::uint64_t sent = next_turn_ + queue_.size();
+    const std::uint64_t sent = next_turn_;
     ++held_back_;
-    changed_.wait(lock, [&] { return (under_way_.empty() ? next_turn_ : *under_way_.begin()) >= sent; });
+    changed_.wait(lock, [&] { return owed_.empty() || *owed_.begin() >= sent; });
     --held_back_;
     kept_.settle(lock);
     if (lost_.empty() && forgotten_.empty()) return;
@@ -149,65 +160,76 @@ class Sender::State {
   // A frame that is larger than all the memory fits once it is alone.
   bool make_room(std::size_t size) {
     const std::size_t needed = owed_bytes_ + size;
-    return (needed <= options_.memory || owed_frames_ == 0) && kept_.shrink_to(options_.memory - std::min(needed, options_.memory));
+    return (needed <= options_.memory || owed_.empty()) && kept_.shrink_to(options_.memory - std::min(needed, options_.memory));
   }
 
   // Uploads to a slow buffer do not count, or it would hold up the whole stream.
-  bool has_free_connection(std::size_t size) {
-    const std::size_t frames = under_way_.size();
-    return frames < options_.connections || (frames < small_frames_ && bytes_under_way_ + size <= small_bytes) ||
-           frames < options_.connections + cluster_.route.slow_uploads();
-  }
+  bool has_free_connection() { return under_way_ < options_.connections || under_way_ < options_.connections + cluster_.route.slow_uploads(); }
 
-  // Gives the oldest frame that waits, its turn and how long it has waited, or nothing once the Sender is stopping and none is left.
-  std::optional<Frame> next(std::uint64_t& turn, Clock::duration& queued) {
+  // Gives the oldest frame that waits, with those that may go with it and their buffer, or none once the Sender is stopping and none is left.
+  std::vector<Queued> next(std::string& buffer) {
     const std::lock_guard taking(taking_);
     std::unique_lock lock(mutex_);
     queued_.wait(lock, [&] { return cluster_.stopping || !queue_.empty(); });
-    if (queue_.empty()) return std::nullopt;
-    while (!has_free_connection(queue_.front().first.data.size())) queued_.wait_for(lock, short_pause);
-    std::optional<Frame> frame = std::move(queue_.front().first);
-    queued = Clock::now() - queue_.front().second;
-    queue_.pop_front();
-    under_way_.insert(turn = next_turn_++);
-    bytes_under_way_ += frame->data.size();
-    return frame;
+    if (queue_.empty()) return {};
+    while (!has_free_connection()) queued_.wait_for(lock, short_pause);
+    ++under_way_;
+    const Queued& oldest = queue_.front();
+    const bool may_batch = queue_.size() > 1 && !oldest.alone && !cluster_.stopping &&
+                           cluster_.route.first(oldest.frame.data.size(), Clock::now() - oldest.since) == quick_;
+    buffer = quick_;
+    std::vector<Queued> frames;
+    std::size_t bytes = 0;
+    const auto may_follow = [&](const Queued& next) {
+      return !next.alone && next.frame.run == frames[0].frame.run && bytes + next.frame.data.size() <= batch_bytes;
+    };
+    do {
+      bytes += frames.emplace_back(std::move(queue_.front())).frame.data.size();
+      queue_.pop_front();
+    } while (may_batch && frames.size() < batch_frames && !queue_.empty() && may_follow(queue_.front()));
+    return frames;
   }
 
   void work(Courier& courier) {
-    std::uint64_t turn = 0;
-    Clock::duration queued{};
-    while (std::optional<Frame> frame = next(turn, queued)) {
-      const std::size_t size = frame->data.size();
+    std::string buffer;
+    for (std::vector<Queued> frames = next(buffer); !frames.empty(); frames = next(buffer)) {
       const Clock::time_point began = Clock::now();
-      const Verdict verdict = deliver(courier, *frame, queued);
-      // The readout gets its memory back at once, since it may have no other.
-      std::optional<Frame> copy = verdict.is_only_copy() ? std::optional(copy_of(*frame, spare())) : std::nullopt;
-      {
-        const std::lock_guard lock(calling_);
-        options_.on_outcome(std::move(*frame), *verdict.outcome, verdict.detail);
+      const Clock::duration queued = began - frames[0].since;
+      std::vector<const Frame*> batch;
+      for (const Queued& each : frames) batch.push_back(&each.frame);
+      const bool alone = frames.size() == 1;
+      const std::vector<Verdict> verdicts = alone ? std::vector{deliver(courier, *batch[0], queued)} : courier.offer_batch(buffer, batch);
+      const bool was_quick = !verdicts.empty() && Clock::now() - began < quick_upload && (!alone || verdicts[0].outcome == Outcome::durable);
+      std::vector<Queued> unsettled;
+      for (std::size_t i = 0; i < frames.size(); ++i) {
+        if (alone || (!verdicts.empty() && verdicts[i].is_final())) {
+          settle(frames[i], verdicts[i]);
+        } else {
+          unsettled.emplace_back(std::move(frames[i])).alone = !verdicts.empty();
+        }
       }
       const std::lock_guard lock(mutex_);
-      if (copy) kept_.add(std::move(*copy), verdict);
-      note_upload(size, Clock::now() - began);
-      owed_bytes_ -= size;
-      --owed_frames_;
-      under_way_.erase(turn);
-      bytes_under_way_ -= size;
+      queue_.insert(queue_.begin(), std::make_move_iterator(unsettled.begin()), std::make_move_iterator(unsettled.end()));
+      quick_ = was_quick ? verdicts[0].buffer : "";
+      --under_way_;
       if (!queue_.empty()) queued_.notify_one();
-      if (held_back_ > 0 || kept_.size() == 1) changed_.notify_all();  // flush, send, or the watcher
+      if (held_back_ > 0) changed_.notify_all();  // flush or send
     }
   }
 
-  void note_upload(std::size_t size, Clock::duration took) {
-    const bool is_queuing = owed_frames_ > options_.connections && !cluster_.stopping;
-    small_frames_ = is_queuing && took < quick_upload && options_.connections >= Options{}.connections ? small_frames : 0;
-    const std::size_t workers = threads_.size() - 1;
-    if (workers >= small_frames_ || workers * size >= small_bytes) return;
-    try {
-      add_worker();
-    } catch (const std::system_error&) {  // the others will do
+  // Gives a frame its outcome. The readout gets its memory back at once, since it may have no other.
+  void settle(Queued& queued, const Verdict& verdict) {
+    const std::size_t size = queued.frame.data.size();
+    std::optional<Frame> copy = verdict.is_only_copy() ? std::optional(copy_of(queued.frame, spare())) : std::nullopt;
+    {
+      const std::lock_guard lock(calling_);
+      options_.on_outcome(std::move(queued.frame), *verdict.outcome, verdict.detail);
     }
+    const std::lock_guard lock(mutex_);
+    if (copy) kept_.add(std::move(*copy), verdict);
+    owed_bytes_ -= size;
+    owed_.erase(queued.turn);
+    if (kept_.size() == 1) changed_.notify_all();  // the watcher
   }
 
   std::vector<std::uint8_t> spare() {
@@ -217,7 +239,7 @@ class Sender::State {
 
   // Goes round the buffers until the frame has an outcome.
   Verdict deliver(Courier& courier, const Frame& frame, Clock::duration queued) {
-    if (frame.run > max_run || frame.number > max_frame) return {"", 0, Outcome::rejected, "its run or its number is too high"};
+    if (!has_valid_name(frame)) return {"", 0, Outcome::rejected, "its run or its number is too high"};
     const Clock::time_point began = Clock::now();
     bool own_is_full = false;
     for (auto pause = first_pause; !cluster_.stopping; pause = std::min(2 * pause, longest_pause)) {
@@ -258,12 +280,13 @@ class Sender::State {
 
   std::mutex mutex_;  // guards the rest
   std::condition_variable queued_, changed_;
-  std::deque<std::pair<Frame, Clock::time_point>> queue_;  // with the time at which each came
-  std::size_t owed_frames_ = 0, owed_bytes_ = 0;  // in the queue or on their way
+  std::deque<Queued> queue_;
+  std::set<std::uint64_t> owed_;                  // the turns of the frames that are in the queue or on their way
+  std::size_t owed_bytes_ = 0;                    // of those
   unsigned held_back_ = 0;                        // calls of send or flush that wait for frames
-  std::uint64_t next_turn_ = 0;                   // that of the first frame in the queue
-  std::set<std::uint64_t> under_way_;             // the turns of the frames on their way
-  std::size_t bytes_under_way_ = 0, small_frames_ = 0;  // see small_frames
+  std::uint64_t next_turn_ = 0;                   // that of the next frame to be queued
+  std::size_t under_way_ = 0;                     // requests
+  std::string quick_;                             // see quick_upload
   std::vector<Frame> lost_;                       // these three are for the next flush
   std::vector<UnsentError::Name> forgotten_;
   std::string first_loss_;

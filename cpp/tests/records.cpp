@@ -29,7 +29,9 @@ int main(int argc, char** argv) try {
   for (std::uint32_t number = 0, length; std::fread(&length, sizeof length, 1, stdin) == 1; ++number) {
     std::vector<std::uint8_t> data(ntohl(length));
     if (std::fread(data.data(), 1, data.size(), stdin) != data.size()) return 2;
-    sender.send({1, number, std::move(data)});
+    butterfly::Attributes attributes;
+    if (std::getenv("NOTE")) attributes["note"] = std::getenv("NOTE");
+    sender.send({1, number, std::move(data), attributes});
   }
   sender.flush();
   return failed;

@@ -44,6 +44,7 @@ class Buffer(ThreadingTCPServer):
     diskless  it takes only a frame that has no other buffer to go to
     moved     it does not take the stream
     draining  it asks for a retry
+    unbatching it is well, but a proxy refuses batches
     a number  it answers with that status
 
     Its `intake` and `uplink` are the bytes a second that it reads and that the sites copy, over all its connections.
@@ -66,6 +67,8 @@ class Buffer(ThreadingTCPServer):
         self.frames, self.refused, self.copied = {}, set(), set()
         self.offers, self.questions = [], []  # each PUT's frame and query; each question's frames
         self.batches, self.attributes = [], {}  # each batch's frames; the attributes that each frame was taken with
+        self.mood_from_a_batch = None  # the mood that it has once several frames come together
+        self.conflicting = range(0)  # the frames that get 409
         threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
 
     def finish_request(self, request, address):
@@ -142,6 +145,8 @@ class _Handler(BaseHTTPRequestHandler):
         buffer = self.server
         if len(attributes) > 1024:
             return 400, {"detail": "the attributes are too long"}
+        if frame in buffer.conflicting:
+            return 409, {"detail": "it was sent before with other bytes"}
         if frame in buffer.refused:
             return 410, {"detail": "it was refused before"}
         if "elsewhere" in query and (mood in ("full", "crowded") or (mood == "diskless" and "declined" not in query)):
@@ -170,7 +175,10 @@ class _Handler(BaseHTTPRequestHandler):
             frames.append((int(frame), query, body.read(int(size)), attributes))
         self.server.batches.append([frame for frame, *_ in frames])
         self.server.offers += [(frame, query) for frame, *_ in frames]
-        mood = self.living_mood()
+        if len(frames) > 1:
+            self.server.mood = self.server.mood_from_a_batch or self.server.mood
+        if (mood := self.living_mood()) == "unbatching":
+            return self.answer(413)
         moods = [mood] + ["well" if mood in ("slow", "sluggish") else mood] * (len(frames) - 1)  # its frames share one delay
         answers = [self.take(*frame, mood) for frame, mood in zip(frames, moods, strict=True)]
         self.answer(200, [{"status": status, **said} for status, said in answers])

@@ -91,15 +91,18 @@ class Readout:
     def __init__(self, command, buffers):
         self.memory, self.sent, self.process, self._command, self._buffers = 1 << 30, {}, None, command, buffers
         self.extent = {}  # the ends that its user states
+        self.note = None  # an attribute of every frame
 
     def send(self, count=1, size=1000):
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
         if not self.process:
             command = self._command(self._buffers.file(), str(self.memory))
             command += [f"--extent-{end}={n}" for end, n in self.extent.items() if "--records" in command]
-            self.process = subprocess.Popen(
-                command, env=os.environ | {f"EXTENT_{end.upper()}": str(n) for end, n in self.extent.items()}, **pipes
-            )
+            told = {f"EXTENT_{end.upper()}": str(n) for end, n in self.extent.items()}
+            if self.note:
+                told["NOTE"] = self.note
+                command += [f"--attribute=note={self.note}"] * ("--records" in command)
+            self.process = subprocess.Popen(command, env=os.environ | told, **pipes)
         frames = {len(self.sent) + i: os.urandom(size) for i in range(count)}
         self.sent |= frames
         for data in frames.values():

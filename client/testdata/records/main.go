@@ -35,9 +35,11 @@ func main() {
 	check(err)
 	c, err := client.New(conn, "")
 	check(err)
-	send := func(n uint32, data []byte) error {
-		return c.Send(ctx, client.Name{Run: 1, Stream: "s000", Frame: n}, data, wait)
+	attributes := ""
+	if note, ok := os.LookupEnv("NOTE"); ok {
+		attributes = client.EncodeAttributes(map[string]string{"note": note})
 	}
+	send := c.SendFrame
 	if os.Args[2] != "plain" {
 		memory, err := strconv.ParseInt(os.Args[2], 10, 64)
 		check(err)
@@ -46,12 +48,13 @@ func main() {
 			sender.StateExtent(1, extent)
 		}
 		defer func() { check(sender.Flush(ctx)) }()
-		send = func(n uint32, data []byte) error { return sender.Send(ctx, 1, n, data, wait) }
+		send = sender.SendFrame
 	}
 	for n, length := uint32(0), uint32(0); binary.Read(os.Stdin, binary.BigEndian, &length) == nil; n++ {
 		data := make([]byte, length)
 		_, err := io.ReadFull(os.Stdin, data)
 		check(err)
-		check(send(n, data))
+		name := client.Name{Run: 1, Stream: "s000", Frame: n}
+		check(send(ctx, client.Outgoing{Name: name, Data: data, Attributes: attributes, Wait: wait}))
 	}
 }

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stdexcept>
@@ -17,21 +18,26 @@ namespace butterfly {
 // The XXH3-128 of some bytes, as `xxhsum -H2` prints it.
 std::string checksum(const std::vector<std::uint8_t>& data);
 
+// They are part of their frame, and may take 1 KiB as JSON. "name" and "time" (RFC 3339) have a meaning.
+// Bytes that are not UTF-8 are sent as U+FFFD.
+using Attributes = std::map<std::string, std::string>;
+
 struct Frame {
   // Takes the checksum, so make the Frame as soon as its bytes are final. The buffer keeps no other bytes under it.
-  Frame(std::uint64_t run, std::uint32_t number, std::vector<std::uint8_t> data);
+  Frame(std::uint64_t run, std::uint32_t number, std::vector<std::uint8_t> data, Attributes attributes = {});
 
   std::uint64_t run;
   std::uint32_t number;
   std::vector<std::uint8_t> data;
   std::string checksum;
+  Attributes attributes;
 };
 
 // What became of a frame. Unless it is durable, the sender's copy may be the only one.
 enum class Outcome {
   durable,    // It is on a buffer's disk, with the checksum from the source. The Sender keeps a copy until two machines have it.
   refused,    // No buffer had room, and the stream's own has recorded the frame as lost.
-  rejected,   // Sending it again cannot help: the token is wrong, it is too large, or other bytes have its name.
+  rejected,   // Sending it again cannot help: the token is wrong, it or its attributes are too large, or another frame has its name.
   damaged,    // Its bytes have changed in this machine's memory since the checksum was taken.
   abandoned,  // The Sender was destroyed first. The frame may or may not be durable.
   revoked,    // It was acknowledged with a key that is revoked. The true buffer keeps it, and a thief does not.
@@ -85,8 +91,8 @@ struct Options {
   // While the frames that are not yet on two machines take this many bytes, Sender::send waits.
   // In an outage of both sites, the oldest durable frames are forgotten instead.
   std::size_t memory = std::size_t{2} << 30;
-  // How many frames may be on their way at once. As many more may be uploading to a slow buffer.
-  // Unless this is lowered, 16 small frames may be on their way to a buffer that answers quickly.
+  // How many requests may be on their way at once. As many more may be uploading to a slow buffer.
+  // Unless this is lowered, small frames that wait together go in one request to a buffer that answers quickly.
   unsigned connections = 4;
   // How long a full buffer may wait for room before it refuses a frame for good.
   std::chrono::seconds wait_for_room{30};

@@ -18,7 +18,7 @@ import xxhash
 from urllib3 import BaseHTTPResponse
 
 from .connection import Backoff, Behind, Command, Connection, Denied, Transient, chunks, lines
-from .delivery import CHECKSUM_HEADER, Delivery
+from .delivery import CHECKSUM_HEADER, Delivery, encode_attributes
 from .errors import (
     BehindError,
     ChecksumError,
@@ -274,13 +274,14 @@ class Client:
         self._connection.ask(lambda keeper: self._connection.request("PUT", f"{keeper}/v1/{path}", data).drain_conn())
         return path
 
-    def send(self, run: int, stream: str, frame: int, data: bytes, *, wait: float = 4) -> None:
+    def send(self, run: int, stream: str, frame: int, data: bytes, *, attributes: Mapping[str, str] | None = None, wait: float = 4) -> None:
         """Returns once a frame is durable in its buffer, or in a standby. Raises RefusedError if none has room for `wait` seconds.
 
         After a RevokedError the frame may or may not be durable. A readout should use `sender`, which neither waits nor gives up.
         """
         path_of(run, stream, frame)  # refuses a bad name
-        Delivery(self._connection, run, stream, frame, as_bytes(data), wait).deliver(Backoff(self._connection.patience))
+        delivery = Delivery(self._connection, run, stream, frame, as_bytes(data), encode_attributes(attributes), wait)
+        delivery.deliver(Backoff(self._connection.patience))
 
     def sender(
         self,
@@ -293,7 +294,7 @@ class Client:
     ) -> Sender:
         """A Sender for one stream, which keeps at most `memory` bytes of frames, and has `connections` of them on their way at once.
 
-        Unless `connections` is lowered, 16 small frames may be on their way to a buffer that answers quickly.
+        Unless `connections` is lowered, small frames that wait together go in one request to a buffer that answers quickly.
         A frame is refused if no buffer has room for `wait` seconds. `on_unsent` is called for each frame that
         fails, on the sender's threads, one call at a time. It must not call the sender.
         """

@@ -15,6 +15,9 @@ from .route import BUFFERS_HEADER
 from .sockets import certificate_of
 
 CHECKSUM_HEADER = "Butterfly-Checksum"
+ATTRIBUTES_HEADER = "Butterfly-Attributes"
+# A buffer refuses attributes that are far shorter. To a header of any length it might give no answer.
+LONGEST_HEADER = 8 << 10
 # For this many seconds a buffer may show no progress, before its frame is offered to the next.
 TURN_AFTER = 1
 
@@ -23,6 +26,18 @@ class Receipt(NamedTuple):
     buffer: str
     copied: bool  # a second machine has the frame too
     trip: Trip  # has ended if the frame is copied
+
+
+def encode_attributes(attributes: Mapping[str, str] | None) -> bytes:
+    """Spells a frame's attributes. It is for the buffer to refuse those that are too long, not strings or not UTF-8."""
+    if not attributes:
+        return b""
+    text = json.dumps(dict(attributes), ensure_ascii=False, separators=(",", ":"))
+    return text.replace("\x7f", "\\u007f").encode(errors="surrogatepass")
+
+
+def decode_attributes(encoded: bytes) -> dict[str, str]:
+    return dict(json.loads(encoded or b"{}"))
 
 
 def _answer_in(error: Error) -> StatusError:
@@ -44,10 +59,13 @@ def is_refusal(error: Error) -> bool:
 class Delivery:
     """A standby can only help: if none takes the frame, the answer of the stream's own buffer counts, as if that were the only one."""
 
-    def __init__(self, connection: Connection, run: int, stream: str, frame: int, data: bytes, wait: float, query: str = "") -> None:
+    def __init__(
+        self, connection: Connection, run: int, stream: str, frame: int, data: bytes, attributes: bytes, wait: float, query: str = ""
+    ) -> None:
+        self.attributes = attributes  # as encode_attributes spells them
         self.run, self.frame, self.data, self.checksum = run, frame, data, xxhash.xxh3_128_hexdigest(data)
         self._connection, self._stream, self._route, self._wait = connection, stream, connection.route(stream), wait
-        self._series, self._query = f"v1/runs/{run:d}/streams/{stream}", f"wait={wait:f}s&progress=true{query}"
+        self.series, self.query = f"v1/runs/{run:d}/streams/{stream}", f"wait={wait:f}s&progress=true{query}"
         self.hastened = False  # it was late at one buffer, and has been offered to a quicker one
         self._declining: set[str] = set()  # the buffers that have answered 507
         self._revoked: set[str] = set()  # those that have acknowledged the frame with a revoked key
@@ -181,7 +199,7 @@ class Delivery:
         return status
 
     def _put(self, buffer: str, silence: float | None, terms: str) -> tuple[int, str | None]:
-        url = f"{buffer}/{self._series}/frames/{self.frame:d}?{self._query}{'&elsewhere=true' if silence else ''}{terms}"
+        url = f"{buffer}/{self.series}/frames/{self.frame:d}?{self.query}{'&elsewhere=true' if silence else ''}{terms}"
         stream_exists = False
 
         def heard(headers: Mapping[str, str]) -> None:
@@ -191,6 +209,8 @@ class Delivery:
 
         try:
             headers = {CHECKSUM_HEADER: self.checksum}
+            if self.attributes:
+                headers[ATTRIBUTES_HEADER] = self.attributes[:LONGEST_HEADER].decode("latin-1")  # which is sent byte for byte
             success = self._connection.request("PUT", url, self.data, headers, self._wait, silence=silence, heard=heard)
         except NotFoundError as error:
             if stream_exists:  # it has moved

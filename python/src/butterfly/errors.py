@@ -48,6 +48,7 @@ class Unsent:
     frame: int
     data: bytes = field(repr=False)
     error: Exception
+    attributes: dict[str, str] = field(default_factory=dict, hash=False)
 
 
 class UnsentError(Error):

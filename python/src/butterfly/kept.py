@@ -10,7 +10,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 
 from .connection import CONNECT_TIMEOUT, STALL_TIMEOUT, Connection
-from .delivery import Delivery, Receipt, ask_copies, is_final, is_refusal
+from .delivery import Delivery, Receipt, ask_copies, decode_attributes, is_final, is_refusal
 from .errors import Error, Unsent
 from .pace import COPIED_SOON, Trip
 
@@ -287,7 +287,8 @@ class Kept:
             return None
         self.reporting += 1
         fate = "does not say that it still has it" if frame.holder.silent else "has lost it"
-        return Unsent(frame.run, frame.number, delivery.data, Error(f"{frame.holder.url} {fate}, and no buffer took it again: {why}"))
+        error = Error(f"{frame.holder.url} {fate}, and no buffer took it again: {why}")
+        return Unsent(frame.run, frame.number, delivery.data, error, decode_attributes(delivery.attributes))
 
     def _report(self, unsent: Unsent) -> None:
         self._on_loss(unsent)

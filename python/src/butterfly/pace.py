@@ -1,6 +1,7 @@
 """Measures how fast a buffer brings frames to a second machine. The rule is that of internal/flow/pacing."""
 
 import time
+from collections import OrderedDict
 
 # In seconds: how long a frame may take to reach a second machine before it is late, and how long the sites may take
 # nothing before that is an outage. A buffer has at least as long to say what it has.
@@ -49,14 +50,18 @@ class Pace:
     """What has been measured of one buffer. Like a Route it has no lock, and a race only blurs one estimate."""
 
     def __init__(self) -> None:
-        self.open: dict[Trip, None] = {}  # oldest first
+        self.open: OrderedDict[Trip, None] = OrderedDict()  # oldest first
         self.offered = 0  # bytes, in all
         self.last: Trip | None = None  # the newest that has been completed
         self.uploads: set[Trip] = set()  # the open ones that have not been acknowledged
         self.per_byte = 0.0  # the seconds that each byte of its last upload took
 
     def _oldest(self) -> Trip | None:
-        return next(iter(list(self.open)), None)
+        while True:
+            try:
+                return next(iter(self.open), None)
+            except RuntimeError:  # another thread has changed it between those two calls
+                continue
 
     def load_with(self, size: int) -> int:
         """The bytes that the buffer must move to finish a new frame. An empty frame counts as one byte."""

@@ -47,6 +47,13 @@ class Route:
         order = self._ranked(buffers, shunned, size, queued)
         return Plan(buffers[0], order, len(buffers) > 1 or (not self._heard and bool(self._others)))
 
+    def first(self, size: int, queued: float) -> str | None:
+        """The buffer with which a plan would begin, or None if it is time for a frame to try one that has failed."""
+        failed, now = self._failed.copy(), time.monotonic()
+        if any(now - at >= COME_BACK_AFTER for at in failed.values()):
+            return None
+        return self._ranked(self.buffers, failed, size, queued)[0]
+
     def _ranked(self, buffers: list[str], shunned: Mapping[str, float], size: int, queued: float) -> list[str]:
         """Those that keep up in the map's order, then the late ones by how soon they would finish a frame, and last those that failed.
 

@@ -3,15 +3,16 @@
 import logging
 import operator
 import os
-import queue
 import threading
 import time
-from collections import OrderedDict
-from collections.abc import Callable
+from collections import OrderedDict, deque
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 
+from .batch import BATCH_BYTES, BATCH_FRAMES, MAX_ATTRIBUTES, SMALL_FRAME, offer_batch
 from .connection import Backoff, Connection
-from .delivery import Delivery, Receipt
+from .delivery import Delivery, Receipt, decode_attributes, encode_attributes
 from .ending import Ending, reprieve
 from .errors import Error, QueueFullError, UnreachableError, Unsent, UnsentError
 from .kept import SHORT_PAUSE, Kept
@@ -22,9 +23,22 @@ _log = logging.getLogger("butterfly")
 _CLOSED = "the sender is closed"
 
 CONNECTIONS = 4
-# A small frame spends its time waiting for a sync, which many can share. So this many may be on their way, within this many bytes,
-# while frames are queuing and each is acknowledged within this many seconds. At a slow buffer they would all be stuck.
-SMALL_FRAMES, SMALL_BYTES, QUICK_UPLOAD = 16, 1 << 20, 0.15
+# Small frames go in batches only to a buffer that has just acknowledged an upload within this many seconds.
+# At a slow one they would all be stuck.
+QUICK_UPLOAD = 0.15
+
+
+@dataclass(slots=True)
+class _Queued:
+    turn: int
+    since: float
+    run: int
+    frame: int
+    data: bytes
+    attributes: bytes
+    alone: bool  # it may not go in a batch
+    settled: bool = False  # a buffer has it, or it has been handed back
+    only_copy: tuple[Delivery, Receipt] | None = None  # unless a second machine has it
 
 
 class _Persistence(Backoff):
@@ -52,10 +66,11 @@ class Sender:
         if memory <= 0 or connections <= 0 or wait < 0:
             raise ValueError("a sender needs some memory, at least one connection, and a wait that is not negative")
         self._connection, self._stream, self._memory, self._wait, self._on_unsent = connection, stream, memory, wait, on_unsent
-        self._queue: queue.SimpleQueue[tuple[int, float, tuple[int, int, bytes]] | None] = queue.SimpleQueue()  # None ends a worker
         self._closed = threading.Event()
         self._calling = threading.Lock()  # held during on_unsent
-        self._changed = threading.Condition()  # guards the rest
+        lock = threading.RLock()  # guards the rest
+        self._changed, self._queued = threading.Condition(lock), threading.Condition(lock)
+        self._queue: deque[_Queued] = deque()
         self._owed: OrderedDict[int, None] = OrderedDict()  # the turns of the frames that are in the queue or on their way
         self._turns = self._owed_bytes = 0
         self._unsent: list[Unsent] = []
@@ -63,13 +78,12 @@ class Sender:
         self._statements: list[Statement] = []  # that no flush has waited for
         self._patience = float("inf")  # until it is closed, or its process is terminated
         self._kept = Kept(self._changed, connection, stream, self._hand_back, is_heard=on_unsent is not None)
-        self._connections, self._small_frames = connections, 0  # see SMALL_FRAMES
-        self._under_way = self._bytes_under_way = 0
+        self._connections, self._under_way = connections, 0  # requests
+        self._quick: str | None = None  # see QUICK_UPLOAD
         self._taking = threading.Lock()  # held by the worker whose turn it is to take a frame from the queue
         # Half of them stand in for those that are uploading to a slow buffer.
-        self._workers = [threading.Thread(target=self._work, daemon=True) for _ in range(2 * connections)]
-        for thread in (*self._workers, threading.Thread(target=self._watch, daemon=True)):
-            thread.start()
+        for target in [self._work] * (2 * connections) + [self._watch]:
+            threading.Thread(target=target, daemon=True).start()
         self._process = os.getpid()
         self._ending = Ending(self._finish)
 
@@ -88,16 +102,25 @@ class Sender:
         finally:
             self.close()
 
-    def send(self, run: int, frame: int, data: bytes | bytearray | memoryview, *, block: bool = False) -> None:
+    def send(
+        self,
+        run: int,
+        frame: int,
+        data: bytes | bytearray | memoryview,
+        *,
+        attributes: Mapping[str, str] | None = None,
+        block: bool = False,
+    ) -> None:
         """Queues a frame, and returns at once. Anything but `bytes` is copied first, so its memory may be used again.
 
         If the frames that are not yet on two machines fill the sender's memory, it raises QueueFullError, or with `block` waits.
+        `attributes` are part of the frame: at most 1 KiB as JSON, of which `name` and `time` (RFC 3339) have a meaning.
         """
         if os.getpid() != self._process:
             raise Error("a forked process must make a sender of its own")
         run, frame = operator.index(run), operator.index(frame)
         data = as_bytes(data)
-        size = len(data)
+        size, encoded = len(data), encode_attributes(attributes)
         with self._changed:
             while not self._closed.is_set() and not self._make_room(size, block):
                 if not block or not (self._owed or self._kept.bytes):
@@ -112,7 +135,10 @@ class Sender:
             self._turns += 1
             self._owed[self._turns] = None
             self._owed_bytes += size
-            self._queue.put((self._turns, time.monotonic(), (run, frame, data)))
+            alone = size > SMALL_FRAME or len(encoded) > MAX_ATTRIBUTES or self._connections < CONNECTIONS
+            self._queue.append(_Queued(self._turns, time.monotonic(), run, frame, data, encoded, alone))
+            if len(self._queue) == 1:
+                self._queued.notify()
 
     def state_extent(self, run: int, *, start: int | None = None, stop: int | None = None) -> None:
         """Says that the stream's first frame in a run is `start`, that its last is `stop` - 1, or both. Each can be said once.
@@ -177,8 +203,6 @@ class Sender:
     def close(self) -> None:
         """Stops, and hands back the frames that no buffer has, as `flush` does. Call that first."""
         self._stop()
-        for _ in self._workers:
-            self._queue.put(None)
         try:
             self.flush()
         finally:
@@ -186,67 +210,101 @@ class Sender:
 
     def _stop(self) -> None:
         with self._changed:
-            self._patience = 0
+            self._patience, self._quick = 0, None
             self._closed.set()
+            self._queued.notify()
             self._changed.notify_all()
         self._kept.abandon(Error(_CLOSED))
 
-    def _next(self) -> tuple[int, float, tuple[int, int, bytes]] | None:
-        """Gives the oldest frame once a connection is free."""
-        with self._taking:
-            if (item := self._queue.get()) is not None:
-                size = len(item[2][2])
-                with self._changed:
-                    while not self._has_free_connection(size):
-                        self._changed.wait(SHORT_PAUSE)
-                    self._under_way += 1
-                    self._bytes_under_way += size
-            return item
+    def _next(self) -> tuple[list[_Queued], str]:
+        """Gives the oldest frame once a connection is free, with those that may go with it and their buffer, or none once all is over."""
+        with self._taking, self._changed:
+            self._queued.wait_for(lambda: self._queue or self._closed.is_set())
+            if not self._queue:
+                return [], ""
+            while not self._has_free_connection():
+                self._queued.wait(SHORT_PAUSE)
+            self._under_way += 1
+            frames = [first := self._queue.popleft()]
+            room = BATCH_BYTES - len(first.data)
+            if first.alone or not self._queue or not self._quick:
+                return frames, ""
+            in_turn = self._connection.route(self._stream).first(len(first.data), time.monotonic() - first.since)
+            while in_turn == self._quick and self._queue and len(frames) < BATCH_FRAMES:
+                room -= len((following := self._queue[0]).data)
+                if room < 0 or following.alone or following.run != first.run:
+                    break
+                frames.append(self._queue.popleft())
+            return frames, self._quick
 
-    def _has_free_connection(self, size: int) -> bool:
+    def _has_free_connection(self) -> bool:
         """Uploads to a slow buffer do not count, or it would hold up the stream."""
-        return (
-            self._under_way < self._connections
-            or (self._under_way < self._small_frames and self._bytes_under_way + size <= SMALL_BYTES)
-            or self._under_way < self._connections + self._connection.route(self._stream).slow_uploads()
-        )
+        beyond = self._under_way - self._connections
+        return beyond < 0 or beyond < self._connection.route(self._stream).slow_uploads()
 
     def _work(self) -> None:
-        for turn, since, queued in iter(self._next, None):
-            only_copy, began = None, time.monotonic()
-            try:
-                only_copy = self._deliver(*queued, since)
-            except Exception as error:
-                self._hand_back(Unsent(*queued, error))
-                if isinstance(error, UnreachableError):  # the patience is over, and so it is for the rest of the queue
-                    self._stop()
+        while True:
+            frames, buffer = self._next()
+            if not frames:
+                return
+            began = time.monotonic()
+            taker = self._deliver_together(frames, buffer) if len(frames) > 1 else self._deliver(frames[0])
             with self._changed:
-                if only_copy:
-                    self._kept.add(*only_copy)
-                if self._closed.is_set():
-                    self._kept.stop_timing()
-                self._note_upload(len(queued[2]), time.monotonic() - began)
-                del self._owed[turn]
-                self._under_way -= 1
-                self._bytes_under_way -= len(queued[2])
-                self._owed_bytes -= len(queued[2])
-                self._changed.notify_all()
+                self._quick = taker if time.monotonic() - began < QUICK_UPLOAD and not self._closed.is_set() else None
+                self._finish_request(frames)
+            del frames  # or an idle thread would keep their bytes
 
-    def _note_upload(self, size: int, took: float) -> None:
-        may_widen = took < QUICK_UPLOAD and len(self._owed) > self._connections >= CONNECTIONS and not self._closed.is_set()
-        self._small_frames = SMALL_FRAMES if may_widen else 0
-        if len(self._workers) < self._small_frames and size * len(self._workers) < SMALL_BYTES:
-            with suppress(RuntimeError):  # no thread can start in an exit handler, and the others will do
-                (worker := threading.Thread(target=self._work, daemon=True)).start()
-                self._workers.append(worker)
-
-    def _deliver(self, run: int, frame: int, data: bytes, since: float) -> tuple[Delivery, Receipt] | None:
-        """Gives the frame and its buffer, unless a second machine has it already."""
+    def _finish_request(self, frames: Sequence[_Queued]) -> None:
+        self._queue.extendleft(queued for queued in reversed(frames) if not queued.settled)
+        for queued in frames:
+            if queued.only_copy:
+                self._kept.add(*queued.only_copy)
+            if queued.settled:
+                del self._owed[queued.turn]
+                self._owed_bytes -= len(queued.data)
         if self._closed.is_set():
-            raise Error(_CLOSED)
-        delivery = Delivery(self._connection, run, self._stream, frame, data, self._wait, "&until=copied&async=true")
-        receipt = delivery.deliver(_Persistence(lambda: self._patience, frame), time.monotonic() - since)
-        return None if receipt.copied else (delivery, receipt)
+            self._kept.stop_timing()
+        self._under_way -= 1
+        if self._queue:
+            self._queued.notify()
+        self._changed.notify_all()
+
+    def _delivery(self, queued: _Queued) -> Delivery:
+        terms = "&until=copied&async=true"
+        return Delivery(self._connection, queued.run, self._stream, queued.frame, queued.data, queued.attributes, self._wait, terms)
+
+    def _deliver(self, queued: _Queued) -> str | None:
+        """Settles a frame, and names the buffer that has taken it."""
+        try:
+            if self._closed.is_set():
+                raise Error(_CLOSED)
+            delivery = self._delivery(queued)
+            receipt = delivery.deliver(_Persistence(lambda: self._patience, queued.frame), time.monotonic() - queued.since)
+        except Exception as error:
+            self._fail(queued, error)
+            if isinstance(error, UnreachableError):  # the patience is over, and so it is for the rest of the queue
+                self._stop()
+            return None
+        queued.settled, queued.only_copy = True, None if receipt.copied else (delivery, receipt)
+        return receipt.buffer
+
+    def _deliver_together(self, frames: Sequence[_Queued], buffer: str) -> str | None:
+        """Settles the frames that one request can, and names the buffer if it has answered."""
+        deliveries, outcomes = [self._delivery(queued) for queued in frames], []
+        with suppress(Exception):  # whatever it was, the next frame goes alone, and meets it again if it lasts
+            outcomes = offer_batch(self._connection, self._stream, buffer, deliveries)
+        for queued, delivery, outcome in zip(frames, deliveries, outcomes, strict=False):
+            if isinstance(outcome, Receipt):
+                queued.settled, queued.only_copy = True, None if outcome.copied else (delivery, outcome)
+            elif outcome:
+                self._fail(queued, outcome)
+            else:
+                queued.alone = True
+        return buffer if outcomes else None
+
+    def _fail(self, queued: _Queued, error: Exception) -> None:
+        self._hand_back(Unsent(queued.run, queued.frame, queued.data, error, decode_attributes(queued.attributes)))
+        queued.settled = True
 
     def _hand_back(self, unsent: Unsent) -> None:
         _log.error("run %d, frame %d of %s was not sent: %s", unsent.run, unsent.frame, self._stream, unsent.error)
