@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/base/sched"
 	"github.com/halcyon-daq/butterfly/internal/model/frame"
 	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
@@ -58,6 +59,7 @@ func (b *buffer) settleAll(r *http.Request, frames []batched, shared *progress) 
 	var all sync.WaitGroup
 	for i, f := range frames {
 		all.Go(func() {
+			sched.GrowStack()
 			put := f.asPut(r)
 			var err error
 			if answers[i], err = b.settleBatched(put, f.data, shared); err != nil {

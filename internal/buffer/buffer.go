@@ -42,21 +42,22 @@ const (
 	// After a step with more than fewActions, events gather for a rest. They then share writes and syncs.
 	fewActions, rest = 3, 5 * time.Millisecond
 	// Frames that are smaller than gatheredFrames go to a store together, about so many bytes in a write.
-	gatheredFrames = 32 * frame.KiB
+	gatheredFrames = 64 * frame.KiB
 )
 
 type buffer struct {
 	*node.Node
-	config   atomic.Pointer[cluster.Config] // the last that it has taken up
-	streams  atomic.Pointer[[]string]       // those that it takes, as its own or as a standby
-	storage  *storage.Host
-	metrics  *metrics
-	tasks    sync.WaitGroup
-	wake     chan struct{} // custody has heard something
-	saved    chan struct{} // unkept has grown
-	turns    turns
-	refusals sched.Turnstile
-	sending  sched.Gate
+	config     atomic.Pointer[cluster.Config] // the last that it has taken up
+	own, takes streamSet
+	streams    atomic.Pointer[[]string] // those that it takes, as its own or as a standby
+	storage    *storage.Host
+	metrics    *metrics
+	tasks      sync.WaitGroup
+	wake       chan struct{} // custody has heard something
+	saved      chan struct{} // unkept has grown
+	turns      turns
+	refusals   sched.Turnstile
+	sending    sched.Gate
 
 	// recalled is closed once a keeper has said what became of earlier frames, or has had its chance.
 	recalled chan struct{}
@@ -80,16 +81,17 @@ type buffer struct {
 	newcomers sync.Mutex // see asNewcomer
 	writing   sync.Map   // when each *upload got its room
 
-	mu       sync.Mutex
-	custody  *custody.Custody
-	orders   map[*cluster.Node]*orderConn
-	followed map[*cluster.Node]context.CancelFunc
-	relaying map[frame.Key]*relayed
-	takings  takings
-	parities map[*custody.Group][]madeParity
-	stoodIn  map[string]time.Time      // when it last took a frame of each stream as a standby
-	unkept   map[frame.Series]struct{} // have saved frames that the disk does not know of
-	taken    int64                     // bytes from the detector
+	mu        sync.Mutex
+	custody   *custody.Custody
+	orders    map[*cluster.Node]*orderConn
+	gathering []*orderConn // those that may have a batch
+	followed  map[*cluster.Node]context.CancelFunc
+	relaying  map[frame.Key]*relayed
+	takings   takings
+	parities  map[*custody.Group][]madeParity
+	stoodIn   map[string]time.Time      // when it last took a frame of each stream as a standby
+	unkept    map[frame.Series]struct{} // have saved frames that the disk does not know of
+	taken     int64                     // bytes from the detector
 
 	admission   admission
 	firstCopies firstCopies
@@ -208,16 +210,17 @@ func (b *buffer) tell(event func(*custody.Custody)) {
 func (b *buffer) drive(ctx context.Context) {
 	for pause := tick; clock.SleepUntil(ctx, b.wake, pause); {
 		b.mu.Lock()
-		actions := b.custody.Step(time.Now())
+		now := time.Now()
+		actions := b.custody.Step(now)
 		for _, order := range actions.Order {
-			b.send(ctx, order)
+			b.send(ctx, now, order)
 		}
 		b.cancel(actions.Cancel)
 		b.tendParities(actions)
 		if pause = tick; b.custody.Frames() == 0 {
 			pause = emptyTick
 		}
-		if len(actions.Release) > 0 {
+		if pause = b.dispatch(now, pause); len(actions.Release) > 0 {
 			b.offerRoom()
 			onDisk := b.endRelays(actions.Release)
 			b.tasks.Go(func() { b.release(ctx, onDisk) })
@@ -226,6 +229,7 @@ func (b *buffer) drive(ctx context.Context) {
 		b.announce(actions.Saved)
 		if len(actions.Order)+len(actions.Saved)+len(actions.Release) > fewActions {
 			time.Sleep(rest)
+			pause -= rest
 		}
 	}
 }

@@ -17,16 +17,23 @@ import (
 // An orderConn is one connection that carries orders to a store. It is guarded by buffer.mu.
 type orderConn struct {
 	*protocol.Exchange[protocol.Order, protocol.Receipt]
-	open    map[uint64]*custody.Order // those without a receipt, by number
-	ordered chan struct{}             // there are some
+	open    map[uint64]openOrder // those without a receipt, by number
+	ordered chan struct{}        // there are some
 	hangUp  context.CancelFunc
+
+	batch orderBatch
+}
+
+type openOrder struct {
+	*custody.Order
+	given time.Time
 }
 
 // A buffer is filling once one part in backlogShare of it, beyond its pins, is in use.
 const backlogShare = 8
 
 // send has a store take a copy. The caller holds mu.
-func (b *buffer) send(ctx context.Context, o *custody.Order) {
+func (b *buffer) send(ctx context.Context, now time.Time, o *custody.Order) {
 	req := protocol.TakeRequest{
 		Key: o.Copy.Key, Sum: o.Copy.Sum, Size: o.Copy.Size, Mark: o.Copy.Mark,
 		Incarnation: b.storage.IncarnationOf(o.Copy.Key), From: b.Self.Name, Rank: o.Rank, Insist: o.Insist,
@@ -41,15 +48,39 @@ func (b *buffer) send(ctx context.Context, o *custody.Order) {
 		req.Closed = o.Copy.Closed
 	}
 	conn := b.connect(ctx, o.To)
-	conn.open[o.Number] = o
-	conn.Send(protocol.Order{Number: o.Number, Take: &req})
-	clock.Wake(conn.ordered)
+	conn.open[o.Number] = openOrder{o, now}
+	if len(conn.batch.orders) == 0 {
+		b.gathering = append(b.gathering, conn)
+	}
+	conn.batch.add(protocol.Order{Number: o.Number, Take: &req})
+}
+
+// dispatch sends the batches that are due, and says how soon the next will be, up to a limit. The caller holds mu.
+func (b *buffer) dispatch(now time.Time, limit time.Duration) time.Duration {
+	b.gathering = slices.DeleteFunc(b.gathering, func(conn *orderConn) bool {
+		wait := conn.batch.due.Sub(now)
+		if wait > 0 && len(conn.batch.orders) > 0 {
+			limit = min(limit, wait)
+			return false
+		}
+		conn.flush(now)
+		return true
+	})
+	return limit
+}
+
+func (conn *orderConn) flush(now time.Time) {
+	if orders := conn.batch.take(now); len(orders) > 0 {
+		conn.Send(orders...)
+		clock.Wake(conn.ordered)
+	}
 }
 
 // cancel calls orders off. The caller holds mu.
 func (b *buffer) cancel(orders []*custody.Order) {
 	for _, o := range orders {
 		if conn := b.orders[o.To]; conn != nil {
+			conn.flush(time.Now()) // the order may be among those
 			conn.Send(protocol.Order{Number: o.Number, Needless: o.Needless()})
 		}
 	}
@@ -61,7 +92,7 @@ func (b *buffer) connect(ctx context.Context, store *cluster.Node) *orderConn {
 		return conn
 	}
 	conn := &orderConn{
-		Exchange: protocol.NewOrders(), open: map[uint64]*custody.Order{}, ordered: make(chan struct{}, 1),
+		Exchange: protocol.NewOrders(), open: map[uint64]openOrder{}, ordered: make(chan struct{}, 1),
 	}
 	ctx, conn.hangUp = context.WithCancel(ctx)
 	b.orders[store] = conn
@@ -73,7 +104,7 @@ func (b *buffer) connect(ctx context.Context, store *cluster.Node) *orderConn {
 		b.tell(func(c *custody.Custody) {
 			delete(b.orders, store)
 			for _, number := range slices.Sorted(maps.Keys(conn.open)) {
-				c.Broke(time.Now(), conn.open[number])
+				c.Broke(time.Now(), conn.open[number].Order)
 			}
 		})
 	})
@@ -103,12 +134,14 @@ func (b *buffer) takeReceipt(store *cluster.Node, conn *orderConn, receipt proto
 		store,
 		custody.Load{Busy: receipt.Busy, Full: receipt.Full, Outpaced: receipt.Outpaced},
 	)
-	switch o := conn.open[receipt.Number]; {
+	open := conn.open[receipt.Number]
+	switch o := open.Order; {
 	case o == nil:
 	case receipt.Status == http.StatusOK:
 		c.Taken(now, o, receipt.Boot)
 		b.firstCopies.taken(o.Copy)
 		b.outage.taken()
+		conn.batch.trip = now.Sub(open.given)
 	case receipt.Status == http.StatusBadGateway:
 		c.Broke(now, o)
 	default:

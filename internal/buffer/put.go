@@ -131,7 +131,7 @@ func (b *buffer) checkStream(stream string) error {
 	if origin.Serial == 0 {
 		origin.Takes = *b.streams.Load()
 	}
-	if !slices.Contains(origin.Takes, stream) {
+	if !b.takes.has(origin.Takes, stream) {
 		return wire.Errorf(http.StatusNotFound, "%s does not take stream %s", b.Self.Name, stream)
 	}
 	if doubt != nil {

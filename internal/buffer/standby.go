@@ -3,13 +3,40 @@ package buffer
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/model/frame"
 	"github.com/halcyon-daq/butterfly/internal/model/timing"
 )
 
-func (b *buffer) owns(stream string) bool { return slices.Contains(b.Self.Now().Streams, stream) }
+func (b *buffer) owns(stream string) bool { return b.own.has(b.Self.Now().Streams, stream) }
+
+// A streamSet spares each frame a search through a list of hundreds of streams, which seldom changes.
+type streamSet struct {
+	last atomic.Pointer[indexedStreams]
+}
+
+type indexedStreams struct {
+	list []string
+	has  map[string]bool
+}
+
+// has is slices.Contains, for a list that is replaced and never changed.
+func (s *streamSet) has(list []string, stream string) bool {
+	if len(list) == 0 {
+		return false
+	}
+	index := s.last.Load()
+	if index == nil || len(index.list) != len(list) || &index.list[0] != &list[0] {
+		index = &indexedStreams{list, make(map[string]bool, len(list))}
+		for _, name := range list {
+			index.has[name] = true
+		}
+		s.last.Store(index)
+	}
+	return index.has[stream]
+}
 
 // standIn notes that a frame is being taken, and returns ByStandby unless its stream is the buffer's own.
 // The caller holds mu.

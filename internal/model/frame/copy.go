@@ -47,7 +47,7 @@ func NewHasher() Hasher {
 // comes from a worker, which may have been stolen. So an output's is the first half of its SHA-256:
 // nobody can make other bytes that pass for it. Frames and packs need only be safe from accidents.
 func (k Key) Hasher() Hasher {
-	if k.Series().Raw() || k.Stream == PackStream || k.Series().Parity() {
+	if k.trusted() {
 		return NewHasher()
 	}
 	h := sha256.New()
@@ -56,9 +56,15 @@ func (k Key) Hasher() Hasher {
 
 // SumOf is the checksum of a copy with this key and these bytes.
 func (k Key) SumOf(data []byte) Sum {
-	h := k.Hasher()
-	_, _ = h.Write(data) // never fails
-	return h.Sum()
+	if k.trusted() {
+		return SumOf(data)
+	}
+	sum := sha256.Sum256(data)
+	return Sum(sum[:])
+}
+
+func (k Key) trusted() bool {
+	return k.Series().Raw() || k.Stream == PackStream || k.Series().Parity()
 }
 
 // A Mark says why a machine has a copy, and so when it may drop it.

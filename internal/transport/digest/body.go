@@ -72,7 +72,9 @@ func (b *Body) start(algorithm string) {
 // Own has the body compute Butterfly's checksum whether or not its sender gave one, so that nobody else need.
 // Call it before the first Read. It returns the checksum of all that has been read so far.
 func (b *Body) Own() func() frame.Sum {
-	b.start(own)
+	if _, running := b.running[own]; !running {
+		b.start(own)
+	}
 	return func() frame.Sum {
 		b.mu.Lock()
 		defer b.mu.Unlock()
