@@ -17,6 +17,8 @@ const (
 	// second, up to maxOrders. Further copies wait in the buffer, and so get their store only when their turn is near.
 	// Spare copies mostly go to their homes in any case, and have only maxOrders.
 	ordersForAStream, maxOrders = 4, 512
+	// Small live copies take a trip's time however many go at once, so maxOrders would bound their rate.
+	smallCopy, maxSmallOrders = 64 * frame.KiB, 4 * maxOrders
 
 	// distrustAfter is how many extra copies may fail before their source is doubted.
 	distrustAfter = 3
@@ -105,6 +107,7 @@ func (o *Order) Needless() bool { return o.moved || o.kind == extraCopy }
 type lane struct {
 	waiting line
 	ordered int
+	bytes   int64 // of those
 	// finished counts the orders that were carried out, as of finishedAt. Each fades in about a second.
 	finished   float64
 	finishedAt time.Time
@@ -127,12 +130,14 @@ func (l *lane) lag(now time.Time) time.Duration {
 func (c *Custody) full(now time.Time, r *route, why kind) bool {
 	l := &r.lanes[why]
 	// When a site comes back, the first of its stores to answer must not be given all of these.
-	each := ordersForAStream
+	each, most := ordersForAStream, maxOrders
 	if why == liveCopy {
-		each = c.liveOrders(now)
+		if each = c.liveOrders(now); l.bytes < int64(l.ordered)*smallCopy {
+			most = maxSmallOrders
+		}
 	}
 	enough := max(each*max(len(c.streams), 2)*r.answering/r.tried, 1) + int(l.lately(now))
-	return l.ordered >= maxOrders || why != spareCopy && l.ordered >= enough
+	return l.ordered >= most || why != spareCopy && l.ordered >= enough
 }
 
 func (c *Custody) laneOf(o *Order) *lane { return &c.routes[o.slot.site].lanes[o.kind] }
@@ -245,6 +250,7 @@ func (c *Custody) issue(now time.Time, o *Order, actions *Actions) {
 	c.ordered++
 	o.Number, o.Scarce = c.ordered, o.From == nil && c.sharesLinks(now)
 	l := c.laneOf(o)
+	l.bytes += o.Copy.Size
 	if l.ordered++; l.ordered == 1 {
 		l.front = now
 	}
@@ -272,13 +278,17 @@ func (c *Custody) end(o *Order) bool {
 		return false
 	}
 	o.slot.order = nil
-	c.laneOf(o).ordered--
+	l := c.laneOf(o)
+	l.ordered, l.bytes = l.ordered-1, l.bytes-o.Copy.Size
 	if o.giver != nil {
 		o.giver.giving -= o.Copy.Size
 	}
 	c.stores[o.To].ordered[o.kind] -= o.Copy.Size
 	for _, s := range c.timedBy(o) {
-		s.open = slices.DeleteFunc(s.open, func(other *Order) bool { return other == o })
+		if i := slices.Index(s.open, o); i >= 0 { // it is among the oldest, so those move up
+			copy(s.open[1:], s.open[:i])
+			s.open[0], s.open = nil, s.open[1:]
+		}
 	}
 	return true
 }
