@@ -48,7 +48,7 @@ func (s *store) scrub(ctx context.Context, v *disk.Volume) {
 
 // scrubRound rereads, from a key on, the copies that are there when it begins.
 func (s *store) scrubRound(ctx context.Context, v *disk.Volume, place frame.Key) error {
-	holdings := v.Holdings()
+	holdings, survey := v.Holdings(), v.NewSurvey()
 	var total, done int64
 	for _, h := range holdings {
 		total += h.Bytes
@@ -79,20 +79,40 @@ func (s *store) scrubRound(ctx context.Context, v *disk.Volume, place frame.Key)
 			left = left.Minus(frame.Span(0, place.N))
 		}
 		for ; !left.Empty(); left = left.Minus(left.Lowest(scrubPage)) {
-			copies, err := v.Select(series, left.Lowest(scrubPage))
+			copies, err := survey.Select(series, left.Lowest(scrubPage))
 			if err = cmp.Or(err, v.Problem()); err != nil {
 				return err
 			}
 			for _, c := range copies {
-				if err := pace(c.Key); err != nil {
+				if !survey.HasRead(c) {
+					err = pace(c.Key)
+				}
+				if err = cmp.Or(err, ctx.Err()); err != nil {
 					return err
 				}
-				s.scrubCopy(v, c)
-				done += c.Size
+				done += s.scrubNear(v, survey, c)
 			}
 		}
 	}
 	return pace(frame.Key{})
+}
+
+// scrubNear is scrubCopy, unless the copy is read with its neighbours. It returns the size of all that it has read.
+func (s *store) scrubNear(v *disk.Volume, survey *disk.Survey, c disk.Located) (read int64) {
+	if c.Packed() && !survey.HasRead(c) {
+		_ = s.inSpareTime(s.life, v, func() error { read = survey.Read(c); return nil })
+		flow := s.gate.begin(s.life, link.Background)
+		for left := int(read); left > 0; {
+			left -= flow.step(left)
+		}
+		flow.end()
+	}
+	// The survey's word may be days old, which is not enough to delete a twin on.
+	if survey.Vouches(c) && !s.storage.Disk.HasElsewhere(v, c.Key) {
+		return read
+	}
+	s.scrubCopy(v, c.Copy)
+	return read + c.Size
 }
 
 // scrubCopy rereads a copy. If it is sound, the store needs no second one on another

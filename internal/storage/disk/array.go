@@ -129,6 +129,11 @@ func (a *Array) VolumeOf(key frame.Key) *Volume {
 	return nil
 }
 
+// HasElsewhere reports whether another disk has a key.
+func (a *Array) HasElsewhere(than *Volume, key frame.Key) bool {
+	return slices.ContainsFunc(a.volumes, func(v *Volume) bool { return v != than && v.has(key) })
+}
+
 // Read opens a copy, on the first disk that can give it.
 func (a *Array) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
 	return a.read(key, func(v *Volume) (*Reader, error) { return v.Read(key, sum) })

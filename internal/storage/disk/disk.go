@@ -134,20 +134,26 @@ type Disk struct {
 }
 
 // Select lists the copies of some frames of a series, in order.
-func (d *Disk) Select(s frame.Series, frames frame.Set) ([]frame.Copy, error) {
-	var copies []frame.Copy
+func (d *Disk) Select(s frame.Series, frames frame.Set) (copies []frame.Copy, _ error) {
+	if err := d.eachEntry(s, frames, func(e entry) { copies = append(copies, e.copy(s)) }); err != nil {
+		return nil, err
+	}
+	return copies, nil
+}
+
+func (d *Disk) eachEntry(s frame.Series, frames frame.Set, see func(entry)) error {
 	for _, id := range pagesOf(s, frames) {
 		entries, err := d.entries(id, frame.Range{From: frames[0].From, To: frames.End()})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, e := range entries {
 			if frames.Has(e.N) {
-				copies = append(copies, e.copy(s))
+				see(e)
 			}
 		}
 	}
-	return copies, nil
+	return nil
 }
 
 // Holdings is what the disk has of each series of which it has anything.
