@@ -7,8 +7,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
 )
 
-// A store pays once for the small frames that are ordered together. So such orders leave at most batchesInATrip times in
-// the time that one takes to be carried out, which adds an eighth to that on average. See journal/spans.md.
+// A store pays once for the small frames that are ordered together. So such orders leave at most batchesInATrip times
+// in the time that one takes to be carried out, which adds an eighth to that on average. See journal/spans.md.
 const batchesInATrip, longestGathering = 4, 25 * time.Millisecond
 
 // An orderBatch is the orders that have gathered for one store. A lone frame does not wait, nor does a large one.
