@@ -72,6 +72,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | **At size** | | |
 | [The fixed cost of a small frame](small-frames.md) | Small outputs have turns of their own, and writes are shared | At f8cda1f, 2,400 frames a second were too many for 32 cores |
 | [Spans](spans.md) | A store fetches the small frames that were ordered together as one copy, and a disk writes them in one round | A store's cost for each falls by about half |
+| [Outputs by the batch](outputs-by-the-batch.md) | A small output comes in its worker's report, and a keeper stores and commits many at once | Four calls for each result become a few for each batch |
 | [A keeper with a year of runs](keeper-at-scale.md) | Settled runs are reviewed one at a time; long spans of frames share a home | Their ranges take 63 MB of heap, down from 463 |
 | [A store serves new frames from memory](recent-copies.md) | It keeps up to 1.5 s of what it writes, and only while new copies are read | Bytes read for each one written: 0.93, then 0.47 |
 | [The failures at their true length](true-length.md) | No verdict on the testbed. On one machine the sag passed, and so did the outage at a tenth of its size. With 240 streams on five cores it was not repaid in time | Memory levels off; a sag leaves many short gaps |

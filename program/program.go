@@ -349,8 +349,11 @@ func frameFromEnvironment() (Frame, error) {
 	return f, nil
 }
 
+// smallFrame is the size up to which a frame and its line take one read.
+const smallFrame = 16 << 10
+
 func serveResident(in io.Reader, out io.Writer, process func(Frame) ([]byte, error), hasSetup bool) error {
-	frames := bufio.NewReader(in)
+	frames, answers := bufio.NewReaderSize(in, smallFrame), bufio.NewWriter(out)
 	for {
 		f, err := readFrame(frames)
 		if errors.Is(err, io.EOF) {
@@ -364,10 +367,11 @@ func serveResident(in io.Reader, out io.Writer, process func(Frame) ([]byte, err
 		if err != nil {
 			answer.Size, answer.Error, output = nil, err.Error(), nil
 		}
-		if err := json.NewEncoder(out).Encode(answer); err != nil {
+		if err := json.NewEncoder(answers).Encode(answer); err != nil {
 			return err
 		}
-		if _, err := out.Write(output); err != nil {
+		_, _ = answers.Write(output) // Flush gives its error
+		if err := answers.Flush(); err != nil {
 			return err
 		}
 	}

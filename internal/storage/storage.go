@@ -146,6 +146,7 @@ func (h *Host) ReadRecords() {
 func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 	h.node.Gossip.JudgeDisksBy(h.isMember)
 	h.notices.serve(s)
+	protocol.ClosingTimes.Serve(s, h.closingTimes)
 	protocol.Note.Serve(s, func(_ context.Context, _ wire.Peer, records inventory.Records) (protocol.Done, error) {
 		if h.Told != nil {
 			h.Remember(inventory.Records{Series: records.Series})

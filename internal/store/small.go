@@ -1,45 +1,73 @@
 package store
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/flow/link"
 	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/storage"
+	"github.com/halcyon-daq/butterfly/internal/storage/disk"
 	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
 	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
-// readSmall gives a keeper an output to bring to the other site.
-func (s *store) readSmall(ctx context.Context, _ wire.Peer, wanted frame.Copy) (small protocol.Small, _ error) {
-	if err := wanted.Key.Check(); err != nil {
-		return small, wire.Errorf(http.StatusBadRequest, "%w", err)
+// deposit keeps outputs that a keeper has brought, with one write and one pair of syncs on each disk.
+func (s *store) deposit(_ context.Context, from wire.Peer, req protocol.DepositRequest) (protocol.Deposited, error) {
+	far := from.Location != s.Self.Location
+	if s.Self.Now().Draining || far && s.storage.Disk.Lag() > disk.SlowAt {
+		return protocol.Deposited{}, wire.Errorf(
+			http.StatusServiceUnavailable, "%s is draining, or its disks are slow", s.Self.Name)
 	}
-	source, err := s.read(ctx, link.RankOfOutputs(s.Config.Now(), wanted.Key.Series()), wanted.Key, wanted.Sum)
-	if err != nil {
-		return small, err
+	refused := map[int]string{}
+	var sound []disk.Small
+	var places []int
+	var size int64
+	for i, o := range req.Outputs {
+		if o.Copy.Key.SumOf(o.Bytes) != o.Copy.Sum {
+			refused[i] = o.Copy.Key.String() + " arrived with another checksum"
+			continue
+		}
+		sound, places = append(sound, disk.Small{Copy: o.Copy, Bytes: o.Bytes}), append(places, i)
+		size += int64(len(o.Bytes))
 	}
-	defer source.Close()
-	if small.Copy = source.Copy(); small.Copy.Size > protocol.MaxSmall {
-		return small, wire.Errorf(http.StatusRequestEntityTooLarge, "%s is not small", wanted.Key)
+	class, key := req.Rank.Class(), req.Outputs[0].Copy.Key
+	reserve := s.Config.Now().Reserve(key.Series())
+	if err := cmp.Or(s.checkOwnersShare(req.OwnersPart, size), s.admitOutputs(key, reserve, size)); err != nil {
+		return protocol.Deposited{}, err
 	}
-	small.Bytes = make([]byte, small.Copy.Size)
-	_, err = io.ReadFull(source, small.Bytes)
-	return small, err
+	if s.gate.moved(class, size); far {
+		s.receiver.bypassed(req.Rank, size)
+	}
+	defer s.readScheduler.beginWork(class)()
+	s.writing.Add(1)
+	defer s.writing.Add(-1)
+	var telling sync.Mutex
+	fits := func(v *disk.Volume) bool { return leaves(v, reserve, size) }
+	s.storage.Disk.PutSmallWhere(sound, fits, func(outcomes []disk.Outcome) {
+		telling.Lock()
+		defer telling.Unlock()
+		for _, o := range outcomes {
+			if o.Err != nil {
+				refused[places[o.Index]] = storage.Explain(sound[o.Index].Copy.Key, o.Err).Error()
+			}
+		}
+	})
+	return protocol.Deposited{Refused: refused, Welcome: s.receiver.welcomes(class)}, nil
 }
 
-// takeBrought writes the rest of a copy from the bytes that came with its request. Its commit checks them.
-func (s *store) takeBrought(req protocol.TakeRequest, p *partial) error {
-	brought := req.Brought
-	s.receiver.bypassed(req.Rank, brought.Copy.Size)
-	s.gate.moved(req.Rank.Class(), brought.Copy.Size)
-	if s.create(p, brought.Copy) == nil {
-		_, p.diskErr = p.writer.ReadFrom(bytes.NewReader(brought.Bytes[min(p.size(), brought.Copy.Size):]))
+// admitOutputs counts so many bytes against the share of a key's pass, unless there is no room for them.
+func (s *store) admitOutputs(key frame.Key, reserve float64, size int64) error {
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
+	err := cmp.Or(s.checkReserve(key, reserve, size), s.checkShare(frame.Pending, key, size))
+	if err == nil && s.room.byPass != nil {
+		s.room.count(key.Pass, reserve, size)
 	}
-	return p.diskErr
+	return err
 }
 
 // bypassed counts bytes that have crossed the link without waiting in the queue.

@@ -114,7 +114,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.ServePutOutput(n.Server, s.putOutput)
 	protocol.Take.Serve(n.Server, s.take)
 	protocol.ServeOrders(ctx, n.Server, s.serveOrders)
-	protocol.ReadSmall.Serve(n.Server, s.readSmall)
+	protocol.Deposit.Serve(n.Server, s.deposit)
 	protocol.Stat.Serve(n.Server, s.stat)
 	protocol.Arrivals.Serve(n.Server, s.arrivals.of)
 	protocol.List.Serve(n.Server, s.list)

@@ -203,8 +203,6 @@ func (s *store) fetch(ctx context.Context, t *turn, from *cluster.Node, req prot
 		defer p.placed()
 	}
 	switch {
-	case req.Brought != nil:
-		err = s.takeBrought(req, p)
 	case from.Location == s.Self.Location:
 		err = s.fetchNearby(ctx, t, from, req, p)
 	default:

@@ -93,6 +93,10 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 func (w *worker) keep(ctx context.Context, l *lease, job protocol.Job, object []byte, report *work.Report) error {
 	key := job.Lease.Key
 	described := frame.Copy{Key: key, Sum: key.SumOf(object), Size: int64(len(object)), Mark: frame.Pending}
+	if job.Carry && report.State == work.Finished && described.Size <= protocol.MaxSmall {
+		report.Output, report.Sum, report.Size = object, described.Sum, described.Size
+		return nil
+	}
 	return w.withPermit(ctx, l, func(use *permitUse) error {
 		store, err := w.store(ctx, use, described, object, job.Homes)
 		if err == nil {
@@ -250,7 +254,7 @@ func (w *worker) store(ctx context.Context, use *permitUse, described frame.Copy
 	stores = w.puts.Order(stores)
 	return protocol.Hedge(ctx, stores, patience, func(ctx context.Context, to *cluster.Node) (string, error) {
 		began := time.Now()
-		err := w.put(ctx, to, use, protocol.Small{Copy: described, Bytes: output})
+		err := protocol.PutOutput(ctx, w.node.Client, to, use.token, described, bytes.NewReader(output))
 		if w.puts.Note(to, began, described.Size, err == nil); err != nil {
 			if wire.Status(err) == http.StatusInsufficientStorage {
 				err = fmt.Errorf("%w: %w", errStoreFull, err)
@@ -261,12 +265,4 @@ func (w *worker) store(ctx context.Context, use *permitUse, described frame.Copy
 		w.metrics.bytes.WithLabelValues("stored").Add(float64(described.Size))
 		return to.Name, nil
 	})
-}
-
-// put sends a small output as a call only beside others, since a connection for calls is pinged for ever after.
-func (w *worker) put(ctx context.Context, to *cluster.Node, use *permitUse, output protocol.Small) error {
-	if output.Copy.Size <= protocol.MaxSmall && len(w.smallOutputs) > 1 {
-		return protocol.PutSmallOutput(ctx, w.node.Client, to, use.token, output)
-	}
-	return protocol.PutOutput(ctx, w.node.Client, to, use.token, output.Copy, bytes.NewReader(output.Bytes))
 }

@@ -25,6 +25,11 @@ const (
 	// Every poll carries all of a worker's leases, and each lease brings news, so their cost
 	// would grow as the square. A worker lets news gather for this long a lease, up to maxGather.
 	gatherEach, maxGather = 100 * time.Microsecond, 250 * time.Millisecond
+	// A worker keeps an output that it has carried to its keeper, for another keeper if that one dies. It reports it
+	// again after repeatOutputAfter, by when it is mostly committed, and the answer is to drop it.
+	repeatOutputAfter = timing.WorkerBeat / 2
+	// maxCarried bounds the bytes of outputs in one heartbeat.
+	maxCarried = 1 << 20
 )
 
 // A contact is the keeper that answered last, and what it said of itself.
@@ -58,20 +63,19 @@ func (w *worker) talk(ctx context.Context) error {
 		if keepers = w.keepers(); !slices.Contains(keepers, next) { // it was removed, and may still answer
 			next = keepers[rand.N(len(keepers))]
 		}
-		began := time.Now()
 		if err := w.poll(ctx, next); err != nil {
 			next, untried = w.failOver(ctx, next, err, untried, w.keepers())
 			continue
 		}
 		if old := last; old != nil && old != next {
 			w.node.Log.Info("moved to another keeper", "from", old.Name, "to", next.Name)
-			beat := w.heartbeat()
+			beat := w.heartbeat(nil)
 			beat.Slots, beat.Moved = 0, true
 			// If it does not hear this, it expires the worker, and at worst repeats some work.
 			background.Go(func() { _ = w.tell(ctx, old, beat) })
 		}
 		last, untried = next, nil
-		clock.Pace(ctx, began, w.gatherFor())
+		clock.Pace(ctx, time.Now(), w.gatherFor())
 		select {
 		case next = <-better:
 		default:
@@ -84,7 +88,13 @@ func (w *worker) talk(ctx context.Context) error {
 func (w *worker) gatherFor() time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return min(gatherEach*time.Duration(len(w.leases)), maxGather)
+	unheard := time.Duration(0)
+	for _, l := range w.leases {
+		if l.heard.IsZero() {
+			unheard++
+		}
+	}
+	return min(gatherEach*unheard, maxGather)
 }
 
 // failOver picks the keeper to try next: the others in a random order, so that
@@ -123,7 +133,7 @@ func (w *worker) poll(ctx context.Context, keeper *cluster.Node) error {
 		return err
 	}
 	w.keeper.Store(&contact{keeper, answer.Weight})
-	w.obey(ctx, answer)
+	w.obey(ctx, keeper, answer)
 	return nil
 }
 
@@ -144,7 +154,11 @@ func (w *worker) exchange(ctx context.Context, keeper *cluster.Node, wait bool) 
 			interrupted <- false
 		}
 	}()
-	req := protocol.PollRequest{Secret: w.secret, Wait: wait, Heartbeat: w.heartbeat()}
+	var atHand *cluster.Node
+	if known := w.keeper.Load(); known != nil && known.node == keeper {
+		atHand = keeper
+	}
+	req := protocol.PollRequest{Secret: w.secret, Wait: wait, Heartbeat: w.heartbeat(atHand)}
 	req.Renew = w.awaitingPermits(req.Heartbeat.Reports)
 	due := timing.KeeperMissed / 2
 	if wait {
@@ -160,6 +174,9 @@ func (w *worker) exchange(ctx context.Context, keeper *cluster.Node, wait bool) 
 	cancel()
 	if <-interrupted {
 		return protocol.PollAnswer{}, errNews // any orders will be given again
+	}
+	if err == nil {
+		w.noteHeard(keeper, req.Heartbeat)
 	}
 	return answer, err
 }
@@ -201,7 +218,7 @@ func (w *worker) tell(ctx context.Context, keeper *cluster.Node, beat work.Heart
 
 // leave hands the running leases back, and the finished outputs over.
 func (w *worker) leave(ctx context.Context, last *cluster.Node, keepers []*cluster.Node) {
-	beat := w.heartbeat()
+	beat := w.heartbeat(nil)
 	beat.Slots = 0
 	beat.Reports = slices.DeleteFunc(beat.Reports, func(r work.Report) bool { return r.State != work.Finished })
 	if last == nil || w.tell(ctx, last, beat) == nil || len(beat.Reports) == 0 {

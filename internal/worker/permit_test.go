@@ -30,7 +30,7 @@ func TestOnlyLongWorkAsksForANewPermit(t *testing.T) {
 		if asked := w.awaitingPermits([]work.Report{l.report}); len(asked) != 1 {
 			t.Fatalf("it asks for the permits of %q", asked)
 		}
-		w.obey(t.Context(), protocol.PollAnswer{Permits: map[string]permit.Token{"a": "second"}})
+		w.obey(t.Context(), nil, protocol.PollAnswer{Permits: map[string]permit.Token{"a": "second"}})
 		if token := <-used; token != "second" {
 			t.Fatalf("it used %q", token)
 		}

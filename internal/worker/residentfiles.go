@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"syscall"
 
 	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
@@ -41,6 +42,10 @@ func (r *resident) takeFiles(ctx context.Context, t *task, hasPool bool, room in
 	}
 	if outputDir(r.space.out()).hasFiles() {
 		return false, errFixedOutputDir
+	}
+	if syscall.Rmdir(t.OutputDir) == nil { // which shows in one call that it had no files
+		t.made = nil
+		return true, nil
 	}
 	if t.made, _, err = dir.read(ctx, r.isWritten, room); len(t.made) > 0 {
 		r.build.leavesFiles.Store(true)

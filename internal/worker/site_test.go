@@ -236,7 +236,21 @@ func (s *site) CopyOutput(_ context.Context, output frame.Copy, _ *cluster.Node)
 	return frame.Describe(output.Key, s.outputs[output.Sum]), nil
 }
 
-func (s *site) Closed(context.Context, frame.Key) int64 { return 1234 }
+func (s *site) Deposit(ctx context.Context, outputs []protocol.Small, safe func([]int)) {
+	for i, output := range outputs {
+		_, _ = s.PutOutput(ctx, output)
+		safe([]int{i})
+	}
+}
+
+func (s *site) PutOutput(_ context.Context, output protocol.Small) (*cluster.Node, error) {
+	s.locked(func() { s.outputs[output.Copy.Sum] = append([]byte{}, output.Bytes...) })
+	return nil, nil
+}
+
+func (s *site) Closed(_ context.Context, keys []frame.Key) []int64 {
+	return slices.Repeat([]int64{1234}, len(keys))
+}
 
 // A resultDB is one keeper's view of the site's ledger.
 type resultDB struct {
@@ -312,16 +326,18 @@ func (b resultDB) Unclaim(keys []frame.Key) {
 	b.changed()
 }
 
-func (b resultDB) Commit(_ context.Context, r results.Result) (won bool, _ error) {
+func (b resultDB) CommitAll(_ context.Context, all []results.Result) (won []bool, _ []error) {
 	defer b.changed()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if _, done := b.results[r.Key]; done {
-		return false, nil
+	for _, r := range all {
+		_, done := b.results[r.Key]
+		if won = append(won, !done); !done {
+			b.results[r.Key] = r
+			delete(b.claims, r.Key)
+		}
 	}
-	b.results[r.Key] = r
-	delete(b.claims, r.Key)
-	return true, nil
+	return won, make([]error, len(all))
 }
 
 // No pass of these tests has a rolling file.

@@ -23,6 +23,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/internal/base/clock"
+	"github.com/halcyon-daq/butterfly/internal/base/sched"
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/model/work"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
@@ -58,6 +60,10 @@ type lease struct {
 	arrival *arrival
 	given   time.Time
 	madeBy  *process // the one that made its output; nil in a simulation
+
+	// from is the keeper that gave it, and heard is when that one last answered a report with its output.
+	from  *cluster.Node
+	heard time.Time
 
 	failedWithFrameOnDisk bool // see whyFailed
 }
@@ -132,22 +138,50 @@ func (w *worker) ready() error {
 	return nil
 }
 
-// heartbeat says all that the worker holds.
-func (w *worker) heartbeat() work.Heartbeat {
+// heartbeat says all that the worker holds, but for the outputs that the keeper at hand has just heard, if there is
+// one.
+func (w *worker) heartbeat(atHand *cluster.Node) work.Heartbeat {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.seq++
 	beat := work.Heartbeat{Seq: w.seq, Slots: cap(w.slots), Map: w.programs.mapRead.Load()}
 	beat.Programs, beat.Machine = w.programs.offered(), w.node.Env.Machine
 	beat.Has, beat.Loading, beat.Loaded = w.programs.stock.has, w.loading, w.loaded
-	for _, l := range w.leases {
-		beat.Reports = append(beat.Reports, l.report)
-	}
+	beat.Reports = w.reports(atHand)
 	return beat
 }
 
+// reports are those of a heartbeat. An output for which it has no room waits for the next. The caller holds mu.
+func (w *worker) reports(atHand *cluster.Node) (reports []work.Report) {
+	now, room := time.Now(), maxCarried
+	for _, l := range w.leases {
+		report := l.report
+		if l.from == atHand && now.Sub(l.heard) < repeatOutputAfter {
+			continue
+		}
+		if room -= len(report.Output); room < 0 && report.Carries() {
+			report = work.Report{Lease: report.Lease, State: work.Running, Held: true}
+			w.announce()
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+// noteHeard is told of a heartbeat that a keeper has answered.
+func (w *worker) noteHeard(keeper *cluster.Node, beat work.Heartbeat) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := time.Now()
+	for _, r := range beat.Reports {
+		if l := w.leases[r.Attempt]; l != nil && r.Carries() && l.from == keeper {
+			l.heard = now
+		}
+	}
+}
+
 // obey carries out a keeper's answer.
-func (w *worker) obey(ctx context.Context, answer protocol.PollAnswer) {
+func (w *worker) obey(ctx context.Context, keeper *cluster.Node, answer protocol.PollAnswer) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, attempt := range answer.Drop {
@@ -170,7 +204,7 @@ func (w *worker) obey(ctx context.Context, answer protocol.PollAnswer) {
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		l := &lease{report: work.Report{Lease: job.Lease, State: work.Running}, cancel: cancel, given: now}
-		l.report.Cause = work.Transferring
+		l.report.Cause, l.from = work.Transferring, keeper
 		l.permit.receive(job.Permit)
 		l.arrival = w.join(&together, job)
 		w.leases[job.Lease.Attempt] = l
@@ -180,6 +214,7 @@ func (w *worker) obey(ctx context.Context, answer protocol.PollAnswer) {
 
 // occupySlot makes an attempt. It waits for its slots only while a dropped attempt's program is dying.
 func (w *worker) occupySlot(ctx context.Context, l *lease, job protocol.Job) {
+	sched.GrowStack()
 	var report work.Report
 	taken := w.takeSlots(ctx, min(max(w.node.Config.Now().Programs[job.Program].Slots, 1), cap(w.slots)))
 	if ctx.Err() == nil {

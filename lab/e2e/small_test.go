@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"io"
 	"log/slog"
 	"net/http"
 
@@ -11,33 +12,33 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
 )
 
-// checkSmallOutputs checks that an output's bytes meet the same checks inside messages. The rogue has stored it.
+// checkSmallOutputs checks that outputs meet a store's checks inside a deposit too, and that each fails alone.
 func checkSmallOutputs(u user, r *rogue, job protocol.Job, output []byte) {
-	t, key := u.t, job.Lease.Key
-	store, far := u.Config.Node("ridgeway-store-0"), u.Config.Node("corbel-store-0")
-	put := func(c frame.Copy, data []byte) error {
-		return protocol.PutSmallOutput(t.Context(), r.Client, store, job.Permit, protocol.Small{Copy: c, Bytes: data})
-	}
-	described, other := outputOf(key, output), noise(len(output))
-	wantStatus(t, http.StatusForbidden, "a small raw frame", put(outputOf(key.InPass(""), output), output))
-	wantStatus(t, http.StatusConflict, "a second small output", put(outputOf(key, other), other))
-	wantStatus(t, http.StatusBadRequest, "other bytes than were described", put(described, other))
-	must(0, put(described, output))
-
+	t, key, far := u.t, job.Lease.Key, u.Config.Node("corbel-store-0")
 	keeper := must(node.New(node.System, u.Config, "ridgeway-keeper-0", slog.New(slog.DiscardHandler))).Client
 	defer keeper.Close()
-	small := must(protocol.ReadSmall.Unhurried().Call(t.Context(), keeper, store, described))
-	take := protocol.TakeRequest{
-		Key: key, Sum: described.Sum, From: store.Name, Mark: frame.Pending, Rank: link.Prompt,
-		Brought: &protocol.Small{Copy: small.Copy, Bytes: other},
+	of := func(outputs ...protocol.Small) protocol.DepositRequest {
+		return protocol.DepositRequest{Outputs: outputs, Rank: link.Prompt}
 	}
-	_, err := protocol.Take.Call(t.Context(), keeper, far, take)
-	wantStatus(t, http.StatusBadRequest, "bytes that changed on their way through a keeper", err)
-	take.Brought = &small
-	if taken := must(protocol.Take.Call(t.Context(), keeper, far, take)); taken.Copy != small.Copy || !taken.Welcome {
-		t.Errorf("an idle store took %+v as %+v", small.Copy, taken)
+	sound := protocol.Small{Copy: frame.Describe(key, output), Bytes: output}
+	sound.Copy.Mark = frame.Pending
+	changed := protocol.Small{Copy: outputOf(key, noise(len(output))), Bytes: output}
+	raw := protocol.Small{Copy: outputOf(key.InPass(""), output), Bytes: output}
+
+	_, err := protocol.Deposit.Call(t.Context(), r.Client, u.Config.Node("ridgeway-store-0"), of(sound))
+	wantStatus(t, http.StatusForbidden, "a worker's deposit", err)
+	_, err = protocol.Deposit.Call(t.Context(), keeper, far, of(raw))
+	wantStatus(t, http.StatusBadRequest, "a small raw frame", err)
+	for range 2 {
+		answer := must(protocol.Deposit.Call(t.Context(), keeper, far, of(changed, sound)))
+		if len(answer.Refused) != 1 || answer.Refused[0] == "" || !answer.Welcome {
+			t.Errorf("an idle store answered %+v to changed bytes beside sound ones", answer)
+		}
 	}
-	if !bytes.Equal(must(protocol.ReadSmall.Call(t.Context(), keeper, far, described)).Bytes, output) {
+	_, body, err := protocol.Get(t.Context(), keeper, far, key, sound.Copy.Sum, 0)
+	must(0, err)
+	defer body.Close()
+	if !bytes.Equal(must(io.ReadAll(body)), output) {
 		t.Error("the other site has other bytes")
 	}
 }

@@ -64,7 +64,11 @@ var plantedBugs = []plantedBug{{
 	[]Fault{corbelDark},
 }, {
 	"a keeper commits an output that is on one machine", 4,
-	[]lockstep.Edit{{File: "internal/keeper/leasing/ledger.go", Old: "d.site.CopyOutput(ctx, frame.Copy{Key: c.Key, Sum: c.Sum, Size: c.Size}, d.node.Config.Node(c.Store))", New: "frame.Copy{Sum: c.Sum, Size: c.Size}, error(nil)"}},
+	[]lockstep.Edit{{
+		File: "internal/keeper/leasing/commit.go",
+		Old:  "d.site.CopyOutput(ctx, frame.Copy{Key: c.Key, Sum: c.Sum, Size: c.Size}, at)",
+		New:  "frame.Copy{Sum: c.Sum, Size: c.Size}, func(any) error { return nil }(at)",
+	}},
 	nil,
 }, {
 	"a keeper lets a frame have a second result", 4,

@@ -89,7 +89,9 @@ func (t *Table) refresh(id frame.Series) *series {
 		t.updatePass(p, s, before)
 	}
 	t.updateSuspects(s, before)
-	for n := range s.taken.All() {
+	taken := s.taken
+	s.taken = taken.Minus(s.facts.Done) // at once, since each change copies the set
+	for n := range taken.All() {
 		t.review(s.items[n])
 	}
 	// A claim whose answer was lost may have been won all the same.
@@ -159,9 +161,7 @@ func (t *Table) claim(p *pass, slots *budget, limit int) {
 	}
 	left := slots.claimable(t, p, limit)
 	ask := func(chosen []candidate) int {
-		for _, c := range chosen {
-			t.askClaim(t.item(c.series, c.n))
-		}
+		t.take(chosen)
 		slots.own, left = slots.own+len(chosen), left-len(chosen)
 		return len(chosen)
 	}
@@ -175,6 +175,21 @@ func (t *Table) claim(p *pass, slots *budget, limit int) {
 		p.starved = time.Time{}
 	} else if p.starved.IsZero() {
 		p.starved = t.now
+	}
+}
+
+// take asks for the claims of some frames. It changes each series' sets once, since each change copies them.
+func (t *Table) take(chosen []candidate) {
+	numbers := map[*series][]uint32{}
+	for _, c := range chosen {
+		numbers[c.series] = append(numbers[c.series], c.n)
+	}
+	for _, c := range chosen {
+		if s := c.series; !s.taken.Has(c.n) {
+			s.taken = s.taken.Union(frame.SetOf(numbers[s]...))
+			t.relist(s)
+		}
+		t.askClaim(t.item(c.series, c.n))
 	}
 }
 

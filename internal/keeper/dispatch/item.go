@@ -52,9 +52,11 @@ func (t *Table) item(s *series, n uint32) *item {
 	if it == nil {
 		p := t.pass(s)
 		it = &item{key: s.id.At(n), series: s, pass: p, created: t.now, exists: s.facts.Due.Has(n)}
-		s.items[n], s.taken = it, s.taken.With(n)
+		if s.items[n] = it; !s.taken.Has(n) {
+			s.taken = s.taken.With(n)
+			t.relist(s)
+		}
 		p.items++
-		t.relist(s)
 		it.wake()
 	}
 	return it

@@ -293,7 +293,7 @@ func (t *Table) freeFor(p *pass, limit int) int {
 // workerFor finds a free worker for an item, or nil. A slow one comes last. A worker gets the same frame
 // again only if there is no other here, and other keepers have had their turn.
 func (t *Table) workerFor(it *item) *worker {
-	if it.counted() >= maxAttempts || it.pass.restrained() || it.pass.contained {
+	if t.ready.Len() == 0 || it.counted() >= maxAttempts || it.pass.restrained() || it.pass.contained {
 		return nil
 	}
 	var slow, again *worker

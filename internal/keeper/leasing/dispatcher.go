@@ -4,7 +4,7 @@
 // The Dispatcher tells its dispatch.Table which frames the stores have, what the ledger
 // holds, and what workers report. Every few milliseconds it asks the table what to do. It
 // then answers workers' polls with leases (poll.go) and permits (permits.go), claims frames
-// in the ledger, has each output copied to a second machine, and commits it (ledger.go).
+// in the ledger (ledger.go), has outputs stored on two machines, and commits them (commit.go).
 package leasing
 
 import (
@@ -34,7 +34,7 @@ import (
 // stepGap is the least time between Steps. Under load it gathers events into batches.
 const stepGap = 5 * time.Millisecond
 
-// A Site is what the keeper knows of its stores. All but Inputs, CopyOutput and Closed answer from memory.
+// A Site is what the keeper knows of its stores. The methods without a context answer from memory.
 type Site interface {
 	// Readable is the raw frames that a live store of this site has now.
 	Readable(s frame.Series) frame.Set
@@ -56,8 +56,13 @@ type Site interface {
 	Homes(key frame.Key) []*cluster.Node
 	// CopyOutput has a second machine take the output with this key and sum, and returns that machine's description of it.
 	CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Node) (frame.Copy, error)
-	// Closed asks when a raw frame closed, or the last frame of a committed task, in Unix milliseconds. It is 0 without a prompt answer.
-	Closed(ctx context.Context, key frame.Key) int64
+	// Deposit stores small outputs of one pass. It calls safe with the places of those that two machines have taken.
+	Deposit(ctx context.Context, outputs []protocol.Small, safe func(places []int))
+	// PutOutput has one store of this site keep a small output, and names that store.
+	PutOutput(ctx context.Context, output protocol.Small) (*cluster.Node, error)
+	// Closed asks when each raw frame closed, or the last frame of each committed task, in Unix milliseconds. That is 0
+	// without a prompt answer.
+	Closed(ctx context.Context, keys []frame.Key) []int64
 	// MissedStores is how many of this site's stores another keeper would be better placed to reach.
 	MissedStores() int
 	// Keepers is this site's live keepers, this one included, in the file's order.
@@ -95,7 +100,7 @@ type DB interface {
 	Claims(s frame.Series) (mine, others frame.Set)
 	Claim(ctx context.Context, keys []frame.Key) (won []frame.Key, err error)
 	Unclaim(keys []frame.Key)
-	Commit(ctx context.Context, r results.Result) (won bool, err error)
+	CommitAll(ctx context.Context, all []results.Result) (won []bool, errs []error)
 }
 
 // A Dispatcher leases frames to one keeper's workers, and commits their results.
@@ -109,11 +114,14 @@ type Dispatcher struct {
 	base     dispatch.Config // what no map changes
 	permits  *permit.Issuer
 	kick     chan struct{}
+	dueNews  chan struct{}  // there are commits in due
 	calls    sync.WaitGroup // those to the ledger and the stores that are under way
 	summary  atomic.Pointer[summary]
 	metrics  *metrics
 	// repairing is as in dispatch.KeeperState.
 	repairing atomic.Bool
+	// batchBegan and putFailed are when each last happened, or nil; see mayCarry.
+	batchBegan, putFailed atomic.Pointer[time.Time]
 
 	changedMu sync.Mutex
 	changed   map[frame.Series]struct{}
@@ -125,6 +133,7 @@ type Dispatcher struct {
 	redefined  map[string]int64                    // see dispatch.Config
 	polls      map[dispatch.WorkerID]chan struct{} // closed to answer a waiting worker
 	stepped    chan struct{}                       // closed and replaced by each step
+	due        []dispatch.Commit                   // for the next batch
 	lacking    map[uint64]bool                     // runs with a pass that waits for a file to reach this site
 	beginning  map[uint64]bool                     // runs whose prompt pass is being begun
 }
@@ -149,6 +158,7 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 		permits:   permit.NewIssuer(time.Now()),
 		stepped:   make(chan struct{}),
 		kick:      make(chan struct{}, 1),
+		dueNews:   make(chan struct{}, 1),
 		changed:   map[frame.Series]struct{}{},
 		polls:     map[dispatch.WorkerID]chan struct{}{},
 		lacking:   map[uint64]bool{},
@@ -186,6 +196,7 @@ func (d *Dispatcher) stepSoon() { clock.Wake(d.kick) }
 // Run works until ctx ends.
 func (d *Dispatcher) Run(ctx context.Context) error {
 	defer d.calls.Wait()
+	d.calls.Go(func() { d.commitInBatches(ctx) })
 	for stepped := time.Now(); clock.SleepUntil(ctx, d.kick, clock.UntilTick(dispatch.Tick)); stepped = time.Now() {
 		if clock.Pace(ctx, stepped, stepGap) && d.resultDB.Loaded() {
 			clock.Signalled(d.kick) // this step answers it
@@ -222,8 +233,9 @@ func (d *Dispatcher) step(ctx context.Context) {
 	if len(actions.Claim) > 0 {
 		d.calls.Go(func() { d.claim(ctx, actions.Claim) })
 	}
-	for _, c := range actions.Commit {
-		d.calls.Go(func() { d.commit(ctx, c) })
+	if len(actions.Commit) > 0 {
+		d.due = append(d.due, actions.Commit...)
+		clock.Wake(d.dueNews)
 	}
 	d.publish(
 		&summary{d.table.Counts(), d.table.Stalled(), keeperState.Ledger, d.site.MissedStores(), keeperState.Load},

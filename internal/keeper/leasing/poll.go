@@ -134,6 +134,13 @@ func (d *Dispatcher) checkOutput(r work.Report) error {
 	if r.State != work.Finished && r.Store == "" || r.Canary {
 		return nil
 	}
+	if r.Carries() {
+		limit := min(protocol.MaxSmall, d.node.Config.Now().MaxOutput(d.pass(r.Key.Run, r.Key.Pass).Program))
+		if r.Size != int64(len(r.Output)) || r.Size > limit || r.Key.SumOf(r.Output) != r.Sum {
+			return fmt.Errorf("the report's output is not as described, or has over %d bytes", limit)
+		}
+		return nil
+	}
 	site := d.node.Self.Location
 	if at := d.node.Config.Node(r.Store); at == nil || at.Role != cluster.Store || at.Location != site {
 		return fmt.Errorf("%.40q is not a store of %s", r.Store, site)
@@ -178,7 +185,7 @@ func (d *Dispatcher) job(ctx context.Context, to wire.Peer, lease work.Lease) pr
 	} else {
 		job.Holders = cluster.Names(d.site.Holders(lease.Key.InPass("")))
 	}
-	job.Permit = d.permit(to, job)
+	job.Permit, job.Carry = d.permit(to, job), d.mayCarry()
 	return job
 }
 

@@ -9,6 +9,7 @@
 package resultdb
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -141,24 +142,36 @@ func (db *DB) mirrorProblem() error {
 // and reports whether it is this one. After an error it may still become so;
 // repeating the call finds out.
 func (db *DB) Commit(ctx context.Context, r results.Result) (won bool, err error) {
-	if r.Committed == 0 {
-		r.Committed = clock.Now().UnixMilli()
+	wins, errs := db.CommitAll(ctx, []results.Result{r})
+	return wins[0], errs[0]
+}
+
+// CommitAll is Commit for several results, each of which wins, loses or fails alone. It dates those that have no date.
+func (db *DB) CommitAll(ctx context.Context, all []results.Result) (won []bool, errs []error) {
+	now := clock.Now().UnixMilli()
+	for i := range all {
+		all[i].Committed = cmp.Or(all[i].Committed, now)
 	}
-	if _, err := db.ask(ctx, func() *results.Proposal { return db.core.Commit(r) }); err != nil {
-		return false, err
+	won, errs = make([]bool, len(all)), make([]error, len(all))
+	for i, a := range db.ask(ctx, len(all), func(i int) *results.Proposal { return db.core.Commit(all[i]) }) {
+		if errs[i] = a.err; a.err != nil {
+			continue
+		}
+		winner, ok, err := db.find(ctx, all[i].Key)
+		if err == nil && !ok {
+			err = results.ErrForgotten
+		}
+		won[i], errs[i] = err == nil && winner.Same(all[i]), err
 	}
-	winner, ok, err := db.find(ctx, r.Key)
-	if err == nil && !ok {
-		err = results.ErrForgotten
-	}
-	return err == nil && winner.Same(r), err
+	return won, errs
 }
 
 // Claim asks for frames, and returns those that are now this keeper's: neither
 // done nor another's. A claim ends with the frame's result, with Unclaim, or with
 // the keeper's session. Claims only save effort; Commit needs none.
 func (db *DB) Claim(ctx context.Context, keys []frame.Key) (won []frame.Key, err error) {
-	return db.ask(ctx, func() *results.Proposal { return db.core.Claim(keys) })
+	a := db.ask(ctx, 1, func(int) *results.Proposal { return db.core.Claim(keys) })[0]
+	return a.won, a.err
 }
 
 // Unclaim gives frames back. They stop being this keeper's at once, and others

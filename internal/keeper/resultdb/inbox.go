@@ -11,56 +11,73 @@ import (
 // inboxSize is how many requests are admitted at once. Further callers wait.
 const inboxSize = 4096
 
-// A request is a commit or a claim on its way to the Core. Callers do not take
+// A request is a claim or some commits on their way to the Core. Callers do not take
 // the lock themselves: on a busy machine thousands would queue for it, each
 // needing its turn on a core, with the mirror and the session behind them.
 type request struct {
-	take     func() *results.Proposal
+	take     func(i int) *results.Proposal
+	count    int
 	admitted chan struct{}
 
 	// Guarded by the DB's lock.
-	proposal  *results.Proposal
+	proposals []*results.Proposal
 	withdrawn bool
 }
 
-// ask has a proposal made, and waits for its answer.
-func (db *DB) ask(ctx context.Context, take func() *results.Proposal) (won []frame.Key, err error) {
-	r := &request{take: take, admitted: make(chan struct{})}
+// An answer is that to one proposal.
+type answer struct {
+	won []frame.Key
+	err error
+}
+
+// ask has so many proposals made, and waits for their answers.
+func (db *DB) ask(ctx context.Context, count int, take func(i int) *results.Proposal) []answer {
+	r := &request{take: take, count: count, admitted: make(chan struct{})}
+	err := db.submit(ctx, r)
+	if err != nil {
+		db.withdraw(r, err)
+	}
+	answers := make([]answer, count)
+	for i := range answers {
+		if answers[i].err = err; i < len(r.proposals) && clock.Signalled(r.proposals[i].Done()) {
+			answers[i] = answer{r.proposals[i].Won, r.proposals[i].Err}
+		}
+	}
+	return answers
+}
+
+// submit returns nil once all of a request's proposals are answered.
+func (db *DB) submit(ctx context.Context, r *request) error {
 	select {
 	case db.inbox <- r:
 	case <-db.stopped:
-		return nil, errStopped
+		return errStopped
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
 	select {
 	case <-r.admitted:
 	case <-db.stopped:
-		return nil, errStopped
+		return errStopped
 	case <-ctx.Done():
-		return db.withdraw(r, ctx.Err())
+		return ctx.Err()
 	}
-	select {
-	case <-r.proposal.Done():
-		return r.proposal.Won, r.proposal.Err
-	case <-ctx.Done():
-		return db.withdraw(r, ctx.Err())
+	for _, p := range r.proposals {
+		if !clock.Await(ctx, p.Done()) {
+			return ctx.Err()
+		}
 	}
+	return nil
 }
 
-// withdraw gives up on a request, unless it has just been answered.
-func (db *DB) withdraw(r *request, why error) (won []frame.Key, err error) {
+// withdraw gives up on those of a request's proposals that have not been answered.
+func (db *DB) withdraw(r *request, why error) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	r.withdrawn = true
-	if r.proposal == nil {
-		return nil, why
+	for _, p := range r.proposals {
+		db.core.Abandon(p, why)
 	}
-	db.core.Abandon(r.proposal, why)
-	if !r.proposal.Answered() {
-		return nil, why
-	}
-	return r.proposal.Won, r.proposal.Err
 }
 
 // admit hands waiting requests to the Core, many under one lock, until ctx ends.
@@ -78,8 +95,8 @@ func (db *DB) admit(ctx context.Context) {
 			requests = append(requests, <-db.inbox)
 		}
 		for _, r := range requests {
-			if !r.withdrawn {
-				r.proposal = r.take()
+			for i := 0; i < r.count && !r.withdrawn; i++ {
+				r.proposals = append(r.proposals, r.take(i))
 			}
 		}
 		if err := db.problem(); err != nil {

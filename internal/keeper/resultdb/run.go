@@ -247,6 +247,7 @@ func (db *DB) send(ctx context.Context) {
 			db.core.Finished(w, made)
 			clock.Wake(db.wake)
 		})
+		clock.Pace(ctx, time.Now(), w.GatherNext())
 	}
 }
 

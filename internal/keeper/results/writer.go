@@ -15,6 +15,8 @@ const (
 	// pipeline is how many writes may be on their way. What comes meanwhile goes together in the next, so batches grow
 	// with the load. Most of what a transaction costs is raft's messages, however little it carries.
 	pipeline = 2
+	// A nearby ledger answers so soon that nothing would gather by itself. See GatherNext.
+	gatherEach, maxGather = 2 * time.Millisecond, 25 * time.Millisecond
 
 	RetryGap      = 200 * time.Millisecond // from the start of a write that failed
 	announceGap   = time.Second
@@ -48,7 +50,13 @@ type writer struct {
 type Write struct {
 	Txn
 	proposals []*Proposal
+	tasks     int // that it claims or commits
 	sent      time.Time
+}
+
+// GatherNext is how long to wait before asking for the next write. One that had company is a sign of more to come.
+func (w *Write) GatherNext() time.Duration {
+	return min(gatherEach*time.Duration(max(w.tasks-1, 0)), maxGather)
 }
 
 // SetSession says which session claims are to hang on; 0 for none.
@@ -100,7 +108,10 @@ func (c *Core) Finished(w *Write, made bool) {
 	c.untidy, c.pause = true, w.sent.Add(RetryGap)
 }
 
-func (w *Write) carry(t *Proposal) { t.carrier, w.proposals = w, append(w.proposals, t) }
+func (w *Write) carry(t *Proposal) {
+	t.carrier, w.proposals = w, append(w.proposals, t)
+	w.tasks += max(len(t.keys), 1)
+}
 
 // addCommits appends one entry to the log of each pass that has results waiting.
 func (c *Core) addCommits(w *Write) {

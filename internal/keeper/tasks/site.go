@@ -2,7 +2,6 @@ package tasks
 
 import (
 	"context"
-	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
@@ -81,39 +80,72 @@ func (s site) Halts(run uint64, pass string) string {
 	return s.HeldByQuota(run, pass)
 }
 
-// Closed is only for people and for figures, so a result does not wait long for it.
-func (s site) Closed(ctx context.Context, key frame.Key) int64 {
-	if key.Pass != "" {
-		ctx, cancel := context.WithTimeout(ctx, watch.Promptly)
-		defer cancel()
-		input, _, _ := s.db.Lookup(ctx, key)
-		return input.Closed
-	}
-	if closed := s.closedAt(ctx, key, s.Holders(key)); closed != 0 {
-		return closed
-	}
-	var holders []*cluster.Node // the store that the frame was read from may have stopped since
-	for _, h := range s.watch.Snapshot(key.Run).Holders(key.Series()) {
-		if h.Up && h.All().Has(key.N) {
-			holders = append(holders, h.Node)
-		}
-	}
-	return s.closedAt(ctx, key, holders)
-}
-
-// closedAt is when a frame closed, by the first of some machines to say, or 0.
-func (s site) closedAt(ctx context.Context, key frame.Key, holders []*cluster.Node) int64 {
+// Closed is only for people and for figures, so results do not wait long for it.
+func (s site) Closed(ctx context.Context, keys []frame.Key) []int64 {
+	closed := make([]int64, len(keys))
+	s.askClosed(ctx, keys, closed, s.Holders)
+	s.askClosed(ctx, keys, closed, s.allHolders) // the store that a frame was read from may have stopped since
 	ctx, cancel := context.WithTimeout(ctx, watch.Promptly)
 	defer cancel()
-	wanted := protocol.Selection{Series: key.Series(), Frames: frame.SetOf(key.N)}
-	for answer, err := range watch.Ask(holders, func(n *cluster.Node) ([]frame.Copy, error) {
-		return protocol.List.Unhurried().Call(ctx, s.Client, n, wanted)
-	}) {
-		if err == nil && len(answer.Value) > 0 {
-			return slices.MinFunc(answer.Value, frame.Copy.Compare).Closed
+	for i, key := range keys {
+		if key.Pass != "" {
+			input, _, _ := s.db.Lookup(ctx, key)
+			closed[i] = input.Closed
 		}
 	}
-	return 0
+	return closed
+}
+
+// allHolders is the live machines, wherever they are, that have a frame.
+func (s site) allHolders(key frame.Key) (stores []*cluster.Node) {
+	for _, h := range s.watch.Snapshot(key.Run).Holders(key.Series()) {
+		if h.Up && h.All().Has(key.N) {
+			stores = append(stores, h.Node)
+		}
+	}
+	return stores
+}
+
+// askClosed fills in the times that raw frames still lack, by the first of each one's holders to say.
+func (s site) askClosed(
+	ctx context.Context, keys []frame.Key, closed []int64, holders func(frame.Key) []*cluster.Node,
+) {
+	places, lacking := map[*cluster.Node][]int{}, 0
+	var stores []*cluster.Node
+	for i, key := range keys {
+		if key.Pass != "" || closed[i] != 0 {
+			continue
+		}
+		lacking++
+		for _, store := range holders(key) {
+			if places[store] = append(places[store], i); len(places[store]) == 1 {
+				stores = append(stores, store)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, watch.Promptly)
+	defer cancel()
+	for answer, err := range watch.Ask(stores, func(store *cluster.Node) ([]int64, error) {
+		return protocol.ClosingTimes.Call(ctx, s.Client, store, pick(keys, places[store]))
+	}) {
+		for j, i := range places[answer.Node] {
+			if err == nil && j < len(answer.Value) && closed[i] == 0 && answer.Value[j] != 0 {
+				closed[i], lacking = answer.Value[j], lacking-1
+			}
+		}
+		if lacking == 0 {
+			return
+		}
+	}
+}
+
+// pick lists the members at some places.
+func pick[T any](all []T, places []int) []T {
+	picked := make([]T, len(places))
+	for j, i := range places {
+		picked[j] = all[i]
+	}
+	return picked
 }
 
 func (s site) MissedStores() int { return s.watch.MissedStores() }

@@ -109,10 +109,20 @@ func (s Set) Equal(o Set) bool { return s.is(o) || slices.Equal(s, o) }
 func (s Set) is(o Set) bool { return len(s) == len(o) && (s.Empty() || &s[0] == &o[0]) }
 
 // With is the set and n.
-func (s Set) With(n uint32) Set { return s.Union(Span(n, n+1)) }
+func (s Set) With(n uint32) Set {
+	if s.Has(n) {
+		return s
+	}
+	return s.Union(Span(n, n+1))
+}
 
 // Without is the set less n.
-func (s Set) Without(n uint32) Set { return s.Minus(Span(n, n+1)) }
+func (s Set) Without(n uint32) Set {
+	if !s.Has(n) {
+		return s
+	}
+	return s.Minus(Span(n, n+1))
+}
 
 // Union is what is in either set.
 func (s Set) Union(o Set) Set {

@@ -3,6 +3,7 @@
 package work
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -63,7 +64,7 @@ type State uint8
 const (
 	Granted  State = iota // the worker has not yet said that it has the lease
 	Running               // fetching, processing or storing
-	Finished              // the output is at one store
+	Finished              // the output is at one store, or in the report
 	Failed                // the program failed: the frame's fault, or the worker's
 	Returned              // the surroundings failed, which says nothing of the frame
 	Expired               // the worker went silent
@@ -105,7 +106,12 @@ type Report struct {
 	Annex *attachment.Layout
 	// Used is set if the program has run.
 	Used Usage
+	// Output is that of a Finished attempt which names no Store. Its keeper stores it, together with others.
+	Output []byte
 }
+
+// Carries reports whether the attempt's output is in the report itself.
+func (r Report) Carries() bool { return r.State == Finished && r.Store == "" && !r.Canary }
 
 // A Heartbeat is all that a worker holds, and Orders are all that should change
 // about it. Neither depends on an earlier one, so any of them may be lost, and
@@ -119,7 +125,7 @@ type Heartbeat struct {
 	Programs map[string]string
 	// Map is the serial of the newest cluster map whose programs it has read.
 	Map int64 `cbor:",omitempty"`
-	// Reports leaves out the leases that the worker hands back.
+	// Reports leaves out the leases that the worker hands back. It may leave out outputs that the keeper has heard.
 	Reports []Report
 	// Moved says that another keeper now looks after the reported leases.
 	Moved bool
@@ -179,12 +185,19 @@ func (r Report) check() error {
 		return errors.New("out of bounds")
 	case r.State == Finished && len(r.Error) > MaxStderr:
 		return errors.New("too much of standard error")
-	case r.Annex.Check() != nil || r.Store != "" && !r.Annex.Fits(r.Size):
+	case r.Annex.Check() != nil || (r.Store != "" || r.Carries()) && !r.Annex.Fits(r.Size):
 		return attachment.ErrMalformed
 	case r.Key.Pass == "" || r.Key.Stream == frame.PackStream:
 		return errors.New("not an attempt at a frame")
 	case r.State == Finished && !r.Canary && r.Sum == frame.Sum{}:
 		return errors.New("finished without its output")
 	}
-	return r.Key.Check()
+	return cmp.Or(r.checkOutput(), r.Key.Check())
+}
+
+func (r Report) checkOutput() error {
+	if len(r.Output) > 0 && !r.Carries() {
+		return errors.New("only a finished attempt carries its output")
+	}
+	return nil
 }

@@ -179,6 +179,11 @@ func (v *Volume) pack(copies ...*packing) []Outcome {
 // PutSmall does for several copies what Create and Commit do for one. The caller must have verified them.
 // Each disk tells of its own copies as soon as it is done, perhaps from a goroutine of its own.
 func (a *Array) PutSmall(copies []Small, tell func([]Outcome)) {
+	a.PutSmallWhere(copies, func(*Volume) bool { return true }, tell)
+}
+
+// PutSmallWhere is PutSmall for the disks that are allowed, as in CreateWhere.
+func (a *Array) PutSmallWhere(copies []Small, allowed func(*Volume) bool, tell func([]Outcome)) {
 	all := make([]*packing, len(copies))
 	for i, c := range copies {
 		all[i] = &packing{Small: c, index: i}
@@ -189,12 +194,14 @@ func (a *Array) PutSmall(copies []Small, tell func([]Outcome)) {
 		tell(failed(cmp.Or(a.Problem(), ErrOutOfService), all...))
 		return
 	}
+	barred := func(c candidate) bool { return !allowed(c.volume) }
 	for _, p := range all {
-		if err := p.check(); err != nil {
-			tell(failed(err, p))
+		open, err := slices.DeleteFunc(slices.Clone(withKey(candidates, p.Copy.Key)), barred), p.check()
+		if err != nil || len(open) == 0 {
+			tell(failed(cmp.Or(err, ErrFull), p))
 			continue
 		}
-		v := choose(withKey(candidates, p.Copy.Key), p.Copy.Key, size)
+		v := choose(open, p.Copy.Key, size)
 		byVolume[v] = append(byVolume[v], p)
 	}
 	chosen := slices.DeleteFunc(slices.Clone(a.volumes), func(v *Volume) bool { return byVolume[v] == nil })

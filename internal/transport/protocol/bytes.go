@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
@@ -167,12 +166,9 @@ func ServePutWithinShare(s *wire.Server, keep func(wire.Peer, frame.Copy, io.Rea
 	})
 }
 
-// ServePutOutput hands the bytes of each PutOutput and PutSmallOutput to keep.
+// ServePutOutput hands the bytes of each PutOutput to keep.
 func ServePutOutput(s *wire.Server, keep func(wire.Peer, permit.Token, frame.Copy, io.Reader) error) {
 	servePut(s, leasedPath, workers, keep)
-	putSmall.Serve(s, func(_ context.Context, from wire.Peer, output smallOutput) (Done, error) {
-		return Done{}, keep(from, output.Token, output.Small.Copy, bytes.NewReader(output.Small.Bytes))
-	})
 }
 
 func servePut(s *wire.Server, path string, callers []cluster.Role, keep func(wire.Peer, permit.Token, frame.Copy, io.Reader) error) {

@@ -74,6 +74,8 @@ type Job struct {
 	Inputs []Input `cbor:",omitempty"`
 	// Files are the pass's, by name. Each has a Key, a Sum and Holders.
 	Files map[string]Input `cbor:",omitempty"`
+	// Carry lets the worker send an output of up to MaxSmall bytes in its report, and not to a store.
+	Carry bool `cbor:",omitempty"`
 	// Permit lets the worker read the inputs and write the output.
 	Permit permit.Token
 }

@@ -105,8 +105,6 @@ type TakeRequest struct {
 	Incarnation inventory.Incarnation
 	// Closed is given for a frame of a deleted run, and for a content of a conflict. If the store has the same bytes with an earlier time, they take this one.
 	Closed int64
-	// Brought, if set, is the copy as From has it, which then need not be fetched.
-	Brought *Small
 }
 
 // Check refuses a request for a copy that a store cannot have.
@@ -117,9 +115,6 @@ func (r TakeRequest) Check() error {
 	if r.Rank >= link.Ranks {
 		return errors.New("no such rank")
 	}
-	if b := r.Brought; b != nil && (b.Copy.Key != r.Key || b.Copy.Sum != r.Sum || b.Copy.Size != int64(len(b.Bytes))) {
-		return errors.New("the bytes that were brought are not those of the request")
-	}
 	return r.Key.Check()
 }
 
@@ -128,7 +123,7 @@ type Taken struct {
 	_    struct{} `cbor:",toarray"`
 	Copy frame.Copy
 	Boot uint64
-	// Welcome says that copies of the request's rank need not wait for the link now, so small ones may be Brought.
+	// Welcome says that copies of the request's rank need not wait for the link now, so small ones may be deposited.
 	Welcome bool
 }
 
