@@ -58,7 +58,7 @@ A slow buffer counts with its whole queue. Its excess would be the wrong figure:
 
 **A dark site's keepers called its stores slow.** A store that gets nothing remembers its last delay for minutes, and the cut had caught each at another moment. A keeper that hears no buffer now forgets what it had found of stores.
 
-The last two are tested only on made-up figures, and none of the three has been played on many machines.
+We simulated the testbed's story once, with 24 buffers of which five had short uplinks, and 12 stores a site. The five were one entry. Corbel's link was named from 14 s into its sag, and from 4 s after its cut. The dark site's keeper named nothing. None of this has been played on many machines.
 
 ## Keepers do not agree to the second
 
