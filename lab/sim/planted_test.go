@@ -29,7 +29,10 @@ var plantedBugs = []plantedBug{{
 	"a store acknowledges before it syncs", 1,
 	[]lockstep.Edit{
 		{File: "internal/store/take.go", Old: "defer p.writer.Abort()\n\tp.source.Mark = req.Mark", New: "p.source.Mark = req.Mark"},
-		{File: "internal/store/take.go", Old: "return commit(p.writer, p.source)", New: "go commit(p.writer, p.source)\n return p.source, nil"},
+		{
+			File: "internal/store/take.go", Old: "kept, err := commit(p.writer, p.source)",
+			New: "go commit(p.writer, p.source)\n kept := p.source",
+		},
 	},
 	[]Fault{corbelDark, {At: 8 * time.Second, For: 10 * time.Second, Kind: SlowDisk, Role: cluster.Store}},
 }, {
