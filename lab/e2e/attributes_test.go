@@ -37,17 +37,21 @@ func describedFrame(n int) []byte { return content(frameOfRun1(uint32(n))) }
 
 func (o outsider) sendWith(n int, attributes string, want int) {
 	o.t.Helper()
-	data := describedFrame(n)
-	url := o.Info().Streams["s000"] + "/v1/" + frameOfRun1(uint32(n)).String()
-	req := must(http.NewRequest(http.MethodPut, url, bytes.NewReader(data)))
+	o.sendTo(o.Info().Streams["s000"], frameOfRun1(uint32(n)), attributes, want)
+}
+
+func (o outsider) sendTo(buffer string, name client.Name, attributes string, want int) {
+	o.t.Helper()
+	data := content(name)
+	req := must(http.NewRequest(http.MethodPut, buffer+"/v1/"+name.String(), bytes.NewReader(data)))
 	req.Header.Set("Authorization", "Bearer "+o.bearer)
 	req.Header.Set(frame.AttributesHeader, attributes)
 	resp := must(o.http.Do(req))
 	defer resp.Body.Close()
 	checksum := resp.Header.Get("Butterfly-Checksum")
 	if resp.StatusCode != want || want < 300 && checksum != frame.SumOf(data).String() {
-		o.t.Errorf("frame %d with %.60s got %d and the checksum %q, not %d: %s",
-			n, attributes, resp.StatusCode, checksum, want, must(io.ReadAll(resp.Body)))
+		o.t.Errorf("%s with %.60s got %d and the checksum %q, not %d: %s",
+			name, attributes, resp.StatusCode, checksum, want, must(io.ReadAll(resp.Body)))
 	}
 }
 
@@ -99,7 +103,9 @@ func oneDescribedStream() local.Shape {
 }
 
 func TestAttributesReachProgramsAndReaders(t *testing.T) {
-	s := newOperator(t, oneDescribedStream())
+	shape := oneDescribedStream()
+	shape.Buffers = 2
+	s := newOperator(t, shape)
 	o := s.outsider()
 	s.expect(0, "run start 1")
 	for _, malformed := range []string{`{"a": 1}`, `{"time": "noon"}`, strings.Replace(described[5], "<", "<<", 1)} {
@@ -143,6 +149,7 @@ func TestAttributesReachProgramsAndReaders(t *testing.T) {
 	if s.expect(0, "get 1 s000 0-3"+interval) != string(describedFrame(1))+string(describedFrame(2)) {
 		t.Error("other frames than 1 and 2 were chosen")
 	}
+	checkConflictOfAttributes(s)
 }
 
 func (s *shift) hasFiles(dir string, want ...string) {
@@ -228,5 +235,32 @@ func TestAttributesOutlastADarkSiteAWipedStoreAndTheArchive(t *testing.T) {
 	c.eventually(0, "wait 8")
 	if got := c.expect(0, "get 8 s000 0-6 --pass prompt"); got != strings.Join(described, "")+"{}" {
 		t.Errorf("the restored frames have %s", got)
+	}
+}
+
+// checkConflictOfAttributes has a standby take a frame's bytes with other attributes than its buffer has.
+func checkConflictOfAttributes(s *shift) {
+	o, name := s.outsider(), client.Name{Run: 2, Stream: "s000"}
+	s.expect(0, "run start 2")
+	s.each("", cluster.Keeper, s.Kill) // so that neither buffer can learn of the other's
+	for i, buffer := range []string{o.Info().Streams["s000"], o.Info().Standbys["s000"][0]} {
+		o.sendTo(buffer, name, described[i], http.StatusCreated)
+	}
+	s.each("", cluster.Keeper, s.StartNode)
+	contents := map[string]string{}
+	until(s.t, func() error {
+		story, err := s.client.Story(s.t.Context(), name)
+		for _, c := range story.Copies {
+			if c.ContentChecksum != "" {
+				contents[c.ContentChecksum] = c.Attributes["name"]
+			}
+		}
+		if len(contents) < 2 {
+			return fmt.Errorf("the stores have only %v: %w", contents, err)
+		}
+		return nil
+	})
+	for checksum, own := range contents {
+		s.eventually(0, "get 2 s000 0 --json --dir twins --checksum "+checksum, own)
 	}
 }
