@@ -184,7 +184,7 @@ func (s *Sender) check(ctx context.Context, h *holder, frames []*keptFrame) (lat
 		return nil
 	}
 	s.mu.Lock()
-	h.owed = owed && len(states) == len(frames)
+	s.needed, h.owed = 0, owed && len(states) == len(frames)
 	h.hear(asked, frames, states, sites == SitesTaking)
 	var stranded []*keptFrame
 	for i, k := range frames {

@@ -32,7 +32,7 @@ type batched struct {
 // putBatch answers for each frame of a batch. It keeps none unless the whole body has come.
 func (b *buffer) putBatch(w http.ResponseWriter, r *http.Request) error {
 	// What is wrong with the path or the query is wrong with every frame.
-	terms, err := parseUpload(batched{number: "0"}.asPut(r))
+	terms, err := parseUpload(termsOf(r))
 	if err != nil {
 		return err
 	}
@@ -89,6 +89,9 @@ func (b *buffer) settleBatched(put *http.Request, data []byte, shared *progress)
 	}
 	return client.BatchAnswer{Status: status, Checksum: u.sum().String()}, nil
 }
+
+// termsOf is a PUT with all that the frames of a batch have in common.
+func termsOf(batch *http.Request) *http.Request { return batched{number: "0"}.asPut(batch) }
 
 // asPut is the request that would have brought this frame alone, without its body.
 func (f batched) asPut(batch *http.Request) *http.Request {

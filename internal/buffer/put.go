@@ -186,7 +186,10 @@ func decline(u *upload, cause error) error {
 // only those that are on their way to another buffer. If the fault was the buffer's own, the frame also gets a record.
 // That waits for no disk, since the disk is the likely fault.
 func (b *buffer) turnAway(r *http.Request, cause error) {
-	if r.Pattern != putFrame && r.Pattern != postBatch {
+	isBatch := r.Pattern == postBatch // as a whole, so it counts once, and names no frame for a record
+	if isBatch {
+		r = termsOf(r)
+	} else if r.Pattern != putFrame {
 		return
 	}
 	status := cmp.Or(wire.Status(cause), http.StatusInternalServerError)
@@ -195,7 +198,7 @@ func (b *buffer) turnAway(r *http.Request, cause error) {
 	if !movesOn {
 		b.door.turnAway(fmt.Sprintf("%d %.200s", status, cause))
 	}
-	if err == nil && status == http.StatusInternalServerError {
+	if err == nil && !isBatch && status == http.StatusInternalServerError {
 		loss := lossOf(u.key, inventory.BufferFailed)
 		b.storage.Remember(loss)
 		b.keepLater(loss.Series)
