@@ -888,4 +888,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [6520](bugs/bug-6520-a-quota-fails-every-repeat.md): a quota failed every repeat of an upload
 - [6521](bugs/bug-6521-a-frame-took-its-programs-room.md): a huge frame took the scratch room that its program wanted
 - [6580 and 6582](bugs/bug-6580-backfill-stays.md): backfill stayed at slow stores, and the tail of live transit
-- [6581](bugs/bug-6581-crawling-disks-seem-a-short-uplink.md): crawling disks are taken for a short uplink (open)
+- [6581](bugs/bug-6581-crawling-disks-seem-a-short-uplink.md): crawling disks were taken for a short uplink

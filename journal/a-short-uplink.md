@@ -67,10 +67,28 @@ A keeper's ping now asks for the other's clock, and counts only the way back. Th
 **Bug 6300.** We had blamed the window's horizon, but raising it alone changed nothing: 0.28 of the model's link was used. A connection's depth allowed for a round trip of at most 0.3 s. With both mended, the link is full after 5 to 15 s.
 `far-readout.yaml` now refuses no frame, where it refused 7. It still fails, since 16 frames were saved late, after up to 13 s.
 
+## Second copies that fell behind the debt
+
+A buffer gives the second site 8 s to fetch a frame that was sent once. When it then lets go, the frame is just outside the eight newest, so keepers fetched it as backfill.
+A keeper now fetches first whatever a buffer has just let go. And the frames that a cut left in a buffer no longer share a rank with new frames' second copies, where they went first as the older ones. Tried alone, that had gained nothing.
+
+Each figure is one play's live p99 and worst transit, in seconds. The second column also has [the new rules for backfill](bugs/bug-6580-backfill-stays.md#the-mend).
+
+| Story | Before | Let-go frames first | Both |
+|---|---|---|---|
+| Busy, seed 2 | 8.7; 39 | 6.8; 11 | 7.0; 12 |
+| Very busy, seed 1 | 11.9; 43 | 14.0; 28 | 10.9; 17 |
+| Very busy, seed 2 | 14.4; 34 | 9.5; 14 | 8.5; 25 |
+| A store at a twentieth | 11.5; 51 | 12.9; 43 | 11.1; 51 |
+| 20 equal stores a site, frames of 2 MB | 2.1; 3.1 | | 2.0; 2.8 |
+
+The last story catches up in 42 s and sends 2.10 bytes for a byte with either build. In the very busy story's first seed, the link's use fell from 0.95 to 0.90.
+A trace of the slowest frames shows what remains. Second copies wait 3 to 10 s at busy stores, or have their only source at the slow one. And a keeper often asks another store than the buffer did, so that a begun copy crosses twice.
+
 ## What is left
 
 - **On the testbed** `true-rate-6` now refuses nothing, also with three slow hosts, and its catch-up is 1.71 times what the link allows. But its live p99 is 25 s. For 30 s after the cut, second copies of frames that were sent once take 8 to 30 s, while backfill has 600 MB/s.
-  We infer that their buffers let them go, and that they then fall behind the eight newest frames which keepers fetch first. That was not traced.
+  We infer that they [fell behind the debt](#second-copies-that-fell-behind-the-debt). The mend has not been played on real hosts.
 - The very busy story has a second steady state. Once half of a buffer waits, the second copies starve again, and the debt stands. No frame was refused in it.
 - `short-uplinks.yaml` gave a live p99 of 5.3 and 5.8 s, but a catch-up of 1.51. Its yardstick of 15.6 s sends the oldest frame first, and lets live ones wait five seconds. With live frames first, 485 MB over the spare 23 MB/s take 21 s, which is 1.35.
 - Bug 4062 is unchanged: six timings gave 17 to 35 s, against 11 to 51 before. Bugs 1637, 3061, 3063 and 3145 still show in their own tests.

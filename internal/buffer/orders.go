@@ -132,7 +132,7 @@ func (b *buffer) takeReceipt(store *cluster.Node, conn *orderConn, receipt proto
 	c.StoreSays(
 		now,
 		store,
-		custody.Load{Busy: receipt.Busy, Full: receipt.Full, Outpaced: receipt.Outpaced},
+		custody.Load{Busy: receipt.Busy, Full: receipt.Full, Outpaced: receipt.Outpaced, Behind: receipt.Behind},
 	)
 	open := conn.open[receipt.Number]
 	switch o := open.Order; {

@@ -139,8 +139,8 @@ func (r *receiver) setScarce(buffer wire.Peer, scarce bool) {
 func (r *receiver) receipt(buffer wire.Peer) protocol.Receipt {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	q := &r.queue
-	return protocol.Receipt{Busy: q.Busy(), Full: q.Full(), Outpaced: q.Outpaced(r.Config.Node(buffer.Name))}
+	q, from := &r.queue, r.Config.Node(buffer.Name)
+	return protocol.Receipt{Busy: q.Busy(), Full: q.Full(), Outpaced: q.Outpaced(from), Behind: q.Behind(from)}
 }
 
 // beat calls send once a second, while there are open orders.

@@ -220,11 +220,6 @@ func TestCrawlingDisksAreNotTakenForAShortUplink(t *testing.T) {
 		extras += play(t, s).Extras
 	}
 	if extras > 15*timings {
-		t.Skipf(
-			"expected to fail: %d extra copies in %d plays; "+
-				"see journal/bugs/bug-6581-crawling-disks-seem-a-short-uplink.md",
-			extras,
-			timings,
-		)
+		t.Errorf("%d extra copies in %d plays", extras, timings)
 	}
 }

@@ -36,7 +36,7 @@ type store struct {
 }
 
 // A Load is what a store says of itself, as in protocol.Receipt.
-type Load struct{ Busy, Full, Outpaced bool }
+type Load struct{ Busy, Full, Outpaced, Behind bool }
 
 // A route is the way to one site.
 type route struct {

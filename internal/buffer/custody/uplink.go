@@ -31,6 +31,8 @@ type uplink struct {
 	onceShare, onceDue float64
 	// storesFull is when each site's frames last waited mostly at full stores.
 	storesFull [2]time.Time
+	// disksBehind is when most of the stores that were at work for the buffer, at either site, last were Behind.
+	disksBehind time.Time
 	// sent and came are the bytes of about the last countedFor. usuallyCame is the mean of came over ampleFor, since a
 	// detector that waits for room sends less.
 	sent, came, usuallyCame float64
@@ -112,20 +114,30 @@ func (c *Custody) leftByOutage(e *entry) bool {
 // storesAreTheLimit reports whether it is full stores that make frames late. Sending once would then make that worse,
 // since it costs the first site a read and perhaps an extra copy.
 // But stores may only seem full. So unless the uplink is ample, both sites must say so, and neither may blame it.
+// Disks that are behind are beyond doubt.
 func (u *uplink) storesAreTheLimit(now time.Time) bool {
 	first, second := now.Sub(u.storesFull[0]) < timing.FrameLate, now.Sub(u.storesFull[1]) < timing.FrameLate
-	return first && second || (first || second) && u.ample(now)
+	return first && second || (first || second) && u.ample(now) || now.Sub(u.disksBehind) < timing.FrameLate
 }
 
-// noteFullStores brings storesFull up to date.
+// noteFullStores brings storesFull and disksBehind up to date.
 func (c *Custody) noteFullStores(now time.Time) {
 	var surplus [2]int64 // the bytes on order at full stores, less those at others
+	var behind [2]int    // it counts stores, since the bytes heap up at one slow disk
 	for n, s := range c.stores {
+		if atWork := now.Sub(s.said) < timing.FrameLate; atWork && s.Behind {
+			behind[c.siteOf(n)]++
+		} else if atWork {
+			behind[c.siteOf(n)]--
+		}
 		if bytes := s.ordered[liveCopy] + s.ordered[extraCopy]; s.Full && (!s.Outpaced || c.uplink.ample(now)) {
 			surplus[c.siteOf(n)] += bytes
 		} else {
 			surplus[c.siteOf(n)] -= bytes
 		}
+	}
+	if max(behind[0], behind[1]) > 0 {
+		c.uplink.disksBehind = now
 	}
 	for site, bytes := range surplus {
 		if bytes > 0 {

@@ -126,6 +126,21 @@ func TestFullStoresEndTheSendingOnceOnlyIfTheUplinkIsNotToBlame(t *testing.T) {
 	}
 }
 
+// Bug 6581.
+func TestDisksThatAreBehindEndTheSendingOnceButOneSlowStoreDoesNot(t *testing.T) {
+	for behind, want := range map[int]string{1: "ridgeway live", 99: "corbel live, ridgeway live"} {
+		s := withoutPins(t)
+		s.frame(0, 1)
+		s.wait(time.Second)
+		for i, n := range s.config.Select("corbel", cluster.Store) {
+			s.StoreSays(s.now, n, Load{Outpaced: true, Behind: i < behind})
+		}
+		s.wait(time.Second + moment)
+		s.wait(moment)
+		s.hasOnOrder(0, want)
+	}
+}
+
 func TestAFrameThatCrawlsToOneSiteIsSentToTheOtherToo(t *testing.T) {
 	s := withoutPins(t)
 	s.lateForAWhile()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/model/frame"
 )
 
@@ -96,13 +97,24 @@ func (q *Queue[T]) measureUse(took time.Duration, arrived map[string]int64) {
 	for _, s := range q.sources {
 		q.intake += float64(arrived[s.node.Name])
 	}
-	var use float64
+	var use, queued float64
 	for _, d := range q.Disks {
 		if d.Backlog > 0 {
 			use += 1 / float64(len(q.Disks))
 		}
+		if float64(d.Backlog) > d.Rate*diskTime.Seconds()/2 {
+			queued = 1
+		}
 	}
 	q.diskUse += (use - q.diskUse) * (1 - kept)
+	q.diskQueued += (queued - q.diskQueued) * (1 - kept)
+}
+
+// Behind reports whether bytes that have already arrived mostly wait for a disk, and the buffer has not been seen to be
+// slower than other sources. Unlike Full, that cannot only seem so.
+func (q *Queue[T]) Behind(buffer *cluster.Node) bool {
+	s := q.byNode[buffer]
+	return q.diskQueued > 0.5 && (s == nil || !s.outpaced)
 }
 
 // Busy reports whether the store's disks or its own network have little time to spare.

@@ -61,3 +61,16 @@ func TestABufferIsOutpacedIfItsUplinkIsTheLimitAndNotIfTheLinkIs(t *testing.T) {
 		}
 	}
 }
+
+// Bug 6581. One stream keeps only one of a store's disks at work, so that the store is not even busy.
+func TestAStoreIsBehindIfOneDiskHasAQueueAndNotIfItIsOnlyInUse(t *testing.T) {
+	for backlog, want := range map[int64]bool{10 * megabyte: false, 100 * megabyte: true} {
+		q := &Queue[int]{Disks: []Disk{{Backlog: backlog, Rate: 100 * megabyte}, {Rate: 100 * megabyte}}}
+		for second := range int64(3) {
+			q.Report(time.Unix(second, 0))
+		}
+		if q.Behind(&cluster.Node{}) != want {
+			t.Errorf("with %d bytes to write, behind is not %t", backlog, want)
+		}
+	}
+}

@@ -40,6 +40,7 @@ type Queue[T any] struct {
 	granted         time.Time
 	roomless        time.Time // when the disks last had no room for another piece
 	diskUse         float64   // the share of the last second or so for which they had something to write
+	diskQueued      float64   // the share for which one had half of a diskTime to write
 	intake          float64   // the bytes that have arrived in that time
 	early           int64
 	report          Report // what has happened since the last

@@ -39,6 +39,8 @@ type Receipt struct {
 	Full bool
 	// Outpaced says that this buffer's copies come much more slowly than the other site's, or that none of those do.
 	Outpaced bool
+	// Behind says that copies wait for its disks after they have arrived, and that quicker sources have not been seen.
+	Behind bool
 }
 
 // An Exchange is one end of such a connection. Each write carries all the messages that are waiting.
