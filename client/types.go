@@ -221,15 +221,19 @@ type PassSpec struct {
 	Streams []string `json:"streams,omitempty"`
 	Frames  Ranges   `json:"frames,omitempty"`
 	// Every, if set, keeps only those of the Frames, or of an ended run's, whose numbers are its multiples.
-	// Streams may have * as in a shell. The cluster spells both out when the pass begins.
+	// Streams may have * as in a shell. The cluster spells both out when the pass begins. Only the cluster file's
+	// passes and their redos keep Every, since they begin before their run's length is known.
 	Every *uint32 `json:"every,omitempty"`
 	// Only, if set, limits the pass to these frames of these streams, in MaxRanges ranges at most.
 	// It can be long, so it is left out where passes are listed.
 	Only map[string]Ranges `json:"only,omitempty"`
 }
 
-// Gathers reports whether the pass gives its program a list of inputs, in place of one frame on standard input.
-func (s PassSpec) Gathers() bool { return len(s.Groups) > 0 || s.Span != nil || s.Input != "" }
+// Gathers reports whether the pass's tasks are other than one for each frame.
+func (s PassSpec) Gathers() bool { return s.ListsInputs() || s.Every != nil }
+
+// ListsInputs reports whether the pass gives its program a list of inputs, in place of one frame on standard input.
+func (s PassSpec) ListsInputs() bool { return len(s.Groups) > 0 || s.Span != nil || s.Input != "" }
 
 // Void reports whether this only holds the place of a prompt pass that its run does not have. It has no tasks, is not
 // among the run's Passes, and is complete once the run has settled.

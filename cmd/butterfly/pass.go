@@ -78,7 +78,7 @@ workers have. Each result says which build made it.`,
 
 func (s *session) printPass(p client.Pass, err error) error {
 	unit := "frames"
-	if p.Gathers() {
+	if p.ListsInputs() {
 		unit = "tasks"
 	}
 	return s.printAnswer(p, err, func(w io.Writer) {
@@ -94,6 +94,9 @@ func (s *session) printPass(p client.Pass, err error) error {
 		}
 		if p.Redoes != "" {
 			cli.Row(w, "redoes", p.Redoes)
+		}
+		if p.Every != nil {
+			cli.Row(w, "every", *p.Every)
 		}
 		if p.Input != "" {
 			cli.Row(w, "input", p.Input)

@@ -111,7 +111,7 @@ func (w *worker) fetchFrame(ctx context.Context, l *lease, in protocol.Input, t 
 
 // onlyInput is that of a task of one frame.
 func onlyInput(job protocol.Job) protocol.Input {
-	key := job.Lease.Key.InPass("")
+	key := job.Frame()
 	return protocol.Input{Stream: key.Stream, N: key.N, Key: key, Holders: job.Holders}
 }
 

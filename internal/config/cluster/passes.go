@@ -21,6 +21,8 @@ type Pass struct {
 	Groups     map[string][]string `yaml:"groups,omitempty"`
 	Span       *uint32             `yaml:"span,omitempty"`
 	Input      string              `yaml:"input,omitempty"`
+	// Every keeps only the frames whose numbers are its multiples. The prompt pass cannot have it.
+	Every *uint32 `yaml:"every,omitempty"`
 	// Files are only the prompt pass's, and each is of the form newest:PASS.
 	Files map[string]string `yaml:"files,omitempty"`
 }
@@ -99,7 +101,11 @@ func (c *Config) Chain(run uint64, prompt client.PassSpec, streams []string) ([]
 	specs := map[string]client.PassSpec{}
 	for name, pass := range c.Passes {
 		pass.Program = cmp.Or(pass.Program, frame.Prompt)
-		specs[name] = pass.Fill(client.PassSpec{})
+		spec := pass.Fill(client.PassSpec{})
+		if pass.Every != nil && *pass.Every > 1 {
+			spec.Every = pass.Every
+		}
+		specs[name] = spec
 	}
 	specs[frame.Prompt] = prompt
 	chain, err := task.ChainWithin(run, specs, streams, c.Streams())
@@ -116,6 +122,7 @@ func (c checker) passes() {
 		_, known := c.config.Programs[cmp.Or(pass.Program, frame.Prompt)]
 		c.must(known, key, "its program %q is not among the programs", cmp.Or(pass.Program, frame.Prompt))
 		c.must(name != frame.Prompt || pass.Input == "", key+".input", "the prompt pass reads the raw frames")
+		c.sample(name, pass)
 		err := CheckParameters(pass.Parameters)
 		c.must(err == nil, key+".parameters", "%v", err)
 		c.must(name == frame.Prompt || len(pass.Files) == 0, key+".files", "only the prompt pass can have files here")
@@ -123,4 +130,13 @@ func (c checker) passes() {
 	_, err := c.config.Chain(0, c.config.Passes[frame.Prompt].Fill(client.PassSpec{}), c.config.Streams())
 	c.must(err == nil, "passes", "%v", err)
 	c.calibrations()
+}
+
+func (c checker) sample(name string, pass Pass) {
+	if key := "passes." + name + ".every"; pass.Every != nil {
+		c.must(*pass.Every > 0, key, "must be at least 1")
+		c.must(name != frame.Prompt, key, "the prompt pass covers every frame: give the sample another name")
+		c.must(pass.Span == nil && pass.Input == "", key,
+			"a sample is of single raw frames: give the span to another pass, with this one as its input")
+	}
 }

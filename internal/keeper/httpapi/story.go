@@ -54,7 +54,7 @@ func (a *API) getStory(w http.ResponseWriter, r *http.Request, key request.Targe
 		if reader, ok := a.db.PlanOf(pass).Reader(key); ok {
 			story.Passes = append(
 				story.Passes,
-				a.processingOf(r.Context(), &keepers, reader, story.State == client.Lost && !pass.Gathers()),
+				a.processingOf(r.Context(), &keepers, reader, story.State == client.Lost && !pass.ListsInputs()),
 			)
 		}
 	}

@@ -43,8 +43,8 @@ func filesOf(job protocol.Job) (inputs []permit.Input) {
 // inputs are.
 func readBy(job protocol.Job) []permit.Input {
 	inputs := filesOf(job)
-	if key := job.Lease.Key; len(job.Inputs) == 0 {
-		return append(inputs, permit.Input{Series: key.Series().InPass(""), Frames: frame.SetOf(key.N)})
+	if key := job.Frame(); len(job.Inputs) == 0 {
+		return append(inputs, permit.Input{Series: key.Series(), Frames: frame.SetOf(key.N)})
 	}
 	places := map[frame.Series]int{}
 	for _, in := range job.Inputs {

@@ -180,10 +180,10 @@ func (d *Dispatcher) job(ctx context.Context, to wire.Peer, lease work.Lease) pr
 		Homes:     cluster.Names(homes[:min(len(homes), homesOffered)]),
 		Files:     d.files(ctx, plan.Pass, plan.First(lease.Key.N), lease.Scope),
 	}
-	if plan.Gathers() {
+	if plan.ListsInputs() {
 		job.Inputs = d.site.Inputs(ctx, plan, lease)
 	} else {
-		job.Holders = cluster.Names(d.site.Holders(lease.Key.InPass("")))
+		job.Holders = cluster.Names(d.site.Holders(job.Frame()))
 	}
 	job.Permit, job.Carry = d.permit(to, job), d.mayCarry()
 	return job

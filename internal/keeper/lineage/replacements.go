@@ -163,10 +163,11 @@ func (j *Judge) LostForGood(view *catalog.Facts, s frame.Series) frame.Set {
 
 // FramesLost is the tasks that are one frame, and whose frame is lost. Any other task runs whatever it lacks.
 func (j *Judge) FramesLost(view *catalog.Facts, outputs frame.Series) frame.Set {
-	if p, _ := j.db.Pass(outputs.Run, outputs.Pass); p.Gathers() {
+	p, _ := j.db.Pass(outputs.Run, outputs.Pass)
+	if p.ListsInputs() {
 		return nil
 	}
-	return view.Summary(outputs.InPass("")).Lost
+	return j.db.PlanOf(p).TasksLost(view.Summary(outputs.InPass("")).Lost)
 }
 
 // RedoCommand is what a person types to have one task processed again.

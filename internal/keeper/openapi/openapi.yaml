@@ -333,7 +333,7 @@ components:
         redoes: {type: string, description: "Another pass of the run, whose program, build and parameters this one takes, and whose lost outputs it replaces"}
         distrusts: {type: string, description: "In an admin's redo, a worker or a job. Its results among those that are redone are incomplete from then on, unless another attempt has the same outcome"}
         streams: {type: array, items: {type: string}, description: "Only these streams or groups. * matches as in a shell, when the pass begins"}
-        every: {type: integer, minimum: 1, maximum: 4294967295, description: "Only those of `frames`, or of an ended run's, whose numbers are multiples of this. The pass lists them as its `frames`"}
+        every: {type: integer, minimum: 1, maximum: 4294967295, description: "Only those of `frames`, or of an ended run's, whose numbers are multiples of this. The pass lists them as its `frames`. Only a pass of the cluster file keeps this key"}
         frames: {$ref: "#/components/schemas/Ranges", description: Only the tasks of these frames. Except in a redo they must divide no span}
         only: {type: object, additionalProperties: {$ref: "#/components/schemas/Ranges"}, description: Only these frames of these streams}
 

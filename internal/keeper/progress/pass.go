@@ -50,7 +50,7 @@ func (tr *Tracker) count(view *catalog.Facts, p results.Pass) client.Pass {
 		pass.OutputsLost, pass.OutputsUnreadable = 0, 0
 	}
 	unaccounted := 0
-	if p.Gathers() { // its tasks do without frames, so it may have all its results before each frame is accounted for
+	if p.ListsInputs() { // its tasks do without frames, so it may have all its results before each frame is accounted for
 		for _, raw := range view.RawSeries(p.Run) {
 			summary := view.Summary(raw)
 			lost, _ := plan.Reads(raw.Stream, summary.Lost.Minus(summary.BeyondEnd))
@@ -58,7 +58,7 @@ func (tr *Tracker) count(view *catalog.Facts, p results.Pass) client.Pass {
 				raw.Stream,
 				summary.Expected().Minus(summary.Lost).Minus(lineage.TurnedUp(summary)),
 			)
-			pass.Lost, unaccounted = pass.Lost+lost.Len(), unaccounted+unknown.Len()
+			pass.Lost, unaccounted = pass.Lost+plan.Count(lost), unaccounted+plan.Count(unknown)
 		}
 	}
 	pass.Distrusted = tr.lineage.AnyDistrust(p)
@@ -98,7 +98,7 @@ func (tr *Tracker) noteUnknown(view *catalog.Facts, pass *client.Pass, plan task
 	unknown := 0
 	for _, raw := range view.RawSeries(pass.Run) {
 		read, _ := plan.Reads(raw.Stream, view.Overdue(raw))
-		unknown += read.Len()
+		unknown += plan.Count(read)
 	}
 	if unknown > 0 && pass.OutputsUnreadable == 0 && pass.Done+tr.tasks.Stranded(view, plan) >= pass.Due {
 		pass.Unknown = unknown

@@ -1,6 +1,7 @@
 package results
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -38,8 +39,8 @@ func (m *mirror) processed() map[uint64]uint32 {
 	ends := map[uint64]uint32{}
 	for id, s := range m.passStates {
 		span := uint64(1)
-		if s.spec.Span != nil {
-			span = uint64(*s.spec.Span) // 0 is the whole run, which has then ended
+		if given := cmp.Or(s.spec.Span, s.spec.Every); given != nil {
+			span = uint64(*given) // 0 is the whole run, which has then ended
 		}
 		for _, tasks := range s.done {
 			ends[id.run] = max(ends[id.run], uint32(min(uint64(tasks.Done.End())*span, frame.MaxN)))

@@ -41,7 +41,7 @@ func (p Plan) Group(group string, owed Owed, supply func(frame.Series) Supply) G
 	var all, awaited, here, unknown frame.Set // each in numbers of tasks
 	var inputs int64                          // of the largest task, at most
 	for _, source := range p.Sources(group) {
-		expected, s := p.expected(source, owed), supply(source)
+		expected, s := p.expected(source, owed), p.supplied(supply(source))
 		inputs += mostInATask(expected, p.width)
 		missing := s.Missing.Union(s.Unknown).Minus(s.Here).Intersect(expected)
 		g.expected, g.missing = g.expected.Union(expected), append(g.missing, missing)
@@ -50,6 +50,7 @@ func (p Plan) Group(group string, owed Owed, supply func(frame.Series) Supply) G
 
 		all = all.Union(touching(expected, p.width))
 		awaited = awaited.Union(touching(expected.Minus(s.Here).Minus(missing), p.width))
+		awaited = awaited.Union(p.tasksWithout(missing))
 		here = here.Union(touching(s.Here, p.width))
 		unknown = unknown.Union(touching(s.Unknown, p.width))
 	}
@@ -72,7 +73,7 @@ func (p Plan) Group(group string, owed Owed, supply func(frame.Series) Supply) G
 func (p Plan) Stranded(group string, owed Owed, supply func(frame.Series) Supply) frame.Set {
 	var unknown, others frame.Set
 	for _, source := range p.Sources(group) {
-		expected, s := p.expected(source, owed), supply(source)
+		expected, s := p.expected(source, owed), p.supplied(supply(source))
 		unknown = unknown.Union(touching(expected.Intersect(s.Unknown), p.width))
 		others = others.Union(touching(expected.Minus(s.Unknown).Minus(s.Missing), p.width))
 	}
@@ -137,7 +138,7 @@ func (p Plan) Lacks(task frame.Key, scope work.Scope, owed Owed, exists func(fra
 			without = without.Minus(p.given(task, scope, i, absent))
 		}
 		without = without.Intersect(p.expected(source, owed))
-		if !without.Empty() && !without.Intersect(exists(source)).Empty() {
+		if !without.Empty() && !without.Intersect(p.inputsAmong(exists(source))).Empty() {
 			return true
 		}
 	}
@@ -173,8 +174,11 @@ func (p Plan) Overruns(task frame.Key, scope work.Scope, owed Owed, end, longest
 	for _, source := range p.Sources(task.Stream) {
 		expected[source.Stream] = p.expected(source, owed)
 	}
+	isExpected := func(in Input) bool {
+		return !expected[in.Key.Stream].Intersect(p.inputsAmong(frame.SetOf(in.Key.N))).Empty()
+	}
 	for in := range p.Inputs(task, scope) {
-		if in.Frame >= end && !expected[in.Key.Stream].Has(in.Key.N) && (!in.Missing || in.Frame < longestEnd) {
+		if in.Frame >= end && !isExpected(in) && (!in.Missing || in.Frame < longestEnd) {
 			return true
 		}
 	}

@@ -99,6 +99,9 @@ func NewPlan(pass Pass, find func(name string) Pass) Plan {
 	}
 	p.span = max(p.span, inputSpan) // an input is never divided
 	p.width = (p.span-1)/inputSpan + 1
+	if pass.Every != nil {
+		p.span = *pass.Every
+	}
 	return p
 }
 
@@ -311,7 +314,7 @@ func (p Plan) Reads(stream string, frames frame.Set) (_ frame.Set, group string)
 	if p.input != nil {
 		frames, stream = p.input.Reads(stream, frames)
 	}
-	if frames = frames.Minus(p.Omits); frames.Empty() {
+	if frames = p.sampled(frames.Minus(p.Omits)); frames.Empty() {
 		return nil, ""
 	}
 	if group = p.GroupOf(stream); group == "" {
@@ -322,7 +325,7 @@ func (p Plan) Reads(stream string, frames frame.Set) (_ frame.Set, group string)
 
 // Reader finds the task that a raw frame goes into, directly or through other passes.
 func (p Plan) Reader(raw frame.Key) (task frame.Key, ok bool) {
-	if p.Omits.Has(raw.N) {
+	if p.Omits.Has(raw.N) || p.Every != nil && raw.N%p.span != 0 {
 		return task, false
 	}
 	input, ok := raw, true
@@ -432,8 +435,12 @@ func (p Plan) Tasks(group string, owed Owed) frame.Set {
 
 // InWholeSpans is the frames that an open run's streams have reached, without those of a last span that is not full.
 func (p Plan) InWholeSpans(owed Owed, known func(stream string) uint32) Owed {
+	whole := p.span
+	if p.Every != nil {
+		whole = 1
+	}
 	return func(stream string) frame.Set {
-		return owed(stream).Intersect(frame.Span(0, known(stream)/p.span*p.span))
+		return owed(stream).Intersect(frame.Span(0, known(stream)/whole*whole))
 	}
 }
 
@@ -442,7 +449,7 @@ func (p Plan) expected(source frame.Series, owed Owed) frame.Set {
 	if p.input != nil {
 		return p.input.Tasks(source.Stream, owed).Minus(p.input.Beginning(p.Omits))
 	}
-	return owed(source.Stream).Minus(p.Omits)
+	return p.inputsAmong(owed(source.Stream).Minus(p.Omits))
 }
 
 // An Input is a raw frame or an output that a task reads.
@@ -467,7 +474,7 @@ func (p Plan) Inputs(task frame.Key, scope work.Scope) iter.Seq[Input] {
 		for i, source := range p.sources(task.Stream, strings.Fields(scope.Joined)) {
 			for n := range p.expected(source, Endless).Intersect(p.given(task, scope, i, outside)).All() {
 				place := uint32(i)*scope.Length + n - from
-				in := Input{Key: source.At(n), Frame: n, Missing: missing.Has(place)}
+				in := Input{Key: source.At(p.sourceNumber(n)), Frame: p.sourceNumber(n), Missing: missing.Has(place)}
 				if p.input != nil {
 					in.Frame = p.input.First(n)
 				}

@@ -239,7 +239,9 @@ func (r Rolling) Served(readable func(frame.Series) frame.Set) frame.Set {
 func (p Plan) Beginning(frames frame.Set) (tasks frame.Set) {
 	next := func(n uint32) uint32 { return uint32((uint64(n) + uint64(p.span) - 1) / uint64(p.span)) }
 	for _, r := range frames {
-		tasks = tasks.Union(frame.Span(next(r.From), next(r.To)))
+		if from, to := next(r.From), next(r.To); from < to {
+			tasks = frame.Extend(tasks, frame.Range{From: from, To: to})
+		}
 	}
 	return tasks
 }

@@ -70,7 +70,7 @@ type Job struct {
 	// Holders have the frame and Homes would take the output; the best first.
 	Holders, Homes []string
 	// Inputs are ordered by stream and frame. If there are none, the task is the one raw
-	// frame that the lease names, and the program gets it on standard input.
+	// Frame, and the program gets it on standard input.
 	Inputs []Input `cbor:",omitempty"`
 	// Files are the pass's, by name. Each has a Key, a Sum and Holders.
 	Files map[string]Input `cbor:",omitempty"`
@@ -78,6 +78,13 @@ type Job struct {
 	Carry bool `cbor:",omitempty"`
 	// Permit lets the worker read the inputs and write the output.
 	Permit permit.Token
+}
+
+// Frame is the input of a job that has no Inputs. A task's number is never above that of its first frame.
+func (j Job) Frame() frame.Key {
+	key := j.Lease.Key.InPass("")
+	key.N = max(key.N, j.First)
+	return key
 }
 
 // An Input is one of the things that a task reads: a raw frame, or another pass's output.

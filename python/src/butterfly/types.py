@@ -234,6 +234,7 @@ class Pass(Struct, frozen=True):
     file_checksums: dict[str, str] = {}
     groups: dict[str, list[str]] = {}
     span: int | None = None
+    every: int | None = None
     input: str | None = None
     redoes: str | None = None
     owner: str | None = None
