@@ -26,6 +26,8 @@ type ClusterMap struct {
 type MapStatus struct {
 	// Epoch is 0 while the keeper has heard of no map, and goes by its own file.
 	Epoch uint64 `json:"epoch"`
+	// Maintenance is set while a site is in one.
+	Maintenance *Maintenance `json:"maintenance,omitempty"`
 	// Behind names a machine that may go by a newer map. The keeper records no loss meanwhile.
 	Behind string `json:"behind,omitempty"`
 	// Refusal says why the changes in the keeper's own file are not made.

@@ -8,6 +8,12 @@ groups:
     rules:
       - record: node:butterfly_keeper_informed
         expr: butterfly_keeper_silent_nodes{at="readout"} < butterfly_keeper_watched_nodes
+      # It has the site's name under each label by which other rules know a site.
+      - record: site:in_maintenance
+        expr: |
+          label_replace(label_replace(label_replace(
+            min by (site) (butterfly_keeper_maintenance and on (node) node:butterfly_keeper_informed) == 1,
+          "at", "$1", "site", "(.*)"), "location", "$1", "site", "(.*)"), "name", "$1", "site", "(.*)")
 
   - name: "Promises 1 and 2: frames are saved, and stay so"
     rules:
@@ -38,6 +44,7 @@ groups:
         expr: |
           max(butterfly_keeper_frames{state="held"} and on (node) node:butterfly_keeper_informed) > 0
           and min(butterfly_keeper_oldest_unsaved_seconds and on (node) node:butterfly_keeper_informed) > 60
+          unless on () site:in_maintenance
         for: 1m
         labels: {severity: ticket}
         annotations:
@@ -46,6 +53,7 @@ groups:
       - alert: SiteSilent
         expr: |
           min by (at) (butterfly_keeper_silent_nodes / butterfly_keeper_watched_nodes and on (node) node:butterfly_keeper_informed) == 1
+          unless on (at) site:in_maintenance
           or min by (at) (butterfly_keeper_silent_nodes{at="readout"} / butterfly_keeper_watched_nodes) == 1
         for: 30s
         labels: {severity: page}
@@ -56,6 +64,7 @@ groups:
         expr: |
           min by (site) (min_over_time(butterfly_keeper_site_behind[10m]) and on (node) node:butterfly_keeper_informed) == 1
           and min by (site) (deriv(butterfly_keeper_debt_bytes[10m]) and on (node) node:butterfly_keeper_informed) >= 0
+          unless on (site) site:in_maintenance
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -65,6 +74,7 @@ groups:
         expr: |
           rate(butterfly_keeper_repair_requests_total{outcome="failed"}[5m])
           > ignoring (outcome) rate(butterfly_keeper_repair_requests_total{outcome="done"}[5m])
+          unless on (location) site:in_maintenance
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -134,6 +144,7 @@ groups:
         expr: |
           max by (location) (up{job="butterfly", role="keeper"})
           unless max by (location) (butterfly_keeper_current) == 1
+          unless on (location) site:in_maintenance
         for: 1m
         labels: {severity: page}
         annotations:
@@ -184,7 +195,9 @@ groups:
           runbook: docs/runbook.md#nocommits
       - alert: LedgerMemberNotServing
         # By the keepers' word, so that a dead member counts as well as one that runs.
-        expr: max by (member) (butterfly_keeper_ledger_member_serving) == 0
+        expr: |
+          max by (member, at) (butterfly_keeper_ledger_member_serving) == 0
+          unless on (at) site:in_maintenance
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -198,7 +211,9 @@ groups:
           summary: 'The ledger lacks a write that a keeper has seen'
           runbook: docs/runbook.md#ledgerwentbackwards
       - alert: LedgerBackupFailing
-        expr: max by (node) (butterfly_results_backup_failing) == 1
+        expr: |
+          max by (node, location) (butterfly_results_backup_failing) == 1
+          unless on (location) site:in_maintenance
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -256,7 +271,9 @@ groups:
           summary: 'The stores of {{ $labels.site }} will be full in {{ $value | humanizeDuration }}'
           runbook: docs/runbook.md#storesfillingup
       - alert: ArchiveStuck
-        expr: max by (site) (butterfly_keeper_archive_stuck) == 1
+        expr: |
+          max by (site) (butterfly_keeper_archive_stuck) == 1
+          unless on (site) site:in_maintenance
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -288,7 +305,9 @@ groups:
           summary: '{{ $labels.name }}, or a sender to it, is much slower than its peers'
           runbook: docs/runbook.md#machineslow
       - alert: ClusterLimited
-        expr: max by (kind, name) (butterfly_keeper_limit and on (node) node:butterfly_keeper_informed) == 1
+        expr: |
+          max by (kind, name) (butterfly_keeper_limit and on (node) node:butterfly_keeper_informed) == 1
+          unless on (name) site:in_maintenance
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -315,7 +334,9 @@ groups:
           summary: '{{ $labels.node }} is down, and its streams depend on their standbys'
           runbook: docs/runbook.md#bufferdown
       - alert: NodeDown
-        expr: up{job="butterfly", role!="buffer"} == 0
+        expr: |
+          up{job="butterfly", role!="buffer"} == 0
+          unless on (location) site:in_maintenance
         for: 2m
         labels: {severity: ticket}
         annotations:

@@ -39,6 +39,34 @@ tests:
           - {labels: '{alertname="SiteSilent"}', value: 1}
           - {labels: '{alertname="FramesAtOneSite"}', value: 1}
 
+  - name: Corbel is stopped for maintenance, and is not back when that ends
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_keeper_maintenance{node="r", site="corbel"}', values: '1x30 0x10'}
+      - {series: 'butterfly_keeper_maintenance{node="r", site="ridgeway"}', values: '0x40'}
+      - {series: 'butterfly_keeper_silent_nodes{node="r", at="readout"}', values: '0x40'}
+      - {series: 'butterfly_keeper_watched_nodes{node="r", at="readout"}', values: '80x40'}
+      - {series: 'butterfly_keeper_silent_nodes{node="r", at="corbel"}', values: '12x40'}
+      - {series: 'butterfly_keeper_watched_nodes{node="r", at="corbel"}', values: '12x40'}
+      - {series: 'butterfly_keeper_frames{node="r", state="held"}', values: '0+100x40'}
+      - {series: 'butterfly_keeper_oldest_unsaved_seconds{node="r"}', values: '0+60x40'}
+      - {series: 'butterfly_keeper_site_behind{node="r", site="corbel"}', values: '1x40'}
+      - {series: 'butterfly_keeper_debt_bytes{node="r", site="corbel"}', values: '0+100x40'}
+      - {series: 'butterfly_keeper_ledger_member_serving{node="r", member="m", at="corbel"}', values: '0x40'}
+      - {series: 'up{node="c", job="butterfly", role="keeper", location="corbel"}', values: '0x40'}
+      - {series: 'up{node="s", job="butterfly", role="store", location="ridgeway"}', values: '1x25 0x15'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: []}
+      - {expr: *firing, eval_time: 30m, exp_samples: [{labels: '{alertname="NodeDown"}', value: 1}]}
+      - expr: *firing
+        eval_time: 38m
+        exp_samples:
+          - {labels: '{alertname="SiteSilent"}', value: 1}
+          - {labels: '{alertname="FramesAtOneSite"}', value: 1}
+          - {labels: '{alertname="NoCatalog"}', value: 1}
+          - {labels: '{alertname="LedgerMemberNotServing"}', value: 1}
+          - {labels: '{alertname="NodeDown"}', value: 1}
+
   - name: No keeper hears the readout
     interval: 1m
     input_series:

@@ -12,7 +12,7 @@
 //   - tasks: which tasks are ready, for the dispatcher
 //   - farm: the workers of all keepers
 //   - upkeep: recording the view's conclusions, repairing and auditing
-//   - membership: changing the cluster's map
+//   - membership: changing the cluster's map, and a site's maintenance
 //   - deletion: a deleted run's grace and purge
 //   - progress: summaries of runs and passes
 //   - passes: beginning and controlling passes, their files, and redos
@@ -112,6 +112,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 	tracker.WhyNotBack = archiver.WhyNotBack
 
 	watcher.ServePeers()
+	members.ServeMaintenance(monitoring.Status)
 	locator.ServePeers()
 	credit.Serve(ctx, n)
 	httpapi.Serve(watcher, db, httpapi.Parts{

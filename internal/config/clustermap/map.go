@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 )
 
@@ -28,6 +29,8 @@ type Map struct {
 	File []byte `json:"file"`
 	// Closed names the buffers that take no frame, since they are about to be removed.
 	Closed []string `json:"closed,omitempty"`
+	// Maintenance may have ended: see MaintenanceAt.
+	Maintenance *client.Maintenance `json:"maintenance,omitempty"`
 
 	// Declared is the Serial of the first map, or of the last that released programs. It is 0 while all are held.
 	// Held names those that are still held after a release. See held.go.
@@ -62,7 +65,7 @@ func (m *Map) Next(file *cluster.Config, signature []byte, now time.Time) *Map {
 	if next.Founded, next.Declared, next.Held = m.Founded, m.Declared, m.Held; m.Epoch == 0 {
 		next.Founded, next.Declared = next.Serial, next.Serial
 	}
-	next.FirstGrace, next.BufferLeft = file.DeleteGrace, m.BufferLeft
+	next.FirstGrace, next.BufferLeft, next.Maintenance = file.DeleteGrace, m.BufferLeft, m.Maintenance
 	if before, err := file.ParseBeside(m.File); err == nil {
 		next.FirstGrace = cmp.Or(m.FirstGrace, before.DeleteGrace)
 		leaves := func(n *cluster.Node) bool { return !file.Lists(n) }
@@ -94,6 +97,14 @@ func (m *Map) Closing(buffers []string, now time.Time) *Map {
 		next.Applied = next.Serial
 	}
 	return &next
+}
+
+// MaintenanceAt is the one that goes on at some time, or nil.
+func (m *Map) MaintenanceAt(now time.Time) *client.Maintenance {
+	if m.Maintenance == nil || !now.Before(m.Maintenance.Until) {
+		return nil
+	}
+	return m.Maintenance
 }
 
 // Signed is the file that Signature is of.

@@ -11,7 +11,7 @@ import (
 func (f facts) keepers(d *draft) {
 	for _, site := range f.Sites {
 		if !site.Silent && unkept(f.status, site.Name) {
-			d.raise(client.Warning, hasNoKeeper(site), noKeeper,
+			f.warnAbout(d, site.Name, hasNoKeeper(site), noKeeper,
 				"No keeper at %s answers. Without one it takes frames, but does no repair or processing.",
 				title(site.Name))
 		}
@@ -19,7 +19,7 @@ func (f facts) keepers(d *draft) {
 	for _, k := range first(f.status.Keepers, func(k client.KeeperStatus) bool {
 		return gone(k) && !unkept(f.status, k.Location)
 	}) {
-		d.raise(client.Warning, "A keeper is silent", f.orRenewal(nodeDown, k.Name),
+		f.warnAbout(d, k.Location, "A keeper is silent", f.orRenewal(nodeDown, k.Name),
 			"%s has been silent for %s.", k.Name, span(k.SilentSeconds))
 	}
 }

@@ -120,7 +120,7 @@ func (f facts) limit() client.Verdict {
 	d := begin("limit", "Nothing holds the cluster back")
 	for _, l := range f.Limits {
 		headline, todo := f.describe(l)
-		d.raise(client.Warning, headline, todo, "%s", l.Detail)
+		f.warnAbout(d, cmp.Or(f.locationOf(l.Name), l.Name), headline, todo, "%s", l.Detail)
 	}
 	return d.Verdict
 }

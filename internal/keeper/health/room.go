@@ -136,8 +136,8 @@ func (f facts) outlook(d *draft, site client.SiteHealth) {
 	}
 	switch {
 	case archive.Problem != "":
-		d.raise(client.Warning, name+"'s archiving is stuck", archiveStuck, "%s has %s to archive, and is stuck: %s.",
-			name, size(archive.UnarchivedBytes), clause(archive.Problem))
+		f.warnAbout(d, site.Name, name+"'s archiving is stuck", archiveStuck,
+			"%s has %s to archive, and is stuck: %s.", name, size(archive.UnarchivedBytes), clause(archive.Problem))
 	case soon && archive.Site == "":
 		d.say("%s has no archive, so it frees no room by itself.", name)
 	case soon:

@@ -53,9 +53,11 @@ func (d *draft) say(detail string, args ...any) {
 	d.Details = append(d.Details, fmt.Sprintf(detail, args...))
 }
 
+const dataIsSafe = "Data is safe"
+
 // data is promises 1 to 3.
 func (f facts) data() client.Verdict {
-	d := begin("data", "Data is safe")
+	d := begin("data", dataIsSafe)
 	f.vanished(d)
 	if f.losing {
 		todo := framesLost
@@ -82,7 +84,11 @@ func (f facts) data() client.Verdict {
 		d.raise(client.Warning, "Some frames are unaccounted for", unaccounted, "No machine that answers has %s.", count(f.SavedUnreachable, "saved frame"))
 	}
 	if f.overdue.held > timing.UnsavedAlarm {
-		d.raise(client.Warning, "Frames are at one site only", f.orRoomAt(atOneSite, f.Sites...),
+		const headline = "Frames are at one site only"
+		if d.Level == client.Fine {
+			d.Headline = headline // even if maintenance explains it
+		}
+		f.warnAbout(d, f.excused(), headline, f.orRoomAt(atOneSite, f.Sites...),
 			"%s held, the oldest for %s. They would survive a machine's loss, but not that site's.",
 			count(f.total.Held, "frame"), span(f.overdue.held.Seconds()))
 	}
@@ -103,7 +109,7 @@ func (f facts) data() client.Verdict {
 
 // tally says how many of the recent frames are saved, and how many lost.
 func (f facts) tally(d *draft) {
-	if f.total.Lost > 0 && d.Level == client.Fine {
+	if f.total.Lost > 0 && d.Headline == dataIsSafe {
 		d.Headline = "Data is safe now"
 	}
 	d.say("%s of %s saved.", number(f.total.Saved), count(f.total.Known, "recent frame"))
@@ -287,22 +293,18 @@ func (f facts) readout() client.Verdict {
 // sites is the second half of promise 1: both come to have everything.
 func (f facts) sites() client.Verdict {
 	d := begin("sites", "Both sites are up to date")
+	f.maintenance(d)
+	preamble := len(d.Details)
 	if f.neitherSiteAnswers() {
 		d.raise(client.Alarm, "Neither site answers", notSaved, "Frames have nowhere to go.")
 	}
 	for _, site := range f.Sites {
 		if silent := f.silent(site.Name); site.Silent {
 			latest := slices.MinFunc(silent, bySilence)
-			d.raise(
-				client.Warning,
-				title(site.Name)+" does not answer",
-				siteSilent,
-				"No store at %s has answered for %s.",
-				title(site.Name),
-				silentFor(latest),
-			)
+			f.warnAbout(d, site.Name, title(site.Name)+" does not answer", siteSilent,
+				"No store at %s has answered for %s.", title(site.Name), silentFor(latest))
 		} else if len(silent) > 0 {
-			d.raise(client.Warning, "A store is silent", f.forSilent(nodeDown, silent), "%s", silence(silent))
+			f.warnAbout(d, site.Name, "A store is silent", f.forSilent(nodeDown, silent), "%s", silence(silent))
 		}
 	}
 	worse := 0
@@ -312,12 +314,20 @@ func (f facts) sites() client.Verdict {
 	f.debt(d, worse)
 	f.debt(d, 1-worse)
 	for _, m := range first(f.status.LedgerMembers, func(m client.LedgerMember) bool { return m.OutSeconds > timing.UnsavedAlarm.Seconds() }) {
-		d.raise(client.Warning, "A ledger member is out of service", f.forMember(m),
+		f.warnAbout(d, m.Location, "A ledger member is out of service", f.forMember(m),
 			"%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
 	}
 	upToDate := d.Level == client.Fine && f.uncompared == 0 && f.status.Map.Behind == ""
 	f.checkClusterFiles(d)
-	if f.keepers(d); upToDate && d.Level != client.Fine {
+	f.keepers(d)
+	if f.status.Map.Maintenance == nil || len(d.Details) == preamble { // or else a trouble may have been excused
+		f.sumUpSites(d, upToDate)
+	}
+	return d.Verdict
+}
+
+func (f facts) sumUpSites(d *draft, upToDate bool) {
+	if upToDate && d.Level != client.Fine {
 		d.say("Both sites are up to date all the same.") // procedures wait for these words
 	}
 	if d.Level == client.Fine && f.uncompared > 0 {
@@ -326,7 +336,6 @@ func (f facts) sites() client.Verdict {
 	} else if d.Level == client.Fine {
 		d.say("Every store answers. Each site has every frame, output and file, but for those that have only just been made and are on their way.")
 	}
-	return d.Verdict
 }
 
 // debt says what a site lacks, and whether it is getting it.
@@ -342,20 +351,15 @@ func (f facts) debt(d *draft, index int) {
 	case site.Name == f.status.Site && len(f.silent(site.Name)) > 0: // its own silent stores' copies do not count
 		d.say("%s lacks or cannot read %s.", name, count(site.DebtFrames, "frame"))
 	case !site.Silent && unkept(f.status, site.Name):
-		d.raise(client.Warning, hasNoKeeper(site), noKeeper, "%s.", debt)
+		f.warnAbout(d, site.Name, hasNoKeeper(site), noKeeper, "%s.", debt)
 	case site.RepaySeconds > 0:
-		d.raise(client.Warning, name+" is catching up", catchingUp,
+		f.warnAbout(d, site.Name, name+" is catching up", catchingUp,
 			"%s, and will have them in about %s.", debt, span(site.RepaySeconds))
 	case !site.Silent && f.debtIsNew[index]:
-		d.raise(client.Warning, name+" is behind", f.orRoomAt(catchingUp, site), "%s.", debt)
+		f.warnAbout(d, site.Name, name+" is behind", f.orRoomAt(catchingUp, site), "%s.", debt)
 	default:
-		d.raise(
-			client.Warning,
-			name+" is behind",
-			f.orRoomAt(f.orLimit(behind, site), site),
-			"%s, and the debt is not shrinking.",
-			debt,
-		)
+		f.warnAbout(d, site.Name, name+" is behind", f.orRoomAt(f.orLimit(behind, site), site),
+			"%s, and the debt is not shrinking.", debt)
 	}
 }
 

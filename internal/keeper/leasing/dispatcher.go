@@ -105,6 +105,8 @@ type DB interface {
 
 // A Dispatcher leases frames to one keeper's workers, and commits their results.
 type Dispatcher struct {
+	drainUntil atomic.Pointer[time.Time] // see Drain
+
 	// Heeds, if set, says whether the offers of a worker that goes by some map count.
 	Heeds func(heard int64) bool
 

@@ -42,6 +42,7 @@ func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.Poll
 			req.Heartbeat.Reports[i] = work.Report{Lease: r.Lease, State: work.Returned, Error: err.Error()}
 		}
 	}
+	req.Heartbeat.Slots = d.offered(req.Heartbeat)
 	id := identify(from, req.Secret)
 	woken := make(chan struct{})
 	// The table keeps these for every process, so the cluster file bounds them.

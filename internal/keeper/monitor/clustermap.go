@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/base/clock"
 	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
@@ -14,7 +15,7 @@ func (mo *Monitor) mapStatus() client.MapStatus {
 	if status.Refusal == "" && current.Epoch > 0 && mo.Maps.Edited() {
 		status.Refusal = "another file has become the map"
 	}
-	status.Held = mo.Config.Now().Origin().Held
+	status.Held, status.Maintenance = mo.Config.Now().Origin().Held, current.MaintenanceAt(clock.Now())
 	var file *cluster.Config
 	status.Unwarranted, file = mo.Maps.Unwarranted()
 	if status.Refusal == "" && file != nil && !mo.Maps.OwnSettings().SameMembers(file) {

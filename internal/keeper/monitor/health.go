@@ -41,7 +41,7 @@ type healthState struct {
 func (mo *Monitor) checkHealth(ctx context.Context) {
 	for clock.Tick(ctx, watch.Tick) {
 		if mo.watch.UpToDate(ctx, watch.Heard(watch.OnFrames)) == nil {
-			mo.judged()
+			mo.steerDrain(mo.judged())
 			mo.dateBacklogs(ctx)
 		}
 	}

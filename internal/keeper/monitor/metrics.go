@@ -61,6 +61,7 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 			prometheus.Labels{"topic": v.Topic})
 	}
 	j.collectLimits(h, gauge)
+	j.collectMaintenance(status, gauge)
 	for state, frames := range map[string]int{
 		client.Saved: total.Saved, client.Held: total.Held, client.Buffered: total.Buffered, client.Lost: total.Lost,
 		client.Unknown: total.Unknown,
@@ -126,7 +127,7 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 	}
 	for _, m := range status.LedgerMembers {
 		gauge("ledger_member_serving", "1 if the ledger member tells this keeper that it serves.",
-			map[bool]float64{true: 1}[m.Serving], prometheus.Labels{"member": m.Name})
+			map[bool]float64{true: 1}[m.Serving], prometheus.Labels{"member": m.Name, "at": m.Location})
 	}
 	for _, location := range j.Config.Locations() {
 		var watched, silent, longest float64

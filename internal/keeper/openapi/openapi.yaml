@@ -375,6 +375,14 @@ components:
         conflict: {type: boolean, description: It is stalled because it began otherwise than its run was opened or because two runs share its number}
         waiting: {type: string, description: Why a prompt pass has not begun}
 
+    Maintenance:
+      type: object
+      required: [until]
+      additionalProperties: false
+      properties:
+        site: {type: string, description: A request's is taken from its path}
+        until: {$ref: "#/components/schemas/Time", description: "Its end, within 14 days"}
+
     FeedStep:
       type: object
       required: [cursor]
@@ -1265,6 +1273,18 @@ paths:
       responses:
         <<: *ofChange
         "200": {description: What changes, content: {application/json: {schema: {$ref: "#/components/schemas/Applied"}}}}
+
+  /v1/sites/{site}/maintenance:
+    parameters: [{name: site, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}, example: corbel}]
+    put:
+      operationId: beginMaintenance
+      summary: Drain a site's workers, and quiet the alarms that its absence explains. The answer is 409 while the other site is out or in maintenance
+      security: *admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Maintenance"}}}}
+      responses: &ofMaintenance
+        <<: *ofChange
+        "204": {description: It is done. The status has the present maintenance under `map`}
+    delete: {operationId: endMaintenance, summary: End a site's maintenance before its time, security: *admin, responses: *ofMaintenance}
 
   /v1/cluster/create:
     post:

@@ -42,7 +42,7 @@ var exchanged = []any{
 	client.Story{}, client.Bundle{}, client.RevokeRequest{}, client.Revoked{}, client.Revocation{}, client.Restored{},
 	client.ClusterMap{}, client.ApplyRequest{}, client.Applied{}, client.Rereading{},
 	client.OutputFile{},
-	client.FeedStep{}, client.SlicedFrame{},
+	client.FeedStep{}, client.SlicedFrame{}, client.Maintenance{},
 }
 
 type description struct {

@@ -50,7 +50,7 @@ func (tr *Tracker) count(view *catalog.Facts, p results.Pass) client.Pass {
 		pass.OutputsLost, pass.OutputsUnreadable = 0, 0
 	}
 	unaccounted := 0
-	if p.ListsInputs() { // its tasks do without frames, so it may have all its results before each frame is accounted for
+	if p.ListsInputs() { // its tasks do without frames, so it may have all results before each frame is accounted for
 		for _, raw := range view.RawSeries(p.Run) {
 			summary := view.Summary(raw)
 			lost, _ := plan.Reads(raw.Stream, summary.Lost.Minus(summary.BeyondEnd))

@@ -205,6 +205,14 @@ class Client:
         """What holds the cluster back now, as `butterfly status` names it. The list is empty if nothing does."""
         return self._call("GET", "status", Status).health.limits
 
+    def begin_maintenance(self, site: str, until: datetime) -> None:
+        """Drains a site's workers, and quiets the alarms that its absence explains. It needs the admin token."""
+        self._connection.ask(self._attempt("PUT", f"sites/{_checked(site)}/maintenance", {"until": _instant(until, 0)}))
+
+    def end_maintenance(self, site: str) -> None:
+        """Ends a site's maintenance before its time."""
+        self._connection.ask(self._attempt("DELETE", f"sites/{_checked(site)}/maintenance", None))
+
     def catalog(self, run: int) -> Catalog:
         """The gaps of a run, as the first site that answers knows them. Gives a GapWarning if only a site that is cut off answers."""
         try:
