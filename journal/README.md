@@ -9,6 +9,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [The job and the target](job-and-target.md) | Count the worst wait first, then catch-up, then cost | The buffers hold 1.1 TB, and one sag leaves a site 5.8 TB short |
 | [Why not an existing system](butterfly-model.md) | Both sites at once, repairing each other | 90 s of buffer, where ePIC plans 72 hours |
 | [The live feed, and transport alone](live-feed.md) | The reader carries its cursor; one request to each store | 240 streams reach Python in 0.2 s, where a request for each frame took 2.2 |
+| [A site's maintenance](maintenance.md) | The map has the site and the end; each keeper works out the rest | `status --check` exits 0 with the site dead |
 | **Saving frames** | | |
 | [When a frame is saved](custody.md) | Pins, within a quarter of each buffer; other frames are only *held* | Time unsaved falls from 57 to 33 frame-hours; throttling comes after 63 s, not 86 (simulated) |
 | [Moving bytes](transport.md) | Every copy is a `Take`, fetched over HTTP/1.1 | 0.76 GB/s a core, where gRPC gave 0.46 |

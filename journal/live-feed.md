@@ -28,7 +28,16 @@ They run from the buffer's answer to a slice's last frame, which is before that 
 So a store now sends all its frames of a slice in one answer. Whatever that answer lacks is read in the ordinary way, which keeps conflicts, corrupt copies and dead stores out of the new path.
 With a hundred stores a site the gain will be smaller. That was not measured.
 
+The reader's whole site was killed in the 12th second of a 40 s run of 10 kB frames, on two cores. It got all 40 slices whole, the latest after 0.4 s.
+With 20 workers processing on those two cores as well, every command took seconds. Slices then came up to 10 s late, and 30 of 61 were skipped. The cause was taken to be the crowded cores, and was not traced.
+
 A reader is slow if it has not been level with the detector for 5 s. Counting slices instead would have made a quick reader skip in every burst.
+
+## `every` for a standing pass
+
+`reprocess --every` spells its sample out as ranges, which needs the run's length. Filtering frame numbers as they come would have been a few lines, but leaves a gap after each result:
+864,000 ranges for every tenth frame of a ten-hour run, in the ledger and in each store's inventory, where a pass may cost 262,144.
+So such a pass has `every` for its span, and each task reads its span's first frame. Tasks are numbered without gaps. A sample of 240 streams had its 960 results with a site killed halfway.
 
 ## `processing: false`
 
