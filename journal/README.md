@@ -72,7 +72,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Shares and quotas](fair-shares.md) | A free slot goes to the owner with the least load | One pass against nine had 0.10 of the slots; nine contests now come within 0.01 of their weights |
 | **At size** | | |
 | [The fixed cost of a small frame](small-frames.md) | Small outputs have turns of their own, and writes are shared | At f8cda1f, 2,400 frames a second were too many for 32 cores |
-| [Spans](spans.md) | A store fetches the small frames that were ordered together as one copy, and a disk writes them in one round | A store's cost for each falls by about half |
+| [Spans](spans.md) | A store fetches the small frames that were ordered together as one copy, and a disk writes them in one round | A store pays about half as much for each. The whole job is still far from 0.3 ms |
 | [Outputs by the batch](outputs-by-the-batch.md) | A small output comes in its worker's report, and a keeper stores and commits many at once | Four calls for each result become a few for each batch |
 | [A keeper with a year of runs](keeper-at-scale.md) | Settled runs are reviewed one at a time; long spans of frames share a home | Their ranges take 63 MB of heap, down from 463 |
 | [A store serves new frames from memory](recent-copies.md) | It keeps up to 1.5 s of what it writes, and only while new copies are read | Bytes read for each one written: 0.93, then 0.47 |
