@@ -397,6 +397,8 @@ type Run struct {
 	Held     int `json:"held"`
 	Buffered int `json:"buffered"`
 	Lost     int `json:"lost"`
+	// LateResults counts the prompt results that were committed after their deadline.
+	LateResults int `json:"late_results,omitempty"`
 	// Destroyed counts those of the lost frames that had been saved.
 	Destroyed int `json:"destroyed,omitempty"`
 	// Vanished counts the archived frames that no store has, and no archive does any more. They are lost or unknown.

@@ -221,7 +221,8 @@ func printRuns(w io.Writer, runs []client.Run) {
 		fmt.Fprintln(w, "No runs yet.")
 		return
 	}
-	cli.Row(w, "RUN", "STATE", "FRAMES", "SAVED", "HELD", "BUFFERED", "LOST", "OWED", "RESULTS", "OPENED", "TAGS")
+	cli.Row(w, "RUN", "STATE", "FRAMES", "SAVED", "HELD", "BUFFERED", "LOST", "OWED", "RESULTS", "LATE", "OPENED",
+		"TAGS")
 	for _, r := range runs {
 		var owed, results []string
 		for _, site := range slices.Sorted(maps.Keys(r.Owed)) {
@@ -238,9 +239,9 @@ func printRuns(w io.Writer, runs []client.Run) {
 		}
 		first := min(len(results), passesInLine)
 		cli.Row(w, r.Run, runState(r), r.Known, r.Saved, r.Held, r.Buffered, r.Lost, list(owed),
-			list(results[:first]), openedAt(r), list(r.Tags))
+			list(results[:first]), r.LateResults, openedAt(r), list(r.Tags))
 		for more := range slices.Chunk(results[first:], passesInLine) {
-			fmt.Fprintf(w, "\t\t\t\t\t\t\t\t%s\t\t\n", list(more))
+			fmt.Fprintf(w, "\t\t\t\t\t\t\t\t%s\t\t\t\n", list(more))
 		}
 	}
 	for _, r := range runs {

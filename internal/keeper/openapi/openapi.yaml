@@ -246,6 +246,7 @@ components:
         destroyed: {$ref: "#/components/schemas/Count", description: Those of the lost frames that had been saved}
         beyond_end: {$ref: "#/components/schemas/Count", description: See the catalog}
         lost_beyond_end: {$ref: "#/components/schemas/Count", description: See the catalog}
+        late_results: {$ref: "#/components/schemas/Count", description: The prompt results that were committed after their deadline}
         rejected: {$ref: "#/components/schemas/Count", description: See the catalog}
         owed: {type: object, additionalProperties: {type: integer}, description: "For each site, the frames that exist and that it does not have"}
         owed_bytes: {type: object, additionalProperties: {type: integer}}

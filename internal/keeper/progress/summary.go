@@ -160,6 +160,7 @@ func (tr *Tracker) sumUp(view *catalog.Facts, id uint64) *client.Run {
 		}
 	}
 	tr.sumUpArchives(run, record)
+	run.LateResults = tr.db.Late(id)
 	run.Tags = slices.Sorted(maps.Keys(record.Tags.ByName))
 	if record.Period != 0 {
 		run.Period = record.Period.String()

@@ -13,8 +13,9 @@ import (
 // ErrMapChanged says that another map has taken the place of the one that was to be replaced.
 var ErrMapChanged = errors.New("the cluster's map has changed meanwhile")
 
-// MapChanged tells the DB of a keeper at a site which other keepers there are.
+// MapChanged tells the DB of a keeper at a site which other keepers there are, and when a result is late.
 func (db *DB) MapChanged(config *cluster.Config, site string) {
+	db.deadline.Store(config.Deadline.Milliseconds())
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.core.SetOtherSite(cluster.Names(config.Select(config.OtherSite(site), cluster.Keeper))...)

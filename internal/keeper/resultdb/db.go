@@ -9,7 +9,6 @@
 package resultdb
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -60,6 +59,8 @@ type DB struct {
 	fullBackupProblem error // why the last of the periodic full backups did
 
 	fullTurn sync.Mutex // held while a full backup is stored, so that an older one cannot land on a newer one
+
+	deadline atomic.Int64 // the cluster's, in milliseconds
 
 	fullDue  atomic.Bool // a store was emptied, and no full backup has been begun since
 	packsDue atomic.Bool // a store was emptied, and the packs that the backups name may not all have been replaced
@@ -150,7 +151,10 @@ func (db *DB) Commit(ctx context.Context, r results.Result) (won bool, err error
 func (db *DB) CommitAll(ctx context.Context, all []results.Result) (won []bool, errs []error) {
 	now := clock.Now().UnixMilli()
 	for i := range all {
-		all[i].Committed = cmp.Or(all[i].Committed, now)
+		if r := &all[i]; r.Committed == 0 {
+			r.Committed = now
+			r.Late = r.Key.Pass == frame.Prompt && r.Closed != 0 && now-r.Closed > db.deadline.Load()
+		}
 	}
 	won, errs = make([]bool, len(all)), make([]error, len(all))
 	for i, a := range db.ask(ctx, len(all), func(i int) *results.Proposal { return db.core.Commit(all[i]) }) {

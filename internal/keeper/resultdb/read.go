@@ -26,6 +26,9 @@ func (db *DB) Used(run uint64, pass string) work.Usage {
 	return db.core.Used(run, pass)
 }
 
+// Late counts the results of a run's prompt pass that missed their deadline.
+func (db *DB) Late(run uint64) int { return read(db, func(c *results.Core) int { return c.Late(run) }) }
+
 // Claims is the unfinished frames that this keeper has claimed, and those that
 // others have. While cut off, it is what was last heard.
 func (db *DB) Claims(s frame.Series) (mine, others frame.Set) {

@@ -71,6 +71,7 @@ type table struct {
 	Suspects  []byte `cbor:"6,keyasint,omitempty"` // deflated
 	Annexes   []byte `cbor:"7,keyasint,omitempty"` // deflated
 	Usages    []byte `cbor:"8,keyasint,omitempty"` // deflated
+	Lates     []byte `cbor:"9,keyasint,omitempty"` // deflated
 }
 
 // columns puts like with like, and small differences in place of large numbers.
@@ -96,7 +97,7 @@ func encodeResults(results []*Result) []byte {
 	var scopes []work.Scope
 	var serials []int64
 	var places []Place
-	var suspects []bool
+	var suspects, lates []bool
 	var annexes []*attachment.Layout
 	var usages []work.Usage
 	previous := &Result{}
@@ -115,6 +116,7 @@ func encodeResults(results []*Result) []byte {
 		c.Work = append(c.Work, r.Work.Milliseconds())
 		c.Wait = append(c.Wait, r.Committed-r.Closed-r.Work.Milliseconds())
 		scopes, suspects = append(scopes, r.Scope), append(suspects, r.Suspect)
+		lates = append(lates, r.Late)
 		serials, places = append(serials, r.Serial), append(places, r.Place-previous.Place)
 		annexes, usages, previous = append(annexes, r.Annex), append(usages, r.Used), r
 	}
@@ -123,6 +125,7 @@ func encodeResults(results []*Result) []byte {
 	}
 	t.Columns, t.Serials, t.Places = deflate(c), deflateColumn(serials), deflateColumn(places)
 	t.Suspects, t.Annexes, t.Usages = deflateColumn(suspects), deflateColumn(annexes), deflateColumn(usages)
+	t.Lates = deflateColumn(lates)
 	return encode(t)
 }
 
@@ -162,7 +165,8 @@ func decodeResults(pass passID, data []byte) ([]*Result, error) {
 	suspects, badSuspects := inflateColumn[bool](t.Suspects, len(c.Stream))
 	annexes, badAnnexes := inflateColumn[*attachment.Layout](t.Annexes, len(c.Stream))
 	usages, badUsages := inflateColumn[work.Usage](t.Usages, len(c.Stream))
-	if err := cmp.Or(badScopes, badSerials, badPlaces, badSuspects, badAnnexes, badUsages); err != nil {
+	lates, badLates := inflateColumn[bool](t.Lates, len(c.Stream))
+	if err := cmp.Or(badScopes, badSerials, badPlaces, badSuspects, badAnnexes, badUsages, badLates); err != nil {
 		return nil, err
 	}
 	if !c.allOfLength(len(c.Stream)) || len(t.Checksums) != len(c.Stream)*checksumBytes {
@@ -180,7 +184,7 @@ func decodeResults(pass passID, data []byte) ([]*Result, error) {
 		results[i] = &Result{
 			Key: pass.series(stream).At(uint32(n)), Failed: c.Failed[i], Error: c.Error[i], Scope: scopes[i],
 			Attempt: c.Attempt[i], Site: c.Site[i], Worker: c.Worker[i], ProgramID: c.ProgramID[i],
-			Serial: serials[i], Place: place, Suspect: suspects[i], Annex: annexes[i], Used: usages[i],
+			Serial: serials[i], Place: place, Suspect: suspects[i], Annex: annexes[i], Used: usages[i], Late: lates[i],
 			Sum: frame.Sum(checksums), Adler: binary.BigEndian.Uint32(checksums[len(frame.Sum{}):]), Size: c.Size[i],
 			Closed: committed - c.Work[i] - c.Wait[i], Committed: committed, Work: time.Duration(c.Work[i]) * time.Millisecond,
 		}

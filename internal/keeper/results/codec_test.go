@@ -44,6 +44,20 @@ func TestSuspectsSurviveEncodingInAPackAndInItsSummary(t *testing.T) {
 	}
 }
 
+func TestLateResultsAreCountedInEverySummary(t *testing.T) {
+	results, summary := sample(), doneSet{}
+	results[1].Late = true
+	if got, err := decodeResults(testPass, encodeResults(results)); err != nil || !equalResults(got, results) {
+		t.Fatalf("got %v, %v", got, err)
+	}
+	for packs := 1; packs <= 2; packs++ {
+		err := summary.addDeflated(deflate(doneSetOf(results)))
+		if err != nil || summary["s0"].Late != packs || summary["s1"].Late != 0 {
+			t.Fatalf("got %v, %v", summary, err)
+		}
+	}
+}
+
 func TestResultsSurviveEncoding(t *testing.T) {
 	if got, err := decodeResults(testPass, encodeResults(sample())); err != nil || !equalResults(got, sample()) {
 		t.Fatalf("got %v, %v", got, err)

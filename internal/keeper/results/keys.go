@@ -24,6 +24,7 @@ const (
 	kindGuardian = "guardian" // m/guardian/KEEPER
 	kindMap      = "map"      // m/map/current
 	kindMemo     = "memo"     // m/memo/NAME
+	kindEvents   = "events"   // m/events/NAME
 	kindDistrust = "distrust" // m/distrust/RUN/WORKER, where RUN may be "all"
 
 	kindBegun    = "begun"    // m/run/RUN/PASS/begun
@@ -92,7 +93,7 @@ func parsePath(key string) (p path, err error) {
 		p.kind = parts[0]
 		p.pass.run, err = frame.ParseRun(parts[1])
 		return p, err
-	case len(parts) >= 3 && parts[0] == kindDistrust, parts[0] == kindMap, parts[0] == kindMemo:
+	case len(parts) >= 3 && parts[0] == kindDistrust, parts[0] == kindMap, parts[0] == kindMemo, parts[0] == kindEvents:
 		return path{kind: parts[0]}, nil
 	case len(parts) < 4 || parts[0] != "run":
 		return p, errMalformed

@@ -27,6 +27,7 @@ type mirror struct {
 	clusterMap Record
 	distrusts  map[string]Distrust // by key
 	memos      map[string][]byte   // likewise
+	events     map[string]Record   // by name
 }
 
 // An effect is what one record did to a mirror.
@@ -43,6 +44,7 @@ func newMirror() *mirror {
 		runs:       map[uint64]StoredRun{},
 		distrusts:  map[string]Distrust{},
 		memos:      map[string][]byte{},
+		events:     map[string]Record{},
 		busy:       map[passID]struct{}{},
 		passStates: map[passID]*passState{}, begun: map[uint64][]Pass{}, controls: map[passID]storedControl{}, gone: map[uint64]bool{},
 	}
@@ -123,6 +125,8 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 		return m.putDistrust(r)
 	case kindMemo:
 		m.memos[r.Key] = r.Value
+	case kindEvents:
+		m.events[strings.TrimPrefix(r.Key, nodeKey(kindEvents, ""))] = r
 	case kindMap:
 		m.clusterMap = r
 	case kindGone:

@@ -20,11 +20,16 @@ type outcomes struct {
 	Annexed, Filed frame.Set
 	// Used is their total. Unlike the sets, it would be wrong if a result were added twice.
 	Used work.Usage
+	// Late counts those that missed their deadline. It too would be wrong if a result were added twice.
+	Late int
 }
 
-// MarshalCBOR writes an array of the sets and then the usage. It leaves out what is empty at the end, but for the
+// MarshalCBOR writes an array of the sets and then the totals. It leaves out what is empty at the end, but for the
 // first two sets.
 func (o outcomes) MarshalCBOR() ([]byte, error) {
+	if o.Late > 0 {
+		return encoding.Marshal([]any{o.Done, o.Failed, o.Suspect, o.Annexed, o.Filed, o.Used, o.Late})
+	}
 	if o.Used != (work.Usage{}) {
 		return encoding.Marshal([]any{o.Done, o.Failed, o.Suspect, o.Annexed, o.Filed, o.Used})
 	}
@@ -39,7 +44,7 @@ func (o *outcomes) UnmarshalCBOR(data []byte) error {
 	var values []cbor.RawMessage
 	err := decoding.Unmarshal(data, &values)
 	*o = outcomes{}
-	fields := []any{&o.Done, &o.Failed, &o.Suspect, &o.Annexed, &o.Filed, &o.Used}
+	fields := []any{&o.Done, &o.Failed, &o.Suspect, &o.Annexed, &o.Filed, &o.Used, &o.Late}
 	for i := 0; i < min(len(values), len(fields)) && err == nil; i++ {
 		err = decoding.Unmarshal(values[i], fields[i])
 	}
@@ -57,7 +62,7 @@ func hull(a, b frame.Set) frame.Set {
 func doneSetOf(results []*Result) doneSet {
 	done, failed, suspect := map[string][]uint32{}, map[string][]uint32{}, map[string][]uint32{}
 	annexed, filed := map[string]frame.Set{}, map[string]frame.Set{}
-	used := map[string]work.Usage{}
+	used, late := map[string]work.Usage{}, map[string]int{}
 	for _, r := range results {
 		used[r.Key.Stream] = used[r.Key.Stream].Plus(r.Used)
 		done[r.Key.Stream] = append(done[r.Key.Stream], r.Key.N)
@@ -70,6 +75,9 @@ func doneSetOf(results []*Result) doneSet {
 		if r.Layout().Files > 0 {
 			filed[r.Key.Stream] = hull(filed[r.Key.Stream], frame.SetOf(r.Key.N))
 		}
+		if r.Late {
+			late[r.Key.Stream]++
+		}
 		if r.Suspect {
 			suspect[r.Key.Stream] = append(suspect[r.Key.Stream], r.Key.N)
 		}
@@ -78,7 +86,7 @@ func doneSetOf(results []*Result) doneSet {
 	for stream, numbers := range done {
 		c[stream] = outcomes{
 			frame.SetOf(numbers...), frame.SetOf(failed[stream]...), frame.SetOf(suspect[stream]...),
-			annexed[stream], filed[stream], used[stream],
+			annexed[stream], filed[stream], used[stream], late[stream],
 		}
 	}
 	return c
@@ -89,7 +97,7 @@ func (c doneSet) add(more doneSet) {
 		had := c[stream]
 		c[stream] = outcomes{
 			had.Done.Union(o.Done), had.Failed.Union(o.Failed), had.Suspect.Union(o.Suspect),
-			hull(had.Annexed, o.Annexed), hull(had.Filed, o.Filed), had.Used.Plus(o.Used),
+			hull(had.Annexed, o.Annexed), hull(had.Filed, o.Filed), had.Used.Plus(o.Used), had.Late + o.Late,
 		}
 	}
 }
@@ -112,6 +120,16 @@ func (c *Core) Used(run uint64, pass string) (total work.Usage) {
 		}
 	}
 	return total
+}
+
+// Late counts the results of a run's prompt pass that missed their deadline.
+func (c *Core) Late(run uint64) (late int) {
+	if s := c.passStates[passID{run, frame.Prompt}]; s != nil {
+		for _, o := range s.done {
+			late += o.Late
+		}
+	}
+	return late
 }
 
 // frames is the numbers that any stream has.

@@ -280,6 +280,7 @@ class Run(Struct, frozen=True):
     lost: int
     passes: list[Pass]
     passes_stale: bool = False
+    late_results: int = 0
     archived: dict[str, int] | None = None
     evicted: dict[str, int] | None = None
     vanished: int = 0
