@@ -187,6 +187,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A short uplink](a-short-uplink.md) | It is told from full stores, and copies that crawl move |
 | [What limits the cluster](what-limits-the-cluster.md) | Machines sample what their queues wait for, and one verdict names the limit |
 | [A frame's time in each stage](a-frames-stages.md) | Each store keeps a ring of its latest frames, and is asked only by `where` |
+| [The log of events](event-log.md) | Every keeper appends what the log has not yet said, by compare-and-swap |
 | [A thousand machines](a-thousand-machines.md) | Backfill moves only once others are idle. It has the plays, and where their time went |
 | [The last wrong outputs of programs](the-last-wrong-outputs.md) | Refusals, and four limits with their proofs |
 | [A frame's attributes](attributes.md) | They travel in a copy's description, and are mixed into its checksum |

@@ -28,7 +28,7 @@ func init() {
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	group.AddCommand(createCommand(), applyCommand(), showClusterCommand(), checkClusterCommand())
+	group.AddCommand(createCommand(), applyCommand(), showClusterCommand(), checkClusterCommand(), targetsCommand())
 	root.AddCommand(group)
 }
 

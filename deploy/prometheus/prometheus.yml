@@ -1,5 +1,5 @@
 # Scrapes a Butterfly cluster. Beside this file, put ca.pem and tokens/reader from the
-# cluster's secrets, and list the nodes in targets.yml.
+# cluster's secrets, and run: butterfly cluster targets cluster.yaml > targets.yml
 global:
   # A buffer can fill in a minute or two, so an alert has no time to lose.
   scrape_interval: 5s

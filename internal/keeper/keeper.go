@@ -19,6 +19,7 @@
 //   - runs: opening, ending, ordering, bundling and deleting runs
 //   - archiving: copying runs to the site's archive, evicting and recalling them
 //   - monitor: status, health and metrics
+//   - events: the log of what has happened
 //   - httpapi: the routes, and the requests that only read
 //
 // A site's keepers are equals. They share out the streams to save effort, but all that they do is
@@ -38,6 +39,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/backup"
 	"github.com/halcyon-daq/butterfly/internal/keeper/credit"
 	"github.com/halcyon-daq/butterfly/internal/keeper/deletion"
+	"github.com/halcyon-daq/butterfly/internal/keeper/events"
 	"github.com/halcyon-daq/butterfly/internal/keeper/farm"
 	"github.com/halcyon-daq/butterfly/internal/keeper/httpapi"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
@@ -90,6 +92,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 	runManager := runs.New(watcher, db, judge, board, purger, tracker, passManager)
 	archiver := archiving.New(watcher, db, tracker, runManager)
 	monitoring := monitor.New(watcher, db, locator, board, workers, upkeeper, tracker)
+	eventLog := events.New(watcher, db, tracker, monitoring.Verdicts)
 	watcher.Connect(db, watch.Listeners{
 		Changed: func(names []frame.Series) func() {
 			upkeeper.ViewChanged(names)
@@ -117,14 +120,14 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 	credit.Serve(ctx, n)
 	httpapi.Serve(watcher, db, httpapi.Parts{
 		Locator: locator, Lineage: judge, Tasks: board, Progress: tracker, Passes: passManager, Monitor: monitoring,
-		Runs: runManager, Archiving: archiver,
+		Runs: runManager, Archiving: archiver, Events: eventLog,
 		Restorer: backup.NewRestorer(watcher, db),
 	})
 
 	for _, loop := range []func(context.Context){
 		upkeeper.Run, purger.Follow, members.Run, tracker.FindUrgent, passManager.RedoOutputs,
 		passManager.RetrySuspects, passManager.BeginCalibrated, passManager.ChooseSpares, passManager.CountOverturned,
-		workers.Run, workers.Remember, monitoring.Run,
+		workers.Run, workers.Remember, monitoring.Run, eventLog.Run,
 		archiver.Run, passManager.EnforceQuotas, workers.RecordBuilds, judge.Prove, purger.NoteTwins,
 	} {
 		watcher.Background.Go(func() { loop(ctx) })

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -103,17 +102,11 @@ type prometheus struct {
 // startPrometheus runs the real thing, on the files of deploy/prometheus as they are.
 func (u user) startPrometheus() prometheus {
 	dir := filepath.Join(u.dir, "prometheus")
-	var targets strings.Builder
-	for _, n := range u.Config.Nodes {
-		if n.Addr != "" {
-			fmt.Fprintf(&targets, "- {targets: [%q], labels: {node: %s, location: %s, role: %s}}\n", n.Addr, n.Name, n.Location, n.Role)
-		}
-	}
 	if err := os.CopyFS(dir, os.DirFS(prometheusDir)); err != nil {
 		u.t.Fatal(err)
 	}
 	for name, content := range map[string][]byte{
-		"targets.yml": []byte(targets.String()),
+		"targets.yml": []byte(u.expect(0, "cluster targets "+u.ConfigPath())),
 		"ca.pem":      must(os.ReadFile(auth.CAPath(u.Config))),
 		"reader":      must(os.ReadFile(filepath.Join(u.Config.Secrets, "tokens", "reader"))),
 	} {

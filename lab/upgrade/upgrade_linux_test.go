@@ -131,6 +131,7 @@ func upgrade(t *testing.T, release string, firstStart func(dir string)) *cluster
 	c.run("wait 8")
 	c.run("run start 9 --file gains=2:calibration", "send 9 s000 cluster.yaml", "send 9 s001 cluster.yaml")
 	c.run("run end 9 --frames 1", "wait 9", "verify 2")
+	c.expectOnlyNewEvents()
 
 	// A site gets its old disks back, on which run 6 is deleted and run 8 is open.
 	c.stop()

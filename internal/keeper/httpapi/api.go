@@ -10,6 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/base/assert"
 	"github.com/halcyon-daq/butterfly/internal/keeper/archiving"
 	"github.com/halcyon-daq/butterfly/internal/keeper/backup"
+	"github.com/halcyon-daq/butterfly/internal/keeper/events"
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
 	"github.com/halcyon-daq/butterfly/internal/keeper/locate"
 	"github.com/halcyon-daq/butterfly/internal/keeper/monitor"
@@ -33,6 +34,7 @@ type Parts struct {
 	Passes    *passes.Manager
 	Runs      *runs.Manager
 	Monitor   *monitor.Monitor
+	Events    *events.Log
 	Archiving *archiving.Service
 	Restorer  *backup.Restorer
 }

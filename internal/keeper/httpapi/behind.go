@@ -58,7 +58,7 @@ func passesForWhole(r *http.Request) bool {
 		return true
 	}
 	switch path.Base(r.Pattern) {
-	case "runs", "bundles", "results":
+	case "runs", "bundles", "results", "events":
 		return !request.HeedsDoubt(r)
 	case "frames":
 		return !request.HeedsDoubt(r) && r.URL.Query().Get("local") != "true"

@@ -35,6 +35,7 @@ func (a *API) route() {
 		summarising(a.Monitor.GetFailures))
 	a.report("GET /v1/overview/runs/{run}/passes/{pass}/objection", watch.OnResults, a.confirming(watch.OnResults),
 		summarising(a.Passes.GetObjection))
+	a.report("GET /v1/events", watch.OnResults, a.Events.Confirm, a.Events.GetEvents)
 	a.report("GET /v1/runs", watch.OnFrames, a.checkSummary, summarising(a.Runs.GetRuns))
 	a.report("GET "+run, watch.OnFrames, a.checkSummary, a.vouched(summarising(a.Runs.GetRun)))
 	a.report("GET "+run+"/before", watch.OnResults, a.Passes.CheckOrder, a.Passes.GetRunBefore)

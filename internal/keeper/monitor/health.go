@@ -69,6 +69,9 @@ func (mo *Monitor) judged() client.Status {
 	return c.status
 }
 
+// Verdicts is the keeper's judgement. The view must be current.
+func (mo *Monitor) Verdicts() []client.Verdict { return mo.judged().Health.Verdicts }
+
 func (mo *Monitor) sample() health.Sample {
 	found, changed := mo.survey(), mo.progress.SummariesOf(mo.healthState.changed.Take())
 	s := health.Sample{Status: mo.statusOf(found), Debt: found.debt, Runs: changed}

@@ -15,26 +15,14 @@ import (
 // A keeper dates frames and losses by when it hears of them. What happened before it started, it
 // must date by the times that were recorded, or a restart would silence the alarms.
 
+func (mo *Monitor) lastLoss(run uint64) time.Time { return mo.watch.Snapshot(run).LastLoss(run) }
+
 // lossAges says how long ago each run's latest loss was recorded.
 func (mo *Monitor) lossAges(runs []client.Run) (ages []time.Duration) {
 	for _, run := range runs {
-		if run.Lost+run.LostBeyondEnd == 0 {
-			continue
+		if run.Lost+run.LostBeyondEnd > 0 {
+			ages = append(ages, clock.Now().Sub(mo.lastLoss(run.Run)))
 		}
-		var latest time.Time
-		view := mo.watch.Snapshot(run.Run)
-		for _, name := range view.Series(run.Run, "") {
-			if refused := view.Record(name).LastRefusal(); refused.After(latest) {
-				latest = refused // a gap has only the time of its first
-			}
-			stream := view.Stream(name)
-			for _, gap := range slices.Concat(stream.Unsaved, stream.LostBeyondEnd) {
-				if gap.LostAt.After(latest) {
-					latest = gap.LostAt
-				}
-			}
-		}
-		ages = append(ages, clock.Now().Sub(latest))
 	}
 	return ages
 }

@@ -37,6 +37,7 @@ type Monitor struct {
 
 	healthState healthState
 	surveyor    surveyor
+	troubles    troubles
 
 	membersMu sync.Mutex
 	members   []client.LedgerMember // as each was when last asked
@@ -51,6 +52,7 @@ func New(
 		Node: watcher.Node, watch: watcher, db: db,
 		locator: locator, tasks: board, farm: workers, upkeep: upkeeper, progress: tracker,
 		surveyor: surveyor{turn: make(chan struct{}, 1), queue: watcher.NewQueue()},
+		troubles: troubles{byRun: map[uint64]trouble{}},
 	}
 	mo.healthState.monitor, mo.healthState.lossLog.Interval = health.New(mo.Config.Now()), watch.ComplainEvery
 	mo.healthState.changed = watcher.NewQueue()

@@ -27,7 +27,7 @@ func (mo *Monitor) GetOverview(w http.ResponseWriter, r *http.Request, _ request
 	}
 	run, view := numbers[0], frame.Range{From: uint32(numbers[1]), To: uint32(numbers[2])}
 
-	overview := web.Overview{Status: mo.judged()}
+	overview := web.Overview{Status: mo.judged(), Troubles: mo.troubles.forPage()}
 	overview.Status.Runs = progress.FirstPage(overview.Status.Runs)
 	mo.healthState.mu.Lock()
 	overview.History = mo.healthState.monitor.History(query.Get("history") == "long")

@@ -51,6 +51,7 @@ func (mo *Monitor) makeSurvey() survey {
 	found := survey{runs: []client.Run{}, deleted: []client.Run{}, drained: map[*cluster.Node]bool{}}
 	isFiles := func(id uint64) bool { return id == frame.FileRun }
 	for _, run := range mo.progress.SummariesOf(slices.DeleteFunc(slices.Clone(ids), isFiles)) {
+		mo.troubles.note(run, mo.lastLoss)
 		switch {
 		case run.Deleted.IsZero() && notable(run):
 			shown[run.Run] = run
@@ -62,11 +63,12 @@ func (mo *Monitor) makeSurvey() survey {
 		mo.surveyor.queue.Again(run.Run)
 	}
 	found.debt = mo.debtOf(ids) // after the summaries, so that the audit's doubts find those made
+	lossy, room := mo.troubles.lostLately(), finishedRuns
 	for i, id := range mo.watch.NewestFirst() {
 		if run, listed := shown[id]; listed {
 			found.runs = append(found.runs, run)
-		} else if i < recentRuns {
-			found.runs = append(found.runs, mo.progress.SummariesOf([]uint64{id})...)
+		} else if i < recentRuns || room > 0 && lossy[id] {
+			found.runs, room = append(found.runs, mo.progress.SummariesOf([]uint64{id})...), room-1
 		}
 	}
 	mo.watch.Inspect(func(view *catalog.View) {

@@ -411,6 +411,27 @@ components:
         missing: {type: object, additionalProperties: {enum: [lost, archived, unknown]}, description: "The other streams that owe it, and why it cannot be read"}
         skipped: {type: integer, description: "The slices that were left out just before this one, because the reader was too slow or they had no frame"}
 
+    Event:
+      type: object
+      required: [cursor, time, kind, text]
+      properties:
+        cursor: {type: string, description: "Give it as `after` to any keeper, to go on behind this event"}
+        time: {type: string, format: date-time, description: "When it happened. What happened during an outage is logged afterwards, so times need not rise"}
+        kind: {type: string, description: "run_opened, run_ended, run_reopened, run_settled, run_deleted, run_undeleted, pass_complete, frames_lost, results_late, verdict_changed, keeper_started or ledger_restored. Pass over any other"}
+        text: {type: string, description: The event in a sentence. For a verdict it is the headline}
+        run: {type: integer, format: uint64}
+        pass: {type: string}
+        frames: {$ref: "#/components/schemas/Count", description: "The length of each stream in run_ended, and all that the run has lost in frames_lost and run_settled"}
+        results: {$ref: "#/components/schemas/Count", description: "The pass's results in pass_complete, and all the run's late ones in results_late"}
+        failed: {$ref: "#/components/schemas/Count", description: Those of a complete pass's results that failed or are suspect}
+        site: {type: string, description: "Where the verdict was seen, or the keeper has started"}
+        keeper: {type: string}
+        topic: {type: string, description: "That of a verdict in the status, or ledger"}
+        level: {type: string, enum: [fine, warning, alarm]}
+        previous: {type: string, enum: [fine, warning, alarm], description: The level that the log had before}
+        details: {type: array, items: {type: string}, description: The verdict's}
+        last_running: {type: string, format: date-time, description: "When a keeper that has started stopped, to within a minute, if its disk says"}
+
     Owner:
       type: object
       required: [name, weight, passes, unfinished, output_bytes]
@@ -1044,6 +1065,22 @@ paths:
         "200":
           description: "For each frame, a SlicedFrame in a line of JSON, and then its bytes. Get any frame that is left out by its own address"
           content: {application/octet-stream: {}}
+
+  /v1/events:
+    get:
+      operationId: listEvents
+      summary: What has happened in the cluster, in the same order at every keeper
+      security: *read
+      parameters:
+        - {name: after, in: query, schema: {type: string}, description: "The cursor of the last event that the reader has. Without it, the listing begins at the oldest"}
+        - {name: since, in: query, schema: {type: string, format: date-time}, description: Leave out the events with an earlier time}
+        - {name: follow, in: query, schema: {type: boolean}, description: "Go on with each new event, with a blank line each quiet second"}
+      responses:
+        <<: *refusals
+        "200":
+          description: A JSON line for each event. If the listing breaks off, ask any keeper again with the last cursor
+          content: {application/jsonl: {schema: {type: array, items: {$ref: "#/components/schemas/Event"}}}}
+        "410": {description: "Events may have been missed: the cursor is too old, or the ledger was restored without its event. Begin again with no cursor", content: *problem}
 
   /v1/owners:
     get:

@@ -37,7 +37,7 @@ var notDescribed = regexp.MustCompile(`^(OPTIONS|PROPFIND|HEAD) |^GET /(\{\$\}$|
 
 // exchanged has the types that are sent or answered whole. The types of their fields are found from them.
 var exchanged = []any{
-	client.Owner{},
+	client.Owner{}, client.Event{},
 	client.RunSpec{}, client.RunEnd{}, client.Run{}, client.Catalog{}, client.Frame{}, client.PassSpec{}, client.BuildSwitch{},
 	client.Story{}, client.Bundle{}, client.RevokeRequest{}, client.Revoked{}, client.Revocation{}, client.Restored{},
 	client.ClusterMap{}, client.ApplyRequest{}, client.Applied{}, client.Rereading{},

@@ -65,7 +65,7 @@ type Result struct {
 	Closed, Committed int64         // Unix milliseconds. Closed is zero if unknown. Commit fills in Committed if it is zero
 	Work              time.Duration // kept to the millisecond
 	Used              work.Usage    // as its worker says
-	// Late says that a prompt result missed the deadline that held when it was committed. Commit fills it in.
+	// Late says that a prompt result missed the deadline of that time. Commit fills it in with Committed.
 	Late bool
 }
 

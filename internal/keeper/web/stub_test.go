@@ -27,6 +27,7 @@ type stub struct {
 func newStub(t *testing.T, overview Overview) *stub {
 	s, mux := &stub{}, http.NewServeMux()
 	s.answers.Store("/v1/overview", overview)
+	s.answers.Store("/v1/events", func(http.ResponseWriter, *http.Request) {})
 	for _, pattern := range []string{"/{$}", "/static/{file}"} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { _ = serveFile(w, r) })
 	}

@@ -38,9 +38,17 @@ type Overview struct {
 	// Runs has the number of every run that is not deleted, the newest first. They are text, which JavaScript does not
 	// round.
 	Runs []string `json:"runs"`
+	// Troubles has those of them that have any.
+	Troubles map[string]Trouble `json:"troubles,omitempty"`
 	// Run and Map are of the chosen run. Both are absent if there is no such run, and Map also if it is deleted.
 	Run *client.Run `json:"run,omitempty"`
 	Map *Map        `json:"map,omitempty"`
+}
+
+// A Trouble counts a run's lost frames and late results.
+type Trouble struct {
+	Lost int `json:"lost,omitempty"`
+	Late int `json:"late,omitempty"`
 }
 
 // Serve offers the page to anyone. It holds no data, and asks for a token.

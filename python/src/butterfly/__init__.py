@@ -4,6 +4,7 @@ from .client import Client
 from .errors import (
     BehindError,
     ChecksumError,
+    CursorGoneError,
     Error,
     GapWarning,
     IncompleteError,
@@ -22,6 +23,7 @@ from .sender import Sender
 from .types import (
     Bundle,
     Catalog,
+    Event,
     Extent,
     Frame,
     Gap,
@@ -46,7 +48,9 @@ __all__ = [
     "Catalog",
     "ChecksumError",
     "Client",
+    "CursorGoneError",
     "Error",
+    "Event",
     "Extent",
     "Frame",
     "Gap",

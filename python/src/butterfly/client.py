@@ -29,6 +29,7 @@ from .errors import (
     UnreachableError,
     Unsent,
 )
+from .events import list_events
 from .feed import FeedStep, Slice, SliceNotice, read_source
 from .parallel import in_parallel
 from .sender import CONNECTIONS, Sender
@@ -36,6 +37,7 @@ from .spans import outside, some
 from .types import (
     Bundle,
     Catalog,
+    Event,
     Extent,
     Frame,
     Limit,
@@ -212,6 +214,13 @@ class Client:
     def end_maintenance(self, site: str) -> None:
         """Ends a site's maintenance before its time."""
         self._connection.ask(self._attempt("DELETE", f"sites/{_checked(site)}/maintenance", None))
+
+    def events(self, *, after: str | None = None, since: date | None = None, follow: bool = False) -> Iterator[Event]:
+        """What has happened, each event once: from the oldest, or behind the one whose cursor is `after`.
+
+        With `follow` it goes on with each new one. Raises CursorGoneError if some may have been missed.
+        """
+        return list_events(self._connection, after, _instant(since, 0) if since else None, follow)
 
     def catalog(self, run: int) -> Catalog:
         """The gaps of a run, as the first site that answers knows them. Gives a GapWarning if only a site that is cut off answers."""

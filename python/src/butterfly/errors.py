@@ -24,6 +24,10 @@ class NotFoundError(StatusError, FileNotFoundError):
     """No keeper that answers knows of such a run, pass, stream or frame."""
 
 
+class CursorGoneError(StatusError):
+    """Events may have been missed: the cursor is too old, or the ledger was restored without its event. Begin again with no cursor."""
+
+
 class RefusedError(StatusError):
     """A buffer had no room for a frame, and has recorded it as lost."""
 

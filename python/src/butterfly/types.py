@@ -27,6 +27,27 @@ class Limit(Struct, frozen=True):
     slow: bool = False
 
 
+class Event(Struct, frozen=True):
+    """Something that has happened in the cluster. docs/events.md says which keys each kind has."""
+
+    cursor: str
+    time: datetime
+    kind: str
+    text: str
+    run: int | None = None
+    pass_name: str | None = field(name="pass", default=None)
+    frames: int = 0
+    results: int = 0
+    failed: int = 0
+    site: str | None = None
+    keeper: str | None = None
+    topic: str | None = None
+    level: str | None = None
+    previous: str | None = None
+    details: list[str] = []
+    last_running: datetime | None = None
+
+
 class Health(Struct, frozen=True):
     limits: list[Limit] = []
 

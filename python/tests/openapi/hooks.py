@@ -18,6 +18,8 @@ def before_call(_, case, __):
     Run 1 is complete, and stays so. Run 2 is open, and has the pass `fuzzed`. Run 3 is there to be deleted, and run 4 to be ended.
     """
     names, operation = case.path_parameters, case.operation.definition.raw["operationId"]
+    if operation == "listEvents" and str(case.query.get("follow")).lower() == "true":
+        case.query["follow"] = "false"  # it would never end
     if re.fullmatch("[0-9]+", str(names.get("run"))) and int(names["run"]) < 2**53:
         if operation == "listResults" and "follow" in case.query:
             names["run"] = 1  # following any other would never end

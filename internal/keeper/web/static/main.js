@@ -1,6 +1,6 @@
 // Asks the keeper for an overview every second, and has it drawn.
 
-import {$, el, isRun, moment, show, span, title, SIGNS} from './dom.js';
+import {$, el, isRun, moment, number, show, span, title, SIGNS} from './dom.js';
 import {drawCharts} from './charts.js';
 import {drawMachines} from './machines.js';
 import {FrameMap} from './map.js';
@@ -8,6 +8,7 @@ import {withObjections} from './objections.js';
 import {drawLists, drawRun, drawVerdicts} from './panels.js';
 import {ask, forgetToken, signedIn, signIn} from './session.js';
 import {listFailures, tell} from './story.js';
+import {drawTimeline, forgetEvents} from './timeline.js';
 
 const EVERY = 1000;
 
@@ -82,6 +83,7 @@ function warnStale(why) {
 
 function askForToken(refusal) {
   forgetToken();
+  forgetEvents();
   clearTimeout(timer);
   [overview, settled] = [undefined, asked];
   markStale(false);
@@ -104,16 +106,22 @@ function draw() {
   map.draw(overview.map, status.health.sites);
   drawCharts(overview, choice.history);
   drawLists(overview);
+  drawTimeline(overview);
   drawMachines(status);
 }
 
 let offered, drawn = '';
 function drawChoices() {
-  const {runs} = overview, all = [...new Set([...runs, choice.run])].filter(Boolean);
+  const {runs, troubles = {}} = overview, all = [...new Set([...runs, choice.run])].filter(Boolean);
   if (offered !== all.join()) { // there may be thousands, and the reader may be scrolling through them
     offered = all.join();
     $('run').replaceChildren(new Option(runs.length ? `the newest run (${runs[0]})` : 'the newest run', ''));
     for (const run of all) $('run').add(new Option('run ' + run, run));
+  }
+  for (const option of $('run').options) {
+    const {lost, late} = troubles[option.value] ?? {};
+    const text = [`run ${option.value}`, lost && `${number(lost)} lost`, late && `${number(late)} late`].filter(Boolean).join(' · ');
+    if (option.value && option.text !== text) option.text = text;
   }
   drawn = choice.run;
   if ($('run').value !== choice.run) $('run').value = choice.run;
@@ -157,6 +165,7 @@ $('run').onchange = () => choose({run: $('run').value, last: 0, range: null});
 $('views').onclick = e => choose({last: Number(e.target.dataset.last ?? 0), range: null});
 $('histories').onclick = e => choose({history: e.target.dataset.history ?? 'short'});
 $('losses').onclick = e => e.target.name && openStory(e.target.name, e.target.value);
+$('runs').onclick = e => e.target.value && (choose({run: e.target.value, last: 0, range: null}), $('run').scrollIntoView());
 $('passes').onclick = $('other-passes').onclick = e => e.target.name && listFailures(e.target.value, e.target.name);
 $('find').onsubmit = e => {
   e.preventDefault();

@@ -31,6 +31,7 @@ export function drawRun({run}, chosen) {
 const runText = r => [
   r.opened ? `Opened ${moment(r.opened)}` : 'Never opened',
   r.deleted ? `deleted ${moment(r.deleted)}` : r.ended ? 'ended' : 'not ended',
+  ...r.late_results ? [`${number(r.late_results)} late results`] : [],
   ...r.tags ?? [],
 ].join(' · ');
 

@@ -14,9 +14,9 @@ export const forgetToken = () => sessionStorage.removeItem('token');
 const refusal = (status, message) => Object.assign(new Error(message), {status});
 
 // get fails with a status unless the keeper gave no answer.
-async function get(path, patience = PATIENCE) {
+async function get(path, patience = PATIENCE, more = {}) {
   if (!/^[!-~]+$/.test(sessionStorage.token ?? '')) throw refusal(401, 'a token has no spaces, accents or curly quotes');
-  const headers = {Authorization: 'Bearer ' + sessionStorage.token};
+  const headers = {Authorization: 'Bearer ' + sessionStorage.token, ...more};
   const response = await fetch(path, {headers, cache: 'no-store', signal: AbortSignal.timeout(patience)});
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({}));
@@ -28,3 +28,10 @@ const exactRuns = (key, value, context) => key === 'run' && typeof value === 'nu
 
 export const askText = async (path, patience) => (await get(path, patience)).text();
 export const ask = async (path, patience) => JSON.parse(await askText(path, patience), exactRuns);
+
+// askLines reads a JSON value from each line. It takes the answer of a keeper that may be behind, and says so.
+export async function askLines(path, patience) {
+  const response = await get(path, patience, {'Butterfly-Accept-Doubt': 'true'});
+  const lines = (await response.text()).split('\n').filter(Boolean);
+  return {values: lines.map(line => JSON.parse(line)), behind: response.headers.has('Butterfly-Behind')};
+}
