@@ -3,6 +3,7 @@ package family
 import (
 	"fmt"
 	"os"
+	"strings"
 )
 
 // An input is what is known of a process's standard input.
@@ -10,8 +11,8 @@ type input struct {
 	// inherited is its name in /proc when the process was forked, and offset how far it had been read by then.
 	// Both are empty once it has been given another, as by < or |.
 	inherited, offset string
-	// isFed says that the other is not /dev/null.
-	isFed bool
+	// isOwn says that the other is one of the task's own files.
+	isOwn bool
 }
 
 func offsetOfInput(pid int) string {
@@ -29,20 +30,19 @@ func (f *Family) noteInherited(pid int) {
 // noteInput is told a process's standard input when it starts a program and when it exits. The caller holds mu.
 func (f *Family) noteInput(pid int, name string) {
 	if in, known := f.inputs[pid]; known && name != in.inherited && name != "" {
-		f.inputs[pid] = input{isFed: in.isFed || name != os.DevNull}
+		f.inputs[pid] = input{isOwn: in.isOwn || f.isOwnFile(name)}
 	}
 }
 
-// mayHaveRead reports whether a process that is exiting may have taken data from its standard input. An inherited
-// file shows that by its offset, which the parent shares. An inherited pipe shows nothing, so any program that was
-// started with one counts. The caller holds mu.
-func (f *Family) mayHaveRead(s status) bool {
+// hasRead reports whether a process that is exiting has had a file of data as its standard input. An inherited file
+// shows that by its offset, which the parent shares, unless it is opened anew. A pipe shows neither what it carries nor
+// who reads it, so it does not count: see journal/bugs/bug-6380-a-stage-that-is-read-back.md. The caller holds mu.
+func (f *Family) hasRead(s status) bool {
 	in := f.inputs[s.process]
-	switch {
-	case in.inherited == "":
-		return in.isFed
-	case isPipe(in.inherited):
-		return commandLine(s.process) != commandLine(s.parent)
+	if in.inherited == "" {
+		return in.isOwn
 	}
-	return descriptor(s.parent, 0) == in.inherited && offsetOfInput(s.parent) != in.offset
+	line := commandLine(s.process)
+	return descriptor(s.parent, 0) == in.inherited && offsetOfInput(s.parent) != in.offset ||
+		strings.Contains(line, "/dev/stdin\x00") && line != commandLine(s.parent)
 }

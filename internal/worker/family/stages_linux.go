@@ -31,7 +31,7 @@ type exit struct {
 	output, parentsOutput string
 	// isDropped says that it is a job or a substitute, whose status is dropped wherever its output leads.
 	isDropped bool
-	// hadData says that it may have read its standard input, or that its command names one of the task's own files.
+	// hadData says that it has read a file as its standard input, or that its command names one of the task's files.
 	hadData bool
 }
 
@@ -80,18 +80,19 @@ func (f *Family) namesOwnFile(s status) bool {
 	// An option's value may be a path too, as in --input=PATH.
 	words := strings.Split(line+"\x00"+strings.ReplaceAll(line, "=", "\x00"), "\x00")
 	return line != commandLine(s.parent) && slices.ContainsFunc(words, func(path string) bool {
-		if path == "/dev/stdin" { // to open it anew moves no offset
-			return true
-		}
 		if !filepath.IsAbs(path) {
 			path = filepath.Join(dir, path)
 		}
-		if !slices.ContainsFunc(f.Own, func(own string) bool { return strings.HasPrefix(path, own+"/") }) {
-			return false
-		}
-		info, err := os.Lstat(path)
-		return err == nil && !info.IsDir()
+		return f.isOwnFile(path)
 	})
+}
+
+func (f *Family) isOwnFile(path string) bool {
+	if !slices.ContainsFunc(f.Own, func(own string) bool { return strings.HasPrefix(path, own+"/") }) {
+		return false
+	}
+	info, err := os.Lstat(path)
+	return err == nil && !info.IsDir()
 }
 
 func commandLine(pid int) string {
@@ -128,7 +129,7 @@ func (f *Family) noteExit(thread, code int) {
 	}
 	// A process that shares its parent's output is a step of that stage, as in: { grep hit || true; } | wc
 	if e.isDropped || isPipe(e.output) && e.output != e.parentsOutput && !hasPipefail(s.parent) {
-		e.hadData = f.mayHaveRead(s) || f.namesOwnFile(s)
+		e.hadData = f.hasRead(s) || f.namesOwnFile(s)
 		f.exits = append(f.exits, e)
 	}
 }
