@@ -320,6 +320,8 @@ func (g *getter) take(ctx context.Context, o *opening) error {
 		return g.getFile(ctx, o.source(), path)
 	} else if o.openErr != nil {
 		return o.openErr
+	} else if f, named := g.named[o.name]; named {
+		return g.saveNamed(o.reader, f, path)
 	}
 	if err := g.save(o.reader, path); err != nil || o.name.Pass == "" || g.dir == "" {
 		return err
@@ -330,9 +332,6 @@ func (g *getter) take(ctx context.Context, o *opening) error {
 }
 
 func (g *getter) pathOf(name client.Name) string {
-	if f, named := g.named[name]; named {
-		return filepath.Join(g.dir, f.Attributes["name"])
-	}
 	path := filepath.Join(g.dir, fmt.Sprintf("%d.%s.%06d", name.Run, name.Stream, name.Frame))
 	if name.Pass != "" {
 		path += "." + name.Pass

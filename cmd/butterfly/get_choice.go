@@ -155,7 +155,7 @@ var numberedName = regexp.MustCompile(`^\d+\.[\w-]+\.\d{6,}(\.[\w-]+(\.files)?)?
 func isPlainName(name string) bool {
 	return attachment.CheckName(name) == nil && name[0] != '.' && name[0] != '-' &&
 		!numberedName.MatchString(name) &&
-		!strings.ContainsFunc(name, func(r rune) bool { return r == '\\' || !unicode.IsPrint(r) })
+		!strings.ContainsFunc(name, func(r rune) bool { return r == '\\' || !unicode.IsGraphic(r) })
 }
 
 // dropUnfitNames takes its name from each frame that would replace another, or a file that has other bytes.
@@ -186,6 +186,28 @@ func isFreeFor(path string, f client.Frame) bool {
 	hasher := frame.NewHasher()
 	_, err = io.Copy(hasher, file)
 	return err == nil && hasher.Sum().String() == f.Checksum
+}
+
+// saveNamed gives a frame's file its own name, or the numbered path if another file has taken that meanwhile.
+func (g *getter) saveNamed(r *client.Reader, f client.Frame, numbered string) error {
+	path, whole := filepath.Join(g.dir, f.Attributes["name"]), partialBeside(numbered)
+	if err := copyWhole(whole, r); err != nil {
+		return err
+	}
+	defer os.Remove(whole)
+	// A link replaces nothing, unlike a renaming. Not every filesystem has links.
+	if os.Link(whole, path) != nil {
+		if !isFreeFor(path, f) {
+			g.printing.Lock()
+			fmt.Fprintf(g.notes, "Note: %s has appeared meanwhile, so its frame is written as %s.\n", path, numbered)
+			g.printing.Unlock()
+			path = numbered
+		}
+		if err := os.Rename(whole, path); err != nil {
+			return err
+		}
+	}
+	return g.report(fetched{path, r.Size, r.Checksum, r.Attributes})
 }
 
 // narrow gives those of some frames that are in the interval. It fails if the time of any is unknown.
