@@ -163,6 +163,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Which files are frames](send-takes-a-pattern.md) | The user's pattern |
 | [Late and unheard commands](late-and-unheard-commands.md) | They are refused |
 | [Four verdicts](verdicts-by-the-facts.md) | Each goes by its own fact |
+| [One request for many frames](one-request-for-many-frames.md) | Each frame of a batch is its own PUT inside the buffer |
 | [A slow buffer](senders-share-a-stream.md) | Senders share the stream by speed |
 | [A late buffer](slow-machines.md) | It sends each frame once, and chooses stores by their speed |
 | [Exposed frames](exposed-frames.md) | Repair comes before tasks |
