@@ -186,10 +186,11 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Timing every interface](timing-every-interface.md) | One opening for uproot's ranges, and a wider window for small frames |
 | [The keeper's view](keeper-snapshots.md) | Snapshots of a run, queues of changed runs, and a private lock |
 | [A short uplink](a-short-uplink.md) | It is told from full stores, and copies that crawl move |
+| [A capped link](a-capped-link.md) | The keeper that gives credit keeps an allowance, which yields to a pressed buffer |
 | [What limits the cluster](what-limits-the-cluster.md) | Machines sample what their queues wait for, and one verdict names the limit |
 | [A frame's time in each stage](a-frames-stages.md) | Each store keeps a ring of its latest frames, and is asked only by `where` |
 | [The log of events](event-log.md) | Every keeper appends what the log has not yet said, by compare-and-swap |
-| [A thousand machines](a-thousand-machines.md) | Backfill moves only once others are idle. It has the plays, and where their time went |
+| [A thousand machines](a-thousand-machines.md) | Backfill moves only once the link has room. It has the plays, and where their time went |
 | [The last wrong outputs of programs](the-last-wrong-outputs.md) | Refusals, and four limits with their proofs |
 | [A frame's attributes](attributes.md) | They travel in a copy's description, and are mixed into its checksum |
 | [Placing tasks](placing-tasks.md) | By memory, devices and loaded processes. The vote on builds stays |

@@ -117,7 +117,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 	watcher.ServePeers()
 	members.ServeMaintenance(monitoring.Status)
 	locator.ServePeers()
-	credit.Serve(ctx, n)
+	credit.Serve(ctx, n, watcher.Sources)
 	httpapi.Serve(watcher, db, httpapi.Parts{
 		Locator: locator, Lineage: judge, Tasks: board, Progress: tracker, Passes: passManager, Monitor: monitoring,
 		Runs: runManager, Archiving: archiver, Events: eventLog,

@@ -40,3 +40,7 @@ Each row below is 12 timings. The other two columns are live p99s of `TestSweepP
 
 Counting bytes lost because they heap up at one slow disk. The mean lost because one stream keeps only one of a store's two disks at work.
 "Busy" has two steady states with either rule, and its seed decides between them.
+
+**Also seen.** One of 12 timings of `full-buffers-739.json` had a result 1.5 s too late, where the others had 30 s to spare. None of 12 did before these mends. No disk is ever behind in that schedule.
+The frame reached no site for 77 s. Its order at a sagging site was moved twice, and its copy at the other site stood for 40 s beside newer ones. We suspect that each move begins the wait in `stranded` anew, and did not prove it.
+`random-1259.json` refused a frame late in 2 of 72 timings, and in 1 of 72 without these mends and those of backfill.

@@ -120,6 +120,7 @@ func TestApplyRefusesWhatIsUnsafeAndItsMapOutlastsTheLedger(t *testing.T) {
 	s.edit(func(c *cluster.Config) {
 		without(dead.Name)(c)
 		buffer.Streams = append(buffer.Streams, "added")
+		c.MaxRate = map[string]cluster.Size{"corbel": 1e9}
 	})
 	s.expect(exitRefused, s.applying("--give-up "+dead.Name), "it is in use")
 	s.kill(dead)
@@ -128,6 +129,8 @@ func TestApplyRefusesWhatIsUnsafeAndItsMapOutlastsTheLedger(t *testing.T) {
 		"To be signed, for workers to run: + programs.prompt.command") // bug 1385
 	s.expect(0, "cluster show", dead.Name)
 	s.expect(0, s.applying("--site corbel --give-up "+dead.Name), "epoch 2")
+
+	s.eventually(0, "status --site ridgeway", "max_rate of 1GB/s")
 
 	// Bug 826: with no ledger, and the first file, nodes still go by the map on their disks.
 	s.kill(s.Config.Nodes...)

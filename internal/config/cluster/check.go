@@ -90,6 +90,10 @@ func (c checker) settings() {
 	c.must(config.ScrubPeriod > 0, "scrub_period", "must be more than 0")
 	c.must(config.StoreGrace > 0, "store_grace", "must be more than 0")
 	c.must(config.DeleteGrace > 0, "delete_grace", "must be more than 0")
+	for _, site := range slices.Sorted(maps.Keys(config.MaxRate)) {
+		c.must(slices.Contains(config.Sites[:], site), "max_rate."+site, "is not one of the sites")
+		c.must(config.MaxRate[site] >= frame.MiB, "max_rate."+site, "must be at least 1MiB, in bytes a second")
+	}
 	for _, name := range slices.Sorted(maps.Keys(config.Programs)) {
 		c.program("programs."+name, name)
 	}

@@ -43,6 +43,10 @@ type Config struct {
 	// See journal/bugs/bug-703-wrong-site-and-unmounted-ledger.md.
 	SiteNetworks map[string][]string `yaml:"site_networks,omitempty"`
 
+	// MaxRate caps the bytes a second that a site's stores take over its link, by site. There is no gain to measure.
+	// Set it while others need that link. See journal/a-capped-link.md.
+	MaxRate map[string]Size `yaml:"max_rate,omitempty"`
+
 	// MaxFrame bounds a frame and an output.
 	MaxFrame Size `yaml:"max_frame,omitempty"`
 	// PinShare is the share of a buffer that pinned frames may fill.

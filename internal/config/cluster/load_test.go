@@ -71,6 +71,8 @@ func TestMistakesNameLineAndKey(t *testing.T) {
 		{end, end + "site_networks: {a: [10.0.0.0/8]}", "line 16: site_networks: has no network of b"},
 		{end, end + "site_networks: {a: [10.0.0.0/8], b: [10.1.0.0/16]}", "line 16: site_networks.a[0]: overlaps"},
 		{end, end + "site_networks: {a: [10.0.0.0/8], b: [192.0.2.1]}", "line 16: site_networks.b[0]: must"},
+		{end, end + "max_rate: {readout: 1GB}", "line 16: max_rate.readout: is not one of the sites"},
+		{end, end + "max_rate: {a: 5kB}", "line 16: max_rate.a: must be at least 1MiB"},
 		{`"i:2"`, `"h"`, "line 6: nodes[1].addr: "},
 		{`"i:2"`, `"0.0.0.0:2"`, "line 6: nodes[1].addr: "},
 		{`"i:2"`, `"h:65536"`, "line 6: nodes[1].addr: "},

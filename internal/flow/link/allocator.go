@@ -64,12 +64,13 @@ type Grant struct {
 // for use. It keeps nothing worth saving, so any keeper can take over at any moment.
 type Allocator struct {
 	// Each store has the same place in names and stores.
-	places map[string]int
-	names  []string
-	stores []storeState
-	line   line
-	window window
-	ping   ping
+	places    map[string]int
+	names     []string
+	stores    []storeState
+	line      line
+	window    window
+	ping      ping
+	allowance allowance
 	// quickest is the depth of the site's quickest connection to each location.
 	quickest map[string]int64
 }
@@ -110,14 +111,14 @@ func (a *Allocator) Allocate(now time.Time, store string, r Report) Grant {
 	}
 
 	a.line.replace(mine, r.Wants, a.names)
-	size := w.size()
+	size := a.allowance.limit(now, r.Arrived, w.size())
 	share, full := a.line.share(mine, size)
 	step := &w.queue.step
 	w.full, step.full, step.inFlight = full, step.full || full, inFlight+r.InFlight
 	step.owing = step.owing || len(r.Wants) > 0 && !r.Wants[len(r.Wants)-1].Place.Rank.Urgent()
 	credit := max(min(share, size+size/overcommit-others), 0)
 	a.stores[mine] = storeState{at: now, waiting: r.Waiting, inFlight: r.InFlight, expected: max(credit, r.InFlight)}
-	return Grant{Credit: credit, Window: size, Rate: w.best, Quickest: a.quickestOfAll(r)}
+	return Grant{Credit: credit, Window: w.size(), Rate: w.best, Quickest: a.quickestOfAll(r)}
 }
 
 func (a *Allocator) placeOf(store string) int {

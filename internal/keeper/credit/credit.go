@@ -12,6 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/base/clock"
 	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/flow/link"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
 	"github.com/halcyon-daq/butterfly/internal/transport/wire"
@@ -24,14 +25,16 @@ type server struct {
 
 	mu        sync.Mutex
 	allocator link.Allocator
+	sending   map[string]time.Time // when bytes last came from each source
 	pinging   bool
 	// pingFailures chooses which of the other site's keepers is pinged.
 	pingFailures int
 }
 
 // Serve has a keeper answer its stores' requests for credit, until life ends.
-func Serve(life context.Context, n *node.Node) {
-	s := &server{Node: n, life: life}
+func Serve(life context.Context, n *node.Node, sources func() []*catalog.Source) {
+	s := &server{Node: n, life: life, sending: map[string]time.Time{}}
+	go s.followCap(sources)
 	protocol.Credit.Serve(n.Server, s.giveCredit)
 	protocol.Time.Serve(n.Server, func(context.Context, wire.Peer, protocol.Done) (int64, error) {
 		return time.Now().UnixMicro(), nil
@@ -49,7 +52,11 @@ func Serve(life context.Context, n *node.Node) {
 func (s *server) giveCredit(_ context.Context, from wire.Peer, report link.Report) (link.Grant, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	grant := s.allocator.Allocate(time.Now(), from.Name, report)
+	now := time.Now()
+	for source := range report.Arrived {
+		s.sending[source] = now
+	}
+	grant := s.allocator.Allocate(now, from.Name, report)
 	if s.allocator.WantsPing() && !s.pinging {
 		s.pinging = true
 		keepers := s.Config.Select(s.Config.OtherSite(s.Self.Location), cluster.Keeper)

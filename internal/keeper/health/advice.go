@@ -45,6 +45,7 @@ var (
 	heldUp        = advice{"ReadoutThrottled", "Data may soon be lost. Tell the shift leader, and look at the sites."}
 	turnedAway    = advice{"FramesTurnedAway", "Call those who look after the detector's sender, and have them send those frames again."}
 	bufferFilling = advice{"BufferFilling", "Warn the shift leader, and bring back any site or store that is silent."}
+	capYields     = advice{"BufferFilling", "Raise max_rate, or tell those who share that link."}
 	diskFilled    = advice{"BufferFilling", "Find what else has filled that disk, and remove it."}
 	bufferDown    = advice{"BufferDown", "Start it again at once, with its disk."}
 	streamsSilent = advice{"StreamsSilent", "Call those who look after that part of the detector, unless the run is over."}

@@ -52,6 +52,8 @@ type Sample struct {
 	LossAges []time.Duration
 	// RoomWait is for how long a frame has been waiting for room in a buffer, at the most.
 	RoomWait time.Duration
+	// Pressed says that some buffer is so short of room that no max_rate holds.
+	Pressed bool
 	// FullDisks names the buffers whose disks lack nearly all the room that they should have.
 	FullDisks []string
 	// Revoked names the nodes whose newest certificate is.
@@ -99,9 +101,9 @@ type Monitor struct {
 	lost, afterEnd tally
 	newLosses      []client.Run
 
-	lastLoss, lastRefusal, lastHoldUp, lastOverrun time.Time
-	slow                                           map[string]slowRecord // by machine
-	streaks                                        map[string]streak     // by topic
+	lastLoss, lastRefusal, lastHoldUp, lastOverrun, lastPressed time.Time
+	slow                                                        map[string]slowRecord // by machine
+	streaks                                                     map[string]streak     // by topic
 }
 
 // overdue describes the frames that have been exposed throughout the grace.
@@ -253,7 +255,8 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 		overrunning: now.Sub(m.lastOverrun) < lossAlarm, overdue: m.overdue,
 		holdingUp: now.Sub(m.lastHoldUp) < rateWindow, standingWait: m.standingWait(), fullDisks: s.FullDisks,
 		processingOff: !m.config.Processes(),
-		debtIsNew:     [2]bool{len(m.indebted(0)) < minTrend, len(m.indebted(1)) < minTrend},
+		maxRate:       m.config.MaxRate, pressed: now.Sub(m.lastPressed) < debtWindow,
+		debtIsNew: [2]bool{len(m.indebted(0)) < minTrend, len(m.indebted(1)) < minTrend},
 	}
 	for i, n := range s.Status.Nodes {
 		if n.TurnedAway > m.last(rateWindow)[0].nodes[i].TurnedAway {
@@ -297,6 +300,9 @@ func (m *Monitor) read(now time.Time, s Sample, early bool) {
 	}
 	if slices.ContainsFunc(s.Streams, m.newlyRefused) {
 		m.lastRefusal = now
+	}
+	if s.Pressed {
+		m.lastPressed = now
 	}
 	if s.RoomWait > holdUp {
 		m.lastHoldUp = now

@@ -28,6 +28,8 @@ type facts struct {
 	debtIsNew                     [2]bool // by site: too new to have a trend
 	revoked                       []string
 	fullDisks                     []string
+	maxRate                       map[string]cluster.Size
+	pressed                       bool // a buffer has lately been short of room
 	standingWait                  float64
 	processingOff                 bool              // the cluster file has turned processing off
 	turningAway                   client.NodeStatus // a buffer that has just done so, if any has
@@ -269,6 +271,7 @@ func (f facts) readout() client.Verdict {
 		d.raise(client.Alarm, "Buffers are filling up", f.orRoom(f.orLimit(bufferFilling, f.Sites...)),
 			"At this rate %s will refuse frames in %s.", soonest.Name, span(soonest.ThrottleSeconds))
 	}
+	f.caps(d)
 	f.standbys(d)
 	if len(f.fullDisks) > 0 {
 		d.raise(client.Warning, "A buffer's disk is nearly full", diskFilled,

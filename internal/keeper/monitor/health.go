@@ -82,6 +82,7 @@ func (mo *Monitor) sample() health.Sample {
 			s.Strains[source.Name] = source.Gauges.Strain
 			s.RoomWait = max(s.RoomWait, source.Gauges.RoomWait)
 		}
+		s.Pressed = s.Pressed || source.Up && source.Role == cluster.Buffer && source.Gauges.Pressed()
 		if source.Up && source.Gauges.DiskFull {
 			s.FullDisks = append(s.FullDisks, source.Name)
 		}
