@@ -45,3 +45,15 @@ Each machine's bytes of about the last minute are summed, and three rules follow
 
 By our reading, the fetches that went back to the same slow store did so because a source that was once blamed excused the target of every older fetch. A fetch now remembers whether its source was avoided when it began.
 The window's own "full" was not used: it follows the rate, so slow stores fill it too, and only one keeper knows it.
+
+Each drill was then played once on six cores of a crowded machine. The last two rows do not show a gain.
+
+| Drill | Catch-up before | After | The link allows | Live p99 |
+|---|---|---|---|---|
+| Two slow links of three | 140 s | 27 s | 20 s | 1.2 s |
+| One slow link of six | 128 s | 59 s | 45 s | 3.7 s |
+| `one-slow-store.yaml` | 57.5 s | 58.1 s | 50 s | 3.6 s |
+| `short-uplinks.yaml` | 22.2 s | 25.9 s | 15.6 s | 5.7 s, against 5.1 |
+
+An earlier play of `one-slow-store.yaml` shared its cores with builds and simulations, and the machine stalled 43 times. It failed, with 10 frames refused and a catch-up of 76 s.
+Four seeds of a simulated story like the last row caught up in 23 to 26 s, against 23 to 25, with a mean live p99 of 5.4 s against 4.9.
