@@ -29,11 +29,14 @@ func (s *server) followCap(sources func() []*catalog.Source) {
 	}
 }
 
+// Presses reports whether a source is a buffer to which every cap yields.
+func Presses(s *catalog.Source) bool { return s.Up && s.Role == cluster.Buffer && s.Gauges.Pressed() }
+
 // mayCostAFrame reports whether a buffer is pressed for room, or may be: it sends, but this keeper does not hear it.
 func mayCostAFrame(sources []*catalog.Source, sending map[string]time.Time) bool {
 	for _, b := range sources {
 		unheard := !b.Up && time.Since(sending[b.Name]) < timing.PeerSilence
-		if b.Role == cluster.Buffer && (unheard || b.Up && b.Gauges.Pressed()) {
+		if Presses(b) || b.Role == cluster.Buffer && unheard {
 			return true
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/flow/queueing"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/credit"
 	"github.com/halcyon-daq/butterfly/internal/keeper/health"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/model/frame"
@@ -77,12 +78,13 @@ func (mo *Monitor) sample() health.Sample {
 	s := health.Sample{Status: mo.statusOf(found), Debt: found.debt, Runs: changed}
 	s.Revoked, s.Strains = mo.Gossip.ShutOut(), map[string]queueing.Figures{}
 	mo.watch.Inspect(func(view *catalog.View) { s.OnStandby, s.NoBuffer = view.OnStandby(), view.NoBuffer() })
-	for _, source := range mo.watch.Sources() {
+	sources := mo.watch.Sources()
+	s.Pressed = slices.ContainsFunc(sources, credit.Presses)
+	for _, source := range sources {
 		if source.Up {
 			s.Strains[source.Name] = source.Gauges.Strain
 			s.RoomWait = max(s.RoomWait, source.Gauges.RoomWait)
 		}
-		s.Pressed = s.Pressed || source.Up && source.Role == cluster.Buffer && source.Gauges.Pressed()
 		if source.Up && source.Gauges.DiskFull {
 			s.FullDisks = append(s.FullDisks, source.Name)
 		}
