@@ -46,3 +46,12 @@ These are from `BenchmarkLog` in keeper/events, on three cores of a machine that
 | Listing the whole log | 2.1 s | 0.24 s |
 
 The first column's last two figures were taken while other tests had the same cores. The listing is the same work in both.
+
+`BenchmarkIdle` with 20,000 runs could not tell the builds apart on that machine. Old and new ran at the same time, and the new keeper first logged all 80,000 events of those runs.
+
+| Cores of an idle keeper | Before | With the log |
+|---|---|---|
+| One of each, at a load of 84, after the usual wait of 81 s | 0.057 | 0.069 |
+| Two of each, at a load of 370, after a wait of 141 s | 0.091, 0.213 | 0.121, 0.130 |
+
+The first pair may have caught the end of that logging. A cost of a hundredth of a core is not ruled out, so this wants repeating on a quiet machine. The cost while frames flow was not measured: it is one more summary of each changed run a second, and a comparison at each commit.
