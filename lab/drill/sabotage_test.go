@@ -48,13 +48,24 @@ var sabotages = []struct {
 		{"internal/keeper/catalog", `all := frame\.Span\(0, s\.Known\)`, "s = &Summary{Known: s.Known, Saved: s.Saved.Union(s.Lost), Here: s.Here.Union(s.Lost)}; $0"},
 	}, 3, "a silent gap"},
 	{"outputs that stay at one site", "rivals", []patch{
-		{"internal/keeper/tasks", `if len\(far\) > 0 && len\(near\) > 0 \{`, "if false {"},
+		{"internal/keeper/tasks", `func \(s site\) sendFar\(.*\{`, "$0 return;"},
+		{"internal/keeper/tasks", `s\.welcomes\.has\(far\[0\], rank\)`, "false"},
 		{"internal/keeper/repair", `func \(p \*Planner\) Changed\(name frame\.Series\) \{`, "$0 if !name.Raw() { return };"},
 	}, 4, "cannot serve the output"},
 }
 
 // The judge is on trial here, so a node must not notice its own bug first.
 var noAssertions = patch{"internal/base/assert", `if !holds \{`, "if false {"}
+
+// The drills are too slow for everyday work, which is when a pattern stops matching.
+func TestSabotagesStillFit(t *testing.T) {
+	for _, sabotage := range sabotages {
+		dir, overlay := t.TempDir(), map[string]string{}
+		for _, p := range append(sabotage.patches, noAssertions) {
+			p.apply(t, dir, overlay)
+		}
+	}
+}
 
 func TestSabotageIsCaught(t *testing.T) {
 	if testing.Short() {
