@@ -331,8 +331,12 @@ func (g *getter) take(ctx context.Context, o *opening) error {
 	return g.getFiles(ctx, o.source(), path)
 }
 
+func numberedFile(name client.Name) string {
+	return fmt.Sprintf("%d.%s.%06d", name.Run, name.Stream, name.Frame)
+}
+
 func (g *getter) pathOf(name client.Name) string {
-	path := filepath.Join(g.dir, fmt.Sprintf("%d.%s.%06d", name.Run, name.Stream, name.Frame))
+	path := filepath.Join(g.dir, numberedFile(name))
 	if name.Pass != "" {
 		path += "." + name.Pass
 	}

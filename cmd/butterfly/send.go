@@ -122,11 +122,12 @@ Sending the same frames again is harmless, so after an interruption run the same
 		return s.send(ctx, to, extent, total, *wait, func(ctx context.Context) iter.Seq2[numbered, error] {
 			switch {
 			case following != nil:
-				return withAttributes(common, following.frames(ctx))
+				return withAttributes(to, common, following.frames(ctx))
 			case *records || len(files) == 0:
-				return withAttributes(common, number(*first, readStandardInput(ctx, s.in, *records, int64(cutAt))))
+				input := readStandardInput(ctx, s.in, *records, int64(cutAt))
+				return withAttributes(to, common, number(*first, input))
 			}
-			return withAttributes(common, numberFiles(*first, files))
+			return withAttributes(to, common, numberFiles(*first, files))
 		})
 	}))
 }

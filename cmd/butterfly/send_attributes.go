@@ -17,12 +17,15 @@ import (
 )
 
 // withAttributes gives each frame the common attributes, or its file's.
-func withAttributes(common map[string]string, frames iter.Seq2[numbered, error]) iter.Seq2[numbered, error] {
+func withAttributes(
+	to client.Name, common map[string]string, frames iter.Seq2[numbered, error],
+) iter.Seq2[numbered, error] {
 	return func(yield func(numbered, error) bool) {
 		unnamed := client.EncodeAttributes(common)
 		for f, err := range frames {
 			if f.attributes = unnamed; err == nil && f.file != "" {
-				f.attributes, err = attributesOfFile(f.file, f.n, common)
+				to.Frame = f.n
+				f.attributes, err = attributesOfFile(f.file, to, common)
 			}
 			if !yield(f, err) {
 				return
@@ -32,8 +35,8 @@ func withAttributes(common map[string]string, frames iter.Seq2[numbered, error])
 }
 
 // attributesOfFile are those in .NAME.attributes beside it, or else its name and the common ones. A name that is
-// only the frame's number is left out, so that a frame which `get` or `salvage` has written can be sent as it was.
-func attributesOfFile(path string, n uint32, common map[string]string) (string, error) {
+// the one that `get` or `salvage` would give this frame is left out, so that their files can be sent again.
+func attributesOfFile(path string, to client.Name, common map[string]string) (string, error) {
 	dir, name := filepath.Split(path)
 	beside := filepath.Join(dir, "."+name+".attributes")
 	if text, err := readWhole(beside); err == nil {
@@ -46,7 +49,8 @@ func attributesOfFile(path string, n uint32, common map[string]string) (string, 
 		return "", err
 	}
 	values := map[string]string{}
-	if number, err := strconv.ParseUint(name, 10, 32); err != nil || uint32(number) != n {
+	number, err := strconv.ParseUint(name, 10, 32)
+	if (err != nil || uint32(number) != to.Frame) && name != numberedFile(to) {
 		values["name"] = name
 	}
 	maps.Copy(values, common)

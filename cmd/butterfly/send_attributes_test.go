@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/halcyon-daq/butterfly/client"
 )
 
 func TestAFileKeepsItsNameOrTheAttributesBesideIt(t *testing.T) {
@@ -18,8 +20,9 @@ func TestAFileKeepsItsNameOrTheAttributesBesideIt(t *testing.T) {
 	for name, want := range map[string]string{
 		"a<b>.raw": `{"name":"a<b>.raw"}`, "Ma\xdfe": `{"name":"Ma\ufffde"}`, long: `{"name":"` + long + `"}`,
 		"000004": "", "5": `{"name":"5"}`, "given": `{"b": "1","a": "2"}`, "bad": "",
+		"7.s.000004": "", "6.s.000004": `{"name":"6.s.000004"}`,
 	} {
-		got, err := attributesOfFile(filepath.Join(dir, name), 4, nil)
+		got, err := attributesOfFile(filepath.Join(dir, name), client.Name{Run: 7, Stream: "s", Frame: 4}, nil)
 		if strings.ReplaceAll(got, "\ufffd", `\ufffd`) != want || (err != nil) != (name == "bad") {
 			t.Errorf("%q gave %s and %v", name, got, err)
 		}
