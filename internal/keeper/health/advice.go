@@ -80,6 +80,7 @@ var (
 	slowSender   = advice{"MachineSlow", "Call those who look after the senders of that buffer's streams."}
 	buffersLimit = advice{"ClusterLimited", "Look at the readout's uplink, and at the buffers' processors."}
 	linkLimits   = advice{"ClusterLimited", "If the link should carry more than that, call the network's operators."}
+	capLimits    = advice{"ClusterLimited", "Raise max_rate in the cluster file, if others can spare the link."}
 	windowLimits = advice{"ClusterLimited", "Look at the load on that site's keepers, and at the link's delay."}
 	storesLimit  = advice{"ClusterLimited", "Find what else loads that site's stores, or add a store."}
 

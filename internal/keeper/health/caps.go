@@ -18,3 +18,13 @@ func (f facts) caps(d *draft) {
 		}
 	}
 }
+
+// isCap reports whether what looks like a full link or window is the site's max_rate.
+func (f facts) isCap(l client.Limit) bool {
+	limit := float64(f.maxRate[l.Name])
+	atCap := func(s client.SiteHealth) bool {
+		return s.Name == l.Name && s.LiveRate+s.BackfillRate > (1-shareMargin)*limit
+	}
+	onTheWay := l.Kind == client.LimitLink || l.Kind == client.LimitWindow
+	return onTheWay && limit > 0 && !f.pressed && slices.ContainsFunc(f.Sites, atCap)
+}

@@ -135,6 +135,8 @@ func (f facts) describe(l client.Limit) (headline string, todo advice) {
 		return "The buffers are the limit", buffersLimit
 	case l.Kind == client.LimitWorkers:
 		return "The workers are the limit", f.orStoppage(fallingBehind)
+	case f.isCap(l):
+		return title(l.Name) + "'s max_rate is the limit", capLimits
 	case l.Kind == client.LimitLink:
 		return title(l.Name) + "'s link is the limit", linkLimits
 	case l.Kind == client.LimitWindow:
