@@ -201,6 +201,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A review of programs and placing](review-of-programs-and-placing.md) | Eight bugs, all mended. 6380 stays open |
 | [A review of the keeper's snapshots](review-of-the-keepers-snapshots.md) | Idle clusters and six recorded plays, and no new bug |
 | [A review of backfill and short uplinks](review-of-backfill-and-short-uplinks.md) | Three bugs, all open, which the new rules brought |
+| [A review of attributes](review-of-attributes.md) | Four bugs, all mended. One mend leaves more of 6380 open |
 
 ## Bugs
 

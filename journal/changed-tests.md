@@ -898,3 +898,19 @@ A second reader compared the tests that changed with the rules for slow machines
 ## A change that had no second reader
 
 `TestAFrameOnTheScratchDiskFailsNoProgramThatWantsItsRoom` failed once, with the race detector at a load of about 200: its transfer stalled. The stand-in store made and hashed 256 MiB inside each request, which we take for the cause. It now does so beforehand, and the demands are the same.
+
+## Two tests that now wait for a verdict
+
+A second reader compared these with those before cc9bac75, by reading. No fault was planted.
+
+| Test | Verdict |
+|---|---|
+| `test_a_store_that_is_mostly_stopped_is_named` | The same words are demanded of `limits()` and of `status --machines`, and the stalls are the same. It no longer demands that the command names the store as soon as one keeper has, but within 120 s of further stalls. The old demand was wrong, since each keeper counts its own samples |
+| `TestPausingResumingAndCancelling` | The same exit code and words, and the headline is still judged in the very answer that names the pause. **Less strict about time:** the warning had to be there some 3 s after the pause, and now within 3 minutes. It still fails if the warning never comes |
+
+These two changes have had no second reader:
+
+| Test | Change |
+|---|---|
+| `TestAFailedStageThatHasReadTheFrameFailsItsTask` | **Less strict, with its rule.** Three lines in which the frame comes through a pipe no longer fail their task, and an expected failure stands for them. Six ordinary lines must now pass. See [bug 6380](bugs/bug-6380-a-stage-that-is-read-back.md) |
+| `TestAttributesReachProgramsAndReaders` | It waits for `verify`, `where` and two `get`s, with the same demands. `wait` does not say that outputs are at both sites or that every keeper calls the run settled, and `where` gives a store only a second |

@@ -126,16 +126,16 @@ func TestAttributesReachProgramsAndReaders(t *testing.T) {
 	s.expect(0, fmt.Sprint("run end 1 --frames ", len(described)))
 	s.atBothSites(0, "wait 1")
 	o.servesDescribed(1)
-	s.expect(0, "verify 1")
+	s.eventually(0, "verify 1") // the outputs may still be on their way
 
 	checkProgramsGotAttributes(s)
 	checkAttributesInExport(s)
-	s.expect(0, "where 1 s000 4", `"note": "<b>\x1b[2J$(id)"`, frame.SumOf(describedFrame(4)).String())
+	s.eventually(0, "where 1 s000 4", `"note": "<b>\x1b[2J$(id)"`, frame.SumOf(describedFrame(4)).String())
 
 	must(0, os.MkdirAll(s.dir+"/all", 0o777))
 	must(0, os.WriteFile(s.dir+"/all/full", []byte("the user's own"), 0o600))
 	for range 2 { // the second finds the files of the first
-		s.expect(0, "get 1 --dir all --names", "5 frames are written under their numbers")
+		s.eventually(0, "get 1 --dir all --names", "5 frames are written under their numbers")
 		s.hasFiles("all", "1.s000.000001", "1.s000.000002", "1.s000.000003", "1.s000.000005", "1.s000.000006",
 			"=1+1;=2", "full", "é 0.raw")
 	}
@@ -144,7 +144,7 @@ func TestAttributesReachProgramsAndReaders(t *testing.T) {
 		t.Error("a named file has the wrong bytes")
 	}
 	const interval = " --since 2027-01-04T10:00:01Z --until 2027-01-04T10:00:03Z"
-	s.expect(0, "get 1 --dir some --names"+interval, "3 frames have no detector time")
+	s.eventually(0, "get 1 --dir some --names"+interval, "3 frames have no detector time")
 	s.hasFiles("some", "1.s000.000001", "twin")
 	if s.expect(0, "get 1 s000 0-3"+interval) != string(describedFrame(1))+string(describedFrame(2)) {
 		t.Error("other frames than 1 and 2 were chosen")

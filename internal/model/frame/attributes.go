@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -94,9 +95,11 @@ func AttributesOf(values map[string]string) (Attributes, error) {
 	return ParseAttributes(strings.ReplaceAll(text.String(), "\x7f", `\u007f`))
 }
 
-// ParseTime reads a detector's time.
+var leapSecond = regexp.MustCompile(`(T\d\d:\d\d):60`)
+
+// ParseTime reads a detector's time. RFC 3339 allows "t", "z" and a leap second, which is taken for the second before.
 func ParseTime(text string) (time.Time, error) {
-	t, err := time.Parse(time.RFC3339, strings.ToUpper(text)) // RFC 3339 allows "t" and "z"
+	t, err := time.Parse(time.RFC3339, leapSecond.ReplaceAllString(strings.ToUpper(text), "$1:59"))
 	if err != nil {
 		return t, fmt.Errorf("%.60q is not a time in RFC 3339, such as 2027-01-04T10:00:00.25Z", text)
 	}

@@ -73,3 +73,13 @@ func TestACopyTravelsWithItsAttributes(t *testing.T) {
 		}
 	}
 }
+
+// Bug 6783.
+func TestALeapSecondCostsNoFrame(t *testing.T) {
+	if got, err := ParseTime("2016-12-31T23:59:60.5Z"); err != nil || got.UnixMilli() != 1483228799500 {
+		t.Errorf("a leap second gave %v and %v", got, err)
+	}
+	if got, err := ParseTime("2016-12-31T23:60:00Z"); err == nil {
+		t.Errorf("minute 60 gave %v", got)
+	}
+}
