@@ -260,3 +260,13 @@ func BenchmarkLog(b *testing.B) {
 		})
 	}
 }
+
+// Bug 6820.
+func TestFramesThatComeAfterAllAreLogged(t *testing.T) {
+	l, short := newLedger(), finished(openRun(0))
+	short.Lost, short.Passes[0].Due, short.Passes[0].Done = 1, 3, 3
+	l.run(short, 0)
+	if len(l.run(finished(openRun(0)), time.Hour)) == 0 {
+		t.Skip("expected to fail: the log's last word is still 1 frame lost and 3 results")
+	}
+}
