@@ -22,9 +22,10 @@ All of this was played on real processes, from `butterfly up` with three keepers
 | The capped site's first keeper killed, or paused | It still took 1.9 to 2.0 MB/s |
 | Both sites at 1 MiB/s, and then one dark. Frames of 1, 4 and 12 MB, in buffers of 8, 2 and 4 periods | No frame was refused, and the warning came |
 | A follower at each site, through a dark site, a stop of every ledger member, and `ledger recover --accept-loss` | Both had exactly the log's 66 lines. Each outage was in the log afterwards. Frames were taken throughout |
+| A restore with `--accept-loss` from old copies of the stores, which lacked the last four events | Both followers exited 4, and an older cursor still worked |
 | Quick reopenings and deletions, a paused site, `processing: false`, run 0 | Both had exactly the log's 39 lines |
 | 400 followers of one keeper | Each had 23 events, and the same last cursor |
 | Cursors with quotes, spaces, capitals or no number | 400 or 410 |
 | Sixteen tests in lab/e2e, of backups, restores, founding and events | Each passed, once, without the race detector |
 
-Not tried: skewed clocks, keepers of one site that disagree, a restore that truly loses events, and the timeline in a browser.
+Not tried: skewed clocks, keepers of one site that disagree, and the timeline in a browser.
