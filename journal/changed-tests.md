@@ -914,3 +914,11 @@ These two changes have had no second reader:
 |---|---|
 | `TestAFailedStageThatHasReadTheFrameFailsItsTask` | **Less strict, with its rule.** Three lines in which the frame comes through a pipe no longer fail their task, and an expected failure stands for them. Six ordinary lines must now pass. See [bug 6380](bugs/bug-6380-a-stage-that-is-read-back.md) |
 | `TestAttributesReachProgramsAndReaders` | It waits for `verify`, `where` and two `get`s, with the same demands. `wait` does not say that outputs are at both sites or that every keeper calls the run settled, and `where` gives a store only a second |
+
+## Planted bugs, after batches
+
+| Test | Verdict |
+|---|---|
+| The planted bug "a disk does not sync a copy's bytes" | As strict, by a second reader. The one sync has become two, for large and for packed copies, and both are taken out. Seed 0 catches it. It does not show that each would be caught alone: for the packed one, four tests of `disk` do |
+| The planted bug "a keeper commits an output that is on one machine" | The same edit at its new place, by a second reader, and seed 0 catches it. It does not touch outputs that are deposited |
+| The sabotage "outputs that stay at one site" | **It has had no second reader.** Its pattern no longer matched. It now stops both the far copy and the far deposit, demands the same violation, and was caught in one play |
