@@ -897,3 +897,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [6580 and 6582](bugs/bug-6580-backfill-stays.md): backfill stayed at slow stores, and the tail of live transit
 - [6581](bugs/bug-6581-crawling-disks-seem-a-short-uplink.md): crawling disks were taken for a short uplink
 - [6820](bugs/bug-6820-frames-that-come-after-all-leave-no-event.md): frames that come after all leave no event (open)
+- [6810](bugs/bug-6810-a-loss-record-overtook-the-question.md): a loss record overtook the question about it

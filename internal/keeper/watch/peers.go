@@ -29,9 +29,13 @@ func (w *Watcher) shown(_ context.Context, _ wire.Peer, theirs catalog.Shown) (o
 // It asks those that are up. What a silent one has shown came from the site's stores, so then it waits for those.
 // If they are silent too, it is most likely this keeper that is cut off.
 func (w *Watcher) CatchUpWithPeers(ctx context.Context, run uint64) error {
-	if err := w.hearLateFrames(ctx, run); err != nil {
+	if err := w.adoptFromPeers(ctx, run); err != nil {
 		return err
 	}
+	return w.hearLateFrames(ctx, run) // last, since loss records may have come meanwhile
+}
+
+func (w *Watcher) adoptFromPeers(ctx context.Context, run uint64) error {
 	asked := time.Now()
 	asking, cancel := context.WithTimeout(ctx, Promptly)
 	defer cancel()
