@@ -202,6 +202,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A review of the keeper's snapshots](review-of-the-keepers-snapshots.md) | Idle clusters and six recorded plays, and no new bug |
 | [A review of backfill and short uplinks](review-of-backfill-and-short-uplinks.md) | Three bugs, all open, which the new rules brought |
 | [A review of events and max_rate](review-of-events-and-max-rate.md) | One wrong verdict, mended. 6820 is open |
+| [A review of the batches by recorded history](review-of-batches-by-recorded-history.md) | Three drills of small frames, the recorded checks, and one bug, which is mended |
 | [A review of attributes](review-of-attributes.md) | Four bugs, all mended. One mend leaves more of 6380 open |
 | [A review of batches](review-of-batches.md) | No fault in the product, and one test that no longer fitted |
 
