@@ -120,7 +120,7 @@ func TestApplyRefusesWhatIsUnsafeAndItsMapOutlastsTheLedger(t *testing.T) {
 	s.edit(func(c *cluster.Config) {
 		without(dead.Name)(c)
 		buffer.Streams = append(buffer.Streams, "added")
-		c.MaxRate = map[string]cluster.Size{"corbel": 1e9}
+		c.MaxRate = map[string]cluster.Rate{"corbel": 1e9}
 	})
 	s.expect(exitRefused, s.applying("--give-up "+dead.Name), "it is in use")
 	s.kill(dead)

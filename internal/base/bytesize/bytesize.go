@@ -57,3 +57,12 @@ func (s *Size) UnmarshalText(text []byte) (err error) {
 	*s, err = Parse(string(text))
 	return err
 }
+
+// Rate is a number of bytes a second, written in a file as 50MB/s.
+type Rate Size
+
+// String is exact, as a Size's is.
+func (r Rate) String() string { return Size(r).String() + "/s" }
+
+// MarshalText is String.
+func (r Rate) MarshalText() ([]byte, error) { return []byte(r.String()), nil }

@@ -136,10 +136,9 @@ func (v Value) Size() int {
 
 func (v Value) Rate() float64 {
 	return read(v, 0, "a rate such as 5MB/s", func(s string) (float64, bool) {
-		digits, perSecond := strings.CutSuffix(s, "/s")
-		var size bytesize.Size
-		ok := perSecond && scalar(&yaml.Node{Kind: yaml.ScalarNode, Value: digits}, &size)
-		return float64(size), ok && size > 0
+		var rate bytesize.Rate
+		ok := scalar(&yaml.Node{Kind: yaml.ScalarNode, Value: s}, &rate)
+		return float64(rate), ok && rate > 0
 	})
 }
 

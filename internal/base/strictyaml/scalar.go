@@ -3,6 +3,7 @@ package strictyaml
 import (
 	"reflect"
 	"regexp"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -26,6 +27,9 @@ func scalar(n *yaml.Node, target any) bool {
 	switch target := target.(type) {
 	case *bytesize.Size:
 		return !unitless.MatchString(n.Value) && target.UnmarshalText([]byte(n.Value)) == nil
+	case *bytesize.Rate:
+		size, perSecond := strings.CutSuffix(n.Value, "/s")
+		return perSecond && scalar(&yaml.Node{Kind: yaml.ScalarNode, Value: size}, (*bytesize.Size)(target))
 	case *time.Duration:
 		var err error
 		*target, err = clock.ParseDuration(n.Value)
@@ -45,6 +49,8 @@ func describe(target any) string {
 	switch target.(type) {
 	case *bytesize.Size:
 		return "a size with its unit, such as 50MB or 4GiB"
+	case *bytesize.Rate:
+		return "a rate in bytes a second, such as 50MB/s"
 	case *time.Duration:
 		return "a duration such as 90s or 15m"
 	case *bool:

@@ -92,7 +92,7 @@ func (c checker) settings() {
 	c.must(config.DeleteGrace > 0, "delete_grace", "must be more than 0")
 	for _, site := range slices.Sorted(maps.Keys(config.MaxRate)) {
 		c.must(slices.Contains(config.Sites[:], site), "max_rate."+site, "is not one of the sites")
-		c.must(config.MaxRate[site] >= frame.MiB, "max_rate."+site, "must be at least 1MiB, in bytes a second")
+		c.must(config.MaxRate[site] >= frame.MiB, "max_rate."+site, "must be at least 1MiB/s")
 	}
 	for _, name := range slices.Sorted(maps.Keys(config.Programs)) {
 		c.program("programs."+name, name)

@@ -45,7 +45,7 @@ type Config struct {
 
 	// MaxRate caps the bytes a second that a site's stores take over its link, by site. There is no gain to measure.
 	// Set it while others need that link. See journal/a-capped-link.md.
-	MaxRate map[string]Size `yaml:"max_rate,omitempty"`
+	MaxRate map[string]Rate `yaml:"max_rate,omitempty"`
 
 	// MaxFrame bounds a frame and an output.
 	MaxFrame Size `yaml:"max_frame,omitempty"`

@@ -14,6 +14,9 @@ import (
 // Size is a number of bytes, written in a file as 50MB or 4GiB.
 type Size = bytesize.Size
 
+// Rate is a number of bytes a second.
+type Rate = bytesize.Rate
+
 // Load reads and checks a cluster file, and makes its paths absolute.
 // The error lists every mistake found, each with its line and key.
 func Load(path string) (*Config, error) {

@@ -12,9 +12,9 @@ func (f facts) caps(d *draft) {
 	for _, site := range slices.Sorted(maps.Keys(f.maxRate)) {
 		if f.pressed {
 			d.raise(client.Warning, "A link's max_rate is yielding", capYields,
-				"A buffer is short of room, so the link to %s may exceed its max_rate of %s/s.", site, f.maxRate[site])
+				"A buffer is short of room, so the link to %s may exceed its max_rate of %s.", site, f.maxRate[site])
 		} else {
-			d.say("The link to %s is kept to its max_rate of %s/s.", site, f.maxRate[site])
+			d.say("The link to %s is kept to its max_rate of %s.", site, f.maxRate[site])
 		}
 	}
 }

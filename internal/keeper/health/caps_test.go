@@ -10,7 +10,7 @@ import (
 
 func TestACapThatYieldsIsAWarningForAWhile(t *testing.T) {
 	w := newWorld(t)
-	w.monitor.config.MaxRate = map[string]cluster.Size{"corbel": 2e9}
+	w.monitor.config.MaxRate = map[string]cluster.Rate{"corbel": 2e9}
 	w.alter = func(s *Sample) { s.Pressed = true }
 	w.pass(5)
 	w.alter = nil
@@ -24,7 +24,7 @@ func TestACapThatYieldsIsAWarningForAWhile(t *testing.T) {
 func TestASiteThatIsHeldToItsCapDoesNotBlameTheNetwork(t *testing.T) {
 	for _, test := range []struct {
 		kind, want string
-		maxRate    cluster.Size
+		maxRate    cluster.Rate
 		pressed    bool
 	}{
 		{client.LimitLink, "max_rate", 100, false},
@@ -34,7 +34,7 @@ func TestASiteThatIsHeldToItsCapDoesNotBlameTheNetwork(t *testing.T) {
 		{client.LimitLink, "link", 200, false},
 		{client.LimitLink, "link", 0, false},
 	} {
-		f := facts{maxRate: map[string]cluster.Size{"corbel": test.maxRate}, pressed: test.pressed}
+		f := facts{maxRate: map[string]cluster.Rate{"corbel": test.maxRate}, pressed: test.pressed}
 		f.Sites = []client.SiteHealth{
 			{Name: "ridgeway", LiveRate: 500}, {Name: "corbel", LiveRate: 60, BackfillRate: 35},
 		}

@@ -28,7 +28,7 @@ type facts struct {
 	debtIsNew                     [2]bool // by site: too new to have a trend
 	revoked                       []string
 	fullDisks                     []string
-	maxRate                       map[string]cluster.Size
+	maxRate                       map[string]cluster.Rate
 	pressed                       bool // a buffer has lately been short of room
 	standingWait                  float64
 	processingOff                 bool              // the cluster file has turned processing off
