@@ -922,6 +922,7 @@ These two changes have had no second reader:
 | The planted bug "a disk does not sync a copy's bytes" | As strict, by a second reader. The one sync has become two, for large and for packed copies, and both are taken out. Seed 0 catches it. It does not show that each would be caught alone: for the packed one, four tests of `disk` do |
 | The planted bug "a keeper commits an output that is on one machine" | The same edit at its new place, by a second reader, and seed 0 catches it. It does not touch outputs that are deposited |
 | The sabotage "outputs that stay at one site" | **It has had no second reader.** Its pattern no longer matched. It now stops both the far copy and the far deposit, demands the same violation, and was caught in one play |
+
 ## Outputs by the batch
 
 A second reader compared `checkSmallOutputs` in lab/e2e/small_test.go with its form before 05078205. The calls that it tested have gone, so it had to be rewritten. **It was less strict in three ways,** and each demand has been restored.

@@ -26,6 +26,7 @@ A worker's report with other bytes than its checksum, a false size, a byte too m
 | History, 6813 | The same | 1,100 | 7 | `deadline`, for 57 frames, and `later-passes`, for one pass |
 | Commands, 6818 | With the mend of 6810, in memory | 1,369 | 6 | None |
 | History, 6813 again | The same | 1,098 | 6 | None |
+| History, 6816, with parity | The same | 1,096 | 6 | None |
 
 All three breaks began in the two minutes in which the first drill shared those cores and left its own faults up to 9 s late.
 
