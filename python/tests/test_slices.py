@@ -8,6 +8,7 @@ import os
 import subprocess
 import sys
 from collections.abc import Iterator
+from itertools import takewhile
 from pathlib import Path
 
 import numpy as np
@@ -43,6 +44,20 @@ def test_a_reader_follows_run_after_run_through_faults(own_cluster: Cluster) -> 
     send_and_expect(client, feed, 2, 2)
     own_cluster.restart(corbel)
     client.end_run(2, 3)
+
+
+def test_runs_that_were_opened_early_are_read_from_their_first_slice(own_cluster: Cluster) -> None:
+    client, runs = own_cluster.client(), (11, 12, 13)
+    for run in runs:
+        client.start_run(run)
+    feed = client.slices()
+    for run in runs:
+        for stream in client.streams:
+            client.send(run, stream, 0, data_of(run, stream, 0))
+        client.end_run(run, 1)
+        client.wait(run)
+    take_run(client, 14, 1)
+    assert [(s.run, s.frame) for s in takewhile(lambda s: s.run != 14, feed)] == [(run, 0) for run in runs]
 
 
 def test_a_named_run_is_read_from_its_first_slice_to_its_last(own_cluster: Cluster, tmp_path: Path) -> None:

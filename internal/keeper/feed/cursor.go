@@ -8,12 +8,20 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/base/assert"
 )
 
+// A Place is a run, from its slice Next on.
+type Place struct {
+	Run  uint64
+	Next uint32
+}
+
 // A Cursor is where a reader stands. Its times are in milliseconds, by the clock of whichever keeper it last asked.
 // A wrong clock can only make it skip, or stop waiting, and the reader is told of both.
 type Cursor struct {
-	// Run is being read, from its slice Next on. Sequence is the highest of all the runs that the reader has been in.
-	Run, Sequence uint64
-	Next          uint32
+	Place
+	// Left is where the reader was before it turned to this run.
+	Left Place
+	// Sequence is the highest of all the runs that the reader has been in.
+	Sequence uint64
 	// Skipped counts the slices that were passed over since the last one that was given.
 	Skipped uint64
 	// Level is when the reader last had no backlog. Excused says that it was moved after a wait that was in vain.

@@ -45,6 +45,9 @@ func (r Run) HasFrames() bool {
 	return slices.ContainsFunc(r.Streams, func(s Stream) bool { return !s.Readable.Empty() })
 }
 
+// Begun is false while a run is open and has no frame. Runs may be opened long before they are taken.
+func (r Run) Begun() bool { return r.Ended || r.HasFrames() }
+
 // A Reader is one request for the next slice.
 type Reader struct {
 	Cursor
@@ -63,12 +66,19 @@ func (r *Reader) Join(run Run, now time.Time) {
 	}
 }
 
-// Enter turns to another run. A run that the reader may have seen before, because two are being taken at once, goes
-// on with the slices that are still to come. Any other begins with its first.
+// Enter turns to another run, at its first slice. But runs may be taken at once. So the one that the reader has just
+// left goes on from where it was, and any other that it may have seen skips to its newest slice, unless it has ended.
 func (r *Reader) Enter(run Run) {
-	r.Run, r.Next, r.GaveUp, r.Waiting = run.Number, 0, 0, 0
-	if run.Sequence != 0 && run.Sequence <= r.Sequence && run.HasFrames() {
-		r.Next = r.front(run) + 1
+	left := r.Left
+	r.Left, r.Place, r.GaveUp, r.Waiting = r.Place, Place{Run: run.Number}, 0, 0
+	switch {
+	case left.Run == run.Number && left.Next > 0:
+		r.Place = left
+	case run.Sequence == 0 || run.Sequence > r.Sequence:
+	case run.Ended:
+		r.Next = math.MaxUint32
+	default:
+		r.skipTo(run, r.front(run))
 	}
 	r.Sequence = max(r.Sequence, run.Sequence)
 }
@@ -87,7 +97,7 @@ func (r *Reader) Step(run Run, now time.Time) *client.SliceNotice {
 	}
 	if !found {
 		r.skipTo(run, run.end())
-		return nil
+		return r.last(run)
 	}
 	if r.awaits(run, n) {
 		if !r.waitedEnough(run, n, front, now) {
@@ -99,6 +109,23 @@ func (r *Reader) Step(run Run, now time.Time) *client.SliceNotice {
 	}
 	r.Waiting = 0
 	r.skipTo(run, n)
+	return r.give(run, n)
+}
+
+// last gives the last slice of a named run if it was skipped, since no later one can tell the reader so.
+func (r *Reader) last(run Run) *client.SliceNotice {
+	if !r.Named || !run.Ended || r.Skipped == 0 {
+		return nil
+	}
+	var n uint32
+	for _, s := range run.Streams {
+		for _, span := range s.Owed {
+			if wanted := (span.To - 1) / r.Every * r.Every; wanted >= span.From {
+				n = max(n, wanted)
+			}
+		}
+	}
+	r.Skipped--
 	return r.give(run, n)
 }
 
@@ -212,7 +239,9 @@ func (r *Reader) skipTo(run Run, n uint32) {
 
 // give describes a slice, and moves past it.
 func (r *Reader) give(run Run, n uint32) *client.SliceNotice {
-	slice := &client.SliceNotice{Run: run.Number, Frame: n, Skipped: r.Skipped, Missing: map[string]string{}}
+	slice := &client.SliceNotice{
+		Run: run.Number, Frame: n, Skipped: r.Skipped, Streams: []string{}, Missing: map[string]string{},
+	}
 	for _, s := range run.Streams {
 		switch {
 		case s.Readable.Has(n):

@@ -148,3 +148,28 @@ func TestAReaderGetsNoSliceTwiceWhileTwoRunsAreTaken(t *testing.T) {
 	s.arrive(2, 3, s.a, s.b, s.c)
 	s.reads(0, "2abc")
 }
+
+func TestAReaderThatReturnsToARunMissesNothingUntold(t *testing.T) {
+	s := newStory(t, 1)
+	s.arrive(0, 1, s.a, s.b, s.c)
+	s.reads(0, "0abc")
+	s.Enter(Run{Number: 8, Sequence: 2})
+	s.arrive(1, 3, s.a, s.b, s.c)
+	s.Enter(s.run)
+	s.reads(0, "1abc 2abc")
+
+	s.run.Number = 6 // it was opened earlier, and is taken later
+	s.Enter(s.run)
+	s.reads(0, "(2 skipped) 2abc")
+}
+
+func TestTheLastSliceOfANamedRunTellsOfThoseWithNoFrame(t *testing.T) {
+	s := newStory(t, 2)
+	s.Named, s.run.Ended = true, true
+	s.a.Owed, s.b.Owed, s.c.Owed = frame.Span(0, 8), frame.Span(0, 8), frame.Span(0, 1)
+	s.arrive(0, 1, s.a, s.b, s.c)
+	s.a.Lost, s.b.Archived = frame.Span(1, 8), frame.Span(1, 8)
+	if s.reads(0, "0abc (2 skipped) 6[a:lost b:archived]"); !s.Finished(s.run) {
+		t.Error("the feed does not end with its run")
+	}
+}

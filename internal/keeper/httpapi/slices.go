@@ -128,7 +128,7 @@ func (s *subscriber) resume(after string) error {
 	if after == "" {
 		s.Level = clock.Now().UnixMilli()
 		if live, found := s.watch.LiveRun(); found && !s.Named {
-			s.Join(s.look(live), clock.Now())
+			s.join(live)
 		}
 		return nil
 	}
@@ -140,6 +140,16 @@ func (s *subscriber) resume(after string) error {
 	return err
 }
 
+// join begins with the live run, or else the newest that has begun. So those that were opened early are still to come.
+func (s *subscriber) join(live uint64) {
+	for _, id := range append([]uint64{live}, s.watch.NewestFirst()...) {
+		if run := s.look(id); run.Begun() {
+			s.Join(run, clock.Now())
+			return
+		}
+	}
+}
+
 func (s *subscriber) step() client.FeedStep {
 	run := s.look(s.Run)
 	if slice := s.Step(run, clock.Now()); slice != nil {
@@ -148,21 +158,22 @@ func (s *subscriber) step() client.FeedStep {
 	if s.Named {
 		return client.FeedStep{Ended: s.Finished(run)}
 	}
-	live := s.feedRun(s.Run).live
-	if live != noRun && live != s.Run && (s.Finished(run) || s.Idle(run) && s.look(live).HasFrames()) {
-		s.Enter(s.look(s.successor(live)))
+	if live := s.feedRun(s.Run).live; live != noRun && live != s.Run && (s.Finished(run) || s.Idle(run)) {
+		if next := s.look(s.successor(live)); next.Begun() {
+			s.Enter(next)
+		}
 	}
 	return client.FeedStep{}
 }
 
-// successor is the first of the runs that began after the reader's, or else the live one.
+// successor is the first of the runs after the reader's that has begun, or else the live one.
 func (s *subscriber) successor(live uint64) uint64 {
 	next := live
 	for _, id := range s.watch.NewestFirst() {
-		if record := s.watch.RunRecord(id); record.Sequence > s.Sequence {
-			next = id
-		} else if record.Ended {
+		if record := s.watch.RunRecord(id); record.Sequence <= s.Sequence && record.Ended {
 			break
+		} else if record.Sequence > s.Sequence && s.look(id).Begun() {
+			next = id
 		}
 	}
 	return next
