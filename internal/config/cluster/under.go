@@ -6,6 +6,8 @@ import "slices"
 type Origin struct {
 	// Serial puts maps in order. It is 0 for a node's own file, before the node has heard of a map.
 	Serial int64
+	// Epoch is the map's, or 0. It changes with the file, and not with a maintenance.
+	Epoch uint64
 	// EverTook lists, for each stream, the buffers that this map or an earlier one has let take it.
 	EverTook map[string][]string
 	// BufferLeft is the Serial of the last map that removed a buffer, or 0.

@@ -145,7 +145,7 @@ func (h *Holder) goBy(m *Map, memory Memory) error {
 		return fmt.Errorf("the map of epoch %d cannot be read: %w", m.Epoch, err)
 	}
 	next := &state{Map: m, Memory: memory, shared: shared, replaced: make(chan struct{})}
-	origin := cluster.Origin{Serial: m.Serial, EverTook: m.EverTook, BufferLeft: m.BufferLeft}
+	origin := cluster.Origin{Serial: m.Serial, Epoch: m.Epoch, EverTook: m.EverTook, BufferLeft: m.BufferLeft}
 	origin.Takes, origin.Held = h.streams(m, shared), m.heldOf(shared)
 	var safeguards *cluster.Config
 	if h.self.Role == cluster.Keeper || h.self.Role == cluster.Store {

@@ -16,6 +16,7 @@ const quietBeforeDrained = 10 * time.Second
 // SetMap has the view go by another map. A machine that is added has yet to be heard, and one that is removed is
 // forgotten with all its copies.
 func (v *View) SetMap(now time.Time, config *cluster.Config) {
+	sameFile := v.config != nil && config.Origin().Epoch != 0 && config.Origin().Epoch == v.config.Origin().Epoch
 	v.config, v.machines = config, nil
 	before := v.byNode
 	v.sources, v.byNode = nil, map[*cluster.Node]*Source{}
@@ -45,7 +46,11 @@ func (v *View) SetMap(now time.Time, config *cluster.Config) {
 	v.assessGroups()
 	if !v.started.IsZero() {
 		v.epoch++
-		v.upheaval()
+		if sameFile { // what is on its way still is
+			v.rejudge()
+		} else {
+			v.upheaval()
+		}
 		v.ChangeAll()
 	}
 }

@@ -233,8 +233,10 @@ func (v *View) passTime(now time.Time) {
 // upheaval notes that a machine has come, gone or restarted. It may have lost what had only just reached it, so nothing is on its way any more.
 func (v *View) upheaval() {
 	v.moments, v.firstMoment = nil, v.firstMoment+uint64(len(v.moments))
-	v.machines, v.touchedAll, v.upheavals = nil, true, v.upheavals+1
+	v.rejudge()
 }
+
+func (v *View) rejudge() { v.machines, v.touchedAll, v.upheavals = nil, true, v.upheavals+1 }
 
 // Upheavals rises whenever a machine comes, goes or restarts. What was judged before that may no longer be so.
 func (v *View) Upheavals() uint64 { return v.upheavals }

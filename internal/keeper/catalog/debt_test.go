@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/model/frame"
 	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 )
@@ -38,6 +39,25 @@ func TestAFrameIsOwedOnceItIsNoLongerOnItsWay(t *testing.T) {
 	s.has("buffer", frame.Released, 0, 1)
 	s.has("r0", frame.Primary, 0, 1)
 	s.has("r1", frame.Extra, 1)
+	s.owes(1, Debt{Sites: atCorbel(SiteDebt{Frames: 1})})
+}
+
+func TestAFrameStaysOnItsWayUnderANewMapWithTheSameFile(t *testing.T) {
+	s := newScene(t)
+	goBy := func(origin cluster.Origin) {
+		config := s.config.Under(s.config, origin, s.config.Nodes[0])
+		config.Nodes = s.config.Nodes
+		s.SetMap(s.now, config)
+		NewView(config, s.config.Sites[0]) // as a keeper that restarts does
+	}
+	goBy(cluster.Origin{Epoch: 1})
+	s.hear()
+	s.has("buffer", frame.Unpinned, 0)
+	s.has("r0", frame.Primary, 0)
+	s.owes(1, Debt{})
+	goBy(cluster.Origin{Epoch: 1})
+	s.owes(1, Debt{})
+	goBy(cluster.Origin{Epoch: 2})
 	s.owes(1, Debt{Sites: atCorbel(SiteDebt{Frames: 1})})
 }
 
