@@ -32,8 +32,9 @@ func (f facts) maintenance(d *draft) {
 	d.say("%s's maintenance ends at %s.", name, m.Until.Format(time.RFC3339))
 	status := f.status
 	status.Health = f.Health
+	slots := f.status.Workers[f.Sites[0].Name].Slots + f.status.Workers[f.Sites[1].Name].Slots
 	switch why := maintenance.WhyNoDrain(status, f.siteNames()); {
-	case why != "":
+	case why != "" && (slots > 0 || f.excused() == ""): // a cluster with no workers has nothing to drain
 		d.say("Its workers do not drain, since %s.", why)
 	case workers.Slots > 0:
 		d.say("Its workers are draining, with %s left.", count(workers.Busy, "task"))

@@ -33,3 +33,13 @@ func TestMaintenanceQuietsOnlyWhatItExplains(t *testing.T) {
 	w.troubles("warning: Frames are at one site only", "warning: Corbel does not answer")
 	w.says("Its workers do not drain, since no store at corbel answers")
 }
+
+func TestASiteHasDrainedIfTheClusterHasNoWorkers(t *testing.T) {
+	w := newWorld(t)
+	w.alter = func(s *Sample) {
+		s.Status.Map.Maintenance = &client.Maintenance{Site: "corbel", Until: w.now.Add(time.Hour)}
+		s.Status.Keepers, s.Status.Workers = []client.KeeperStatus{{Location: "ridgeway", Up: true}}, nil
+	}
+	w.pass(1)
+	w.says("Its workers have drained")
+}
