@@ -6,8 +6,9 @@ import (
 )
 
 // VersionHeader keeps a request that arrives late from undoing a later command. A request that ends, reopens, deletes or undeletes
-// a run, controls a pass or revokes, has in it the version of what it changes, or AskVersion. If a keeper has a later version, and the
-// request would change something, the answer is 409 with that version in the same header.
+// a run, controls a pass or a maintenance, or revokes, has in it the version of what it changes, or AskVersion. If a
+// keeper has a later version, and the request would change something, the answer is 409 with that version in the same
+// header.
 const VersionHeader = "Butterfly-Version"
 
 // AskVersion is older than any version.

@@ -20,7 +20,7 @@ func (o outsider) holdUp(keeper string, answers int, method, path, body string) 
 	o.t.Cleanup(func() { conn.Close() })
 	from := bufio.NewReader(conn)
 	ask := func(method, path, body string) int {
-		req := must(http.NewRequest(method, keeper+"/v1/runs/1"+path, strings.NewReader(body)))
+		req := must(http.NewRequest(method, keeper+path, strings.NewReader(body)))
 		req.Header.Set("Authorization", "Bearer "+o.bearer)
 		must(0, req.Write(conn))
 		resp := must(http.ReadResponse(from, req))
@@ -28,7 +28,7 @@ func (o outsider) holdUp(keeper string, answers int, method, path, body string) 
 		return resp.StatusCode
 	}
 	for range answers {
-		ask(http.MethodGet, "", "")
+		ask(http.MethodGet, "/v1/runs/1", "")
 	}
 	return func() int { return ask(method, path, body) }
 }
@@ -55,7 +55,7 @@ func TestALateRequestWithoutAVersionUndoesNoLaterCommand(t *testing.T) {
 		var late []func() int
 		for _, keeper := range o.keepers() {
 			for answers := range 2 {
-				late = append(late, o.holdUp(keeper, answers, http.MethodPost, c.path, c.body))
+				late = append(late, o.holdUp(keeper, answers, http.MethodPost, "/v1/runs/1"+c.path, c.body))
 			}
 		}
 		s.expect(0, c.twin)

@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/command/local"
@@ -22,6 +24,12 @@ func TestASiteIsStoppedForMaintenanceWithNoAlarm(t *testing.T) {
 	}
 	s.expect(exitUsage, "maintenance begin corbel 9000h", "14 days")
 	s.expect(exitNotFound, "maintenance begin readout 1h")
+	o, end := s.outsider(), time.Now().Add(time.Hour).Format(time.RFC3339)
+	late := o.holdUp(o.keepers()[0], 1, http.MethodPut, "/v1/sites/corbel/maintenance", `{"until": "`+end+`"}`)
+	s.eventually(0, "maintenance end corbel")
+	if status := late(); status/100 == 2 {
+		t.Error("a beginning that was held up undid the end")
+	}
 	s.eventually(0, "maintenance begin corbel 1h")
 	s.expect(exitRefused, "maintenance begin ridgeway 1h", "corbel is in maintenance")
 	s.atBothSites(0, "status", "Its workers have drained")

@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"net/http"
+	"reflect"
 	"slices"
 	"time"
 
@@ -58,36 +59,52 @@ func (m *Manager) maintain(
 	if site := r.PathValue("site"); !slices.Contains(m.Config.Sites[:], site) {
 		return wire.Errorf(http.StatusNotFound, "there is no site %.80q: the cluster has %v", site, m.Config.Sites)
 	}
-	request.ShowingLife(w, func() { err = m.swapMaintenance(r, change) })
-	if err == nil {
+	premise, err := request.ParsePremise(r)
+	if err != nil {
+		return err
+	}
+	var later uint64
+	request.ShowingLife(w, func() { later, err = m.swapMaintenance(r, premise, change) })
+	if later != 0 {
+		return premise.Refuse(w, later)
+	} else if err == nil {
 		w.WriteHeader(http.StatusNoContent)
 	}
 	return err
 }
 
+// swapMaintenance returns the map's version, which is its Serial, if that is too late for the premise.
 func (m *Manager) swapMaintenance(
-	r *http.Request, change func(now *client.Maintenance) (*client.Maintenance, error),
-) error {
+	r *http.Request, premise request.Premise, change func(now *client.Maintenance) (*client.Maintenance, error),
+) (later uint64, _ error) {
 	ctx, cancel := context.WithTimeout(r.Context(), ledgerWait)
 	defer cancel()
 	current, err := m.newest(ctx)
 	if err != nil {
-		return wire.Errorf(http.StatusServiceUnavailable, "a change needs the ledger's majority: %w", err)
+		return 0, wire.Errorf(http.StatusServiceUnavailable, "a change needs the ledger's majority: %w", err)
 	} else if current.Epoch == 0 {
-		return wire.Errorf(http.StatusServiceUnavailable, "the cluster has no map yet")
+		return 0, wire.Errorf(http.StatusServiceUnavailable, "the cluster has no map yet")
 	}
 	now := current.MaintenanceAt(clock.Now())
 	wanted, err := change(now)
-	if err != nil || wanted == now {
-		return err
+	if err != nil {
+		return 0, err
 	}
+	version := uint64(current.Serial) // it is also the time of the last change
+	if holds := premise.HoldsAt(version) || premise.Implied && current.Serial < wire.SentAfter(r).UnixMicro(); !holds {
+		if !premise.Asks && reflect.DeepEqual(wanted, now) { // another attempt of this command has done it
+			return 0, nil
+		}
+		return version, nil
+	}
+	// Even an end that changes nothing makes a version, since the beginning may still be on its way.
 	next := current.Closing(current.Closed, clock.Now())
 	next.Maintenance = wanted
 	if _, err := m.confirm(ctx, current, next); err != nil {
-		return err
+		return 0, err
 	}
 	m.Log.Warn("a site's maintenance was changed", "site", r.PathValue("site"), "maintenance", wanted,
 		"by", wire.Bearer(r), "client", r.RemoteAddr)
 	m.Gossip.HandOutMap(r.Context())
-	return nil
+	return 0, nil
 }

@@ -1318,11 +1318,12 @@ paths:
       operationId: beginMaintenance
       summary: Drain a site's workers, and quiet the alarms that its absence explains. The answer is 409 while the other site is out or in maintenance
       security: *admin
+      parameters: *versioned
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Maintenance"}}}}
       responses: &ofMaintenance
         <<: *ofChange
         "204": {description: It is done. The status has the present maintenance under `map`}
-    delete: {operationId: endMaintenance, summary: End a site's maintenance before its time, security: *admin, responses: *ofMaintenance}
+    delete: {operationId: endMaintenance, summary: End a site's maintenance before its time, security: *admin, parameters: *versioned, responses: *ofMaintenance}
 
   /v1/cluster/create:
     post:

@@ -75,7 +75,7 @@ func (p Premise) Refuse(w http.ResponseWriter, version uint64) error {
 			client.VersionHeader, version)
 	}
 	return wire.Errorf(http.StatusConflict,
-		"another command was carried out after this one was given, and stands: look at the run, and give this one "+
+		"another command was carried out after this one was given, and stands: look at its effect, and give this one "+
 			"again if it is still wanted")
 }
 
