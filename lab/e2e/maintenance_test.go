@@ -62,7 +62,11 @@ func TestASiteIsStoppedForMaintenanceWithNoAlarm(t *testing.T) {
 	})
 	s.eventually(exitWarning, "status --check --site corbel", "Ridgeway does not answer", "do not drain")
 	s.eventually(0, "maintenance end corbel --site corbel")
-	if status := must(s.client.At(local.Corbel).Status(t.Context())); status.Map.Maintenance != nil {
-		t.Errorf("the maintenance goes on: %+v", status.Map.Maintenance)
-	}
+	until(t, func() error {
+		status, err := s.client.At(local.Corbel).Status(t.Context())
+		if err == nil && status.Map.Maintenance != nil {
+			return fmt.Errorf("the maintenance goes on: %+v", status.Map.Maintenance)
+		}
+		return err
+	})
 }

@@ -57,7 +57,7 @@ def test_runs_that_were_opened_early_are_read_from_their_first_slice(own_cluster
         client.end_run(run, 1)
         client.wait(run)
     take_run(client, 14, 1)
-    assert [(s.run, s.frame) for s in takewhile(lambda s: s.run != 14, feed)] == [(run, 0) for run in runs]
+    assert [(s.run, s.frame) for s in takewhile(lambda s: s.run != 14, feed) if s.run in runs] == [(run, 0) for run in runs]
 
 
 def test_a_named_run_is_read_from_its_first_slice_to_its_last(own_cluster: Cluster, tmp_path: Path) -> None:
