@@ -205,6 +205,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A review of the batches by recorded history](review-of-batches-by-recorded-history.md) | Three drills of small frames, the recorded checks, and one bug, which is mended |
 | [A review of attributes](review-of-attributes.md) | Four bugs, all mended. One mend leaves more of 6380 open |
 | [A review of batches](review-of-batches.md) | No fault in the product, and one test that no longer fitted |
+| [A review of the live feed, transport alone, and maintenance](review-of-the-feed-and-maintenance.md) | Five faults, all mended |
 
 ## Bugs
 
