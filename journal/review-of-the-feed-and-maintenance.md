@@ -27,4 +27,4 @@ All of this was tried on real processes, with three streams, and two stores at e
 - The dashboard draws the results of a run with no prompt pass as "cancelled", and its card of passes is empty.
 - `run start --program '(none)'` opens a run with no prompt pass in any cluster. A restore relies on that.
 
-Eviction was not tried on real processes, with the feed or with `every`.
+Eviction was tried only after the mends. A sampled run was evicted at both sites, its pass stayed complete, and `slices` said `archived`.
