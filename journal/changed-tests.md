@@ -921,7 +921,7 @@ These two changes have had no second reader:
 |---|---|
 | The planted bug "a disk does not sync a copy's bytes" | As strict, by a second reader. The one sync has become two, for large and for packed copies, and both are taken out. Seed 0 catches it. It does not show that each would be caught alone: for the packed one, four tests of `disk` do |
 | The planted bug "a keeper commits an output that is on one machine" | The same edit at its new place, by a second reader, and seed 0 catches it. It does not touch outputs that are deposited |
-| The sabotage "outputs that stay at one site" | **It has had no second reader.** Its pattern no longer matched. It now stops both the far copy and the far deposit, demands the same violation, and was caught in one play |
+| The sabotage "outputs that stay at one site" | As strict, by a second reader. Its pattern no longer matched. It now stops both the far copy and the far deposit, demands the same violation, and was caught in one play |
 
 ## Outputs by the batch
 
@@ -934,3 +934,7 @@ A second reader compared `checkSmallOutputs` in lab/e2e/small_test.go with its f
 | The other site describes the copy as it was sent | Dropped, and restored for the size and the Adler-32 |
 | A worker's bytes that are not as described are refused | Dropped. That check has moved to the keeper, where no test reached it. `TestAKeeperChecksTheOutputThatAReportCarries` does, and fails if the check of the checksum, the size or the bound is taken out |
 | A lease gives one small output | Dropped, and restored in the same test: a second report with other bytes does not change the result |
+
+## An edit that came too late
+
+`TestAProgramEditedInMidRunStallsItsPass` failed once on crowded cores, because all 60 frames had their results before the test had edited the program. Its last ten frames are now sent after the edit. Its demands are the same.

@@ -351,10 +351,11 @@ func TestOneStaleWorkerDoesNotChooseTheBuild(t *testing.T) {
 func TestAProgramEditedInMidRunStallsItsPass(t *testing.T) {
 	p := newProgrammer(t, "sleep 0.2; printf 1")
 	p.expect(0, "run start 1")
-	p.send(1, "s000", 0, 60)
-	p.eventually(0, "run end 1 --frames 60")
+	p.send(1, "s000", 0, 50)
 	first := p.awaitPass("1 prompt", func(pass client.Pass) bool { return pass.Done > 0 }).ProgramID
 	p.edit("sleep 0.2; printf 22")
+	p.send(1, "s000", 50, 10) // however late the edit came, the pass has work left
+	p.eventually(0, "run end 1 --frames 60")
 	second := p.newBuild("1 prompt")
 	p.eventually(0, "pass show 1 prompt", "is stalled", "keeps to build "+first, "has build "+second)
 	sizes := func() map[string][]int64 {
