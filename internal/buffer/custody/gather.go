@@ -14,6 +14,8 @@ const (
 	// A group is full once its frames have groupRatio times the bytes of a parity, or near what a smaller site allows.
 	// A rebuild reads that many times what was lost. With fewer than leastRows stores for frames, a site makes copies.
 	groupRatio, leastRows = 8, 4
+	// pressedRatio replaces groupRatio once the frames that wait fill one part in gatherShare of what is left.
+	pressedRatio = 3
 	// A frame waits for others for gatherFor, or until they fill one part in gatherShare of the buffer.
 	gatherFor, gatherShare = 5 * time.Second, 3
 	// A parity is only in the buffer's memory. So it is no longer than rowFrames frames or rowBytes, few groups are
@@ -69,7 +71,7 @@ func (c *Custody) gather(now time.Time, site int, actions *Actions) {
 	for len(r.lanes[parityCopy].waiting) > 0 && len(r.groups) < maxGroups && r.parityBytes() < rowBytes {
 		pool := poolOf(r.lanes[parityCopy].waiting)
 		best := pool.bestRows(c.rows(r))
-		full := best.ratio() >= min(groupRatio, 0.8*float64(c.rows(r))) || pool.overflows
+		full := best.ratio() >= c.enoughRatio(r, pool) || pool.overflows
 		if !full && c.mayGather(now, r, pool) {
 			return
 		}
@@ -79,6 +81,15 @@ func (c *Custody) gather(now time.Time, site int, actions *Actions) {
 			r.groups, actions.Encode = append(r.groups, g), append(actions.Encode, g)
 		}
 	}
+}
+
+// enoughRatio is the ratio at which a group is full. The room that is left must last until its parity has crossed.
+// Frames that no site has count as room, since more parity would only add to an overload.
+func (c *Custody) enoughRatio(r *route, p pool) float64 {
+	if left := c.room() - c.used + c.bytesAt[noSite]; p.bytes >= left/gatherShare {
+		return pressedRatio
+	}
+	return min(groupRatio, 0.8*float64(c.rows(r)))
 }
 
 // parityBytes is the memory that the groups under way take.

@@ -145,3 +145,46 @@ func TestTheParitiesOfLargeFramesTakeLittleMemory(t *testing.T) {
 		t.Errorf("%d groups are under way", groups)
 	}
 }
+
+func TestAGroupIsSmallerInABufferWithLittleRoom(t *testing.T) {
+	for _, c := range []struct {
+		name           string
+		pinned, unsent int64 // the MiB beside the frames that wait, of 30
+		frames         uint32
+		groups         int
+	}{
+		{"room", 0, 0, 4, 0}, {"pins", 15, 0, 4, 1}, {"too few frames", 24, 0, 2, 0}, {"a backlog", 0, 15, 4, 0},
+	} {
+		s := storyOf(t, 10, 30*frame.MiB, &cluster.Config{Hold: cluster.HoldByParity, PinShare: 1})
+		s.siteIs("corbel", 0)
+		s.frame(100, c.pinned*frame.MiB)
+		s.lands(100, "ridgeway", frame.Primary)
+		s.pinShare = 0
+		for n := range c.frames {
+			s.frame(n, frame.MiB)
+			s.lands(n, "ridgeway", frame.Primary)
+		}
+		s.frame(101, c.unsent*frame.MiB)
+		s.wait(3 * time.Second)
+		if got := len(s.routes[0].groups); got != c.groups || len(s.open) != 1 {
+			t.Errorf("%s: %d groups, and %d orders", c.name, got, len(s.open))
+		}
+	}
+}
+
+func TestACrowdedBufferGathersTheFramesThatTheOtherSiteHasNotBegun(t *testing.T) {
+	s := storyOf(t, 10, 10*frame.MiB, &cluster.Config{Hold: cluster.HoldByParity})
+	for n := range uint32(2) {
+		s.frame(n, frame.MiB)
+		s.lands(n, "ridgeway", frame.Primary)
+	}
+	s.reads(1, "corbel")
+	s.wait(moment)
+	s.hasOnOrder(0, "corbel live")
+	s.frame(2, 4*frame.MiB)
+	s.wait(moment)
+	s.hasOnOrder(0, "corbel spare")
+	if s.byKey[frame.Key{Stream: "s", N: 1}].primary[1].skipped {
+		t.Error("a frame that is crossing was skipped")
+	}
+}

@@ -66,7 +66,7 @@ func (c *Custody) noteSkip(now time.Time, mine, other *slot) {
 	switch {
 	case c.has(mine) || !c.has(other):
 		mine.skipped = false
-	case !mine.skipped && c.tooFarBehind(now, mine, other):
+	case !mine.skipped && (c.tooFarBehind(now, mine, other) || c.mustGather(now, mine)):
 		if mine.skipped = true; mine.live() && c.linkIsShort(now, mine.site) {
 			c.gaps[mine.frame.Key.Stream] = gap{mine.site, mine.frame.since.Add(gapLength)}
 		}
@@ -104,6 +104,11 @@ func (c *Custody) tooFarBehind(now time.Time, mine, other *slot) bool {
 	default:
 		return now.Sub(other.taken) > timing.SecondSite || lead > c.room()/2
 	}
+}
+
+// mustGather reports whether the buffer lacks the room to wait for a copy to begin, and then for the frame's group.
+func (c *Custody) mustGather(now time.Time, s *slot) bool {
+	return c.crowded() && c.routes[1-s.site].parity && !s.frame.once && !s.crossing(now)
 }
 
 // ahead is the bytes that only one site has. It leaves out those that an extra copy would have freed by now,
