@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -169,6 +171,13 @@ func TestARepeatIsJudgedWithEveryKeeperDown(t *testing.T) {
 	o.offer(keys[3], "", data[1:], http.StatusConflict)
 }
 
+// hasLeftItsBuffer reports whether a story is that of a saved frame, of which no buffer has a copy.
+func hasLeftItsBuffer(answer []byte) bool {
+	var story client.Story
+	return json.Unmarshal(answer, &story) == nil && story.State == client.Saved &&
+		!slices.ContainsFunc(story.Copies, func(c client.Copy) bool { return strings.Contains(c.Node, "buffer") })
+}
+
 // With a site away, no loss record can be written. The repeat must not be waved through as a duplicate.
 func TestARepeatRescuesAFrameThatIsNowhere(t *testing.T) {
 	o := newUser(t, leanShape()).outsider()
@@ -176,8 +185,7 @@ func TestARepeatRescuesAFrameThatIsNowhere(t *testing.T) {
 	o.offer(key, "", data, http.StatusCreated)
 	until(t, func() error {
 		_, answer := o.ask(http.MethodGet, o.keepers()[0]+"/v1/"+key.String()+"/story", nil)
-		var story client.Story
-		if json.Unmarshal(answer, &story) != nil || story.State != client.Saved || bytes.Contains(answer, []byte("buffer-0")) {
+		if !hasLeftItsBuffer(answer) {
 			return fmt.Errorf("the buffer does not let go: %s", answer)
 		}
 		return nil
@@ -220,7 +228,8 @@ func TestAnEmptiedSiteLearnsWhatIsSavedFromABufferThatHasRestarted(t *testing.T)
 	o.offer(key, "", data, http.StatusCreated)
 	o.serves(key.InPass(frame.Prompt).String()+"?local=true", data)
 	until(t, func() error {
-		if _, answer := o.ask(http.MethodGet, o.keepers()[0]+"/v1/"+key.String()+"/story", nil); savedPrefix() != 1 || bytes.Contains(answer, []byte("buffer-0")) {
+		_, answer := o.ask(http.MethodGet, o.keepers()[0]+"/v1/"+key.String()+"/story", nil)
+		if savedPrefix() != 1 || !hasLeftItsBuffer(answer) {
 			return fmt.Errorf("the buffer does not let go: %s", answer)
 		}
 		return nil
