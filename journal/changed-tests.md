@@ -938,3 +938,11 @@ A second reader compared `checkSmallOutputs` in lab/e2e/small_test.go with its f
 ## An edit that came too late
 
 `TestAProgramEditedInMidRunStallsItsPass` failed once on crowded cores, because all 60 frames had their results before the test had edited the program. Its last ten frames are now sent after the edit. Its demands are the same.
+
+## Two stories that name the buffer
+
+`TestARepeatRescuesAFrameThatIsNowhere` and `TestAnEmptiedSiteLearnsWhatIsSavedFromABufferThatHasRestarted` waited until a frame's story no longer had the buffer's name anywhere. A story's stages now name it as a copy's source. Both tests now wait until it has no copy, which is what they meant. They have had no second reader.
+
+## One timing of a longer route
+
+`TestLinksWhoseRouteGrowsLonger` is **less strict** with seed 0, which shows [bug 6830](bugs/bug-6830-frames-at-the-end-of-a-cut.md).
