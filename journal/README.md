@@ -69,6 +69,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Records outlive bytes](records-outlive-bytes.md) | A purge keeps passes and results | Three checks against losing a mark had each been passed |
 | [Distrust in the ledger](distrust-in-the-ledger.md) | One record, by worker and serial | Listing a result after many redos takes 1.7 ms, where it took 28 |
 | [The keeper's packages](keeper-packages.md) | Fifteen packages, which the keeper only wires | 145 lines, where there were 8,234 |
+| [The layers of internal/](layers.md) | The roles at the top, and the rest by layer | 13 entries, where there were 42 |
 | [Shares and quotas](fair-shares.md) | A free slot goes to the owner with the least load | One pass against nine had 0.10 of the slots; nine contests now come within 0.01 of their weights |
 | **At size** | | |
 | [The fixed cost of a small frame](small-frames.md) | Small outputs have turns of their own, and writes are shared | At f8cda1f, 2,400 frames a second were too many for 32 cores |

@@ -48,3 +48,17 @@ A frame cost 1.8 ms at the keepers, 1.3 at the stores, 0.6 at the workers, 0.55 
 
 **Wrong guesses.** We expected syncs to be the main cost. Goroutines, allocation and wake-ups were. We did not expect the scrubber in the profile at all.
 At 1 MB we found little but bytes to pay for: copying cost 9.9 s/GB on the crowded machine, where the bare relay cost 5.8.
+
+## All the batches together, against 8af883bb
+
+This is `butterfly-lab bench` at 741a12bc, which also has [outputs by the batch](outputs-by-the-batch.md) and many frames a request. It ran in turn with 8af883bb, three times each, on 32 cores of an AMD EPYC with VAES that did nothing else. The figures are of the whole job.
+
+| Frames | 8af883bb | Now | Aim |
+|---|---|---|---|
+| 4 kB, CPU ms a frame | 6.4, 6.1, 6.0 | 3.4, 2.5, 3.2 | 0.3, and at least under 1 |
+| 4 kB, frames a second | 1,800, 1,900, 1,900 | 3,400, 3,800, 3,400 | 30,000 |
+| 1 MB, CPU s/GB | 24.2, 23.7, 23.3 | 20.7, 20.8, 22.2 | 6 |
+| 50 MB, CPU s/GB | 14.2, 9.7, 9.6 | 9.3, 8.5, 8.4 | 3.8 |
+| A lone frame of 50 MB, ms | 167, 167, 189 | 157, 134, 143 | 120 |
+
+**Every aim is missed.** The plays were short: 32 MB, 500 MB and 2 GB. Each build ran its own bench, and today's warms up first and keeps 512 small frames in flight where the old one kept 8. Both favour today's build.

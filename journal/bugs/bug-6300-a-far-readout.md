@@ -22,3 +22,8 @@ The limit lies where that predicts. [Bug 3126](bug-3126-a-round-trip-of-seconds.
 **What might mend it.** The horizon could be at least twice the least round trip. That was not tried.
 
 **Test.** `lab/known/overload/far-readout.yaml` is expected to fail.
+
+## A relative, after a stall
+
+At fcaa75c8, odd-links.yaml failed once, while the simulation shared its cores. Six seconds after Corbel's round trip had become 200 ms, the machine's disk stalled, and every PUT took 1.3 s. The next 25 frames were saved late, the first after 13.6 s.
+The verdict named the buffers from then on. We infer that both had become late, and sent frames once, so that second copies had to cross the long route. That was not traced.
