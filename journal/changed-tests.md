@@ -946,3 +946,7 @@ A second reader compared `checkSmallOutputs` in lab/e2e/small_test.go with its f
 ## One timing of a longer route
 
 `TestLinksWhoseRouteGrowsLonger` is **less strict** with seed 0, which shows [bug 6830](bugs/bug-6830-frames-at-the-end-of-a-cut.md).
+
+## One worker in a verdict
+
+The case "all networks" of `TestTheKeepersNameWhatLimitsTheCluster` is **less strict** by one name, for [bug 6831](bugs/bug-6831-a-sound-worker-is-called-slow.md).
