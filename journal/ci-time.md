@@ -95,3 +95,8 @@ A drill asks far more of the disk than its frames do, because its stores scrub a
 We left every scenario as it is, with its scrubbing. Three heavy ones now play at once, in place of four, and the short ones play beside them. The simulation has the four cores that this frees. It lessens the risk and does not remove it.
 
 At 269bc17d all of those scenarios then passed, in 20.5 minutes. The whole took 65 minutes, with other work beside it on about four cores. The simulation ended after 62, and took 35,700 CPU seconds.
+
+## On a slower machine
+
+At fcaa75c8 the whole took 81 minutes, with an empty build cache. Steps that had hardly changed took about 1.85 times their earlier CPU, and the simulation 56,800 CPU seconds. We had given it up to ten more cores by hand, and played other things beside it.
+It shows a failed case of its last tests only after 74 minutes, and every change to a role draws its timings anew. So play `-full` on all cores before the rest, while there is time to mend what it finds.
