@@ -1,5 +1,5 @@
 # A small production cluster: it survives a dark site and a restart at once.
-# docs/cluster-file.md has every key, and docs/operations.md what to do with the file.
+# docs/cluster-file.md has every key, and docs/installing.md what to do with the file.
 # Once the nodes have started, `butterfly cluster create` founds it. That needs three stores a site, and three members a location.
 name: halcyon
 sites: [ridgeway, corbel]

@@ -1,6 +1,6 @@
 # Capping a site's link
 
-**Problem.** Butterfly fills a link whenever a site is owed anything, and others may share that link. [`max_rate`](../docs/flow-control.md#capping-a-link) caps it.
+**Problem.** Butterfly fills a link whenever a site is owed anything, and others may share that link. [`max_rate`](../docs/links.md#capping-a-link) caps it.
 
 **The cap** is an allowance at the keeper that gives credit. It grows at the cap's rate, falls by what stores report, and bounds the window. So the link's order holds under the cap, and stores know nothing of it.
 In the link's model it carries 0.9 to 1.05 of the cap, at round trips of 2 to 200 ms.

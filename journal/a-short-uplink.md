@@ -1,7 +1,7 @@
 # Telling a short uplink from full stores and a full link
 
 **Problem.** [On real hosts](testbed-survey.md#the-first-plays) buffers could send only 0.9 to 1.5 times their streams' rate. Yet they sent 1.4 copies of each frame while they were full, a link stood half empty beside a debt, and frames were refused.
-The simulation had shown none of that. [Flow control](../docs/flow-control.md#late-buffers) has the rules that came of it.
+The simulation had shown none of that. [Flow control](../docs/links.md#late-buffers) has the rules that came of it.
 
 ## Reproducing it
 

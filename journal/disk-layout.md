@@ -2,7 +2,7 @@
 
 **Problem.** One package must take 50 MB frames for almost no CPU, and tiny ones at 10,000 a second until there are ten million, and then
 reopen in seconds. A buffer frees nearly all that it writes, around a few pinned frames, and needs that room back at once. And it must keep
-writing loss records on a full disk. [docs/disk-format.md](../docs/disk-format.md) describes the result.
+writing loss records on a full disk. [docs/formats.md](../docs/formats.md) describes the result.
 
 ## Files against segments, direct against buffered
 | | commit | |
@@ -100,7 +100,7 @@ acknowledged copies.
 
 ## Format 3, byte by byte
 
-This is the detail behind [docs/disk-format.md](../docs/disk-format.md).
+This is the detail behind [docs/formats.md](../docs/formats.md).
 
 ### Words
 | | |

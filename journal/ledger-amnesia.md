@@ -106,7 +106,7 @@ identity that is drawn by the first member in the cluster file that answers. The
 A member is of one founding for as long as it has its data. It ignores the messages of any other, and in a survey it counts a member of another as blank. The ledger's founding is that of a member which is
 current and knows of a commit, and otherwise that of most members. A member of another stays deaf. Once most members are current, it moves its data to `etcd-v2.replaced`, and starts blank.
 
-If most members come back with disks from before a restore, and no other has kept running, the old ledger starts. Keepers [refuse it](../docs/results.md#a-ledger-that-has-gone-backwards).
+If most members come back with disks from before a restore, and no other has kept running, the old ledger starts. Keepers [refuse it](../docs/ledger.md#a-ledger-that-has-gone-backwards).
 Ledgers that were founded by builds without this rule all have the same identity, so never put such a disk into another of them.
 
 ### The first start

@@ -49,7 +49,7 @@ Thinking through an hourly export found a trap: after a loss that nobody noticed
 
 ## The rules of backups and restores, as they stand
 
-This is the detail behind [docs/results.md](../docs/results.md).
+This is the detail behind [docs/ledger.md](../docs/ledger.md).
 
 A keeper remembers the revision of every head key, in memory and in the file `ledger-seen` in its directory. Each transaction is conditional on the identity, the
 keeper's own head and the newest head. After any break in its watch, and at start, a keeper reads the ledger afresh through a majority, and checks all of them.
@@ -58,7 +58,7 @@ If one is behind, it commits nothing, lets its claims lapse, and keeps the mirro
 It also writes `m/closed`, so that all keepers refuse the ledger.
 
 A keeper may have been away when the lost writes were made, or have lost its file, which is written only once a second. So each time it reads the ledger afresh, it also asks every store
-for the heads in the keepers' last [backups](../docs/results.md#restoring-a-lost-ledger), waits up to a second for them, and checks the newest. It also refuses and closes a ledger that one of those backups names as replaced by a restore. This check is the second line of defence. The first is the members' own [guard](../docs/ledger.md), which covers an old or empty disk at any one location.
+for the heads in the keepers' last [backups](../docs/ledger.md#backups), waits up to a second for them, and checks the newest. It also refuses and closes a ledger that one of those backups names as replaced by a restore. This check is the second line of defence. The first is the members' own [guard](../docs/ledger.md), which covers an old or empty disk at any one location.
 
 An *empty* ledger is never taken on trust. A keeper gives it an identity only when every store has answered, and none has a backup or an output. One store may be silent only [in a cluster's first ledger](ledger-amnesia.md#the-first-start). The identity records the cluster's incarnation, so a ledger from before a wipe is refused.
 

@@ -89,7 +89,7 @@ Asking the stores before each shipment would miss one that is away, and a ledger
 
 ## Keys, formats and exact rules
 
-This is the detail behind [docs/results.md](../docs/results.md).
+This is the detail behind [docs/ledger.md](../docs/ledger.md).
 
 Each pass has a **log** in the ledger. To commit, a keeper makes a transaction that adds one key to it, an **entry**, with
 all the results that it has waiting. The ledger gives each transaction a revision.

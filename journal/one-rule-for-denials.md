@@ -58,7 +58,7 @@ This is the detail behind [docs/promises.md](../docs/promises.md).
 | 1 | A frame counts as saved only when it is durable on two machines in two locations, one of them a site. Once both sites are up and connected, every saved frame becomes byte-identical at both | `custody.saved`, `catalog.concludeSaved`, `repair.needsOf` |
 | 2 | No saved frame is lost while at most one location or any one machine fails | `custody.mayRelease`, `store.drop` |
 | 3 | Each site's catalog shows, for each stream, a contiguous saved prefix and a list of what is missing. No gap is silent | `catalog.Stream`, `catalog.concludeLost` |
-| 4 | Each saved frame gets exactly one committed result a pass; the prompt one within 15 minutes of the frame's close, if either site has capacity. A partition may delay results and never duplicates them | [results](../docs/results.md), [ledger](../docs/ledger.md), `dispatch` |
+| 4 | Each saved frame gets exactly one committed result a pass; the prompt one within 15 minutes of the frame's close, if either site has capacity. A partition may delay results and never duplicates them | [results](../docs/ledger.md), [ledger](../docs/ledger.md), `dispatch` |
 | 5 | If neither site can take data, the readout is throttled and a loss record is written. Unsaved frames are never reported as saved | `buffer.refuse` |
 | 6 | No frame is refused while the sites could take it | `custody.primaryWanted`, `custody.decideSplit`, `link` |
 

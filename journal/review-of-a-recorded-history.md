@@ -40,7 +40,7 @@ One demand changed: a stream that joins a run owes all its frames, unless it has
 | `run delete --now` had not ended after 70 s, beside an archive that answered 503 | The check's limit. Played alone, it was refused after 150 s, and nothing was purged. It prints nothing while it waits |
 | The purge after that was refused | The check had undeleted the run, and had not deleted it again |
 
-The first draft of the founding rule expected a repeated `cluster create` to succeed, since [commands.md](../docs/commands.md) says that every command can be run again. It exits 6, even straight after its own success, as [operations.md](../docs/operations.md#install) says.
+The first draft of the founding rule expected a repeated `cluster create` to succeed, since [commands.md](../docs/commands.md) says that every command can be run again. It exits 6, even straight after its own success, as [operations.md](../docs/installing.md) says.
 The rule now demands that refusal. An installation script that is run twice must allow for it.
 
 A purge was also refused when one archive had been emptied. One that was overtaken by an undeletion and a new deletion did not end the new grace.

@@ -3,7 +3,7 @@
 [A short uplink](a-short-uplink.md) has since replaced the rules of trials 4 to 6, and moves copies that have begun.
 
 **Problem.** Butterfly survived machines that die, and did badly with machines that are only slow. With the readout capped at 1.2 times the data rate, live frames took 63 s at p99, and a catch-up took 4.9 times what the link allows. On the testbed, 25 frames were refused at 0.9 GB/s.
-The split was meant for that case, but a frame's second copy still came from the buffer after two seconds, and busy stores barred it. [Flow control](../docs/flow-control.md#late-buffers) describes what replaced it.
+The split was meant for that case, but a frame's second copy still came from the buffer after two seconds, and busy stores barred it. [Flow control](../docs/links.md#late-buffers) describes what replaced it.
 
 ## What each rule gains
 

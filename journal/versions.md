@@ -19,7 +19,7 @@ The same header gives the status its list of builds, with no new message.
 
 ## f8cda1f beside the build before it
 
-This is the detail behind [docs/versions.md](../docs/versions.md).
+This is the detail behind [docs/formats.md](../docs/formats.md).
 
 The two builds save, repair and process frames side by side, with these exceptions.
 

@@ -50,7 +50,7 @@ The loser is the code that "keeper: commit an output once a neighbour has it" re
 The *short* plays above had it in, and have no silent workers.
 
 **A dark site's claims** stood until its sessions lapsed. Shorter sessions were not tried: etcd's least is 3 s with our election timeout, and one slow election would end everybody's.
-Instead the other site deletes the claims after 1.5 s without a write from any of its keepers ([results.md](../docs/results.md#claims)). A silent keeper whose neighbours speak is left alone, because its workers bring their leases to them.
+Instead the other site deletes the claims after 1.5 s without a write from any of its keepers ([results.md](../docs/architecture.md#four-ideas)). A silent keeper whose neighbours speak is left alone, because its workers bring their leases to them.
 
 | Whole scenarios | Own wait before: p50, p99, worst | After | Attempts a result, before and after |
 |---|---|---|---|

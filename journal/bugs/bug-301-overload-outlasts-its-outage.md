@@ -6,7 +6,7 @@
 give way to either. Each frame then cost three writes, which the disks did not have, and the next frame was later still.
 
 **Fix.** The link's order now holds at the disks too (`internal/link/disks.go`). A disk is given half a second of work, and the rest waits in the queue.
-Extra copies rank below second copies, and backfill below both. A crowded buffer that waits for the disks finishes its oldest frames before it begins more. [The links](../../docs/links.md#when-the-disks-are-slower-than-the-link) has the rules.
+Extra copies rank below second copies, and backfill below both. A crowded buffer that waits for the disks finishes its oldest frames before it begins more. [The links](../../docs/links.md#frames-come-first) has the rules.
 
 **Tests.** `TestAnOutageOnBusyDisksPasses` failed before the fix in all three cases. `TestBusyDisks` has frames of 50 MB, and `TestBusyDisksSweep` other speeds and unequal sites.
 3.6 GB/s was not played again.

@@ -16,7 +16,7 @@ The other is that the backups lack the last one that a keeper remembers storing.
 
 **Cost.** A restore after a site's stores were lost always needs `--accept-loss`, also if the other site happens to have everything.
 
-**Left.** A keeper remembers its last backup only while it runs. [results.md](../../docs/results.md#what-a-restore-cannot-know) says what must come together for a loss to go unnoticed.
+**Left.** A keeper remembers its last backup only while it runs. [results.md](../../docs/ledger.md#backups) says what must come together for a loss to go unnoticed.
 
 **An independent tester.** The script that first showed it passes. A ledger that was lost twice, with all stores intact, was restored both times without `--accept-loss`.
 

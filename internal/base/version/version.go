@@ -1,6 +1,6 @@
 // Package version says which build of Butterfly this is, and which version of
 // the messages between nodes it speaks. Each file format has a version of its
-// own, beside the code that reads it. docs/versions.md lists them all.
+// own, beside the code that reads it. docs/formats.md lists them all.
 package version
 
 import (

@@ -12,7 +12,7 @@ import (
 // Mirrored begins every key that keepers follow: all but the bytes of packs.
 const Mirrored = "m/"
 
-// The kinds of mirrored key. docs/results.md says what each holds.
+// The kinds of mirrored key. docs/formats.md says what each holds.
 const (
 	kindHead  = "head"  // m/head/KEEPER, and m/head/_IDENTITY
 	kindLive  = "live"  // m/live/KEEPER

@@ -9,7 +9,7 @@
 // The log would grow for ever, so it is compacted: its results become packs, and the packs move to
 // the stores (compaction.go, packset.go). The ledger also holds keepers' claims on frames (claims.go).
 // A keeper refuses a ledger that lacks a write it has seen (marks.go), and keeps a backup in the stores
-// (backup.go) from which a lost ledger is restored (restore.go). docs/results.md has the keys, the transactions and the format of a pack.
+// (backup.go) from which a lost ledger is restored (restore.go). docs/formats.md has the keys.
 package results
 
 import (

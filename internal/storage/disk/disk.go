@@ -5,7 +5,7 @@
 //
 // Bytes go into data files: a shared segment for a small copy, a file of its
 // own for a large one. What the disk holds is decided by one log of changes,
-// and the index is that log's outcome. docs/disk-format.md has the formats.
+// and the index is that log's outcome. docs/formats.md has the formats.
 // Everything follows from four rules:
 //
 //  1. Bytes are durable before the log names them.

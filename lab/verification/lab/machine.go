@@ -175,7 +175,7 @@ func (v volume) find(want []byte, since time.Time) []place {
 	return places
 }
 
-// hasSetAside says whether damaged/ has a raw frame, under the name that docs/disk-format.md gives it.
+// hasSetAside says whether damaged/ has a raw frame, under the name that docs/formats.md gives it.
 func (v volume) hasSetAside(run int64, k record.Key) bool {
 	paths, _ := filepath.Glob(filepath.Join(v.dir(), "damaged", fmt.Sprintf("%d..%s.%d.*", run, k.Stream, k.Frame)))
 	return len(paths) > 0
