@@ -949,4 +949,4 @@ A second reader compared `checkSmallOutputs` in lab/e2e/small_test.go with its f
 
 ## One worker in a verdict
 
-The case "all networks" of `TestTheKeepersNameWhatLimitsTheCluster` is **less strict** by one name, for [bug 6831](bugs/bug-6831-a-sound-worker-is-called-slow.md).
+The case "all networks" of `TestTheKeepersNameWhatLimitsTheCluster` was less strict by one name until [bug 6831](bugs/bug-6831-a-sound-worker-is-called-slow.md) was mended. It is now as it was before.

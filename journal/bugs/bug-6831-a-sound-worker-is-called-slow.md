@@ -1,7 +1,10 @@
-# Bug 6831: beside full stores, a sound worker is called slow
+# Bug 6831: beside full stores, a sound worker was called slow
 
-This bug is open. At fcaa75c8, the case "all networks" of `TestTheKeepersNameWhatLimitsTheCluster` names both sites' networks in all 46 answers, which is right. It also calls ridgeway-worker-3 slow in 37 of them, and that worker is like the others.
+**How it showed.** At fcaa75c8, the case "all networks" of `TestTheKeepersNameWhatLimitsTheCluster` named both sites' networks in all 46 answers, which is right. It also called ridgeway-worker-3 slow in 37 of them, and that worker is like the others.
 
-We infer that its tasks took long because their inputs came from full stores. That was not traced, and no other timing was played. A likely mend is to call no worker slow at a site whose stores are the limit.
+**Cause.** A worker is judged by its tasks' times, which include reading from a store. We infer that full stores served it worse than its peers. That was not traced.
 
-**The case is expected to fail for that one worker's name,** which departs from our rule that the system is mended. Every other demand of it stands. The change has had no second reader.
+**Fix.** While the verdict names a site's stores as the limit, no sample counts against a worker. The same play now names the two networks in 46 answers and nothing else, and both cases with a slow worker still name it in 46.
+`TestNoWorkerIsCalledSlowWhileStoresAreTheLimit` states the rule. The simulation's case has all its demands again.
+
+**Cost.** A worker that really is slow, at either site, goes unnamed among the limits until the stores keep up. `slow_workers` in the status still lists it, and the dispatcher still avoids it.

@@ -74,28 +74,7 @@ func TestTheKeepersNameWhatLimitsTheCluster(t *testing.T) {
 			if test.want != nil {
 				answers = slices.DeleteFunc(answers, func(n NamedLimits) bool { return n.At < settled })
 			}
-			if name == "all networks" {
-				excuseBug6831(t, answers)
-			}
 			checkLimits(t, answers, test.want)
-		})
-	}
-}
-
-// excuseBug6831 takes one sound worker out of the answers. If it was in most, the test ends as expected to fail.
-func excuseBug6831(t *testing.T, answers []NamedLimits) {
-	named := 0
-	for i := range answers {
-		for j, l := range answers[i].Limits {
-			if l.String() == "workers ridgeway-worker-3" {
-				named, answers[i].Limits = named+1, slices.Delete(answers[i].Limits, j, j+1)
-				break
-			}
-		}
-	}
-	if 2*named > len(answers) {
-		t.Cleanup(func() {
-			t.Skipf("expected to fail: a sound worker is called slow in %d of %d answers", named, len(answers))
 		})
 	}
 }

@@ -290,3 +290,19 @@ func TestTheStoresOfADarkSiteAreNotCalledSlow(t *testing.T) {
 		t.Errorf("just after the cut: %v", got)
 	}
 }
+
+// Bug 6831.
+func TestNoWorkerIsCalledSlowWhileStoresAreTheLimit(t *testing.T) {
+	for cause, want := range map[queueing.Cause]string{
+		queueing.Network: "[store_network corbel]",
+		queueing.Disk:    "[store_disk corbel]",
+		queueing.Credit:  "[link corbel workers w]",
+	} {
+		traffic := soundTraffic(5)
+		traffic.slowWorkers = []string{"w"}
+		traffic.sites[1].fallBehind(cause, 95)
+		if got := fmt.Sprint(lastingLimits(New(cluster.Defaults()), traffic)); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}

@@ -63,6 +63,10 @@ func (m *Monitor) limits(t traffic, early bool) []client.Limit {
 		maps.DeleteFunc(m.slow, func(_ string, r slowRecord) bool { r.age(); return len(r) == 0 })
 	}
 	slowNow, groups := t.slowMachines(), t.groups()
+	bottlenecks := t.bottlenecks(slowNow)
+	if slices.ContainsFunc(bottlenecks, ofStores) { // a task's time then depends on which store it reads from
+		slowNow = slices.DeleteFunc(slowNow, func(l client.Limit) bool { return l.Kind == client.LimitWorkers })
+	}
 	for _, l := range slowNow {
 		if m.slow[l.Name] == nil {
 			m.slow[l.Name] = slowRecord{}
@@ -80,7 +84,11 @@ func (m *Monitor) limits(t traffic, early bool) []client.Limit {
 		}
 	}
 	slices.SortFunc(lasting, byConstancy)
-	return append(t.bottlenecks(slowNow), summarize(lasting, groups)...)
+	return append(bottlenecks, summarize(lasting, groups)...)
+}
+
+func ofStores(l client.Limit) bool {
+	return l.Kind == client.LimitStoreDisk || l.Kind == client.LimitStoreNetwork
 }
 
 // groups gives the location of each buffer and store that answers. The workers are one group, with an empty name.
