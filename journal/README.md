@@ -17,6 +17,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Backfill](backfill.md) | One window for the whole link, backfill in pieces | Catch-up in 112 to 124 s, where three rivals took 156 to 177. corbel-sag still misses: 1.21 for an aim of 1.15 |
 | [Scheduling in detail](scheduling-in-detail.md) | The manual gives the rules of the links, and this entry their thresholds | |
 | [What the operators' pages leave out](left-out-of-the-manual.md) | The usual case stays in the manual, and rare cases move here | 25,900 words became about 18,500, against an aim of 13,000 |
+| [Programs](programs-in-detail.md), [passes](passes-in-detail.md) and [clients](clients-in-detail.md) in detail | The manual gives the usual cases, and these entries the rare ones | |
 | [Slow or dead](timeouts.md) | Time out on silence, never on total time | A cut is noticed in 4 s, and a 17 s upload is not mistaken for one |
 | [The disk layout](disk-layout.md) | Segments, with direct I/O from 64 KiB | A file for each small copy costs 3 to 14 times the CPU; 10 M copies reopen in 0.8 s |
 | [Disks that fail](failing-disks.md) | One store a machine; probe each disk; a buffer without one relays | Out of service in 1 s if dead and 8 s if hung, at no CPU cost that shows |
@@ -215,7 +216,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 ## Bugs
 
 A file for each bug that was worked on: how it showed, who found it, its cause, the fix, the test, the cost, and what is left.
-The [known issues](../README.md#known-issues) list what is still open.
+The [known issues](../docs/known-issues.md) list what is still open.
 
 These files cover several of the mends since 0.1.0: [What an archive must prove](archive-proofs.md), [What the mends since 0.1.0 cost together](cost-of-the-mends.md), [Every place that destroys a copy](destroying-a-copy.md), [Who may loosen a safeguard](safeguards.md), [One contract for the four senders](senders-contract.md), [The program's view of its directory](the-programs-view.md), [What a store demands before it removes a frame](warrants.md), [Restoring from bundles](restoring-from-bundles.md), [Verdicts and their premises](verdicts-and-their-premises.md), [The claims that a bug has no mend](proofs-read-again.md).
 

@@ -25,7 +25,7 @@ It stops only at an answer that is final, and it hands every frame back, so that
 - **503.** From a buffer it means a loss record, and the Go client believes it. But a proxy can say 503 too. The sender repeats the frame, and a real refusal is then answered 410. That costs one upload for each refused frame.
 - **400.** It can mean that the upload broke off, or that the bytes do not match their checksum. The sender takes the checksum again. If its own bytes still match, it repeats; if not, no repeat can help.
 
-At 150 MB/s, with the buffer killed for 3 s, all 56 frames became durable, the slowest after 4.3 s ([the figures](../docs/readout.md#figures)).
+At 150 MB/s, with the buffer killed for 3 s, all 56 frames became durable, the slowest after 4.3 s ([the figures](clients-in-detail.md#a-buffers-fault-at-full-rate)).
 
 ## OpenAPI
 

@@ -2,7 +2,8 @@
 
     PYTHONPATH=python/tests python/.venv/bin/python cpp/tests/full_rate.py BUTTERFLY-BINARY READOUT-BINARY
 
-It needs 5 GB in $TMPDIR, so CI runs only a small form of it, in python/tests/test_readout.py. docs/readout.md has its figures.
+It needs 5 GB in $TMPDIR, so CI runs only a small form of it, in python/tests/test_readout.py.
+journal/clients-in-detail.md has its figures.
 """
 
 import os

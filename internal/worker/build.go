@@ -25,7 +25,7 @@ const stampTick = 20 * time.Millisecond
 
 var errChanging = errors.New("its files are being changed")
 
-// A build is a program's files as they were at one time. docs/builds.md says which files count.
+// A build is a program's files as they were at one time. docs/programs.md says which files count.
 type build struct {
 	// id is a checksum of the files and the arguments. It is the same on every worker that has them.
 	id     string

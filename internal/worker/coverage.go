@@ -15,7 +15,7 @@ import (
 )
 
 // A build covers what the program's `build` lists. With no list, it covers the command and all that is copied into the
-// working directory, and also each file of code that is linked or that the command names. docs/builds.md has the rules.
+// working directory, and also each file of code that is linked or that the command names. See docs/programs.md.
 
 var (
 	// interpreter matches the commands that belong to the machine, like the C library, and may differ between sites.

@@ -1,4 +1,4 @@
-"""The recipes of docs/sources.md, against a real cluster."""
+"""The recipes of docs/readout.md, against a real cluster."""
 
 import json
 import os
@@ -27,7 +27,7 @@ def read(cluster: Cluster, run: int, frame: int) -> tuple[bytes, dict[str, str]]
 
 
 def test_a_zeromq_socket(own_cluster: Cluster) -> None:
-    [recipe] = blocks("docs/sources.md", "python")
+    [recipe] = blocks("docs/readout.md", "python")
     with zmq.Context() as context, context.socket(zmq.PUSH) as source:
         address = f"127.0.0.1:{source.bind_to_random_port('tcp://127.0.0.1')}"
         script = recipe.replace("readout:5555", address).replace("tpc-0", "s000")
@@ -43,7 +43,7 @@ def test_a_zeromq_socket(own_cluster: Cluster) -> None:
 
 
 def test_a_directory_of_files(own_cluster: Cluster, tmp_path: Path) -> None:
-    follow, deliver = blocks("docs/sources.md", "sh")
+    follow, deliver = blocks("docs/readout.md", "sh")
     (spool := tmp_path / "spool").mkdir()
     environment = os.environ | {"BUTTERFLY_CONNECT": str(own_cluster.connect), "PATH": f"{own_cluster.binary.parent}:{os.environ['PATH']}"}
     follow, deliver = (recipe.replace("/data/tpc-0", str(spool)).replace("tpc-0", "s000") for recipe in (follow, deliver))
