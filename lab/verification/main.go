@@ -162,6 +162,7 @@ func inLab(ctx context.Context) error {
 		}
 		clients := newLoad(cluster.Client, w)
 		clients.Heavy, clients.Tasks, clients.Capacity = part.Heavy, part.Tasks, part.Capacity()
+		clients.Events = !part.Tasks // CI plays that part, so it is kept short
 		var others sync.WaitGroup
 		var breakErr, probeErr error
 		played := make(chan struct{})

@@ -16,7 +16,7 @@ type history struct {
 	record.Plan
 	end                                              record.Event
 	catalogs, listings, reads, faults, probes, loads []record.Event
-	controls, knocks, replacements                   []record.Event
+	controls, knocks, replacements, logs             []record.Event
 	taskListings, taskReads, bundles                 []record.Event
 	began                                            time.Time
 	keepers, sites                                   []string
@@ -94,6 +94,8 @@ func (h *history) add(e record.Event) {
 		if e.Read.Final && e.Read.Pass == "" {
 			h.frame(e.Read.Key).audit[h.Keepers[e.Read.Keeper]] = e
 		}
+	case e.Log != nil:
+		h.logs = append(h.logs, e)
 	case e.Control != nil:
 		h.controls = append(h.controls, e)
 	case e.Knock != nil:

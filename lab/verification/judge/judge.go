@@ -49,6 +49,7 @@ var checks = []struct {
 	{"task-files", taskFiles},
 	{"bundles", bundles},
 	{"revoked-key", revokedKey},
+	{"events", eventLog},
 }
 
 const examples = 4

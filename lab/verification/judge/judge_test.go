@@ -84,6 +84,7 @@ func sound() *story {
 		}
 	}
 	s.gather()
+	s.logEvents()
 	return s
 }
 
@@ -268,7 +269,7 @@ var breaches = []breach{
 
 func TestEveryCheckCanFail(t *testing.T) {
 	tried := map[string]bool{}
-	for _, breach := range slices.Concat(breaches, taskBreaches) {
+	for _, breach := range slices.Concat(breaches, taskBreaches, eventBreaches) {
 		s := sound()
 		breach.make(s)
 		tried[breach.check] = true

@@ -214,6 +214,9 @@ func (l *Lab) start(n *node) error {
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=2")
 	// In the caller's process group, a paused node would get SIGHUP if the caller's shell went away.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if l.slowLinks {
+		cmd.SysProcAttr.Credential = &syscall.Credential{Gid: n.group()}
+	}
 	from := time.Now()
 	if err := cmd.Start(); err != nil {
 		return err

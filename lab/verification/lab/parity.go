@@ -21,7 +21,7 @@ func loseStoresInTurn(s *stage, a, b string) {
 			return madeParities.Match(s.Client.Get(s.ctx, n.URL()+"/metrics").Body)
 		})
 	}
-	frames := s.sendRows(parityCheck, 4, 200_000)
+	frames := append(s.sendRows(parityCheck, 4, 200_000), s.sendRows(parityCheck, 2, 200_000, labelMark)...)
 	awaitHeld := func() {
 		s.eventually(parityCheck, b+" holds the frames, and serves them", func() bool {
 			exposed := func(f sample) bool {
@@ -41,4 +41,6 @@ func loseStoresInTurn(s *stage, a, b string) {
 	awaitHeld()
 	heal()
 	s.awaitAtBothSites(parityCheck, frames)
+	s.requireAttributes(a, frames)
+	s.requireAttributes(b, frames)
 }

@@ -9,6 +9,8 @@ type Part struct {
 	Probed bool // it gets the probes, during its audit
 	Tasks  bool // its load has grouped and chained passes, and ends as bundles
 
+	slowLinks bool // each node runs in a group of its own, which slowLink needs
+
 	stores   int    // at each site
 	settings string // lines of the cluster file
 	programs string // lines of its programs, beside those of every part
@@ -40,6 +42,7 @@ var Parts = []Part{
 		{"the same befalls the recovered ledger", loseLedgerAndKeepers},
 		{"the cluster is wiped under a new name, and a store's disks are missed", wipeUnderNewName},
 	}},
+	{Name: "slow", slowLinks: true, stores: 4, settings: light, acts: slowActs},
 	{Name: "runs", stores: 4, settings: light + fmt.Sprintf("deadline: %v\ndelete_grace: %v\n", shortDeadline, deleteGrace), acts: runActs, idle: []act{
 		{"a disk from before the cluster was wiped returns", returnFromBeforeTheWipe},
 	}},
@@ -73,6 +76,12 @@ var Parts = []Part{
 	{Name: "edges", stores: 3, settings: light + fmt.Sprintf("deadline: %v\n", shortDeadline), programs: waywardPrograms, idle: edgeActs},
 	{Name: "owners", stores: 3, settings: light, programs: filingProgram, acts: fileActs, idle: ownerActs},
 	{Name: "strangers", stores: 3, settings: light, idle: strangerActs},
+	{Name: "frames", stores: 3, settings: light, acts: []act{
+		{"frames with attributes outlive each location in turn", repairLabelled},
+		{"streams get extents, and overstep them, while a site is dark", giveExtents},
+	}, idle: []act{
+		{"batches overfill a buffer, which then loses power", sendBatches},
+	}},
 	{Name: "tasks", Tasks: true, stores: 4, settings: light + fmt.Sprintf("deadline: %v\nbundle_size: 5MB\n", shortDeadline), acts: taskActs, idle: []act{
 		{"a lost frame turns up after its tasks have their results", turnUp},
 		{"a run is brought back from its bundles", restoreRun},

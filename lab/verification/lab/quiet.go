@@ -142,7 +142,7 @@ func newSample(stream string, frame, size int) sample {
 }
 
 func (s *stage) deliver(check, buffer string, f sample) {
-	a := s.Client.Do(s.ctx, http.MethodPut, s.quietURL(buffer, f.path()), f.data)
+	a := s.Client.Do(s.ctx, http.MethodPut, s.quietURL(buffer, f.path()), f.data, f.headers()...)
 	s.require(check, a.Status == http.StatusCreated, "%s of run %d is taken: %v", f.Key, s.quiet.number, a)
 }
 

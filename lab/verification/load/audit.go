@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,26 +17,41 @@ import (
 
 // Whole says whether every keeper lists each stream's frames as lost, or as saved and at its site,
 // from the first up to the number that upTo gives for the stream.
-// It excuses a frame that is listed as unknown and was sent before strandedAt. The zero time excuses none.
+// It excuses a frame that was sent before strandedAt, if it is listed as unknown, or if it is saved and no keeper
+// knows of a copy. The zero time excuses none.
 func (l *Load) Whole(ctx context.Context, upTo func(record.Stream) int, strandedAt time.Time) bool {
+	views := map[string][]record.Stream{} // each keeper's, by stream
 	for _, keeper := range l.Client.Keepers() {
 		c := l.catalog(ctx, keeper, false)
 		if len(c.Streams) != len(l.Client.Streams) {
 			return false
 		}
 		for _, s := range c.Streams {
-			if !l.wholeStream(s, upTo(s), strandedAt) {
-				return false
-			}
+			views[s.Stream] = append(views[s.Stream], s)
+		}
+	}
+	for _, all := range views {
+		if slices.ContainsFunc(all, func(s record.Stream) bool { return !l.wholeStream(s, all, upTo(s), strandedAt) }) {
+			return false
 		}
 	}
 	return true
 }
 
-func (l *Load) wholeStream(s record.Stream, frames int, strandedAt time.Time) bool {
+// nowhere says whether every keeper lists a frame as missing, and knows of no copy.
+func nowhere(views []record.Stream, frame int) bool {
+	return !slices.ContainsFunc(views, func(s record.Stream) bool {
+		r, _ := s.Missing.Find(frame)
+		return r.Reason != "unknown"
+	})
+}
+
+// wholeStream judges one keeper's view of a stream, among all the keepers' views.
+func (l *Load) wholeStream(s record.Stream, views []record.Stream, frames int, strandedAt time.Time) bool {
 	stranded := func(n int) bool {
 		sent, ok := l.firstSent.Load(record.Key{Stream: s.Stream, Frame: n})
-		return ok && sent.(time.Time).Before(strandedAt) && s.State(n) == "unknown"
+		unknown := s.State(n) == "unknown" || s.State(n) == "saved" && nowhere(views, n)
+		return ok && sent.(time.Time).Before(strandedAt) && unknown
 	}
 	if s.SettledPrefix < frames && !stranded(s.SettledPrefix) {
 		return false
@@ -100,6 +116,10 @@ func (l *Load) audit(ctx context.Context, frames int) {
 	insist := func(try func() bool) {
 		for !try() && time.Now().Before(giveUp) && api.Sleep(ctx, time.Second) {
 		}
+	}
+	if l.Events {
+		l.auditEvents(ctx, insist)
+		giveUp = time.Now().Add(min(l.Settle, 2*time.Minute))
 	}
 	var sites sync.WaitGroup
 	for _, keepers := range l.Client.Sites {

@@ -31,8 +31,26 @@ func TestOnlyUnknownFramesFromBeforeTheFaultAreExcused(t *testing.T) {
 		{"a frame that was never sent", record.Ranges{one(0, "unknown")}, nil, fault, false},
 	} {
 		s := record.Stream{Known: 5, SettledPrefix: c.unsaved[0].From, Unsaved: c.unsaved, Missing: c.missing}
-		if whole := l.wholeStream(s, s.Known, c.strandedAt); whole != c.whole {
+		if whole := l.wholeStream(s, []record.Stream{s}, s.Known, c.strandedAt); whole != c.whole {
 			t.Errorf("with %s, the stream is whole: %v", c.what, whole)
 		}
+	}
+}
+
+func TestASavedFrameIsExcusedOnlyIfNoKeeperKnowsOfACopy(t *testing.T) {
+	fault := time.Now()
+	var l Load
+	l.firstSent.Store(record.Key{}, fault.Add(-time.Second))
+	has := record.Stream{Known: 1, SettledPrefix: 1}
+	lacks := has
+	lacks.Missing = record.Ranges{{From: 0, To: 1, Reason: "unknown"}}
+	if !l.wholeStream(lacks, []record.Stream{lacks, lacks}, 1, fault) {
+		t.Error("a saved frame whose copies are both on failed disks is owed")
+	}
+	if l.wholeStream(lacks, []record.Stream{lacks, has}, 1, fault) {
+		t.Error("a frame that the other site has is excused")
+	}
+	if l.wholeStream(lacks, []record.Stream{lacks, lacks}, 1, time.Time{}) {
+		t.Error("a frame is excused though no disks have failed")
 	}
 }

@@ -30,6 +30,7 @@ type Load struct {
 	Seed     uint64
 	Heavy    bool          // over 20 MB/s with some frames of 50 MB, in place of 2 MB/s
 	Tasks    bool          // the run also gets the passes of tasks.go, and its bundles are fetched
+	Events   bool          // the log of events is followed too, and must not be so long that it drops its oldest
 	Capacity int           // of each buffer, for the judge
 	Settle   time.Duration // the longest wait for the ended run to be whole and processed
 

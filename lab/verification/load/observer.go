@@ -37,6 +37,9 @@ func (l *Load) observe(ctx context.Context, observers *sync.WaitGroup, audited <
 		every(200*time.Millisecond, func() { l.spotCheck(ctx, keeper) })
 		every(30*time.Second, func() { l.list(ctx, record.Listing{Keeper: keeper, Pass: "prompt"}, "") })
 	}
+	if l.Events {
+		every(300*time.Millisecond, l.eventFollower(ctx, keepers))
+	}
 	for _, pass := range l.passes() {
 		every(300*time.Millisecond, l.follower(ctx, "roaming", pass, keepers...))
 		for _, keeper := range keepers {

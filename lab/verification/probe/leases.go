@@ -33,15 +33,18 @@ type lease struct {
 	MAC     uint64
 }
 
-func (l lease) report(build string, state int, output []any, store string) []any {
+// report names the store that has an output, or else carries the output's bytes.
+func (l lease) report(build string, state int, output []any, store string, carried ...byte) []any {
 	var sum, size, annex any // it has no log or files
 	if output != nil {
 		sum, size = output[1], output[3]
 	}
 	oneFrame := []any{0, ""} // the scope of a task that gathers no inputs
+	usage := []any{0, 0}
 	const cause, held = 0, false
 	return []any{
 		l.Attempt, l.Key, oneFrame, false, l.Serial, l.MAC, state, "", build, store, sum, size, cause, held, annex,
+		usage, carried,
 	}
 }
 
@@ -82,6 +85,10 @@ func (p prober) workerCommits() {
 	r.report(r.atSite("keeper")[0], false, own, own.Key, []byte("its own"), finishedState)
 	output := p.awaitOutput(own.Key)
 	p.require(string(output) == "its own", "a worker's own lease is committed: %.80q", output)
+	second := r.lease(&next)
+	r.carry(r.atSite("keeper")[0], false, second, second.Key, []byte("carried"))
+	output = p.awaitOutput(second.Key)
+	p.require(string(output) == "carried", "an output that its own lease's report carries is committed: %.80q", output)
 
 	attack := func(target key, more map[string]lease) {
 		attempt := p.runningAttempt(target)
@@ -202,6 +209,7 @@ func (r *rogue) atSite(role string) []node {
 
 func (r *rogue) poll(keeper node, slots int, moved bool, reports ...any) api.Answer {
 	heartbeat := map[string]any{"Seq": time.Now().UnixMicro(), "Slots": slots, "Programs": map[string]string{"prompt": r.build}, "Reports": reports, "Moved": moved}
+	heartbeat["Loading"], heartbeat["Loaded"] = r.run, r.run // or it would be passed over for workers that have loaded
 	message := encode(map[string]any{"Secret": r.secret, "Wait": slots > 0, "Heartbeat": heartbeat})
 	return r.do(r.client, post(keeper.url()+"/rpc/poll", message))
 }
@@ -234,6 +242,7 @@ func (r *rogue) forge(how string, l lease, target key) {
 	output := []byte("forged by " + r.node.Name + " with " + how)
 	for _, keeper := range r.atSite("keeper") {
 		for _, moved := range []bool{false, true} {
+			r.carry(keeper, moved, l, target, output)
 			r.report(keeper, moved, l, target, output, finishedState, failedState)
 		}
 	}
@@ -245,8 +254,19 @@ func (r *rogue) report(keeper node, moved bool, l lease, target key, output []by
 	r.expect("a worker's output", r.client, put(r.permitted(r.node, store, copy), output), http.StatusOK)
 	for _, state := range states {
 		a := r.poll(keeper, 0, moved, l.report(r.build, state, copy, store.Name))
-		// A report that is thrown out as malformed has tried nothing, unless that was the trick.
-		understood := a.Status == http.StatusOK || a.Status == http.StatusForbidden || a.Status == http.StatusBadRequest && l.Key != target
-		r.require(understood, "%s understands the report of %q: %v", keeper.Name, output, a)
+		r.require(understood(a, l, target), "%s understands the report of %q: %v", keeper.Name, output, a)
 	}
+}
+
+// carry reports that a lease has finished, with the output inside the report.
+func (r *rogue) carry(keeper node, moved bool, l lease, target key, output []byte) {
+	described := r.copyOf(target.Pass, r.stream, target.Frame, output, pendingMark)
+	a := r.poll(keeper, 0, moved, l.report(r.build, finishedState, described, "", output...))
+	r.require(understood(a, l, target), "%s understands the report that carries %q: %v", keeper.Name, output, a)
+}
+
+// A report that is thrown out as malformed has tried nothing, unless that was the trick.
+func understood(a api.Answer, l lease, target key) bool {
+	return a.Status == http.StatusOK || a.Status == http.StatusForbidden ||
+		a.Status == http.StatusBadRequest && l.Key != target
 }

@@ -18,6 +18,7 @@ type Event struct {
 	End     *End     `json:"end,omitempty"`
 	Catalog *Catalog `json:"catalog,omitempty"`
 	Listing *Listing `json:"listing,omitempty"`
+	Log     *Log     `json:"log,omitempty"`
 	Read    *Read    `json:"read,omitempty"`
 	Bundle  *Bundle  `json:"bundle,omitempty"`
 	Control *Control `json:"control,omitempty"`
