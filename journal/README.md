@@ -896,7 +896,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [6222](bugs/bug-6222-process-substitution.md): a shell can still hide a failure of which the program is never told
 - [6224](bugs/bug-6224-a-failed-seek-goes-unnoticed.md): some failed seeks in standard output go unnoticed
 - [6300](bugs/bug-6300-a-far-readout.md): a far readout has frames refused (open)
-- [6830](bugs/bug-6830-frames-at-the-end-of-a-cut.md): frames that close as a cut ends wait behind its debt (open)
+- [6830](bugs/bug-6830-frames-at-the-end-of-a-cut.md): frames that closed as a cut ended waited behind its debt
 - [6831](bugs/bug-6831-a-sound-worker-is-called-slow.md): beside full stores, a sound worker was called slow
 - [6301](bugs/bug-6301-a-thread-passed-for-a-process.md): a Go program's thread passed for a process that its task had left
 - [6480](bugs/bug-6480-many-passes-hid-their-lack-of-room.md): an owner's many passes did not say that they had no room

@@ -945,7 +945,7 @@ A second reader compared `checkSmallOutputs` in lab/e2e/small_test.go with its f
 
 ## One timing of a longer route
 
-`TestLinksWhoseRouteGrowsLonger` is **less strict** with seed 0, which shows [bug 6830](bugs/bug-6830-frames-at-the-end-of-a-cut.md).
+`TestLinksWhoseRouteGrowsLonger` was less strict with seed 0 until [bug 6830](bugs/bug-6830-frames-at-the-end-of-a-cut.md) was mended. It is now as it was before.
 
 ## One worker in a verdict
 

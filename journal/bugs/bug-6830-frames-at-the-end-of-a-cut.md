@@ -1,12 +1,12 @@
-# Bug 6830: frames that close as a cut ends wait behind its debt
+# Bug 6830: frames that closed as a cut ended waited behind its debt
 
-This bug is open. At fcaa75c8, `TestLinksWhoseRouteGrowsLonger` fails with its own seed, 0. Live frames take 9.3 s at p99 while Corbel catches up, where 3.5 are allowed, and one takes 15.7 s. Seeds 1 to 6 give 2.6 to 2.9 s. No frame is refused.
+**How it showed.** At fcaa75c8, `TestLinksWhoseRouteGrowsLonger` failed with its own seed, 0. Live frames took 9.3 s at p99 while Corbel caught up, where 3.5 are allowed, and one took 15.7 s. Seeds 1 to 6 gave 2.6 to 2.9 s. No frame was refused.
 
-**What the trace shows.** The cut ends at 30 s. Frames 29 to 31 of s009 close in the next two seconds, are pinned, and reach Corbel at 45, 43 and 42 s. Later frames of that stream are on time.
-Just before them, at 39.6 and 40.5 s, the same store finishes that stream's frames 15 and 14, which are from before the cut. Meanwhile it takes older frames of other streams. s010 does much the same.
+**Cause.** A site that skips a frame leaves the next 16 s of that stream to the other site, as a gap. A log of every order showed that Corbel had skipped a frame of two streams in the moment before it was known to be away.
+The cut lasted 10 s, so those gaps outlasted it by three. Their frames got the rank Late on a sound link, among the cut's debt, and waited for old copies that had begun.
 
-**What we infer, and have not shown.** The buffer had not yet heard Corbel, so those frames got the rank Late. Among late copies one that has begun goes first, and a store wants only so much from one source. So they waited for two old copies that got little of it.
-Since 42b41cbd, `leftByOutage` also keeps such frames from the rank Stranded if they were sent once. We did not measure how often earlier builds do this, so it may be a regression. It may also be a part of [the long tail on real hosts](../why-buffers-fill.md).
+**Wrong guesses.** We had thought that the buffer had not yet heard Corbel, or that `leftByOutage` had taken the rank Stranded from these frames since 42b41cbd. The buffer had heard it, and none of them was sent once. So this was no regression.
 
-**The test is expected to fail in that one timing,** which departs from our rule that the system is mended. Any change to a role draws the timings anew, so seed 0 would pass after a mend and after a change that mends nothing. A true mend needs a story that shows the fault in every timing.
-Until then, seed 0 is held to every other limit and to 10 s, and seed 1 is played as well, to the true limits. That change has had no second reader.
+**Fix.** A site's return ends its gaps. That changes nothing before the return, so seed 0 has the same history up to there, and the same debt. Its p99 is now 3.1 s, and its worst frame takes 4.7.
+
+**Tests.** `TestASiteThatComesBackSkipsNoNewFrame` tells the story with no chance in it, and failed before the fix. The simulation's test is again as it was before the bug was listed.

@@ -72,18 +72,7 @@ func TestLinksWhoseRouteGrowsLonger(t *testing.T) {
 	t.Parallel()
 	setup := shortOutage()
 	setup.Faults = append(setup.Faults, Fault{At: 12 * time.Second, For: time.Minute, Kind: Reroute, Location: Sites[1], Delay: 100 * time.Millisecond})
-	const transit = 3500 * time.Millisecond
-	f := play(t, setup).Figures
-	if setup.Seed != 0 || f.Links.CatchUpTransit <= transit {
-		expectGoodFigures(t, f, 0.9, transit)
-		return
-	}
-	// Bug 6830 shows in this one timing. It is held to what was seen, and the next seed to the true limits.
-	expectGoodFigures(t, f, 0.9, 10*time.Second)
-	setup.Seed++
-	expectGoodLinks(t, setup, 0.9, transit)
-	t.Skipf("expected to fail: live frames take %s; see journal/bugs/bug-6830-frames-at-the-end-of-a-cut.md",
-		f.Links.CatchUpTransit)
+	expectGoodLinks(t, setup, 0.9, 3500*time.Millisecond)
 }
 
 // On a jammed link every transfer looks stuck. When those no longer counted, thousands more

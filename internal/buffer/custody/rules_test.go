@@ -65,6 +65,24 @@ func TestASiteThatSkipsAFrameSkipsASpanOfItsStream(t *testing.T) {
 	s.hasOnOrder(2, "corbel live, ridgeway live")
 }
 
+// Bug 6830. A frame is often skipped as a cut begins, before the site is known to be away.
+func TestASiteThatComesBackSkipsNoNewFrame(t *testing.T) {
+	for site, want := range map[string]string{
+		"ridgeway": "corbel live, ridgeway live",
+		"corbel":   "corbel live, ridgeway spare", // that says nothing of Ridgeway's link
+	} {
+		s := withoutPins(t)
+		s.frame(0, 1)
+		s.lands(0, "corbel", frame.Primary)
+		s.wait(timing.SecondSite + moment)
+		s.siteIs(site, 0)
+		s.wait(gapLength / 2)
+		s.siteIs(site, 1)
+		s.frame(1, 1)
+		s.hasOnOrder(1, want)
+	}
+}
+
 func TestAFrameThatIsCrossingGetsNoExtraCopy(t *testing.T) {
 	s := withoutPins(t)
 	s.frame(0, 1)

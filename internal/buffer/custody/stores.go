@@ -2,6 +2,7 @@ package custody
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -110,6 +111,8 @@ func (c *Custody) countStores(now time.Time) (changed bool) {
 		r := &c.routes[site]
 		if r.down() && answering[site] > 0 {
 			r.returned, r.strain, c.moved, c.level = now, 0, now, c.tally(now)
+			// It may have been the outage, and no short link, that made it skip a frame.
+			maps.DeleteFunc(c.gaps, func(_ string, g gap) bool { return g.site == site })
 		}
 		r.tried, r.answering = tried[site], answering[site]
 	}
