@@ -207,7 +207,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A review of programs and placing](review-of-programs-and-placing.md) | Eight bugs, all mended. 6380 stays open |
 | [A review of the keeper's snapshots](review-of-the-keepers-snapshots.md) | Idle clusters and six recorded plays, and no new bug |
 | [A review of backfill and short uplinks](review-of-backfill-and-short-uplinks.md) | Three bugs, all open, which the new rules brought |
-| [A review of events and max_rate](review-of-events-and-max-rate.md) | One wrong verdict, mended. 6820 is open |
+| [A review of events and max_rate](review-of-events-and-max-rate.md) | One wrong verdict and 6820, both mended |
 | [A review of the batches by recorded history](review-of-batches-by-recorded-history.md) | Three drills of small frames, the recorded checks, and one bug, which is mended |
 | [A review of attributes](review-of-attributes.md) | Four bugs, all mended. One mend leaves more of 6380 open |
 | [A review of batches](review-of-batches.md) | No fault in the product, and one test that no longer fitted |
@@ -906,5 +906,5 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [6521](bugs/bug-6521-a-frame-took-its-programs-room.md): a huge frame took the scratch room that its program wanted
 - [6580 and 6582](bugs/bug-6580-backfill-stays.md): backfill stayed at slow stores, and the tail of live transit
 - [6581](bugs/bug-6581-crawling-disks-seem-a-short-uplink.md): crawling disks were taken for a short uplink
-- [6820](bugs/bug-6820-frames-that-come-after-all-leave-no-event.md): frames that come after all leave no event (open)
+- [6820](bugs/bug-6820-frames-that-come-after-all-leave-no-event.md): frames that came after all left no event
 - [6810](bugs/bug-6810-a-loss-record-overtook-the-question.md): a loss record overtook the question about it

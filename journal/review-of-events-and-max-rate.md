@@ -5,7 +5,7 @@ All of this was played on real processes, from `butterfly up` with three keepers
 ## What broke
 
 - **A capped site's verdict blamed the wrong thing. This is mended.** With Corbel held to 2 MB/s, the status said that its link, or its window, was the limit, and to call the network's operators. It now names `max_rate` while the site takes over four fifths of it and the cap is not yielding.
-- **[Bug 6820](bugs/bug-6820-frames-that-come-after-all-leave-no-event.md) is open.** Lost frames that come after all leave no event.
+- **[Bug 6820](bugs/bug-6820-frames-that-come-after-all-leave-no-event.md), since mended.** Lost frames that came after all left no event.
 
 ## Seen, and left
 

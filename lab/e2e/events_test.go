@@ -89,6 +89,9 @@ func TestAFollowerOfEventsOutlastsADarkSiteAndAnOutageOfTheLedger(t *testing.T) 
 	}
 	f.sees("Run 1 has settled, with 2 frames lost")
 	f.sees("Run 1's pass prompt is complete, with 4 results")
+	s.send(1, "s001", 1, 1) // bug 6820
+	f.sees("Run 1 has settled, with 1 frame lost")
+	f.sees("Run 1's pass prompt is complete, with 5 results")
 
 	corbel := s.at(local.Corbel)
 	s.kill(corbel...)
@@ -98,7 +101,7 @@ func TestAFollowerOfEventsOutlastsADarkSiteAndAnOutageOfTheLedger(t *testing.T) 
 		s.eventually(0, fmt.Sprint("run end ", run, " --frames 0"))
 		f.sees(fmt.Sprint("Run ", run, " ended, with 0 frames a stream"))
 	}
-	s.eventually(0, "status", "Run 1 has lost 2 frames")
+	s.eventually(0, "status", "Run 1 has lost 1 frame")
 
 	// Only the keeper's disk knows of this outage, by the time that it is over.
 	keeper := s.Config.Select(local.Ridgeway, cluster.Keeper)[0]

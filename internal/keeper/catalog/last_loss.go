@@ -23,3 +23,11 @@ func (v *Facts) LastLoss(run uint64) (latest time.Time) {
 	}
 	return latest
 }
+
+// Savings sums the Savings of a run's streams.
+func (v *Facts) Savings(run uint64) (total int) {
+	for _, name := range v.Series(run, "") {
+		total += v.Record(name).Savings()
+	}
+	return total
+}

@@ -261,12 +261,35 @@ func BenchmarkLog(b *testing.B) {
 	}
 }
 
+// short is a finished run of four frames, as a keeper sees it that has heard of some losses and savings.
+func short(lost, savings int) runFacts {
+	f := finished(openRun(0))
+	f.Lost, f.savings, f.Passes[0].Due, f.Passes[0].Done = lost, savings, 4-lost, 4-lost
+	return f
+}
+
 // Bug 6820.
 func TestFramesThatComeAfterAllAreLogged(t *testing.T) {
-	l, short := newLedger(), finished(openRun(0))
-	short.Lost, short.Passes[0].Due, short.Passes[0].Done = 1, 3, 3
-	l.run(short, 0)
-	if len(l.run(finished(openRun(0)), time.Hour)) == 0 {
-		t.Skip("expected to fail: the log's last word is still 1 frame lost and 3 results")
+	l := newLedger()
+	l.run(short(3, 1), 0)
+	expect(t, l.run(short(2, 2), time.Second),
+		"Run 0 has settled, with 2 frames lost", "Run 0's pass prompt is complete, with 2 results")
+	expect(t, l.run(short(0, 4), 2*time.Second))
+	if !assert.Must(newDraft(l.snapshot()).addRun(short(0, 4), epoch.Add(2*time.Second))) {
+		t.Error("a correction that is not yet due is forgotten")
 	}
+	expect(t, l.run(short(0, 4), time.Second+countGap),
+		"Run 0 has settled, with every frame saved", "Run 0's pass prompt is complete, with 4 results")
+	expect(t, l.run(short(3, 1), time.Hour)) // this keeper is behind
+	expect(t, l.run(short(0, 4), time.Hour))
+}
+
+func TestAKeeperThatHasNotHeardOfADestructionDoesNotTakeItBack(t *testing.T) {
+	l, destroyed := newLedger(), short(0, 4)
+	destroyed.Lost = 1
+	l.run(short(0, 4), 0)
+	expect(t, l.run(destroyed, time.Hour), "Run 0 has lost 1 frame")
+	expect(t, l.run(short(0, 4), 2*time.Hour))
+	expect(t, l.run(short(0, 5), 2*time.Hour), "Run 0 has settled, with every frame saved") // it was sent again
+	expect(t, l.run(destroyed, 3*time.Hour))
 }

@@ -127,13 +127,18 @@ func (l *Log) addRun(d *draft, run uint64) (again bool) {
 		return false
 	}
 	// The view has a copy of the record, and the summary must not be from before the ledger's last change to it.
-	seen, _ := l.watch.SnapshotWithResults(run).Run(run)
+	view := l.watch.SnapshotWithResults(run)
+	seen, _ := view.Run(run)
 	summary, err := l.progress.Summary(run)
 	if err != nil || seen.Version != record.Version || l.db.StoredRun(run).Version != record.Version || summary.Queued {
 		return true
 	}
-	lastLoss := func() time.Time { return l.watch.Snapshot(run).LastLoss(run) }
-	again, err = d.addRun(runFacts{Run: summary, record: record, lastLoss: lastLoss}, clock.Now())
+	facts := runFacts{Run: summary, record: record, savings: view.Savings(run)}
+	if summary.Settled && l.watch.Snapshot(run).Savings(run) != facts.savings { // the two must be of one moment
+		return true
+	}
+	facts.lastLoss = func() time.Time { return l.watch.Snapshot(run).LastLoss(run) }
+	again, err = d.addRun(facts, clock.Now())
 	l.complain("cannot read the log of events", err)
 	return again
 }

@@ -16,16 +16,19 @@ const countGap = time.Minute
 // saidOfRun is what the log has said of a run. It outlasts the events.
 type saidOfRun struct {
 	Opened bool `cbor:"1,keyasint,omitempty"`
-	// End, Settled and Complete are said again after the run's end has been corrected.
-	End      end      `cbor:"2,keyasint,omitzero"`
-	Settled  bool     `cbor:"3,keyasint,omitempty"`
-	Complete []string `cbor:"4,keyasint,omitempty"`
-	Deleted  bool     `cbor:"5,keyasint,omitempty"`
+	// End, Settled and Complete are said again after the run's end has been corrected. Complete counts results.
+	End      end              `cbor:"2,keyasint,omitzero"`
+	Settled  bool             `cbor:"3,keyasint,omitempty"`
+	Complete map[string]count `cbor:"10,keyasint,omitempty"`
+	Deleted  bool             `cbor:"5,keyasint,omitempty"`
 
 	Lost count `cbor:"6,keyasint,omitzero"`
 	Late count `cbor:"7,keyasint,omitzero"`
 	// LastLoss is the time of the newest loss record that Lost covers.
 	LastLoss int64 `cbor:"8,keyasint,omitempty"`
+	// Savings is the run's when Lost was said. Keepers hear at different times that a lost frame has come after all,
+	// and this shows whether a keeper's other total is newer or older than the log's.
+	Savings count `cbor:"9,keyasint,omitzero"`
 }
 
 type end struct {
@@ -50,6 +53,7 @@ type runFacts struct {
 	client.Run
 	// record is the ledger's. A keeper reads it after the log, so it is no older than what the log has said.
 	record   inventory.RunRecord
+	savings  int
 	lastLoss func() time.Time
 }
 
@@ -67,14 +71,14 @@ func (f runFacts) end() end {
 func (f runFacts) inherited() saidOfRun {
 	said := saidOfRun{
 		Opened: f.record.Opened != 0, End: f.end(), Settled: f.Settled || f.record.Settled, Deleted: f.record.Deleted(),
-		Lost: count{Total: f.lost()},
+		Lost: count{Total: f.lost()}, Savings: count{Total: f.savings}, Complete: map[string]count{},
 	}
 	if f.lost() > 0 {
 		said.LastLoss = milli(f.lastLoss())
 	}
 	for _, p := range f.Passes {
 		if f.Ended && p.Done >= p.Due { // it may look incomplete just now, if a store is silent
-			said.Complete = append(said.Complete, p.Name)
+			said.Complete[p.Name] = count{Total: p.Done}
 		}
 	}
 	return said
@@ -115,6 +119,7 @@ func newsOf(f runFacts, said saidOfRun, now time.Time) *runNews {
 		n.ending()
 		n.losses()
 		n.lateness()
+		n.settling()
 		n.completion()
 	}
 	return n
@@ -161,18 +166,22 @@ func (n *runNews) ending() {
 	n.add(0, client.Event{Kind: client.RunEnded, Frames: frames}, " ended, with %s a stream", plural(frames, "frame"))
 }
 
-// losses keeps to what has grown. A total falls when frames come after all, which keepers hear at different times.
+// due reports whether a count may be logged again now. If not, the run waits.
+func (n *runNews) due(c count) bool {
+	n.waits = n.waits || !c.due(n.now)
+	return c.due(n.now)
+}
+
+// losses logs new losses. It leaves a total that has only fallen to settling.
 func (n *runNews) losses() {
 	lost := n.lost()
-	if lost == 0 || lost == n.said.Lost.Total {
+	if lost == 0 || lost == n.said.Lost.Total || !n.Settled && !n.due(n.said.Lost) {
 		return
 	}
-	if !n.Settled && !n.said.Lost.due(n.now) {
-		n.waits = true
-		return
-	}
-	if at := milli(n.lastLoss()); lost > n.said.Lost.Total || at > n.said.LastLoss {
+	behind := n.said.Settled && n.savings < n.said.Savings.Total
+	if at := milli(n.lastLoss()); lost > n.said.Lost.Total && !behind || at > n.said.LastLoss {
 		n.said.Lost, n.said.LastLoss = count{Total: lost, At: n.now}, max(at, n.said.LastLoss)
+		n.said.Savings.Total = max(n.said.Savings.Total, n.savings)
 		n.add(at, client.Event{Kind: client.FramesLost, Frames: lost}, " has lost %s", plural(lost, "frame"))
 	}
 }
@@ -183,28 +192,48 @@ func (n *runNews) lateness() {
 		return
 	}
 	over := slices.ContainsFunc(n.Passes, func(p client.Pass) bool { return p.Name == client.Prompt && p.Over() })
-	if !over && !n.said.Late.due(n.now) {
-		n.waits = true
+	if !over && !n.due(n.said.Late) {
 		return
 	}
 	n.said.Late = count{Total: late, At: n.now}
 	n.add(0, client.Event{Kind: client.ResultsLate, Results: late}, " has %s", plural(late, "late result"))
 }
 
-func (n *runNews) completion() {
-	if n.Settled && !n.said.Settled {
-		n.said.Settled = true
-		outcome := "every frame saved"
-		if n.lost() > 0 {
-			outcome = plural(n.lost(), "frame") + " lost"
-		}
-		n.add(0, client.Event{Kind: client.RunSettled, Frames: n.lost()}, " has settled, with %s", outcome)
+// settling logs that the run has settled, and does so again once lost frames have come after all.
+func (n *runNews) settling() {
+	lost := n.lost()
+	fewer := lost < n.said.Lost.Total && n.savings > n.said.Savings.Total
+	if !n.Settled || n.said.Settled && (!fewer || !n.due(n.said.Savings)) {
+		return
 	}
+	n.said.Savings = n.countOf(n.savings, n.said.Settled)
+	n.said.Settled, n.said.Lost.Total = true, lost
+	outcome := "every frame saved"
+	if lost > 0 {
+		outcome = plural(lost, "frame") + " lost"
+	}
+	n.add(0, client.Event{Kind: client.RunSettled, Frames: lost}, " has settled, with %s", outcome)
+}
+
+// countOf gives a count a time only if it corrects another, so that the first correction is logged at once.
+func (n *runNews) countOf(total int, corrects bool) count {
+	if corrects {
+		return count{Total: total, At: n.now}
+	}
+	return count{Total: total}
+}
+
+// completion logs that a pass is complete, and does so again once it has more results.
+func (n *runNews) completion() {
 	for _, p := range n.Passes {
-		if !p.Complete || slices.Contains(n.said.Complete, p.Name) {
+		said, again := n.said.Complete[p.Name]
+		if !p.Complete || again && (p.Done <= said.Total || !n.due(said)) {
 			continue
 		}
-		n.said.Complete = append(n.said.Complete, p.Name)
+		if n.said.Complete == nil {
+			n.said.Complete = map[string]count{}
+		}
+		n.said.Complete[p.Name] = n.countOf(p.Done, again)
 		e := client.Event{Kind: client.PassComplete, Pass: p.Name, Results: p.Done, Failed: p.Failed + p.Suspect}
 		outcome := plural(e.Results, "result")
 		if e.Failed > 0 {

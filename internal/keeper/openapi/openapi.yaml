@@ -417,7 +417,7 @@ components:
       properties:
         cursor: {type: string, description: "Give it as `after` to any keeper, to go on behind this event"}
         time: {type: string, format: date-time, description: "When it happened. What happened during an outage is logged afterwards, so times need not rise"}
-        kind: {type: string, description: "run_opened, run_ended, run_reopened, run_settled, run_deleted, run_undeleted, pass_complete, frames_lost, results_late, verdict_changed, keeper_started or ledger_restored. Pass over any other"}
+        kind: {type: string, description: "run_opened, run_ended, run_reopened, run_settled, run_deleted, run_undeleted, pass_complete, frames_lost, results_late, verdict_changed, keeper_started or ledger_restored. Pass over any other. run_settled and pass_complete come again if lost frames come after all"}
         text: {type: string, description: The event in a sentence. For a verdict it is the headline}
         run: {type: integer, format: uint64}
         pass: {type: string}

@@ -41,6 +41,15 @@ func (r Record) Forfeited() (all frame.Set) {
 	return all
 }
 
+// Savings counts the times that a frame has become saved. It only grows, so it shows which of two records is behind.
+func (r Record) Savings() int {
+	total := r.Saved.Len()
+	for round := range len(r.Forfeits()) {
+		total += r.Lost(SavedAgain.inRound(round + 1)).Len()
+	}
+	return total
+}
+
 // Saving is what must be merged into the record to say that some frames are in two locations.
 func (r Record) Saving(frames frame.Set, at time.Time) Record {
 	news, forfeits := Record{Saved: frames}, r.Forfeits()
