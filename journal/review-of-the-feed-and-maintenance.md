@@ -24,7 +24,7 @@ All of this was tried on real processes, with three streams, and two stores at e
 - A maintenance may begin while the readout's ledger members are all down, although stopping the site then costs the majority. The status has a warning, and the manual now says to wait for one without.
 - Of two runs that are taken at once, a reader that names none follows only the newer. The manual now says so.
 - `cluster apply` still makes what is on its way a debt for a moment.
-- The dashboard draws the results of a run with no prompt pass as "cancelled", and its card of passes is empty.
-- `run start --program '(none)'` opens a run with no prompt pass in any cluster. A restore relies on that.
+
+Two more were mended later. The dashboard drew the results of a run with no prompt pass as "cancelled", and now says "unprocessed". `run start --program '(none)'` opened such a run in any cluster, which now only a restore may do.
 
 Eviction was tried only after the mends. A sampled run was evicted at both sites, its pass stayed complete, and `slices` said `archived`.

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"bytes"
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -52,9 +54,17 @@ func TestTurningProcessingOnOrOffLeavesEarlierRunsAsTheyAre(t *testing.T) {
 	s.restart(cluster.Keeper)
 	s.expect(0, "run start 2")
 	s.expect(0, "run end 2 --frames 1")
+	s.expect(exitUsage, "run start 3 --program (none)", "not one of the cluster's programs")
 	s.takeWhole(3)
 	s.expect(0, "wait 3 --pass standing", "8 results")
 	s.expect(0, "wait 2", "no prompt pass")
+	until(t, func() error {
+		_, page := s.outsider().atCorbel("overview?run=2")
+		if !bytes.Contains(page, []byte(`"unprocessed":[0,1]`)) {
+			return fmt.Errorf("the dashboard is told %s", page)
+		}
+		return nil
+	})
 	for name, spec := range map[string]client.PassSpec{client.Prompt: {}, "sum": {Input: client.Prompt}} {
 		if err := s.client.BeginPass(t.Context(), 2, name, spec); client.StatusOf(err) != http.StatusConflict {
 			t.Errorf("pass %s needs a prompt pass, but beginning it gave: %v", name, err)

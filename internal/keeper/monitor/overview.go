@@ -72,9 +72,9 @@ func (mo *Monitor) mapOf(run uint64, view frame.Range) *web.Map {
 	var streams []web.Stream
 	facts := mo.watch.Snapshot(run)
 	record, _ := facts.Run(run)
-	cancelled := !mo.tasks.ExpectsResults(run, record)
+	void, cancelled := !mo.tasks.HasPrompt(run, record), mo.db.Control(run, frame.Prompt).Cancelled
 	for _, name := range facts.RawSeries(run) {
-		s := web.Stream{Name: name.Stream, Summary: facts.Summary(name), Cancelled: cancelled}
+		s := web.Stream{Name: name.Stream, Summary: facts.Summary(name), Void: void, Cancelled: cancelled}
 		s.AtSite = [2]frame.Set{s.KeptHere(), facts.NotOwedThere(name)}
 		if mo.Self.Location != mo.Config.Sites[0] {
 			s.AtSite = [2]frame.Set{facts.NotOwedThere(name), s.KeptHere()}

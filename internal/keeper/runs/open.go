@@ -196,7 +196,8 @@ func promptKeys(spec client.RunSpec) client.PassSpec {
 func (m *Manager) readPrompt(
 	w http.ResponseWriter, r *http.Request, run uint64, spec client.RunSpec,
 ) (none results.Pass, _ error) {
-	if spec.Program == client.NoProgram || !m.tasks.HasPrompt(run, m.watch.RunRecord(run)) {
+	// Only a restore may name no program. For anybody else, it is a program that the cluster does not have.
+	if spec.Program == client.NoProgram && spec.Exact || !m.tasks.HasPrompt(run, m.watch.RunRecord(run)) {
 		return voidPrompt(run, spec)
 	}
 	if err := m.passes.ResolveFiles(w, r, run, spec.Files); err != nil {

@@ -62,6 +62,7 @@ type Stream struct {
 	// AtSite is what each site has.
 	AtSite       [2]frame.Set
 	Done, Failed frame.Set
+	Void         bool         // the run has no prompt pass
 	Cancelled    bool         // the prompt pass
 	Unsaved      []client.Gap // needed only if some are lost
 }
@@ -102,7 +103,9 @@ func (s Stream) at(site int) map[string]frame.Set {
 
 func (s Stream) results() map[string]frame.Set {
 	rest := "waiting"
-	if s.Cancelled {
+	if s.Void {
+		rest = "unprocessed"
+	} else if s.Cancelled {
 		rest = client.Cancelled
 	}
 	return map[string]frame.Set{

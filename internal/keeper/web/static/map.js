@@ -9,6 +9,7 @@ const STATES = {
   done: {fill: 'calm', means: 'has its result', last: true},
   waiting: {fill: 'pale', means: 'for a result', last: true},
   cancelled: {fill: 'grey', means: 'and gets no result', last: true},
+  unprocessed: {fill: 'grey', texture: 'dots', ink: 'card', means: 'in a run with no prompt pass', last: true},
   buffered: {fill: 'pale', means: 'in a buffer only'},
   owed: {fill: 'owed', texture: 'dots', ink: 'warning', means: 'or unreadable here', least: 1},
   held: {fill: 'held', texture: 'stripes', ink: 'card', means: 'at one site only', least: 1},
