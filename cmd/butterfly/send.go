@@ -56,7 +56,8 @@ are recorded in a file, so that a restart gives each the same. Write a file unde
 that does not match, and then rename it. One that is written under its own name is not sent.
 
 A file's name, without its directory, is kept as the frame's attribute "name", unless it is only the
-frame's number. If .NAME.attributes lies beside the file, its JSON object is all the frame's attributes.
+frame's number. A name that is not UTF-8 is left out, with a warning. If .NAME.attributes lies
+beside the file, its JSON object is all the frame's attributes.
 Attributes are part of a frame, so to send it again, use the same name and the same --attribute.
 
 --extent-from and --extent-to say where the stream begins and ends in the run, if that is not
@@ -122,12 +123,12 @@ Sending the same frames again is harmless, so after an interruption run the same
 		return s.send(ctx, to, extent, total, *wait, func(ctx context.Context) iter.Seq2[numbered, error] {
 			switch {
 			case following != nil:
-				return withAttributes(to, common, following.frames(ctx))
+				return s.withAttributes(to, common, following.frames(ctx))
 			case *records || len(files) == 0:
 				input := readStandardInput(ctx, s.in, *records, int64(cutAt))
-				return withAttributes(to, common, number(*first, input))
+				return s.withAttributes(to, common, number(*first, input))
 			}
-			return withAttributes(to, common, numberFiles(*first, files))
+			return s.withAttributes(to, common, numberFiles(*first, files))
 		})
 	}))
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // withAttributes gives each frame the common attributes, or its file's.
-func withAttributes(
+func (s *session) withAttributes(
 	to client.Name, common map[string]string, frames iter.Seq2[numbered, error],
 ) iter.Seq2[numbered, error] {
 	return func(yield func(numbered, error) bool) {
@@ -25,7 +25,7 @@ func withAttributes(
 		for f, err := range frames {
 			if f.attributes = unnamed; err == nil && f.file != "" {
 				to.Frame = f.n
-				f.attributes, err = attributesOfFile(f.file, to, common)
+				f.attributes, err = s.attributesOfFile(f.file, to, common)
 			}
 			if !yield(f, err) {
 				return
@@ -36,7 +36,8 @@ func withAttributes(
 
 // attributesOfFile are those in .NAME.attributes beside it, or else its name and the common ones. A name that is
 // the one that `get` or `salvage` would give this frame is left out, so that their files can be sent again.
-func attributesOfFile(path string, to client.Name, common map[string]string) (string, error) {
+// So is a name that cannot be kept as it is, since that must not cost the frame.
+func (s *session) attributesOfFile(path string, to client.Name, common map[string]string) (string, error) {
 	dir, name := filepath.Split(path)
 	beside := filepath.Join(dir, "."+name+".attributes")
 	if text, err := readWhole(beside); err == nil {
@@ -54,6 +55,10 @@ func attributesOfFile(path string, to client.Name, common map[string]string) (st
 		values["name"] = name
 	}
 	maps.Copy(values, common)
+	if _, err := frame.AttributesOf(values); err != nil {
+		fmt.Fprintf(s.notes, "Warning: %q is sent as frame %d without its name: %v.\n", path, to.Frame, err)
+		values = common
+	}
 	return client.EncodeAttributes(values), nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 func TestAFileKeepsItsNameOrTheAttributesBesideIt(t *testing.T) {
 	dir, long := t.TempDir(), strings.Repeat("n", 255)
+	swollen := strings.Repeat("\x01", 200) // over 1 KiB as JSON
 	beside := map[string]string{".given.attributes": "{\"b\": \"1\",\n\"a\": \"2\"}\n", ".bad.attributes": "["}
 	for name, text := range beside {
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
@@ -18,13 +19,16 @@ func TestAFileKeepsItsNameOrTheAttributesBesideIt(t *testing.T) {
 		}
 	}
 	for name, want := range map[string]string{
-		"a<b>.raw": `{"name":"a<b>.raw"}`, "Ma\xdfe": `{"name":"Ma\ufffde"}`, long: `{"name":"` + long + `"}`,
+		"a<b>.raw": `{"name":"a<b>.raw"}`, "Ma\xdfe": "", swollen: "", long: `{"name":"` + long + `"}`,
 		"000004": "", "5": `{"name":"5"}`, "given": `{"b": "1","a": "2"}`, "bad": "",
 		"7.s.000004": "", "6.s.000004": `{"name":"6.s.000004"}`,
 	} {
-		got, err := attributesOfFile(filepath.Join(dir, name), client.Name{Run: 7, Stream: "s", Frame: 4}, nil)
-		if strings.ReplaceAll(got, "\ufffd", `\ufffd`) != want || (err != nil) != (name == "bad") {
-			t.Errorf("%q gave %s and %v", name, got, err)
+		var notes strings.Builder
+		s := &session{notes: &notes}
+		got, err := s.attributesOfFile(filepath.Join(dir, name), client.Name{Run: 7, Stream: "s", Frame: 4}, nil)
+		warned := strings.Contains(notes.String(), "without its name")
+		if got != want || (err != nil) != (name == "bad") || warned != (name == "Ma\xdfe" || name == swollen) {
+			t.Errorf("%q gave %s, %v and the notes %q", name, got, err, &notes)
 		}
 	}
 }
