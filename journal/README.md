@@ -864,7 +864,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3985](bugs/bug-3985-an-opening-just-before-an-edited-file.md): a run that was opened while the cluster started with an edited file took the old one
 - [3986](bugs/bug-3986-own-parameters-stalled-a-run.md): a run with parameters of its own stalled because the default had changed
 - [3988](bugs/bug-3988-a-sampled-pass-asked-for-a-redo-a-frame.md): a pass over every second frame asked for a redo for each
-- [3947](bugs/bug-3947-a-cure-that-cannot-finish.md): a printed cure cannot finish if the calibration's run is in its grace, or its prompt pass was cancelled (open)
+- [3947](bugs/bug-3947-a-cure-that-cannot-finish.md): a printed cure could not finish if the calibration's run was in its grace, or its prompt pass was stopped
 - [3945](bugs/bug-3945-a-run-in-its-grace-was-not-repaired.md): an evicted run in its grace was not repaired
 - [3946](bugs/bug-3946-a-purge-ignored-the-scrub.md): a purge removed the last copies of a run whose bundles the scrub had found gone
 - [4121](bugs/bug-4121-one-owners-pass-paused-all.md): one owner's stalled pass slowed every other later pass

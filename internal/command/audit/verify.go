@@ -263,7 +263,8 @@ func (v *verifier) output(
 	if result.Suspect && result.Redo != "" {
 		v.differ(name, "the failure is suspect", "mend the program, or run `butterfly pass accept-failures`")
 	} else if result.Redo != "" {
-		v.differ(name, "the result is incomplete: its inputs, or those further up its chain, have changed since it was made", "redo it in a new pass: `"+result.Redo+"`")
+		v.differ(name, "the result is incomplete: its inputs, or those further up its chain, have changed since it "+
+			"was made", "run `"+result.Redo+"`")
 	}
 	if result.Status == client.OK && !result.OutputLost {
 		return v.compare(ctx, sites, name, result.Checksum)

@@ -32,7 +32,7 @@ func (a *API) refuseIncomplete(r *http.Request, key request.Target) error {
 	}
 	cure := fmt.Sprintf("read its replacement, %s", key.InPass(result.ReplacedIn))
 	if result.Redo != "" {
-		cure = fmt.Sprintf("redo it with `%s`", result.Redo)
+		cure = fmt.Sprintf("to have it redone, run `%s`", result.Redo)
 	}
 	return wire.Errorf(http.StatusConflict, "%s is incomplete: %s; to have it as it is, send %s: true",
 		key, cure, client.DoubtHeader)

@@ -3,10 +3,12 @@ package lineage
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/model/frame"
+	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 	"github.com/halcyon-daq/butterfly/internal/model/work"
 )
 
@@ -101,5 +103,53 @@ func TestAFileFromBeyondItsRunsEndMustBeReplacedByAnother(t *testing.T) {
 		if c.end(2, 2); cure() != "" {
 			t.Errorf("with the old end back, the cure is %q", cure())
 		}
+	})
+}
+
+// Bug 3947. Run 3 has the calibration of run 2, which did without a frame that has turned up and has no prompt result.
+func TestACureNamesTheStepThatLetsItFinish(t *testing.T) {
+	inChain(t, func(c *chain) {
+		t := c.t
+		prompt := passOf(frame.Prompt, client.PassSpec{})
+		cal := passOf("cal", client.PassSpec{Input: frame.Prompt, Span: new(uint32(chainSpan))})
+		prompt.Run, cal.Run, cal.Members = 2, 2, map[string][]string{"s": {"s"}}
+		record(t, c.Judge, prompt, results.Result{Key: frame.Key{N: 1}}, results.Result{Key: frame.Key{N: 2}},
+			results.Result{Key: frame.Key{N: 3}})
+		made := results.Result{Scope: work.Scope{Length: chainSpan, Without: "0"}, Sum: frame.SumOf(nil)}
+		record(t, c.Judge, cal, made)
+		c.last = FileSource{frame.Key{Run: 2, Pass: "cal", Stream: "s"}.String(), made.Sum.String()}
+		c.end(2, 1)
+		c.take(3, 0, "")
+		c.end(3, 1)
+		view, late := c.watch.ViewForListeners(), inventory.Entry{Series: frame.Series{Run: 2, Stream: "s"}}
+		late.Holding.Marked[frame.Primary] = frame.Span(0, chainSpan)
+		view.Hear(time.Now(), view.Source(c.Config.Node("store")),
+			inventory.Update{Boot: 1, Entries: []inventory.Entry{late}})
+
+		expect := func(want string) {
+			t.Helper()
+			r, _, _ := c.db.Lookup(t.Context(), frame.Key{Run: 3, Pass: frame.Prompt, Stream: "s"})
+			c.changed(2)
+			if cure := public(t, c.Judge, r).Redo; !strings.HasPrefix(cure, "butterfly "+want) {
+				t.Errorf("the cure is %q, and not %q", cure, want)
+			}
+		}
+		control := func(change func(*results.Control)) {
+			persist(t, func() error { return c.db.ChangeControl(t.Context(), 2, frame.Prompt, change) })
+		}
+		deletion := func(d inventory.Deletion) {
+			next := view.RunCopy(2)
+			next.Deletion = d
+			next.Version.Revision++
+			view.MergeRun(2, next)
+		}
+		expect("reprocess 2 NEW-PASS --redoes cal")
+		control(func(c *results.Control) { c.Paused = true })
+		expect("pass resume 2 prompt")
+		deletion(inventory.Deletion{At: 1, InGrace: true})
+		expect("run undelete 2")
+		deletion(inventory.Deletion{})
+		control(func(c *results.Control) { c.Cancelled = true })
+		expect("reprocess 3 NEW-PASS --redoes prompt --file g=SOUND-FILE")
 	})
 }

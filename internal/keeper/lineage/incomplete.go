@@ -427,7 +427,7 @@ func (j *Judge) existing(s frame.Series) frame.Set {
 	return done.Minus(failed).Minus(j.LostForGood(view, s))
 }
 
-// nextRedo is the command for one group of the tasks that are to be redone next, or is empty.
+// nextRedo is the next command for one group of the tasks that are to be redone next, or is empty.
 func (q *Inquiry) nextRedo(ctx context.Context, next FrameSets) (string, error) {
 	if len(next) == 0 {
 		return "", nil
@@ -435,6 +435,9 @@ func (q *Inquiry) nextRedo(ctx context.Context, next FrameSets) (string, error) 
 	s := slices.MinFunc(slices.Collect(maps.Keys(next)), func(a, b frame.Series) int {
 		return cmp.Or(cmp.Compare(a.Run, b.Run), cmp.Compare(a.Pass, b.Pass), cmp.Compare(a.Stream, b.Stream))
 	})
+	if step := q.into(s.Run).stepBefore(s, next[s]); step != "" {
+		return step, nil
+	}
 	plan := q.db.Plan(s.Run, s.Pass)
 	lost, err := q.IncurableFiles(ctx, plan.Pass)
 	redoes := s.Pass

@@ -27,7 +27,7 @@ type fileVerdict struct {
 	soundness
 	Gone        bool   // its result is not known: the ledger lost it, or an earlier release purged its run
 	replacement string // the path of the output that has taken its place, if it is not sound and one has
-	incurable   bool   // it is not sound, and will get no replacement: its run is purged or shorter, or its redo failed
+	incurable   bool   // it is not sound, and will get no replacement: its redo has failed, or cannot be made
 	doubts      []Doubt
 
 	foreign map[FileSource]string // see foreignFiles
@@ -154,6 +154,10 @@ func (q *Inquiry) judgeFile(ctx context.Context, public frame.Key, checksum stri
 		return v, nil
 	}
 	w, err := q.wholenessOf(ctx, r)
+	if err == nil && q.waitsForCancelled(w.next) {
+		v.Sound, v.incurable = false, true
+		return v, nil
+	}
 	if v.soundness = (soundness{above: w.next}); err != nil || len(w.next) > 0 {
 		return v, err
 	}

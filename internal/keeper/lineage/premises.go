@@ -28,6 +28,7 @@ const (
 	atHand
 	stillSuspect
 	readable
+	cancelled
 )
 
 type question struct {
@@ -115,6 +116,11 @@ func (q *Inquiry) among(asked question, numbers frame.Set) frame.Set {
 		return q.db.Suspects(s).Open
 	case readable:
 		return numbers.Minus(q.watch.Snapshot(q.run).Unreadable(s, numbers))
+	case cancelled:
+		if q.db.Control(q.run, asked.Pass).Cancelled {
+			return numbers
+		}
+		return nil
 	default:
 		return nil
 	}

@@ -493,7 +493,7 @@ components:
         output_files: {$ref: "#/components/schemas/Count", description: The files that were committed with the output}
         missing: {$ref: "#/components/schemas/Count", description: The inputs that the task had to do without}
         incomplete: {type: boolean, description: "One of those has turned up since, the run's end has moved, an input, a file or the output's replacement is incomplete, or the worker is distrusted"}
-        redo: {type: string, description: "The next command to run for an incomplete result, which redoes an incomplete input or else the task"}
+        redo: {type: string, description: "The next command to run for an incomplete result, which redoes an incomplete input or else the task. It first undeletes a run or resumes a pass, if that redo needs it"}
         files: {type: object, additionalProperties: {$ref: "#/components/schemas/Input"}, description: "The output that the task was given for each file of the form newest:PASS"}
         inputs: {type: array, items: {$ref: "#/components/schemas/Input"}, description: Only where they are asked for}
         size: {$ref: "#/components/schemas/Count", description: The output's}

@@ -181,7 +181,7 @@ func (m *Manager) takeReplacements(r *http.Request, redo *results.Pass) error {
 		}
 		if !slices.Contains(incurable, name) {
 			return wire.Errorf(http.StatusBadRequest,
-				"a redo takes a file only in place of an incomplete output of a purged run or a failed redo, "+
+				"a redo takes a file only in place of an incomplete output that cannot be redone, "+
 					"which %.80q is not", name)
 		}
 		files[name] = redo.Files[name]
