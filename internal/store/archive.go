@@ -17,21 +17,21 @@ import (
 )
 
 // upload sends a bundle to the site's archive. Its frames are read as a client's are, behind all live work.
-func (s *store) upload(ctx context.Context, _ wire.Peer, req protocol.UploadRequest) (string, error) {
+func (s *store) upload(ctx context.Context, _ wire.Peer, req protocol.UploadRequest) (sent bundle.Sent, err error) {
 	laid := layout{req.Bundle.Contents.Lay(), req.Bundle.Holders}
 	if laid.Name != req.Bundle.Name {
-		return "", wire.Errorf(http.StatusConflict, "this store and the keeper lay %s out differently", laid.Name)
+		return sent, wire.Errorf(http.StatusConflict, "this store and the keeper lay %s out differently", laid.Name)
 	}
-	etag, err := req.To.Do(ctx, bundle.Body{Size: req.To.Size, Write: func(ctx context.Context, to io.Writer) error {
+	sent, err = req.To.Do(ctx, bundle.Body{Size: req.To.Size, Write: func(ctx context.Context, to io.Writer) error {
 		from := &bundleReader{ctx: ctx, store: s, layout: laid}
 		defer from.close()
 		_, err := io.CopyBuffer(to, io.NewSectionReader(from, req.To.Offset, req.To.Size), make([]byte, frame.MiB))
 		return err
 	}})
 	if err != nil {
-		return "", wire.Errorf(http.StatusBadGateway, "%w", err)
+		return sent, wire.Errorf(http.StatusBadGateway, "%w", err)
 	}
-	return etag, nil
+	return sent, nil
 }
 
 // evictedAt reports whether a site has evicted a frame to the archive that it has now.

@@ -192,19 +192,19 @@ func (s *Service) sender(c bundle.Contents, holders map[uint32][]string) bundle.
 	if len(c.Copies) == 0 {
 		return c.IndexSender()
 	}
-	return func(ctx context.Context, to bundle.Upload) (string, error) {
+	return func(ctx context.Context, to bundle.Upload) (none bundle.Sent, _ error) {
 		offer := protocol.BundleOffer{Name: c.Lay().Name, Contents: c, Holders: map[uint32][]string{}}
 		has := map[string]int{}
 		for _, f := range c.Copies {
 			if offer.Holders[f.Key.N] = holders[f.Key.N]; len(holders[f.Key.N]) == 0 {
-				return "", fmt.Errorf("the archive lacks it or has it damaged, and no store here has %s", f.Key)
+				return none, fmt.Errorf("the archive lacks it or has it damaged, and no store here has %s", f.Key)
 			}
 			has[holders[f.Key.N][0]]++
 		}
 		most := slices.MaxFunc(slices.Sorted(maps.Keys(has)), func(a, b string) int { return has[a] - has[b] })
 		store := s.Config.Node(most)
 		if store == nil {
-			return "", errOvertaken
+			return none, errOvertaken
 		}
 		return protocol.Upload.Call(ctx, s.Client, store, protocol.UploadRequest{Bundle: offer, To: to})
 	}

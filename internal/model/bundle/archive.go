@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"net/http"
 	"net/url"
@@ -154,8 +155,10 @@ func (x Access) request(c *http.Client, method string) request {
 	return request{client: c, method: method, address: x.URL, token: x.Token}
 }
 
-// access signs the address if it is S3's, so that no store sees the key. Only S3 has a query.
-func (a *Archive) access(ctx context.Context, method, path string, query url.Values) (x Access, err error) {
+// access signs the address if it is S3's, so that no store sees the key. Only S3 has a query, and signed headers.
+func (a *Archive) access(
+	ctx context.Context, method, path string, query url.Values, signed http.Header,
+) (x Access, err error) {
 	x = Access{URL: a.address(File{Path: path}), CA: a.ca}
 	if x.Token, err = a.credential(); err != nil || a.config.S3Region == "" {
 		return x, err
@@ -170,6 +173,7 @@ func (a *Archive) access(ctx context.Context, method, path string, query url.Val
 	if err != nil {
 		return Access{}, err
 	}
+	maps.Copy(req.Header, signed)
 	x.Token, req.URL.RawPath = "", httpbinding.EscapePath(req.URL.Path, false) // S3 escapes more than Go does
 	x.URL, _, err = signer.NewSigner().PresignHTTP(ctx, aws.Credentials{AccessKeyID: id, SecretAccessKey: key}, req,
 		"UNSIGNED-PAYLOAD", "s3", a.config.S3Region, time.Now(),

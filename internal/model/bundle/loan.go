@@ -19,7 +19,7 @@ type Loan struct {
 
 // Lend makes the Loan for a file.
 func (a *Archive) Lend(ctx context.Context, f File) (Loan, error) {
-	access, err := a.access(ctx, http.MethodHead, f.Path, nil)
+	access, err := a.access(ctx, http.MethodHead, f.Path, nil, nil)
 	_, query, _ := strings.Cut(access.URL, "?")
 	return Loan{access.Token, query}, err
 }

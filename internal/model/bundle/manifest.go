@@ -214,7 +214,7 @@ func fileOf(path string, data []byte) File {
 }
 
 func senderOf(data []byte) Sender {
-	return func(ctx context.Context, u Upload) (string, error) {
+	return func(ctx context.Context, u Upload) (Sent, error) {
 		return u.Do(ctx, bodyOf(data[u.Offset:][:u.Size]))
 	}
 }

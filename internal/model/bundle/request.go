@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -169,10 +170,14 @@ func refusal(resp *http.Response) error {
 	return backoff.Permanent(err)
 }
 
-// codeIn is S3's own words for a refusal, in brackets, or is empty.
+// codeIn is the archive's own words for a refusal, in brackets, or is empty.
 func codeIn(body io.Reader) string {
-	var refusal struct{ Code, Message string }
-	if xml.NewDecoder(io.LimitReader(body, 1<<16)).Decode(&refusal) != nil || refusal.Code == "" {
+	var refusal struct { // S3's is XML, and the Tape REST API's is JSON (RFC 7807)
+		Code    string `json:"title"`
+		Message string `json:"detail"`
+	}
+	text, _ := io.ReadAll(io.LimitReader(body, 1<<16))
+	if json.Unmarshal(text, &refusal) != nil && xml.Unmarshal(text, &refusal) != nil || refusal.Code == "" {
 		return ""
 	}
 	if refusal.Message != "" {

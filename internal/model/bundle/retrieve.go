@@ -18,7 +18,7 @@ type Retrieval struct {
 
 // ReadAccess lets a store read a file.
 func (a *Archive) ReadAccess(ctx context.Context, f File) (Access, error) {
-	return a.access(ctx, http.MethodGet, f.Path, nil)
+	return a.access(ctx, http.MethodGet, f.Path, nil, nil)
 }
 
 // Do gives each frame's bytes to keep, which must check them, and need not read them.

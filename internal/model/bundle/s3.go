@@ -112,14 +112,6 @@ func (a *Archive) restore(ctx context.Context, f File, o object) error {
 	return fmt.Errorf("it is in a cold storage class, and restoring it needs s3:RestoreObject: %v", err)
 }
 
-func (a *Archive) upload(ctx context.Context, path string, query url.Values, u Upload, send Sender) (string, error) {
-	var err error
-	if u.Access, err = a.access(ctx, http.MethodPut, path, query); err != nil {
-		return "", err
-	}
-	return send(ctx, u)
-}
-
 // putObject is Put for S3, which shows an object only once it is whole.
 func (a *Archive) putObject(ctx context.Context, f File, send Sender) error {
 	if f.Size <= partSize {
@@ -166,7 +158,7 @@ func (a *Archive) putParts(ctx context.Context, f File, id string, send Sender) 
 }
 
 func (a *Archive) askS3(ctx context.Context, method string, f File, query url.Values, body []byte, answer any) error {
-	access, err := a.access(ctx, method, f.Path, query)
+	access, err := a.access(ctx, method, f.Path, query, nil)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"path"
 	"strings"
 
@@ -18,28 +19,54 @@ import (
 type Upload struct {
 	Access
 	Offset, Size int64
+	MD5          string // the value of Content-MD5, if the archive demands one
 }
 
-// A Sender has an Upload done, and returns the ETag that the archive gave.
-type Sender func(context.Context, Upload) (string, error)
+// Sent is the outcome of an Upload.
+type Sent struct {
+	ETag string
+	// RepeatWithMD5 is set if the archive has not taken the bytes, and may only want their checksum.
+	RepeatWithMD5 string
+}
+
+// A Sender has an Upload done.
+type Sender func(context.Context, Upload) (Sent, error)
+
+func (u Upload) header() http.Header {
+	if u.MD5 == "" {
+		return nil
+	}
+	return http.Header{"Content-Md5": {u.MD5}}
+}
 
 // Do sends the bytes.
-func (u Upload) Do(ctx context.Context, body Body) (etag string, _ error) {
+func (u Upload) Do(ctx context.Context, body Body) (Sent, error) {
 	c := newClient(u.CA)
 	defer c.CloseIdleConnections()
 	r := u.request(c, http.MethodPut)
-	r.body = body
+	r.header, r.body = u.header(), body
 	header, err := r.do(ctx)
 	// A bucket with Object Lock demands a checksum. That takes a second reading, so no other archive is sent one.
-	if errors.Is(err, statusError(http.StatusBadRequest)) {
+	if u.MD5 == "" && errors.Is(err, statusError(http.StatusBadRequest)) {
 		sum := md5.New()
-		if err := body.Write(ctx, sum); err != nil {
-			return "", err
-		}
-		r.header = http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum.Sum(nil))}}
-		header, err = r.do(ctx)
+		err = body.Write(ctx, sum)
+		return Sent{RepeatWithMD5: base64.StdEncoding.EncodeToString(sum.Sum(nil))}, err
 	}
-	return header.Get("ETag"), err
+	return Sent{ETag: header.Get("ETag")}, err
+}
+
+// upload returns the ETag. Amazon refuses a Content-MD5 that is not signed, so a repeat needs a new Access.
+func (a *Archive) upload(ctx context.Context, path string, query url.Values, u Upload, send Sender) (string, error) {
+	var err error
+	if u.Access, err = a.access(ctx, http.MethodPut, path, query, u.header()); err != nil {
+		return "", err
+	}
+	sent, err := send(ctx, u)
+	if err == nil && u.MD5 == "" && sent.RepeatWithMD5 != "" {
+		u.MD5 = sent.RepeatWithMD5
+		return a.upload(ctx, path, query, u, send)
+	}
+	return sent.ETag, err
 }
 
 // Put writes a file whole, or not at all. Another keeper may just have evicted frames on the strength of the one that
@@ -125,7 +152,7 @@ func (a *Archive) makeDirectory(ctx context.Context, dir string) error {
 
 // do makes a request with no body about a path.
 func (a *Archive) do(ctx context.Context, method, path string, header http.Header) (http.Header, error) {
-	access, err := a.access(ctx, method, path, nil)
+	access, err := a.access(ctx, method, path, nil, nil)
 	if err != nil {
 		return nil, err
 	}

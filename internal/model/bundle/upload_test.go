@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/base/assert"
@@ -31,7 +32,7 @@ func TestAnArchiveThatDeletesNothingIsLeftOnePart(t *testing.T) {
 	}
 }
 
-// Bug 5025.
+// Bugs 5025 and 6940.
 func TestABucketThatDemandsAChecksumIsSentOne(t *testing.T) {
 	s3, data := archivetest.StartS3(t), []byte("x")
 	archive := assert.Must(OpenArchive(s3.Archive))
@@ -41,8 +42,24 @@ func TestABucketThatDemandsAChecksumIsSentOne(t *testing.T) {
 			if r.Header.Get("Content-MD5") != "ndTkYSaMgDT1yFZOFVxnpg==" {
 				return http.StatusBadRequest
 			}
+			if r.URL.Query().Get("X-Amz-SignedHeaders") != "content-md5;host" {
+				return http.StatusForbidden
+			}
 			return 0
 		}
 	})
 	expect(t, archive.Put(t.Context(), fileOf("7/0", data), senderOf(data)), "")
+	expect(t, archive.Put(t.Context(), fileOf("7/1", nil), senderOf(nil)), "400 Bad Request to PUT")
+}
+
+func TestARefusalIsGivenInTheArchivesOwnWords(t *testing.T) {
+	for body, want := range map[string]string{
+		`<Error><Code>SlowDown</Code><Message>wait</Message></Error>`: ` ("SlowDown": "wait")`,
+		`{"status": 403, "title": "Denied", "detail": "no scope"}`:    ` ("Denied": "no scope")`,
+		`<html>Forbidden</html>`:                                      "",
+	} {
+		if got := codeIn(strings.NewReader(body)); got != want {
+			t.Errorf("%s gave %q", body, got)
+		}
+	}
 }

@@ -8,8 +8,8 @@ import (
 
 // What a keeper has its site's stores do for the site's archive.
 var (
-	// Upload sends a bundle there, and answers with its ETag.
-	Upload = method[UploadRequest, string]("upload", cluster.Keeper)
+	// Upload sends a bundle there.
+	Upload = method[UploadRequest, bundle.Sent]("upload", cluster.Keeper)
 	// Evict deletes copies that the archive has just been proven to have.
 	Evict = method[EvictRequest, Done]("evict", cluster.Keeper)
 	// Retrieve takes frames back.
