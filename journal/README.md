@@ -773,7 +773,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3562](bugs/bug-3562-twins-were-counted-twice.md): a restore counted a frame's twin as another frame
 - [3563](bugs/bug-3563-refused-evictions-took-run-after-run.md): while stores refused an eviction, run after run was marked evicted
 - [3563](bugs/bug-3563-refusing-stores-hid-runs.md): while stores refused an eviction, run after run was called evicted
-- [3565](bugs/bug-3565-unfreed-room-in-silence.md): a deleted run's room was not freed, and the status was green (open in part)
+- [3565](bugs/bug-3565-unfreed-room-in-silence.md): a deleted run's room waits for an admin to sign again (a limit)
 - [3566](bugs/bug-3566-a-disk-lost-before-the-run.md): a buffer's disk that was replaced before a run gave that run loss records
 - [3601](bugs/bug-3601-a-full-standby-does-not-relay.md): a standby whose disk was full no longer relayed a dead buffer's frames
 - [3602](bugs/bug-3602-a-sender-made-at-import.md): a child dropped the queue of a sender that it had made at import
@@ -828,7 +828,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3746](bugs/bug-3746-the-runbook-let-the-only-copy-go.md): the runbook let a disk with the only copies go
 - [3748](bugs/bug-3748-a-cut-off-keeper-showed-an-old-map.md): `cluster show` exited 0 with an old map
 - [3749](bugs/bug-3749-delete-gave-a-wrong-time.md): `run delete` gave a wrong time for the grace
-- [1364, 1366](bugs/bug-1364-a-dead-buffer-keeps-gaps-open.md): a dead buffer keeps gaps `unknown`, and turns a denial into a 503 (open)
+- [1364, 1366](bugs/bug-1364-a-dead-buffer-keeps-gaps-open.md): a dead buffer keeps gaps `unknown`, and turns a denial into a 503 (1366 is a limit)
 - [3126](bugs/bug-3126-a-round-trip-of-seconds.md): a path with a round trip of seconds carries nothing (open)
 - [3127](bugs/bug-3127-a-slow-start-with-many-streams.md): a keeper would start slowly with 2,400 streams and a year of runs (open)
 - [4081](bugs/bug-4081-a-wide-pass-waits-for-the-live-run.md): a wide later pass waits for the live run's end beside an idle worker
@@ -907,4 +907,5 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [6580 and 6582](bugs/bug-6580-backfill-stays.md): backfill stayed at slow stores, and the tail of live transit
 - [6581](bugs/bug-6581-crawling-disks-seem-a-short-uplink.md): crawling disks were taken for a short uplink
 - [6820](bugs/bug-6820-frames-that-come-after-all-leave-no-event.md): frames that came after all left no event
+- [6940](bugs/bug-6940-an-unsigned-checksum.md): a bucket with Object Lock at Amazon still got nothing, and what else a reading of the archive's protocols found
 - [6810](bugs/bug-6810-a-loss-record-overtook-the-question.md): a loss record overtook the question about it

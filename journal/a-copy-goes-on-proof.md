@@ -69,7 +69,7 @@ Bundles that list lost frames need `--accept-lost`, unless the cluster took that
 | 5005 | Coldness went by two class names | An object with any class is asked for one byte. One whose HEAD names no class is still taken to be warm |
 | 5023 | Each try left another part in an archive that refuses DELETE | No new part until the last has gone. A keeper that restarts leaves one more |
 | 5024 | Paths were signed as Go escapes them | The AWS library escapes them |
-| 5025 | No checksum was sent | After a 400 the upload is repeated with Content-MD5. Always sending it would read every bundle twice |
+| 5025 | No checksum was sent | After a 400 the upload is repeated with Content-MD5, which [must be signed](bugs/bug-6940-an-unsigned-checksum.md). Always sending it would read every bundle twice |
 
 ## The proof is slower than the thirty runs
 

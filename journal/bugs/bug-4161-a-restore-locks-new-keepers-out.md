@@ -1,6 +1,6 @@
-# Bug 4161: a restore locks out keepers that have new names (open)
+# Bug 4161: a restore locks out keepers that have new names
 
-This has ended, and its scripts are gone: [a restarted machine proves nothing](../a-restart-proves-nothing.md).
+**Mended:** see [a restarted machine proves nothing](../a-restart-proves-nothing.md), and `TestARestoreListsKeepersWithNewNames`. The rest is the entry from while it was open.
 
 **Who found it.** An independent test of [bug 3983](bug-3983-a-restore-missed-the-maps-stores.md)'s mend.
 

@@ -1,6 +1,6 @@
-# Bug 875: a shared program's task ran on after its timeout (open in part)
+# Bug 875: a shared program's task ran on after its timeout
 
-**Superseded:** see [the later entry](../one-process-for-each-setup.md).
+**Mended:** see [the later entry](../one-process-for-each-setup.md), and `TestATaskOfASharedGoProgramEndsAtItsTimeout`. The rest is the entry from while it was open.
 
 **How it showed.** An independent tester found it. Ten attempts with a `timeout` of 4 s were still running, beside the worker's slots, 10 s after their frames had been committed as failed.
 
