@@ -71,6 +71,13 @@ var runtimeEdits = []Edit{
 	{"std/runtime/mgc.go", "if poolcleanup != nil {", "if false {"},
 	// Go counts as runnable only its own goroutines, such as the collector's, and package sched would wait for those.
 	{"std/runtime/metrics.go", "out.scalar = in.schedStats.gRunnable", "out.scalar = 0"},
+	// A weak pointer keeps its object. TLS would parse a collected certificate again, and that draws random numbers.
+	after("std/weak/pointer.go", "ptr = abi.Escape(ptr)", "kept = append(kept, unsafe.Pointer(ptr))"),
+	before("std/weak/pointer.go", "// Make creates", "var kept []unsafe.Pointer"),
+
+	// These only save time, as journal/ci-time.md measures: the heap has huge pages, and stacks begin at the usual size.
+	before("std/runtime/mem_linux.go", "// Disable huge pages if the GODEBUG", "madvise(v, n, _MADV_HUGEPAGE)"),
+	{"std/runtime/proc.go", "newg = malg(stackMin)", "newg = malg(int32(startingStackSize))"},
 }
 
 // Build compiles a main package of this module to dir/NAME, with the runtime's edits and the given ones.

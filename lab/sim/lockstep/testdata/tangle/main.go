@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"sync"
 	"time"
+	"weak"
 
 	"github.com/halcyon-daq/butterfly/lab/sim/lockstep"
 )
@@ -32,6 +33,7 @@ func tangle() {
 	byPointer := map[*int]bool{}
 	left, right := make(chan int, 100), make(chan int, 100)
 	parent, cancel := context.WithCancel(context.Background())
+	cached := weak.Make(new([64]byte))
 	for i := range 100 {
 		left <- i
 		right <- -i
@@ -43,7 +45,7 @@ func tangle() {
 			defer mu.Unlock()
 			time.Sleep(time.Hour)
 			garbage, byPointer[&i] = make([]byte, 4<<20), true
-			fmt.Println(runnable())
+			fmt.Println(runnable(), cached.Value() != nil)
 			select {
 			case n := <-left:
 				fmt.Println(i, n, rand.Int())
