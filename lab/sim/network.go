@@ -27,7 +27,8 @@ type conn struct {
 	owner    *process // nil for a client beside the machine
 	peer     *conn
 	accepted bool // it is the server's end
-	changed  sync.Cond
+	readable sync.Cond
+	writable sync.Cond
 	closed   bool
 	refused  bool // it has answered bytes with a reset
 	readBy   time.Time
@@ -96,7 +97,7 @@ func (m *machine) accept(from *machine, owner *process) (net.Conn, error) {
 	client, server := &conn{machine: from, owner: owner}, &conn{machine: m, owner: m.life, accepted: true}
 	client.peer, server.peer = server, client
 	for _, c := range []*conn{client, server} {
-		c.changed.L, c.maxRate = noLock{}, rate
+		c.readable.L, c.writable.L, c.maxRate = noLock{}, noLock{}, rate
 		if c.owner != nil {
 			c.owner.conns[c] = true
 		}
@@ -142,7 +143,7 @@ func (l *listener) Addr() net.Addr { return &net.TCPAddr{} }
 
 func (c *conn) Read(p []byte) (n int, err error) {
 	for len(c.received) == 0 || c.closed {
-		if err := c.wait(c.ended, &c.readBy); err != nil {
+		if err := c.wait(&c.readable, c.ended, &c.readBy); err != nil {
 			return 0, err
 		}
 	}
@@ -164,7 +165,7 @@ func (c *conn) Write(p []byte) (n int, err error) {
 			reset = c.ended
 		}
 		if c.queued >= sendBuffer || c.closed || reset != nil {
-			if err := c.wait(reset, &c.writeBy); err != nil {
+			if err := c.wait(&c.writable, reset, &c.writeBy); err != nil {
 				return n, err
 			}
 			continue
@@ -177,7 +178,7 @@ func (c *conn) Write(p []byte) (n int, err error) {
 }
 
 // wait returns why the caller must give up, or else blocks until something has changed.
-func (c *conn) wait(failure error, deadline *time.Time) error {
+func (c *conn) wait(changed *sync.Cond, failure error, deadline *time.Time) error {
 	switch {
 	case c.closed:
 		return net.ErrClosed
@@ -187,20 +188,25 @@ func (c *conn) wait(failure error, deadline *time.Time) error {
 	case !time.Now().Before(*deadline):
 		return os.ErrDeadlineExceeded
 	case c.alarm == nil:
-		c.alarm, c.alarmAt = time.AfterFunc(time.Until(*deadline), c.changed.Broadcast), *deadline
+		c.alarm, c.alarmAt = time.AfterFunc(time.Until(*deadline), c.wakeAll), *deadline
 	case !c.alarmAt.After(time.Now()) || deadline.Before(c.alarmAt):
 		c.alarm.Reset(time.Until(*deadline))
 		c.alarmAt = *deadline
 	}
-	c.changed.Wait()
+	changed.Wait()
 	return nil
+}
+
+func (c *conn) wakeAll() {
+	c.readable.Broadcast()
+	c.writable.Broadcast()
 }
 
 func (c *conn) Close() error {
 	if !c.closed {
 		c.closed = true
 		c.send(segment{end: io.EOF})
-		c.changed.Broadcast()
+		c.wakeAll()
 		if c.owner != nil {
 			delete(c.owner.conns, c)
 		}
@@ -209,19 +215,20 @@ func (c *conn) Close() error {
 }
 
 func (c *conn) SetDeadline(t time.Time) error {
-	c.readBy = t
-	return c.SetWriteDeadline(t)
+	c.readBy, c.writeBy = t, t
+	c.wakeAll()
+	return nil
 }
 
 func (c *conn) SetReadDeadline(t time.Time) error {
 	c.readBy = t
-	c.changed.Broadcast()
+	c.readable.Broadcast()
 	return nil
 }
 
 func (c *conn) SetWriteDeadline(t time.Time) error {
 	c.writeBy = t
-	c.changed.Broadcast()
+	c.writable.Broadcast()
 	return nil
 }
 
@@ -231,7 +238,7 @@ func (c *conn) BytesMoved() uint64 { return c.progress }
 // AwaitSent is the same.
 func (c *conn) AwaitSent() error {
 	for c.queued > 0 {
-		if err := c.wait(nil, &c.writeBy); err != nil {
+		if err := c.wait(&c.writable, nil, &c.writeBy); err != nil {
 			return err
 		}
 	}
