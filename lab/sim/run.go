@@ -94,6 +94,7 @@ func (s *Simulator) Run(setup Setup) (outcome Outcome, err error) {
 	if err != nil {
 		return outcome, err
 	}
+	defer takeCore()()
 	// The nodes' certificates and a few small files are real. They are synced, which costs nothing in memory.
 	dir, err := os.MkdirTemp("/dev/shm", "butterfly-sim")
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/halcyon-daq/butterfly/lab/sourcetree"
 )
@@ -80,6 +81,10 @@ var runtimeEdits = []Edit{
 	{"std/runtime/proc.go", "newg = malg(stackMin)", "newg = malg(int32(startingStackSize))"},
 }
 
+// building has one build run at a time. Go's cache shares only finished work, so builds that ran together would each
+// compile what they have in common.
+var building sync.Mutex
+
 // Build compiles a main package of this module to dir/NAME, with the runtime's edits and the given ones.
 func Build(pkg, dir string, edits ...Edit) (binary string, err error) {
 	if err := sourcetree.Depend(); err != nil {
@@ -113,6 +118,8 @@ func Build(pkg, dir string, edits ...Edit) (binary string, err error) {
 		return "", err
 	}
 	binary = filepath.Join(dir, filepath.Base(pkg))
+	building.Lock()
+	defer building.Unlock()
 	_, err = goCommand("build", "-overlay", overlay, "-tags", "lockstep", "-ldflags", "-w", "-buildvcs=false", "-o", binary, pkg)
 	return binary, err
 }
