@@ -100,3 +100,33 @@ At 269bc17d all of those scenarios then passed, in 20.5 minutes. The whole took 
 
 At fcaa75c8 the whole took 81 minutes, with an empty build cache. Steps that had hardly changed took about 1.85 times their earlier CPU, and the simulation 56,800 CPU seconds. We had given it up to ten more cores by hand, and played other things beside it.
 It shows a failed case of its last tests only after 74 minutes, and every change to a role draws its timings anew. So play `-full` on all cores before the rest, while there is time to mend what it finds.
+
+## A cheaper simulation, at the second try
+
+**The problem.** The next whole run took 80.5 minutes. The simulation cost 57,000 CPU seconds and ended at minute 77, where all else had ended at 61. The aim was 50 minutes.
+
+**The floor.** The drills keep their cores and the disk to themselves for 40 minutes, and the end-to-end tests need 24 before them. So this plan cannot go below 64 on that machine, whatever the simulation costs. **The aim of 50 was not reached.**
+
+**Where the time goes.** `TestRandomFaults` has 16,400 s, and `TestFullBuffersOnShortLinks` 10,400. A play's profile is flat: CBOR has 15%, switching goroutines 12 to 21%, allocation 8%, handshakes 3 to 8%, the collector 4%, and growing stacks 3%.
+Trivial functions such as `gopark` come first, so we infer that a play mostly waits for memory.
+
+**How we measured.** A busy machine hides a gain of a tenth, which is why the first try found none. So the builds that we compared took turns of 150 ms on one core, with the same schedule. The figures are CPU seconds, and the machine was busy throughout.
+
+| Change | Before and after | Kept |
+|---|---|---|
+| Huge pages for the heap, and new stacks of the usual size. We did not measure them apart | Five plays, in turns: 29.5 and 26.9, 30.1 and 25.4, 49.4 and 43.6. Fifteen seeds, alternately: 107 and 104, 99 and 85, 110 and 94 | Yes. Outcomes stay the same to the byte |
+| A connection wakes its reader and its writer apart | Five plays: 43.6 and 40.0, 53.0 and 46.5. Most of it is in frames of 50 MB: 16.2 and 13.1, 23.4 and 18.1. The fifteen seeds showed no gain | Yes. It draws every seed's order of goroutines anew |
+| One play a core, where the lanes had up to four | Twenty seeds on five cores: 143 and 119, 138 and 128 | Yes |
+| One build at a time | Six planted bugs, once: 622 and 203 | Yes |
+| The step `packages` no longer plays the sample of seeds, which `-full` includes | The sample costs 1,330 | Yes |
+| A build guided by a profile | 25.4 and 25.4. It also takes three times as long | No |
+| Huge pages for the program's text | 26.9 and 27.1 | No |
+| `GOGC=200` | 26.9 and 28.1 | No |
+| Stacks of 16 kB; stacks that never shrink; no memory given back; huge pages for the runtime's own tables | Each within 2% | No |
+| One goroutine for all that arrives at one instant, and fewer wake-ups of writers | 46.5 and 47.2 | No |
+
+The step `packages` ran three at a time, and so did its compiler. It now compiles first, on all its cores, so the simulation should get those sooner. We did not measure that. No drill has fewer cores or less of the disk.
+
+We left out `GORACE=atexit_sleep_ms=0`. While the simulation ends last, a shorter wait in the end-to-end tests gains little, and a test that relies on the pause would fail only now and then.
+
+**A seed gave two histories** during these trials, with `GOGC=50`. That is the third cause of [bug 847](bugs/bug-847-one-seed-two-histories.md).

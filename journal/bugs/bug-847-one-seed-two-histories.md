@@ -29,3 +29,10 @@ It was mostly 0 or 1. When it reached 2, a buffer slept for a virtual millisecon
 **The fix.** In the simulation's runtime that count is always 0. A play in which the gate never slept keeps its history, as ten seeds that we compared did. The simulation does not model the speed of processors, so it says nothing of the gate's gain.
 
 **The test.** The program that `lab/sim/lockstep`'s test plays under five settings of the collector now prints the count. Without the fix it failed three times of three.
+
+## A third cause: weak pointers
+
+Seed 1 of `Random` gave a second history in 2 of 20 plays with `GOGC` near 50, and in 9 of 10 with `GOGC=20`. We never saw it with the usual collector.
+TLS keeps parsed certificates behind weak pointers. We infer that it parsed one again after a collection, which makes maps and so draws random numbers.
+
+**The fix.** In the simulation's runtime a weak pointer keeps its object. Then five plays of five with `GOGC=20` gave the usual history. The program that `lab/sim/lockstep`'s test plays now prints whether a weak pointer still has its object.

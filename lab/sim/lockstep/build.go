@@ -76,7 +76,7 @@ var runtimeEdits = []Edit{
 	after("std/weak/pointer.go", "ptr = abi.Escape(ptr)", "kept = append(kept, unsafe.Pointer(ptr))"),
 	before("std/weak/pointer.go", "// Make creates", "var kept []unsafe.Pointer"),
 
-	// These only save time, as journal/ci-time.md measures: the heap has huge pages, and stacks begin at the usual size.
+	// The heap has huge pages, and stacks begin at the usual size. This only saves time: see journal/ci-time.md.
 	before("std/runtime/mem_linux.go", "// Disable huge pages if the GODEBUG", "madvise(v, n, _MADV_HUGEPAGE)"),
 	{"std/runtime/proc.go", "newg = malg(stackMin)", "newg = malg(int32(startingStackSize))"},
 }
