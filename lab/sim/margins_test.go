@@ -10,18 +10,6 @@ import (
 	"time"
 )
 
-// expectLateRefusals is for an open bug that makes a buffer refuse frames while the sites could take them.
-// The play goes on to its end, and must keep every other promise.
-func expectLateRefusals(t *testing.T, s Setup, entry string) {
-	t.Helper()
-	s.SlowDrain = time.Hour
-	if o := play(t, s); o.LateRefusal > 0 {
-		t.Skipf("expected to fail: of %d refusals, one came when the sites could take frames for %s; "+
-			"see journal/bugs/%s",
-			o.Refused, o.LateRefusal, entry)
-	}
-}
-
 // These are the schedules of bugs 301 and 304, with a detector that can hold a frame for only four seconds.
 func TestAnImpatientDetectorIsNotRefused(t *testing.T) {
 	needs(t, full, takesAMinute)
@@ -53,6 +41,7 @@ func TestAnImpatientDetectorIsNotRefused(t *testing.T) {
 func TestMachinesWithLittleToSpareKeepThePromises(t *testing.T) {
 	needs(t, full, takesAMinute)
 	t.Parallel()
+	late := excuseAtMost(t, 8)
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -61,6 +50,7 @@ func TestMachinesWithLittleToSpareKeepThePromises(t *testing.T) {
 			switch v := value(simulator.Run(s)).Violation; {
 			case v == nil:
 			case v.Promise == 4 && strings.Contains(v.What, "after its close"):
+				late.Add(1)
 				s.Deadline *= 3
 				playOn(t, s, v, "bug-3061-late-results-on-slow-machines.md")
 			case seed == 24 && strings.Contains(v.What, "is refused though"):

@@ -16,7 +16,10 @@ func TestABackfillThatBeganInASagYieldsToLiveFrames(t *testing.T) {
 		s.Faults = []Fault{{At: 5 * time.Second, For: 35 * time.Second, Kind: kind, To: 0.1, Location: Sites[0]}}
 		return play(t, s).Links.CatchUpTransit
 	}
-	if afterSag, afterCut := transit(Sag), transit(Cut); afterSag > afterCut+5*time.Second {
+	switch afterSag, afterCut := transit(Sag), transit(Cut); {
+	case afterSag > time.Minute:
+		t.Errorf("a live frame takes %s after a sag, which is more than the bug explains", afterSag)
+	case afterSag > afterCut+5*time.Second:
 		t.Skipf("expected to fail: a live frame takes %s after a sag, and %s after a cut", afterSag, afterCut)
 	}
 }
@@ -25,7 +28,10 @@ func TestABackfillThatBeganInASagYieldsToLiveFrames(t *testing.T) {
 func TestABusyWorkerGetsTheFramesThatOnlyAnotherKeeperReaches(t *testing.T) {
 	needs(t, full, "it is expected to fail: use -full")
 	t.Parallel()
-	if withOne, withTwo := waitsBesideBlindKeepers(t, 80*time.Second); withOne > withTwo+30*time.Second {
+	switch withOne, withTwo := waitsBesideBlindKeepers(t, 80*time.Second); {
+	case withOne > 2*time.Minute: // the faults end after 85 s
+		t.Errorf("a frame waited %s, which is more than the bug explains", withOne)
+	case withOne > withTwo+30*time.Second:
 		t.Skipf("expected to fail: a frame waited %s with one worker, and %s with two", withOne, withTwo)
 	}
 }

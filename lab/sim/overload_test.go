@@ -194,16 +194,24 @@ func TestTheRefusalsOfAFullBufferOnBusyDisksEnd(t *testing.T) {
 	play(t, s)
 }
 
+// slowDrainOfBug1637 is for how long that bug may have a buffer refuse frames while the sites could take them.
+const slowDrainOfBug1637 = 30 * time.Second
+
 // Bug 1637. These are other timings of one of TestSlowDisks' schedules, and about one in twelve fails.
 func TestNeedlessCopiesFillABufferOnCrawlingDisks(t *testing.T) {
 	needs(t, full, takesAMinute)
 	t.Parallel()
+	refusing := excuseAtMost(t, 12)
 	for i := range uint64(48) {
 		s := SlowDisks(24)
-		s.Seed += 1000 * (i + 1)
+		s.Seed, s.SlowDrain = s.Seed+1000*(i+1), slowDrainOfBug1637
 		t.Run(fmt.Sprint(s.Seed), func(t *testing.T) {
 			t.Parallel()
-			expectLateRefusals(t, s, "bug-1634-waste-on-crawling-disks.md")
+			if o := play(t, s); o.LateRefusal > 0 {
+				refusing.Add(1)
+				t.Skipf("expected to fail: of %d refusals, one came when the sites could take frames for %s; "+
+					"see journal/bugs/bug-1634-waste-on-crawling-disks.md", o.Refused, o.LateRefusal)
+			}
 		})
 	}
 }
@@ -216,7 +224,7 @@ func TestCrawlingDisksAreNotTakenForAShortUplink(t *testing.T) {
 	extras := 0
 	for i := range uint64(timings) {
 		s := SlowDisks(24)
-		s.Seed, s.SlowDrain = s.Seed+1000*(i+1), time.Hour // late refusals are bug 1637
+		s.Seed, s.SlowDrain = s.Seed+1000*(i+1), slowDrainOfBug1637
 		extras += play(t, s).Extras
 	}
 	if extras > 15*timings {

@@ -17,7 +17,10 @@ func TestOutputsThatASiteIsOwedAreNotMadeAgain(t *testing.T) {
 	s.Passes, s.Commands, s.Work, s.Slots, s.StoreGrace = nil, nil, 8*time.Second, 20, 10*time.Minute
 	control := play(t, s)
 	s.StoreGrace = 10 * time.Second
-	if f := play(t, s); f.Attempts > control.Attempts+f.Taken/20 {
+	switch f := play(t, s); {
+	case f.Attempts > control.Attempts+f.Taken:
+		t.Errorf("%d attempts, against %d: the bug explains only one redo of each frame", f.Attempts, control.Attempts)
+	case f.Attempts > control.Attempts+f.Taken/20:
 		t.Skipf("expected to fail: %d attempts, against %d; see journal/bugs/bug-971-a-needless-redo.md",
 			f.Attempts, control.Attempts)
 	}

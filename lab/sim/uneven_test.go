@@ -29,7 +29,9 @@ func TestSlowMachines(t *testing.T) {
 	if *full {
 		count = 60
 	}
-	for i := range cmp.Or(*seeds, count) {
+	count = cmp.Or(*seeds, count)
+	late := excuseAtMost(t, 2+count/50)
+	for i := range count {
 		t.Run(fmt.Sprint("seed/", *from+i), func(t *testing.T) {
 			t.Parallel()
 			s := SlowMachines(*from + i)
@@ -37,6 +39,7 @@ func TestSlowMachines(t *testing.T) {
 			switch v := value(simulator.Run(s)).Violation; {
 			case v == nil:
 			case v.Promise == 4 && strings.Contains(v.What, "after its close"):
+				late.Add(1)
 				s.Deadline *= 3
 				playOn(t, s, v, "bug-3061-late-results-on-slow-machines.md")
 			default:
