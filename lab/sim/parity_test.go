@@ -111,3 +111,30 @@ func TestThinDisksOutlastAnOutage(t *testing.T) {
 		t.Errorf("%d frames are refused, and parities are %.2f of their frames", f.Refused, f.ParityShare)
 	}
 }
+
+// Eight large frames of one stream come one after another, and each waits only five seconds for its group.
+// lab/e2e must send them all at once, since a busy machine can take longer than that for two.
+func TestLargeFramesThatComeInTurnShareAParity(t *testing.T) {
+	t.Parallel()
+	played, _ := playSeeds(t, func(seed uint64) Setup {
+		s := Halcyon(2.5, 8*period).Part(80)
+		s.Seed, s.Streams, s.Stores, s.Hold, s.PinShare, s.Settle = seed, 1, 6, cluster.HoldByParity, 0, 3*time.Minute
+		s.Faults = []Fault{
+			{For: time.Minute, Kind: Kill, Location: Sites[1], Role: cluster.Store},
+			wipeStores(30*time.Second, 5*time.Second, int(seed%6)),
+		}
+		return s
+	}, 6)
+	rebuilt := 0
+	for i, f := range played {
+		rebuilt += f.Rebuilt
+		used := 2 - float64(f.Grouped)/float64(f.Taken)*(1-f.ParityShare) // a frame with no parity has a second copy
+		if f.Taken != 8 || f.Destroyed > 0 || used > 1.8 {
+			t.Errorf("play %d took %d frames, lost %d, and stored %.2f times their bytes",
+				i, f.Taken, f.Destroyed, used)
+		}
+	}
+	if rebuilt == 0 {
+		t.Error("no frame was rebuilt")
+	}
+}
