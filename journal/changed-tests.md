@@ -950,3 +950,23 @@ A second reader compared `checkSmallOutputs` in lab/e2e/small_test.go with its f
 ## One worker in a verdict
 
 The case "all networks" of `TestTheKeepersNameWhatLimitsTheCluster` was less strict by one name until [bug 6831](bugs/bug-6831-a-sound-worker-is-called-slow.md) was mended. It is now as it was before.
+
+## Bounds on the simulation's excuses
+
+All of these are stricter, and none has had a second reader. Each bound is about twice the worst that three draws of the timings showed, or more, so that a new draw does not fail by chance.
+
+| Test | Its excuse was | It is now |
+|---|---|---|
+| `TestMachinesWithLittleToSpareKeepThePromises` | Any of 30 schedules may be late (3061) | At most 8. We saw 2 or 3 |
+| `TestSlowMachines` | Any of 60 may be late (3061) | At most 3. We saw none, which is too little to call it mended |
+| `TestNeedlessCopiesFillABufferOnCrawlingDisks` | All 48 timings may refuse frames for an hour (1637) | At most 12, for 30 s. We saw 2 or 3, for 13 s |
+| `TestCrawlingDisksAreNotTakenForAShortUplink` | An hour (1637) | 30 s |
+| `TestABackfillThatBeganInASagYieldsToLiveFrames` | Any transit (4062) | A minute |
+| `TestABusyWorkerGetsTheFramesThatOnlyAnotherKeeperReaches` | Any wait (832) | Two minutes. It is 83 s, since the faults end after 85 |
+| `TestOutputsThatASiteIsOwedAreNotMadeAgain` | Any number of attempts (971) | One more for each frame |
+
+The excuses of 3063 (one schedule, a minute), 3145 (one case, a minute) and 1758 (two tests, whose pass must finish after the run) already had bounds. Those bugs are open, so they stay.
+
+**The first workload of `TestLargeFramesAreRebuiltFromTheirParity` cannot be reliable on real processes.** Under the race detector on five busy cores, frames sent in turn came a second apart, and the stores used 1.25 times their bytes.
+On one busy core they came up to 4.5 s apart, and used 1.74, where the test allows 1.8. A frame waits only five seconds for a group, so a slower machine rightly makes copies.
+`TestLargeFramesThatComeInTurnShareAParity` plays that workload in the simulation, with the same bound and the loss of a store. Thirty seeds used 1.27 to 1.66.
