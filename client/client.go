@@ -123,7 +123,7 @@ func New(conn Connection, site string) (*Client, error) {
 	}
 	once := transport.Clone()
 	once.DisableKeepAlives = true
-	c.http = &http.Client{Transport: tlsrecord.NewTransport(transport)}
+	c.http = &http.Client{Transport: guard{tlsrecord.NewTransport(transport), c}}
 	c.fresh = &http.Client{Transport: tlsrecord.NewTransport(once)}
 
 	sites := c.Sites()
@@ -141,7 +141,7 @@ func New(conn Connection, site string) (*Client, error) {
 		}
 	}
 	c.bearer, c.routes = newBearer(conn), new(sync.Map)
-	c.lookout = &lookout{keepers: c.keepers, bearer: c.bearer, verdicts: map[string]*verdict{}}
+	c.lookout = &lookout{keepers: c.keepers, verdicts: map[suspect]*verdict{}}
 	return c, nil
 }
 

@@ -28,8 +28,8 @@ var (
 
 func serve(t *testing.T, handler http.HandlerFunc) *httptest.Server {
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/revoked" { // a sender asks every keeper this; see lookout_test.go
-			fmt.Fprint(w, "false")
+		if r.URL.Path == "/v1/revoked" { // a client asks every keeper this; see lookout_test.go
+			w.Header().Set(revocationHeader, notRevoked)
 			return
 		}
 		handler(w, r)

@@ -2,11 +2,12 @@ package client
 
 import (
 	"context"
-	"encoding/json"
+	"crypto/x509"
 	"encoding/pem"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 )
@@ -17,20 +18,32 @@ import (
 const (
 	// verdictLife is how long the keepers' word on a certificate stands before they are asked again.
 	verdictLife = 5 * time.Second
-	// verdictWait is how long a frame waits for the first of them to answer. None waits if none answered the last time.
+	// verdictWait is how long a frame or a request waits for the first of them to answer.
+	// None waits if none answered the last time.
 	verdictWait = time.Second
 )
 
-// revokedHeader is in any answer about a revoked certificate, even one that refuses the sender's token.
-const revokedHeader = "Butterfly-Revoked"
+// Keepers answer in these headers even a request that has no token.
+const (
+	// revokedHeader is in any answer about a revoked certificate.
+	revokedHeader = "Butterfly-Revoked"
+	// revocationHeader has the revoked serial and the admin's signature, or else notRevoked.
+	revocationHeader = "Butterfly-Revocation"
+	notRevoked       = "none"
+)
 
-// A lookout remembers what the keepers have said of the buffers' certificates.
+// A lookout remembers what the keepers have said of certificates. It sends them no token.
 type lookout struct {
 	keepers []*keeper
-	bearer  *bearer
 
 	mu       sync.Mutex
-	verdicts map[string]*verdict // by certificate
+	verdicts map[suspect]*verdict
+}
+
+// A suspect is a certificate, and the keeper that has shown it. That is nil for a buffer's.
+type suspect struct {
+	certificate string
+	keeper      *keeper
 }
 
 type verdict struct {
@@ -40,13 +53,27 @@ type verdict struct {
 	revoked bool
 }
 
-// revoked reports whether a certificate is known to be revoked.
+// An accusation reports whether the headers of a keeper's answer are enough to take a certificate for revoked.
+type accusation func(http.Header) bool
+
+// revoked reports whether a buffer's certificate is known to be revoked.
 func (l *lookout) revoked(via *http.Client, certificate []byte) bool {
+	said := func(h http.Header) bool { return h.Get(revokedHeader) != "" }
+	return l.judge(via, suspect{certificate: string(certificate)}, said)
+}
+
+// keeperRevoked reports whether another keeper has proven that a keeper's certificate is revoked.
+func (l *lookout) keeperRevoked(via *http.Client, k *keeper, chain []*x509.Certificate) bool {
+	proven := func(h http.Header) bool { return provesRevoked(h.Get(revocationHeader), chain) }
+	return l.judge(via, suspect{string(chain[0].Raw), k}, proven)
+}
+
+func (l *lookout) judge(via *http.Client, s suspect, accuses accusation) bool {
 	l.mu.Lock()
-	v := l.verdicts[string(certificate)]
+	v := l.verdicts[s]
 	if v == nil {
 		v = &verdict{heard: true}
-		l.verdicts[string(certificate)] = v
+		l.verdicts[s] = v
 	}
 	if time.Since(v.asked) >= verdictLife {
 		known, stopWaiting := context.WithTimeout(context.Background(), verdictWait)
@@ -54,7 +81,7 @@ func (l *lookout) revoked(via *http.Client, certificate []byte) bool {
 			stopWaiting()
 		}
 		v.asked, v.heard, v.known = time.Now(), false, known
-		go l.askAll(via, certificate, v, stopWaiting)
+		go l.askAll(via, s, accuses, v, stopWaiting)
 	}
 	known := v.known
 	l.mu.Unlock()
@@ -66,17 +93,21 @@ func (l *lookout) revoked(via *http.Client, certificate []byte) bool {
 }
 
 // askAll believes any one keeper that a certificate is revoked, and only all together that it no longer is.
-func (l *lookout) askAll(via *http.Client, certificate []byte, v *verdict, stopWaiting func()) {
+// No keeper is asked about itself.
+func (l *lookout) askAll(via *http.Client, s suspect, accuses accusation, v *verdict, stopWaiting func()) {
 	defer stopWaiting()
 	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
 	defer cancel()
-	path := "/v1/revoked?certificate=" + url.QueryEscape(string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})))
+	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: []byte(s.certificate)})
+	path := "/v1/revoked?certificate=" + url.QueryEscape(string(certificate))
+	others := slices.DeleteFunc(slices.Clone(l.keepers), func(k *keeper) bool { return k == s.keeper })
 	var asking sync.WaitGroup
 	denials := 0
-	for _, k := range l.keepers {
+	for _, k := range others {
 		asking.Go(func() {
-			revoked, answered := l.ask(ctx, via, k.url+path)
-			if !answered {
+			said := headersAt(ctx, via, k.url+path)
+			revoked := accuses(said)
+			if !revoked && said.Get(revocationHeader) != notRevoked {
 				return
 			}
 			l.mu.Lock()
@@ -84,28 +115,24 @@ func (l *lookout) askAll(via *http.Client, certificate []byte, v *verdict, stopW
 			if !revoked {
 				denials++
 			}
-			v.heard, v.revoked = true, revoked || v.revoked && denials < len(l.keepers)
+			v.heard, v.revoked = true, revoked || v.revoked && denials < len(others)
 			stopWaiting()
 		})
 	}
 	asking.Wait()
 }
 
-func (l *lookout) ask(ctx context.Context, via *http.Client, address string) (revoked, answered bool) {
+// headersAt gives those of the answer to a GET, or none.
+func headersAt(ctx context.Context, via *http.Client, address string) http.Header {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
-		return false, false
+		return nil
 	}
-	req.Header.Set("Authorization", "Bearer "+l.bearer.current())
 	resp, err := via.Do(req)
 	if err != nil {
-		return false, false
+		return nil
 	}
 	defer resp.Body.Close()
-	if resp.Header.Get(revokedHeader) != "" {
-		return true, true
-	}
-	body, err := io.ReadAll(io.LimitReader(resp.Body, 4096))
-	answered = err == nil && resp.StatusCode == http.StatusOK && json.Unmarshal(body, &revoked) == nil
-	return revoked, answered
+	_, _ = io.Copy(io.Discard, io.LimitReader(resp.Body, 4096)) // so that the connection is kept
+	return resp.Header
 }

@@ -47,6 +47,12 @@ func (k *keeper) at(path string, r request) request {
 	return r
 }
 
+// isAt reports whether an address is on the keeper's host and port.
+func (k *keeper) isAt(address *url.URL) bool {
+	own, err := url.Parse(k.url)
+	return err == nil && own.Host == address.Host
+}
+
 // A behindAt is the error of a keeper that may be behind.
 type behindAt struct {
 	keeper *keeper

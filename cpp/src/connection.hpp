@@ -83,15 +83,22 @@ class Connection {
   // The certificate of the last socket, in PEM.
   const std::string& certificate() const { return certificate_; }
 
-  // Asks a keeper whether a certificate is revoked. It gives nothing if that does not say.
+  // Asks a keeper whether a certificate is revoked, with no token. It gives nothing if that does not say.
   std::optional<bool> ask_revoked(const std::string& keeper_url, const std::string& certificate) {
     const std::unique_ptr<char, decltype(&curl_free)> escaped(curl_easy_escape(curl_.get(), certificate.c_str(), 0), curl_free);
     if (!escaped) return std::nullopt;
     set(CURLOPT_URL, (keeper_url + "/v1/revoked?certificate=" + escaped.get()).c_str());
-    const Answer said = perform({}, connect_timeout);
-    if (!said.header("Butterfly-Revoked").empty()) return true;  // even a refusal of the token has it
-    const auto answer = nlohmann::json::parse(said.body, nullptr, false);
-    return answer.is_boolean() ? std::optional(answer.get<bool>()) : std::nullopt;
+    const Answer said = perform_without_token({}, connect_timeout);
+    if (!said.header("Butterfly-Revoked").empty()) return true;
+    return said.header("Butterfly-Revocation") == "none" ? std::optional(false) : std::nullopt;
+  }
+
+  // Opens the only socket that this Connection will use, so that its certificate can be checked before a token is sent.
+  Answer greet(const std::string& node_url, Clock::duration silence) {
+    set(CURLOPT_URL, (node_url + "/healthz").c_str());
+    Answer answer = perform_without_token({}, silence);
+    set(CURLOPT_SOCKOPTFUNCTION, &refuse_socket);
+    return answer;
   }
 
   Answer put(const std::string& url, const Frame& frame, Clock::duration silence, bool on_new_socket) {
@@ -121,7 +128,12 @@ class Connection {
   }
 
   Answer perform(std::vector<std::string> lines, Clock::duration silence) {
-    lines.insert(lines.end(), {bearer_.header(), "Expect:"});
+    lines.push_back(bearer_.header());
+    return perform_without_token(std::move(lines), silence);
+  }
+
+  Answer perform_without_token(std::vector<std::string> lines, Clock::duration silence) {
+    lines.push_back("Expect:");
     std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, curl_slist_free_all);
     for (const std::string& line : lines) headers.reset(curl_slist_append(headers.release(), line.c_str()));
     Answer answer;
@@ -201,6 +213,8 @@ class Connection {
     *static_cast<bool*>(looking_up) = false;
     return CURL_SOCKOPT_OK;
   }
+
+  static int refuse_socket(void*, curl_socket_t, curlsocktype) { return CURL_SOCKOPT_ERROR; }
 
   bool looking_up_ = false;
   Bearer& bearer_;

@@ -1,4 +1,4 @@
-// Asks the keepers whether a buffer's key is revoked.
+// Asks the keepers whether a node's key is revoked.
 #pragma once
 
 #include <condition_variable>
@@ -13,16 +13,18 @@ namespace butterfly::detail {
 // How long the keepers' word on a certificate stands, and how long a frame waits for the first of them.
 constexpr std::chrono::seconds verdict_life = 5s, verdict_wait = 1s;
 
-// A Lookout remembers what the keepers have said of the buffers' certificates. The rule is that of client/lookout.go.
+// A Lookout remembers what the keepers have said of certificates. The rule is that of client/lookout.go,
+// but a keeper's word is enough against another keeper too. A false one can only hold up an extent, and no frame.
 class Lookout {
  public:
   Lookout(const Options& options, Bearer& bearer, const std::atomic<bool>& stopping)
       : options_(options), bearer_(bearer), stopping_(stopping) {}
 
-  bool is_revoked(const std::string& certificate) {
+  // If a keeper has shown the certificate, shown_by is its address, and it is not asked.
+  bool is_revoked(const std::string& certificate, const std::string& shown_by = "") {
     if (certificate.empty()) return false;
     std::unique_lock lock(mutex_);
-    const auto [place, is_new] = verdicts_.try_emplace(certificate);
+    const auto [place, is_new] = verdicts_.try_emplace(shown_by + certificate);
     Verdict& verdict = place->second;
     if (const auto now = Clock::now(); is_new || now - verdict.asked >= verdict_life) {
       verdict.wait_until = is_new || verdict.heard ? now + verdict_wait : now;  // keepers that were silent are not waited for
@@ -30,6 +32,11 @@ class Lookout {
       verdict.heard = false;
       verdict.ended = verdict.denials = 0;
       for (const std::string& keeper : options_.keeper_urls) {
+        if (keeper == shown_by) {
+          ++verdict.ended;
+          ++verdict.denials;
+          continue;
+        }
         // A question outlasts its time limit while the keeper's name is looked up. It then stands for this one, since to replace it is to wait for it.
         std::future<void>& question = verdict.questions[&keeper];
         if (question.valid() && question.wait_for(0s) != std::future_status::ready) continue;

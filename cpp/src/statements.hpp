@@ -59,7 +59,7 @@ class Statements {
     const std::string path = "/v1/runs/" + std::to_string(made.run) + "/streams/" + cluster_.options.stream + "/extent?once=true";
     bool is_refused = false;
     for (const std::string& keeper : cluster_.options.keeper_urls) {
-      const Answer answer = Connection(cluster_.options, cluster_.bearer, cluster_.stopping).put(keeper + path, body, stall_timeout);
+      const Answer answer = put(keeper, path, body);
       const long status = answer.status;
       const bool may_pass = status == 0 || status == 429 || status >= 500 || cluster_.bearer.awaits_renewal(status) ||
                             !answer.header("Butterfly-Behind").empty();
@@ -69,6 +69,16 @@ class Statements {
       is_refused |= !may_pass;
     }
     return is_refused;
+  }
+
+  // Sends no token to a keeper whose certificate is revoked.
+  Answer put(const std::string& keeper, const std::string& path, const std::string& body) {
+    Connection connection(cluster_.options, cluster_.bearer, cluster_.stopping);
+    if (Answer greeting = connection.greet(keeper, stall_timeout); greeting.status == 0) return greeting;
+    if (cluster_.lookout.is_revoked(connection.certificate(), keeper)) {
+      return {0, "the credential of the keeper at " + keeper + " was revoked, so it is sent no token", "", ""};
+    }
+    return connection.put(keeper + path, body, stall_timeout);
   }
 
   Cluster& cluster_;

@@ -186,7 +186,8 @@ class _Handler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         """Answers a lookout, as a keeper would."""
         certificate = dict(parse_qsl(urlsplit(self.path).query)).get("certificate", "")
-        self.answer(200, certificate.split() == self.server.revoked.split())
+        revoked = certificate and certificate.split() == self.server.revoked.split()
+        self.answer(401, **{"Butterfly_Revoked": "true"} if revoked else {"Butterfly_Revocation": "none"})
 
     def do_POST(self):
         if "/frames" in self.path:

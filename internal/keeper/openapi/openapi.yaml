@@ -1366,8 +1366,11 @@ paths:
   /v1/revoked:
     get:
       operationId: checkCertificate
-      summary: Whether a certificate is revoked. A sender asks this of the one with which its frame was acknowledged
-      description: The write scope at any path will do. If the certificate is revoked, even a refusal has the header Butterfly-Revoked.
+      summary: Whether a certificate is revoked. A sender asks this of the one with which its frame was acknowledged, and any client of a keeper's
+      description: >-
+        The write scope at any path will do. But ask with no token, since this keeper may itself be revoked: even a refusal has the answer in its headers.
+        A revoked certificate gets Butterfly-Revoked, and a Butterfly-Revocation with the revoked serial and an admin's signature.
+        Any other gets `Butterfly-Revocation: none`, unless this keeper is shut out and cannot know.
       security: [{token: [write]}]
       parameters: [{name: certificate, in: query, schema: {type: string}, description: A node's certificate in PEM. Any other text is not revoked}]
       responses:

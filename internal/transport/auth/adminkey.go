@@ -5,12 +5,12 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/base64"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/halcyon-daq/butterfly/internal/transport/auth/adminsig"
 )
 
 // The admin's token ends in a signing key, which the authority has certified. A keeper has that key only while it
@@ -35,7 +35,7 @@ func withAdminKey(token string, authority *tls.Certificate) (string, error) {
 		return "", err
 	}
 	signer := authority.PrivateKey.(crypto.Signer)
-	certificate, err := crypto.SignMessage(signer, rand.Reader, adminKeyMessage(public), crypto.SHA256)
+	certificate, err := crypto.SignMessage(signer, rand.Reader, adminsig.KeyMessage(public), crypto.SHA256)
 	return token + keyMark + base64.RawURLEncoding.EncodeToString(slices.Concat(private.Seed(), certificate)), err
 }
 
@@ -49,15 +49,6 @@ func adminKeyIn(token string) (_ adminKey, ok bool) {
 }
 
 func (k adminKey) public() ed25519.PublicKey { return k.Public().(ed25519.PublicKey) }
-
-// adminKeyMessage begins unlike all else that the authority signs.
-func adminKeyMessage(key ed25519.PublicKey) []byte {
-	return fmt.Appendf(nil, "Butterfly admin key, version 1: %x", key)
-}
-
-func certifies(authority *x509.Certificate, key ed25519.PublicKey, certificate []byte) bool {
-	return authority.CheckSignature(x509.ECDSAWithSHA256, adminKeyMessage(key), certificate) == nil
-}
 
 // An AdminSigner signs a message for CheckAdmin.
 type AdminSigner func(message []byte) []byte
@@ -75,10 +66,5 @@ func SignerOf(token string) (AdminSigner, error) {
 
 // CheckAdmin reports whether a message was signed with an admin's token of this node's authority.
 func (id *Identity) CheckAdmin(message, signed []byte) bool {
-	const keyEnd = ed25519.SignatureSize + ed25519.PublicKeySize
-	if len(signed) <= keyEnd {
-		return false
-	}
-	signature, key, certificate := signed[:ed25519.SignatureSize], signed[ed25519.SignatureSize:keyEnd], signed[keyEnd:]
-	return certifies(id.authority, key, certificate) && ed25519.Verify(key, message, signature)
+	return adminsig.Check(id.authority, message, signed)
 }

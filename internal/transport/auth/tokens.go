@@ -16,6 +16,7 @@ import (
 	"sync"
 
 	"github.com/halcyon-daq/butterfly/internal/config/cluster"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth/adminsig"
 )
 
 // A Scope is something that a bearer token allows.
@@ -81,7 +82,7 @@ var errForeignToken = errors.New("the token is not one of this cluster's")
 func verifyToken(token string, authority *x509.Certificate) (Credential, error) {
 	key, isKey := adminKeyIn(token)
 	token, _, marked := strings.Cut(token, keyMark)
-	if marked && (!isKey || !certifies(authority, key.public(), key.certificate)) {
+	if marked && (!isKey || !adminsig.Certifies(authority, key.public(), key.certificate)) {
 		return Credential{}, errForeignToken
 	}
 	parts := strings.SplitN(token, "-", 3)

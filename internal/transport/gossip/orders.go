@@ -2,11 +2,11 @@ package gossip
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/transport/auth"
+	"github.com/halcyon-daq/butterfly/internal/transport/auth/adminsig"
 )
 
 // An order is an admin's word that a name's credentials are revoked, up to and including a serial.
@@ -18,9 +18,9 @@ type order struct {
 // orders has the newest order for each of some names. Nodes pass on nothing else, so no node's key revokes anything.
 type orders map[string]order
 
-// message is what an order's signature is of. It begins unlike all else that an admin's key signs.
+// message is what an order's signature is of.
 func (s *Service) message(name string, serial int64) []byte {
-	return fmt.Appendf(nil, "Butterfly revocation, version 1: %q %q %d", s.config.Name, name, serial)
+	return adminsig.RevocationMessage(s.config.Name, name, serial)
 }
 
 func (all orders) serials() auth.Serials {

@@ -3,6 +3,7 @@ package gossip
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"maps"
 	"math"
@@ -40,6 +41,20 @@ func (s *Service) isRevoked(w http.ResponseWriter, r *http.Request) error {
 		return wire.Errorf(http.StatusServiceUnavailable, "%w", err)
 	}
 	return wire.WriteJSON(w, http.StatusOK, false)
+}
+
+// tellOfRevoked answers the same question in headers. Clients ask with no token, since this keeper may be a thief.
+func (s *Service) tellOfRevoked(h http.Header, r *http.Request) {
+	shown, ok := auth.CredentialIn(r.URL.Query().Get("certificate"))
+	if ok && s.identity.Revocations.Check(shown) != nil {
+		h.Set("Butterfly-Revoked", "true")
+		signed, _ := s.orders()
+		if o, found := signed[shown.Name]; found {
+			h.Set("Butterfly-Revocation", fmt.Sprint(o.Serial, " ", base64.StdEncoding.EncodeToString(o.Signature)))
+		}
+	} else if s.identity.Revoked() == nil { // or else it hears of no more revocations
+		h.Set("Butterfly-Revocation", "none")
+	}
 }
 
 func describe(c auth.Credential) client.Revoked {

@@ -114,6 +114,7 @@ func New(
 		server.Public("GET /v1/revocations", auth.Admin, s.list)
 		server.Public("POST /v1/revocations", auth.Admin, s.revoke)
 		server.Public("GET /v1/revoked", auth.Write, s.isRevoked)
+		server.TellOfRevoked = s.tellOfRevoked
 	}
 	return s
 }

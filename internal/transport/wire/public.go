@@ -19,7 +19,9 @@ func (s *Server) Public(pattern string, scope auth.Scope, fn func(http.ResponseW
 	}
 	s.handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
 		scope := scope.ForPass(s.config.Now(), r.PathValue("pass"))
-		s.warnOfRevoked(w, r)
+		if r.URL.Path == auth.RevokedPath && s.TellOfRevoked != nil {
+			s.TellOfRevoked(w.Header(), r)
+		}
 		bearer, err := s.authorize(r, scope)
 		if err != nil {
 			return err
@@ -51,17 +53,6 @@ func (s *Server) Public(pattern string, scope auth.Scope, fn func(http.ResponseW
 		}
 		return fn(w, r.WithContext(context.WithValue(r.Context(), bearerKey{}, bearer.Name)))
 	})
-}
-
-// warnOfRevoked tells even a sender whose token is refused, since a thief takes frames with any token.
-func (s *Server) warnOfRevoked(w http.ResponseWriter, r *http.Request) {
-	if r.URL.Path != auth.RevokedPath {
-		return
-	}
-	shown, ok := auth.CredentialIn(r.URL.Query().Get("certificate"))
-	if ok && s.identity.Revocations.Check(shown) != nil {
-		w.Header().Set("Butterfly-Revoked", "true")
-	}
 }
 
 // PublicRoutes gives the patterns that Public has been called with, and their scopes.

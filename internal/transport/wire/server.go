@@ -34,6 +34,9 @@ type Server struct {
 	// Refused, if it is set before Serve, is shown each request that is about to be answered with an error.
 	Refused func(*http.Request, error)
 
+	// TellOfRevoked, if it is set before Serve, adds headers to any answer at auth.RevokedPath, whatever the token.
+	TellOfRevoked func(http.Header, *http.Request)
+
 	// Observe, if set, is shown each call as it arrives, and then how it ended. The simulation's checkers use it.
 	Observe func(req any) (ended func(error))
 

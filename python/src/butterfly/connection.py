@@ -7,6 +7,7 @@ import ssl
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -17,7 +18,7 @@ from .bearer import Bearer
 from .errors import BehindError, Error, NotFoundError, StatusError, UnreachableError
 from .lookout import Lookout
 from .route import Route
-from .sockets import sockets_of
+from .sockets import checking, sockets_of
 
 T = TypeVar("T")
 
@@ -154,9 +155,18 @@ class Connection:
 
     def is_revoked(self, certificate: str | None) -> bool:
         """Whether a keeper says so. Silent keepers cost a second, once."""
+        return certificate is not None and self._lookout().is_revoked(certificate)
+
+    def _lookout(self) -> Lookout:
         if os.getpid() not in self._lookouts:
-            self._lookouts[os.getpid()] = Lookout(list(self._site_of), self._bearer, self._sockets.pool)
-        return certificate is not None and self._lookouts[os.getpid()].is_revoked(certificate)
+            self._lookouts.setdefault(os.getpid(), Lookout(list(self._site_of), self._sockets))
+        return self._lookouts[os.getpid()]
+
+    def _guard_token(self, url: str, certificate: str) -> None:
+        """Keeps the token from a keeper whose certificate is revoked."""
+        for keeper in self._site_of:
+            if url.startswith(f"{keeper}/") and self._lookout().is_revoked(certificate, of_keeper=keeper):
+                raise Transient(f"the credential of the keeper at {keeper} was revoked, so it is sent no token")
 
     def ask(self, attempt: Callable[[str], T], outwait: bool = False) -> T:
         """Calls `attempt` with the address of one keeper after another, and round again, until one has the last word.
@@ -265,7 +275,7 @@ class Connection:
             timeout = urllib3.Timeout(connect=silence, read=silence)
         while True:
             sent = headers if redirected else headers | self._bearer.header()  # a store's address carries its own authority
-            with _network(url):
+            with _network(url), checking(partial(self._guard_token, url)):
                 answer = self._sockets.pool().urlopen(
                     method, url, body=body, headers=sent, timeout=timeout, retries=False, redirect=False, preload_content=False
                 )

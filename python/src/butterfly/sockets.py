@@ -6,11 +6,27 @@ import os
 import select
 import ssl
 import termios
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from functools import cache
 from typing import Any
 
 import urllib3
 from urllib3.connection import HTTPSConnection
+
+# urllib3 chooses a request's socket, and has no argument by which a caller could look at that first.
+_check: ContextVar[Callable[[str], None] | None] = ContextVar("check", default=None)
+
+
+@contextmanager
+def checking(check: Callable[[str], None]) -> Iterator[None]:
+    """Calls `check` with the node's certificate before a request with a token is written. It raises to prevent that."""
+    before = _check.set(check)
+    try:
+        yield
+    finally:
+        _check.reset(before)
 
 
 class _Answer(http.client.HTTPResponse):
@@ -33,6 +49,11 @@ class _Socket(HTTPSConnection):
         super().connect()
         if isinstance(self.sock, ssl.SSLSocket):
             self.certificate = ssl.DER_cert_to_PEM_cert(self.sock.getpeercert(binary_form=True) or b"")
+
+    def putheader(self, header: str, *values: str) -> None:
+        if header == "Authorization" and self.certificate and (check := _check.get()):
+            check(self.certificate)
+        super().putheader(header, *values)
 
     def send(self, data: Any) -> None:
         """The timeout bounds only a lack of progress here. In `sendall` it would bound the whole of a body."""
@@ -74,6 +95,7 @@ class Sockets:
     """The sockets to the nodes that one authority vouches for. A socket carries no token, so any client may use it."""
 
     def __init__(self, authority: str) -> None:
+        self.authority = authority
         self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._tls.load_verify_locations(cadata=authority)
         self._pools: dict[int, urllib3.PoolManager] = {}
