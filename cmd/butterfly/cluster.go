@@ -125,8 +125,8 @@ To add a node, run "butterfly init" and this command, and start the node.
 A store or buffer is removed only once it is drained. A node's own addr, dir, disks,
 capacity and slots, and the key oidc, change only when it starts with the new file.
 
-Programs, archives, sooner eviction and a shorter delete_grace need the
-authority's signature. So to change those, run it where the file's secrets
+Programs, archives, sooner eviction, a shorter delete_grace and removing a keeper
+need the authority's signature. So for those, run it where the file's secrets
 directory has authority.pem.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -190,8 +190,10 @@ func signedRequest(ctx context.Context, s *session, config *cluster.Config) (cli
 	if err != nil && !errors.Is(err, client.ErrBehind) {
 		return client.ApplyRequest{}, err
 	}
-	// With the time, numbers go on rising although a keeper has missed the last signature.
-	number := max(current.NewestNumber+1, clock.Now().UnixMicro())
+	// With the time, numbers go on rising although a keeper has missed the last signature. Each step leaves room for
+	// a million maps above a forged one. A keeper that lies about the last number cannot use the numbers up.
+	now := clock.Now()
+	number := max(min(current.NewestNumber, now.AddDate(100, 0, 0).UnixMicro())+1e6, now.UnixMicro())
 	signature, err := auth.SignFile(config.Secrets, config.Text(), number)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return client.ApplyRequest{File: config.Text()}, nil

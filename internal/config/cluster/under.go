@@ -16,6 +16,9 @@ type Origin struct {
 	Takes []string
 	// Held names the programs that no worker may run until a file is applied. See clustermap.Map.Holds.
 	Held []string
+	// Vouched lists the keepers of the node's own file that the map has dropped, and no signed file has. They are still
+	// admitted, or else a stolen key could shut out all who could revoke it.
+	Vouched []*Node
 	// Unwarranted says that the node goes by earlier safeguards than the map's, for which no admin has vouched.
 	Unwarranted bool
 }

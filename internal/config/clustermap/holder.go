@@ -107,6 +107,9 @@ func (h *Holder) Take(m *Map) error {
 	if m == nil || m.Serial <= old.Serial {
 		return nil
 	}
+	if err := h.Check(m); err != nil {
+		return err
+	}
 	memory := old.Memory
 	if h.started.Load() && old.Serial > 0 && m.Epoch > old.Epoch && m.Applied > old.Applied {
 		memory.Spent = h.OwnDigest()
@@ -147,6 +150,7 @@ func (h *Holder) goBy(m *Map, memory Memory) error {
 	next := &state{Map: m, Memory: memory, shared: shared, replaced: make(chan struct{})}
 	origin := cluster.Origin{Serial: m.Serial, Epoch: m.Epoch, EverTook: m.EverTook, BufferLeft: m.BufferLeft}
 	origin.Takes, origin.Held = h.streams(m, shared), m.heldOf(shared)
+	origin.Vouched = h.vouchedKeepers(m, shared)
 	var safeguards *cluster.Config
 	if h.self.Role == cluster.Keeper || h.self.Role == cluster.Store {
 		safeguards = h.judge(next)

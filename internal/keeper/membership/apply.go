@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/base/clock"
@@ -85,8 +86,33 @@ func (m *Manager) carryOut(r *http.Request, next *cluster.Config, req client.App
 	if sign, err := wire.Signer(r); err == nil { // a token of an earlier release may still apply a file
 		m.Gossip.Endorse(r.Context(), sign)
 	}
-	outcome.Unreached = m.Gossip.HandOutMap(r.Context())
-	return outcome, nil
+	var highest int64
+	if outcome.Unreached, highest = m.Gossip.HandOutMap(r.Context()); req.Signature != nil {
+		err = m.outrank(r.Context(), highest)
+	}
+	return outcome, err
+}
+
+// outrank issues the map again, above the highest serial that a node has. That node would take no other, and may have
+// been sent a forged map that no keeper has seen.
+func (m *Manager) outrank(ctx context.Context, highest int64) error {
+	if held, _ := m.Maps.Current(); highest <= held.Serial {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerWait)
+	defer cancel()
+	current, err := m.newest(ctx)
+	if err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "a node keeps another map: %w", err)
+	}
+	next := current.Closing(current.Closed, time.UnixMicro(highest+1))
+	if possible := m.Maps.Check(next) == nil; !possible || highest <= current.Serial {
+		return nil // that node lies, or has heard of a later change
+	}
+	if _, err = m.confirm(ctx, current, next); err == nil {
+		m.Gossip.HandOutMap(ctx)
+	}
+	return err
 }
 
 func (m *Manager) parse(req client.ApplyRequest) (*cluster.Config, error) {
@@ -101,7 +127,7 @@ func (m *Manager) parse(req client.ApplyRequest) (*cluster.Config, error) {
 	return cluster.Parse("the file", req.File)
 }
 
-// newest is the ledger's map, as a majority confirms it.
+// newest is the ledger's map, as a majority confirms it. If that is forged and unusable, the keeper's takes its place.
 func (m *Manager) newest(ctx context.Context) (stored, error) {
 	if err := m.watch.AwaitHeard(ctx, watch.OnResults); err != nil {
 		return stored{}, err
@@ -112,7 +138,12 @@ func (m *Manager) newest(ctx context.Context) (stored, error) {
 	if err := m.db.CatchUp(ctx); err != nil {
 		return stored{}, err
 	}
-	return m.reconcile(ctx)
+	current, err := m.reconcile(ctx)
+	if errors.Is(err, clustermap.ErrUnusable) {
+		held, _ := m.Maps.Current()
+		return m.commit(ctx, current, held)
+	}
+	return current, err
 }
 
 // plan says what a request would change, or why it must not.
@@ -141,6 +172,9 @@ func (m *Manager) plan(
 	const cure = "run the command where the file's secrets directory has authority.pem"
 	if !before.SamePrograms(after) {
 		return outcome, errors.New("the file changes programs, which workers take only if they are signed: " + cure)
+	}
+	if slices.ContainsFunc(removed(now, next), func(n *cluster.Node) bool { return n.Role == cluster.Keeper }) {
+		return outcome, errors.New("the file removes a keeper, which nodes shut out only if it is signed: " + cure)
 	}
 	if len(m.Config.Now().Origin().Held) > 0 {
 		outcome.Warnings = append(outcome.Warnings, "the programs stay held, since the file is not signed: "+cure)

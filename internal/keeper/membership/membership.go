@@ -85,7 +85,7 @@ func (m *Manager) Run(ctx context.Context) {
 func (m *Manager) reconcile(ctx context.Context) (stored, error) {
 	current, err := m.read()
 	if err != nil {
-		return stored{}, err
+		return current, err
 	}
 	m.Maps.SeenInLedger(current.Map)
 	switch held, _ := m.Maps.Current(); {
@@ -116,7 +116,7 @@ func (m *Manager) read() (stored, error) {
 	if value := m.db.ClusterMap(); !bytes.Equal(value, m.last.value) {
 		read := stored{&clustermap.Map{}, value}
 		if err := json.Unmarshal(value, read.Map); err != nil && len(value) > 0 {
-			return stored{}, fmt.Errorf("the ledger's map cannot be read: %w", err)
+			return read, fmt.Errorf("%w: the ledger's cannot be read: %w", clustermap.ErrUnusable, err)
 		}
 		m.last = read
 	}

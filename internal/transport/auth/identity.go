@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -277,7 +278,10 @@ func (id *Identity) Doubt(c Credential) error {
 
 // Listed fails unless the cluster has a node.
 func (id *Identity) Listed(peer Peer) error {
-	if n := id.Cluster.Node(peer.Name); n == nil || n.Role != peer.Role || n.Location != peer.Location {
+	config, isPeer := id.Cluster.Now(), func(n *cluster.Node) bool {
+		return n != nil && n.Name == peer.Name && n.Role == peer.Role && n.Location == peer.Location
+	}
+	if !isPeer(config.Node(peer.Name)) && !slices.ContainsFunc(config.Origin().Vouched, isPeer) {
 		return fmt.Errorf("this node's cluster map has no %s named %s at %s", peer.Role, peer.Name, peer.Location)
 	}
 	return nil

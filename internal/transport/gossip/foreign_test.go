@@ -66,13 +66,28 @@ func TestTheMapOfAnotherFoundingIsNotTaken(t *testing.T) {
 func TestAnAdminsMapReplacesAnyThatAKeepersKeyHasForged(t *testing.T) {
 	store, file := newServices(t)["store-0"], must(cluster.Load("../../../deploy/cluster.yaml"))
 	store.maps.Own.Name = file.Name
-	forged := new(clustermap.Map).Next(file, nil, time.Now())
-	forged.Serial = math.MaxInt64
-	store.takeMap(forged, true)
-	applied := forged.Next(file, nil, time.Now())
-	store.takeMap(applied, true)
-	if held, _ := store.maps.Current(); held != applied {
-		t.Skip("expected to fail: bug 3801: no map can follow one with the highest serial")
+	last := new(clustermap.Map).Next(file, nil, time.Now())
+	store.takeMap(last, true)
+	for number := int64(1); number <= 3; number++ {
+		// The thief finds the highest serial that the store takes, by halving.
+		for step := int64(1 << 62); step > 0; step /= 2 {
+			forged := *last
+			forged.Serial += step
+			store.takeMap(&forged, true)
+			last, _ = store.maps.Current()
+		}
+		wraps, claims := *last, *last
+		wraps.Serial, claims.Serial, claims.SignatureNumber = math.MaxInt64, last.Serial+1, math.MaxInt64
+		store.takeMap(&wraps, true)
+		store.takeMap(&claims, true)
+		last, _ = store.maps.Current()
+
+		last = last.Next(file, must(auth.SignFile(store.maps.Own.Secrets, file.Text(), number)), time.Now())
+		last.SignatureNumber = number
+		store.takeMap(last, true)
+		if held, _ := store.maps.Current(); held != last {
+			t.Fatalf("the map of signature %d does not replace a forged one with the serial %d", number, held.Serial)
+		}
 	}
 }
 

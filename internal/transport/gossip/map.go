@@ -16,6 +16,10 @@ func (s *Service) hearMap(from *cluster.Node, m *clustermap.Map, confirmed bool)
 		return
 	}
 	believed := from.Role == cluster.Keeper
+	// Other nodes may still have the forged map that an admin has just replaced.
+	if held, _ := s.maps.Current(); !believed && s.maps.SignatureNumberOf(m) < s.maps.SignatureNumberOf(held) {
+		return
+	}
 	s.mu.Lock()
 	s.heardMaps[from] = m
 	for other, theirs := range s.heardMaps {
@@ -40,8 +44,9 @@ func (s *Service) takeMap(m *clustermap.Map, confirmed bool) {
 	}
 }
 
-// HandOutMap has every node that this keeper can reach save its map. It names the others.
-func (s *Service) HandOutMap(ctx context.Context) (unreached []string) {
+// HandOutMap has every node that this keeper can reach save its map. It names the others. It also gives the highest
+// serial that any node then has, which is above the map's if that node has kept another.
+func (s *Service) HandOutMap(ctx context.Context) (unreached []string, highest int64) {
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
 	known, _ := s.orders()
@@ -53,7 +58,8 @@ func (s *Service) HandOutMap(ctx context.Context) (unreached []string) {
 		if reply.err != nil || reply.MapSerial < held.Serial {
 			unreached = append(unreached, reply.from.Name)
 		}
+		highest = max(highest, reply.MapSerial)
 	}
 	slices.Sort(unreached)
-	return unreached
+	return unreached, highest
 }
