@@ -720,7 +720,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3163](bugs/bug-3163-joined-streams-after-restarts.md): a joined stream lost its edges in silence, after an old disk or new keepers (ended)
 - [3164](bugs/bug-3164-another-foundings-map.md): a keeper spread the map of another cluster with the same name and secrets
 - [3165](bugs/bug-3165-a-keepers-key-revokes.md): one keeper's key could revoke every node for good
-- [3801](bugs/bug-3801-a-forged-map-stays.md): a keeper's key can forge a map that no other replaces (open)
+- [3801](bugs/bug-3801-a-forged-map-stays.md): a keeper's key could forge a map that no other replaced
 - [3166](bugs/bug-3166-a-ticket-outlived-its-token.md): a ticket outlived its token
 - [3167](bugs/bug-3167-a-twin-away-until-the-purge.md): a frame that two buffers took came back, if its store was away until after the purge (ended)
 - [3181](bugs/bug-3181-a-seek-went-unnoticed.md): a seek in the output went unnoticed
@@ -744,7 +744,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [3404](bugs/bug-3404-another-descriptor-had-no-position.md): the output had no position through another descriptor
 - [3406](bugs/bug-3406-a-search-stopped-at-a-large-dir.md): a search from above found nothing in a large dir
 - [3407](bugs/bug-3407-a-huge-dir-killed-its-program-midway.md): a program with a huge dir was killed midway
-- [3421](bugs/bug-3421-keepers-key-removes-outputs.md): a keeper's key can have outputs, results and extra copies removed (open in part)
+- [3421](bugs/bug-3421-keepers-key-removes-outputs.md): a keeper's key can have outputs, results and extra copies removed
 - [3461](bugs/bug-3461-a-calibration-at-the-slow-site.md): a calibration that the slow site had made held up the next run
 - [3462](bugs/bug-3462-a-lost-first-calibration.md): a run whose first calibration was destroyed got no prompt results
 - [3481](bugs/bug-3481-verdicts-under-a-real-cut.md): under a real cut, verdicts called sound machines dead
@@ -890,7 +890,8 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [4166](bugs/bug-4166-a-tidied-tmpdir-hid-a-swap.md): a task that removed any directory was no longer guarded against a swap
 - [4167](bugs/bug-4167-a-task-that-renames-its-directory.md): a task that renames the real directory in which it works then finds it empty (ended)
 - [5006](bugs/bug-5006-the-drills-detector-used-a-closing-connection.md): the drill's detector sent a frame on a closing connection
-- [6060](bugs/bug-6060-clients-send-tokens-to-a-revoked-keeper.md): clients send tokens to a revoked keeper (open)
+- [6060](bugs/bug-6060-clients-send-tokens-to-a-revoked-keeper.md): clients sent tokens to a revoked keeper
+- [6920](bugs/bug-6920-a-keepers-key-erases-results.md): a keeper's key can erase results from the ledger (open)
 - [6205](bugs/bug-6205-one-computer-with-many-addresses.md): one computer with many addresses is founded
 - [6220](bugs/bug-6220-up-releases-an-old-program.md): `up -- PROGRAM` releases an old program without its optional files
 - [6222](bugs/bug-6222-process-substitution.md): a shell can still hide a failure of which the program is never told

@@ -1,10 +1,10 @@
-# Bug 3421: a keeper's key can have outputs, results and extra copies removed (open in part)
+# Bug 3421: a keeper's key can have outputs, results and extra copies removed
 
-*The extra copy is mended in [a copy goes only on proof](../a-copy-goes-on-proof.md). Outputs and the ledger's backups are still open.*
+*The extra copy is mended in [a copy goes only on proof](../a-copy-goes-on-proof.md). Results in the ledger are now [bug 6920](bug-6920-a-keepers-key-erases-results.md).*
 
 The developer who mended bug 3161 found it, by listing [every order that removes bytes](../warrants.md).
 
-## Parities, which are mended
+## Parities
 
 **How it showed.** A store dropped the parity of a frame that a record called evicted. If a map made it drain, it also dropped one whose frames a keeper called destroyed. A keeper's key can write both.
 
@@ -23,22 +23,25 @@ Two relatives were mended with it. A record of an eviction was believed of a sit
 
 **Cost.** A store keeps one note for each evicted run. A parity stays until its run is deleted if its frames were destroyed. So it does if its store was away during an eviction that has no witness left, such as one before the upgrade, and keepers then keep suggesting its drop.
 
-## What is left
+## A later pass's outputs
 
-- **A later pass's outputs** go when a store is told to discard them. `TestAKeepersWordAloneDiscardsNoOutput` is expected to fail. An owner may discard with an issuer's token, which can sign nothing.
-- **Undecided outputs, the ledger and its backups** are the keepers' to write, by reading.
+**How it showed.** A store deleted any later pass's outputs when a keeper told it to.
 
-Outputs and results can be made again from the frames.
+An owner may discard with nothing but an issuer's token. That token signs nothing, and only a keeper sees it. So a store gets the same message from an honest keeper as from a thief.
 
-## Why the rest is neither mended nor a limit
+**Mend.** A store deletes outputs only under an admin's signature of the cluster's name, the run and the pass. A keeper makes that with the key in the admin's token while it serves `pass discard`, and keeps it in the pass's control, so a store that was away gets it too.
+An owner's discard still cancels the pass, hides its outputs and gives the quota back. The bytes stay until an admin discards the pass as well. `butterfly owners` lists such passes, each with its command.
 
-An owner must be able to have a pass's outputs deleted with nothing but an issuer's token. That token signs nothing, and only a keeper sees it. So a store gets the same message from an honest keeper as from a thief. These were reasoned about, and none was built.
-
-| A store could | But |
+| Rejected | Why |
 |---|---|
-| Refuse without an admin's warrant | An owner's discard would delete nothing. If the quota came back all the same, an owner who writes and discards would fill the outputs' room, and all later passes would wait for an admin |
-| Wait for `delete_grace` | The room stays taken for that long, and a thief only has to wait too. It gives people time, if there were also an alarm and a way to undo a discard |
-| Wait until it needs the room | A keeper's key can fill a store |
-| Check the owner's token itself | That ends the bug for outputs, so it is no limit. But every store would see tokens that may do far more, which [warrants](../warrants.md) were made to avoid. Stores would also have to record each output's owner, and count the issuers among their safeguards |
+| The quota comes back only with the room | An owner would wait for an admin before every further pass, and gain nothing by discarding |
+| Any request of an admin signs all pending discards | A thief writes a discard into the ledger, and the next command signs it |
+| The store waits for `delete_grace` | A thief only has to wait too |
+| The store waits until it needs the room | A keeper's key can fill a store |
+| The store checks the owner's token | Every store would see tokens that may do far more, which [warrants](../warrants.md) were made to avoid. Stores would also have to record each output's owner |
 
-Results are no limit either. The ledger's guard could refuse to remove one without a warrant, and stores could keep replaced backups for `delete_grace`. But keepers remove results from the ledger whenever they pack them, so the guard would have to read the packs. To keep old backups needs a bound that a thief's flood cannot use up, and a way to choose one in a recovery.
+**Cost.** An owner who writes and discards can use more of the disks than the quota. The kept bytes still count in that owner's share of the room for outputs, and later passes never take the room of frames.
+Discarded outputs are not repaired or moved, so a store that has some is not drained until an admin has freed them.
+
+**Tests.** `TestAKeepersWordAloneDiscardsNoOutput` tries five false warrants. `TestQuotasStopAnOwnerUntilTheyDiscardOrAreRaised` takes a pass through both discards.
+In the simulation an admin now follows each discard of the physicist's, and the outputs must then be gone from every disk, as before.

@@ -29,6 +29,17 @@ In those cases the key is harmless only once its holder cannot answer at that ad
 **The tests.** `TestAnyRoleCanBeRevokedAndComeBack` requires `send` to say that the key is revoked. `test_no_sender_takes_a_revoked_keys_word_and_none_stops` takes the Python and C++ senders through a revocation and a renewal.
 `TestOneKeeperIsBelievedAndSilentOnesAreWaitedForOnce` and `TestARedirectAcknowledgesNoFrame` hold the rule. `lab/known/frames/revoked_buffer_acknowledges.py` now stops the keepers first, and is expected to fail.
 
+## Why the rest is a limit
+
+*No second reader has checked this yet.* What is left has three parts. In none does the catalog call the frame saved, since no store takes it from a revoked key.
+
+1. **No node that knows of the revocation can be heard.** Take two histories. In the first the buffer is sound, and all else is dark. In the second a thief has its key, and answers as the buffer would. The sender gets the same bytes in both, and so acts alike.
+   If it refuses the acknowledgement, it calls every frame of an outage undelivered, although the buffer exists to take just those. If it waits for a keeper's word, it must keep the outage's frames in memory, and loses frames in the first history once that is full. Only to believe the buffer costs no frame.
+2. **The five seconds.** The sender sees what it would see if the admin had given the command five seconds later, when the key would still have been good. Any news takes some time to travel. To ask for each frame shortens that to a round trip, and puts the keepers on every frame's way.
+3. **A plain HTTP sender.** None of our code runs between it and the thief. The true buffer's 201 is no fault: it has the frame on its disk, and passes it on with its next certificate. If it refused, that sender would lose the frame.
+
+The first part is wider today than the proof demands. Other buffers know of revocations too, and a sender could ask them while both sites are dark. That has not been built. It would not help in the known case, which has one buffer.
+
 ## A false revocation
 Since [bug 3165](bug-3165-a-keepers-key-revokes.md)'s mend, no node's key can make one, so this test signs the lie with an admin's token.
 The cure in [security.md](../../docs/security.md#what-this-does-not-defend-against) had never been tried. In `TestAFalseRevocationIsCured`, a keeper's key revokes every other node with the highest serial there is, so that `init --renew` does not help.

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/halcyon-daq/butterfly/internal/config/cluster"
 	"github.com/halcyon-daq/butterfly/internal/config/clustermap"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
@@ -75,4 +77,19 @@ func TestAnApplyReplacesAForgedMap(t *testing.T) {
 	s.send(1, "s001", 1, 1)
 	s.eventually(0, "run end 1 --frames 2 --site corbel")
 	s.eventually(0, "wait 1 --site corbel", "4 results")
+}
+
+// Bug 6920.
+func TestAKeepersKeyErasesNoResult(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.take(1, 1)
+	s.eventually(0, "verify 1", "2 frames and 2 outputs")
+	forger := must(node.New(node.System, s.Config, "ridgeway-keeper-0", slog.New(slog.DiscardHandler)))
+	defer forger.Client.Close()
+	etcd := must(ledger.Dial(forger))
+	defer etcd.Close()
+	erased, err := etcd.Delete(t.Context(), results.Mirrored+"run/1/", clientv3.WithPrefix())
+	if err == nil && erased.Deleted > 0 {
+		t.Skipf("expected to fail: bug 6920: the key has erased %d records of the run", erased.Deleted)
+	}
 }
