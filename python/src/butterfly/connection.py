@@ -16,7 +16,7 @@ from urllib3 import BaseHTTPResponse
 
 from .bearer import Bearer
 from .errors import BehindError, Error, NotFoundError, StatusError, UnreachableError
-from .lookout import Lookout
+from .lookout import Lookout, shared_lookout
 from .route import Route
 from .sockets import checking, sockets_of
 
@@ -155,17 +155,15 @@ class Connection:
 
     def is_revoked(self, certificate: str | None) -> bool:
         """Whether a keeper says so. Silent keepers cost a second, once."""
-        return certificate is not None and self._lookout().is_revoked(certificate)
-
-    def _lookout(self) -> Lookout:
         if os.getpid() not in self._lookouts:
-            self._lookouts.setdefault(os.getpid(), Lookout(list(self._site_of), self._sockets))
-        return self._lookouts[os.getpid()]
+            self._lookouts[os.getpid()] = Lookout(list(self._site_of), self._sockets)
+        return certificate is not None and self._lookouts[os.getpid()].is_revoked(certificate)
 
     def _guard_token(self, url: str, certificate: str) -> None:
         """Keeps the token from a keeper whose certificate is revoked."""
+        lookout = shared_lookout(frozenset(self._site_of), self._sockets, os.getpid())
         for keeper in self._site_of:
-            if url.startswith(f"{keeper}/") and self._lookout().is_revoked(certificate, of_keeper=keeper):
+            if url.startswith(f"{keeper}/") and lookout.is_revoked(certificate, of_keeper=keeper):
                 raise Transient(f"the credential of the keeper at {keeper} was revoked, so it is sent no token")
 
     def ask(self, attempt: Callable[[str], T], outwait: bool = False) -> T:

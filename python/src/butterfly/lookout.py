@@ -4,6 +4,7 @@ import threading
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from functools import cache
 from urllib.parse import urlencode
 
 import urllib3
@@ -80,3 +81,9 @@ class Lookout:
         if REVOKED_HEADER in said and (of_keeper is None or proves_revoked(revocation, certificate, self._sockets.authority)):
             return True
         return False if revocation == "none" else None
+
+
+@cache
+def shared_lookout(keepers: frozenset[str], sockets: Sockets, _process: int) -> Lookout:
+    """fsspec makes a client for each file, and each would otherwise wait for a silent keeper."""
+    return Lookout(list(keepers), sockets)
