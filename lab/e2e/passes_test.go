@@ -207,7 +207,7 @@ func TestPausingResumingAndCancelling(t *testing.T) {
 	})
 	stays("pass pause 1 prompt", "prompt", client.Paused)
 	p.expect(0, "pass pause 1 prompt", "is paused")
-	p.expect(exitUnfinished, "wait 1 --timeout 1s", "pass resume 1 prompt")
+	p.eventually(exitUnfinished, "wait 1 --timeout 1s", "pass resume 1 prompt")
 	// On a slow machine the deadline passes first, and its alarm takes the headline.
 	if said := p.eventually(0, "status", "The prompt pass of run 1 is paused"); !strings.Contains(said,
 		"A prompt pass is paused") && !strings.Contains(said, "Results are late") {

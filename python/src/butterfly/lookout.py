@@ -61,8 +61,8 @@ class Lookout:
     def _ask(self, keeper: str, suspect: tuple[str, str | None], current: _Round) -> None:
         """Any one keeper is believed that a certificate is revoked, and only all together that it no longer is."""
         try:
-            url = f"{keeper}/v1/revoked?{urlencode({'certificate': suspect[0]})}"
-            said: Mapping[str, str] = self._sockets.pool().urlopen("GET", url, timeout=ANSWER_WAIT, retries=False, redirect=False).headers
+            node, path = self._sockets.pool().connection_from_url(keeper), f"/v1/revoked?{urlencode({'certificate': suspect[0]})}"
+            said: Mapping[str, str] = node.urlopen("GET", path, timeout=ANSWER_WAIT, retries=False, redirect=False).headers
         except urllib3.exceptions.HTTPError:
             said = {}
         with self._lock:  # so that a request waits for a proof that is being checked
