@@ -36,7 +36,8 @@ const smallFrames, smallBytes, quickUpload = client.MaxBatchFrames, 1 << 20, 150
 const sendMemory = 512 << 20
 
 // adviceWait bounds the question about the run that follows a send, which itself needs no keeper.
-const adviceWait = time.Second
+// Beside a dark site, half of it goes on the check of the keeper's certificate.
+const adviceWait = 2 * time.Second
 
 func init() {
 	cmd := &cobra.Command{
