@@ -59,7 +59,11 @@ func TestAnApplyReplacesAForgedMap(t *testing.T) {
 	defer etcd.Close()
 	forged.Serial = math.MaxInt64
 	until(t, func() error {
-		_, err := etcd.Put(t.Context(), results.Mirrored+"map/current", string(must(json.Marshal(forged))))
+		key, value := s.Config.Name+"/"+results.Mirrored+"map/current", string(must(json.Marshal(forged)))
+		put, err := etcd.Put(t.Context(), key, value, clientv3.WithPrevKV())
+		if err == nil && put.PrevKv == nil {
+			t.Fatal("the ledger had no map under", key)
+		}
 		return err
 	})
 
@@ -88,7 +92,7 @@ func TestAKeepersKeyErasesNoResult(t *testing.T) {
 	defer forger.Client.Close()
 	etcd := must(ledger.Dial(forger))
 	defer etcd.Close()
-	erased, err := etcd.Delete(t.Context(), results.Mirrored+"run/1/", clientv3.WithPrefix())
+	erased, err := etcd.Delete(t.Context(), s.Config.Name+"/"+results.Mirrored+"run/1/", clientv3.WithPrefix())
 	if err == nil && erased.Deleted > 0 {
 		t.Skipf("expected to fail: bug 6920: the key has erased %d records of the run", erased.Deleted)
 	}
