@@ -50,7 +50,7 @@ class _Socket(HTTPSConnection):
         if isinstance(self.sock, ssl.SSLSocket):
             self.certificate = ssl.DER_cert_to_PEM_cert(self.sock.getpeercert(binary_form=True) or b"")
 
-    def putheader(self, header: str, *values: str) -> None:
+    def putheader(self, header: Any, *values: Any) -> None:
         if header == "Authorization" and self.certificate and (check := _check.get()):
             check(self.certificate)
         super().putheader(header, *values)
