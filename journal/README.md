@@ -192,6 +192,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [The keeper's view](keeper-snapshots.md) | Snapshots of a run, queues of changed runs, and a private lock |
 | [A short uplink](a-short-uplink.md) | It is told from full stores, and copies that crawl move |
 | [Why buffers fill](why-buffers-fill.md) | A buffer with little room gathers smaller groups, and sooner |
+| [The long tail of live frames](the-long-tail.md) | A store whose network has room asks for more of the window |
 | [A capped link](a-capped-link.md) | The keeper that gives credit keeps an allowance, which yields to a pressed buffer |
 | [What limits the cluster](what-limits-the-cluster.md) | Machines sample what their queues wait for, and one verdict names the limit |
 | [A frame's time in each stage](a-frames-stages.md) | Each store keeps a ring of its latest frames, and is asked only by `where` |

@@ -76,4 +76,4 @@ In the dark stories of [parity's entry](parity.md), with one seed, the peak stay
 
 - A parity that crawls holds its whole group. One took about 6 s in story B.
 - On the hosts, backfill had 260 to 380 MB/s of Corbel's link while live frames were held. We did not try to change that.
-- Their live p99 of 23 s is not mended, and the simulation does not show it. The last pins of a spell stayed for 20 to 30 s. We infer that they had been skipped, and that newer spare copies kept overtaking them.
+- Their live p99 of 23 s [was traced later](the-long-tail.md). The last pins of a spell stayed for 20 to 30 s. We infer that they had been skipped, and that newer spare copies kept overtaking them.

@@ -76,6 +76,8 @@ func (q *Queue[T]) appetite() (bytes int64) {
 	if q.Network != (Network{}) {
 		// The copies under way want a horizon of the intake. With no more than that, a store could never begin another.
 		network := q.intake*horizon.Seconds() + (q.intake+q.Network.Spare)*lasts.Seconds()
+		// Those of slow sources want up to a wantTime of it, and must not keep others from a network that has room.
+		network += min(q.intake, q.Network.Spare) * (wantTime - lasts).Seconds()
 		bytes = min(bytes, max(int64(network), minWindow))
 	}
 	return cmp.Or(bytes, math.MaxInt32*frame.MiB)

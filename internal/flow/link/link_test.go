@@ -356,6 +356,23 @@ func TestAStoreWantsNoMoreOfTheWindowThanItCanUse(t *testing.T) {
 	}
 }
 
+// Bug 6900. Three buffers each take over a second for a frame, and a fourth frame has been skipped.
+func TestSlowSourcesLeaveAStoreWithRoomItsLateCopies(t *testing.T) {
+	for network, want := range map[Network]bool{{Spare: 110 * megabyte}: true, {Nearby: 110 * megabyte}: false} {
+		now := time.Unix(1000, 0)
+		q := &Queue[int]{Disks: []Disk{{Rate: 1000 * megabyte}}, Network: network, intake: 120 * megabyte}
+		q.Grant(now, Grant{Window: 500 * megabyte})
+		for n, rank := range []Rank{Live, Live, Live, Late} {
+			from := &cluster.Node{Location: cluster.Readout}
+			q.Add(now, 0, from, rank, frame.Key{N: uint32(n)}, 0, 50*megabyte)
+			q.byNode[from].rate = 40 * megabyte
+		}
+		if wants := q.wants(); (wants[len(wants)-1].Place.Rank == Late) != want {
+			t.Errorf("with a network of %+v, it wants %+v", network, wants)
+		}
+	}
+}
+
 func TestABrokenPieceIsAskedForAgainUntilItsSourceSeemsGone(t *testing.T) {
 	m := newModel(megabyte, megabyte, 1)
 	q := m.stores[0]
