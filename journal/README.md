@@ -911,3 +911,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [6820](bugs/bug-6820-frames-that-come-after-all-leave-no-event.md): frames that came after all left no event
 - [6940](bugs/bug-6940-an-unsigned-checksum.md): a bucket with Object Lock at Amazon still got nothing, and what else a reading of the archive's protocols found
 - [6810](bugs/bug-6810-a-loss-record-overtook-the-question.md): a loss record overtook the question about it
+- [6980](bugs/bug-6980-a-restore-into-new-members.md): the ledger could not be restored into mostly new members

@@ -970,3 +970,14 @@ The excuses of 3063 (one schedule, a minute), 3145 (one case, a minute) and 1758
 **The first workload of `TestLargeFramesAreRebuiltFromTheirParity` cannot be reliable on real processes.** Under the race detector on five busy cores, frames sent in turn came a second apart, and the stores used 1.25 times their bytes.
 On one busy core they came up to 4.5 s apart, and used 1.74, where the test allows 1.8. A frame waits only five seconds for a group, so a slower machine rightly makes copies.
 `TestLargeFramesThatComeInTurnShareAParity` plays that workload in the simulation, with the same bound and the loss of a store. Thirty seeds used 1.27 to 1.66.
+
+## The independent check before 0.2.0
+
+These changes to lab/verification have had no second reader. [Its journal](verification.md#the-runs-for-release-020) has the runs.
+
+| Check | Change | Why | As strict? |
+|---|---|---|---|
+| `worker-commits` | The rogue worker's reports have two more fields, and it says that it has loaded the run's program | Keepers refused its reports as malformed and leased it nothing, so 246 cases failed with nothing tried | Stricter. Each forgery is also made with the output inside the report, and an honest report of that kind must be committed |
+| `new-members` | The keepers are also restarted before `ledger recover` | [Bug 6980](bugs/bug-6980-a-restore-into-new-members.md), which changed the manual's steps | Every demand stays. **It no longer shows that running keepers restore into mostly new members,** which they cannot. `TestGrowingAndRestoringTheLedger` shows it for added ones |
+| `bad-disks`, in one act of `relay` | While both buffers' disks and a store's are failed, a saved frame from before that is excused, if every keeper lists it as missing and `unknown` | Both copies of a pinned frame can be on those disks, in two locations, and the manual has it `unknown` then ([bug 708](bugs/bug-708-four-cases-never-traced.md)). It did not fail in these runs | **Looser, in that case alone.** The frame must stay saved, and is demanded once the disks are back. `TestASavedFrameIsExcusedOnlyIfNoKeeperKnowsOfACopy` bounds it |
+| `parity` | Twelve more frames, which have attributes | To check attributes through a rebuilding | Stricter |

@@ -41,7 +41,8 @@ func Unchecked(ctx context.Context, c *wire.Client, members []*cluster.Node) (vo
 	}
 	return func(ctx context.Context) error {
 		if !mostlyChecked(surveyChecked(ctx, c, members, q)) {
-			return errors.New("most of the ledger's members are not yet current, or have restarted again")
+			return errors.New("most of the ledger's members are not yet current, or have restarted again. " +
+				"If the members were changed, restart the keepers with the new cluster file")
 		}
 		return nil
 	}

@@ -12,7 +12,7 @@ A pinned frame is saved once one site has it, so both its copies were on the dis
 
 `TestASavedFrameOnTwoDeadDisksStaysSaved` gives a keeper's view that case. The frames stay saved, are missing as `unknown` for two minutes with no loss record, and are back after the restart. It passed with no change.
 
-**What remains** is in the check. That act still demands such frames while their disks are failed, so it can fail on a sound system.
+**The check was wrong** to demand such frames while their disks are failed. It now [demands them once the disks are back](../changed-tests.md#the-independent-check-before-020).
 
 ## Three results were lacking after a restore: a mended cause fits
 [Readers once went on after five seconds](../ledger-backups.md) without a backup, so slow stores let results be shown that a restore then lacked.

@@ -191,6 +191,10 @@ func changeMembers(s *stage, _, _ string) {
 	s.try(shell(`v=%s; mv $v/node/etcd-v2 $v`, old[0].volume))
 	sendMore()
 	over()
+	for _, n := range s.all("keeper") { // a keeper restores only into a ledger of which it knows most members
+		s.hold(0, s.kill([]*node{n}))
+		s.eventually(check, n.Name+" listens", func() bool { return s.Client.Get(s.ctx, n.URL()+"/healthz").OK() })
+	}
 	sendMore()
 	s.requireCommand(check, "ledger", "recover")
 	requireKept()
