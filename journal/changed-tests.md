@@ -981,3 +981,4 @@ These changes to lab/verification have had no second reader. [Its journal](verif
 | `new-members` | The keepers are also restarted before `ledger recover` | [Bug 6980](bugs/bug-6980-a-restore-into-new-members.md), which changed the manual's steps | Every demand stays. **It no longer shows that running keepers restore into mostly new members,** which they cannot. `TestGrowingAndRestoringTheLedger` shows it for added ones |
 | `bad-disks`, in one act of `relay` | While both buffers' disks and a store's are failed, a saved frame from before that is excused, if every keeper lists it as missing and `unknown` | Both copies of a pinned frame can be on those disks, in two locations, and the manual has it `unknown` then ([bug 708](bugs/bug-708-four-cases-never-traced.md)). It did not fail in these runs | **Looser, in that case alone.** The frame must stay saved, and is demanded once the disks are back. `TestASavedFrameIsExcusedOnlyIfNoKeeperKnowsOfACopy` bounds it |
 | `parity` | Twelve more frames, which have attributes | To check attributes through a rebuilding | Stricter |
+| `4-paused` | The load repeats a pause or a resumption that gets 428, with the version in that answer | Since aa93a31c every pause but the first got 428, so the check judged one pause a part. If an early pause had got 503, a resumption got 428 for ever and the part hung, as `repair` did once | Stricter: there is a pause every 12 s again. `tasks` keeps its one pause, and no longer sends the refused ones |

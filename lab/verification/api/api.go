@@ -1,4 +1,4 @@
-// Package api is a client of Butterfly's public interface, written from docs/wire.md. It never retries.
+// Package api is a client of Butterfly's public interface, written from docs/wire.md. It never retries a failure.
 package api
 
 import (
@@ -141,6 +141,17 @@ func (c *Client) Do(ctx context.Context, method, url string, body []byte, header
 		return Answer{Err: err}
 	}
 	return Answer{Status: resp.StatusCode, Header: resp.Header, Body: data}
+}
+
+// Command is Do for a request that controls something. After a 428 it is repeated with that answer's version,
+// as docs/wire.md says.
+func (c *Client) Command(ctx context.Context, method, url string, body []byte) Answer {
+	const version = "Butterfly-Version"
+	a := c.Do(ctx, method, url, body)
+	if a.Status == http.StatusPreconditionRequired {
+		a = c.Do(ctx, method, url, body, version, a.Header.Get(version))
+	}
+	return a
 }
 
 // Get fetches a URL. It follows a redirect without the token, since the address must carry its own authority.

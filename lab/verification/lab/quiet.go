@@ -51,11 +51,7 @@ func (s *stage) expect(check, keeper, method, path, body string, statuses ...int
 func (s *stage) expectOf(c *api.Client, check, keeper, method, path, body string, statuses ...int) {
 	var a api.Answer
 	if s.eventually(check, keeper+" answers "+method+" "+path, func() bool {
-		a = c.Do(s.ctx, method, s.quietURL(keeper, path), []byte(body))
-		if a.Status == http.StatusPreconditionRequired { // docs/wire.md says to repeat it with the answer's version
-			const version = "Butterfly-Version"
-			a = c.Do(s.ctx, method, s.quietURL(keeper, path), []byte(body), version, a.Header.Get(version))
-		}
+		a = c.Command(s.ctx, method, s.quietURL(keeper, path), []byte(body))
 		return a.Status != 0 && a.Status != http.StatusServiceUnavailable
 	}) {
 		s.require(check, slices.Contains(statuses, a.Status), "%s %s %.200s: want %v, got %v", method, s.quietURL(keeper, path), body, statuses, a)

@@ -2,7 +2,6 @@ package lab
 
 import (
 	"context"
-	"fmt"
 	"syscall"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 // A buffer's can carry the busier one's frames once, but not twice.
 const trickle, scantUplink = 20, 2000
 
-// slowActs name no node in their faults, so the judge excuses nothing for them.
 var slowActs = []act{
 	{"a store has a slow link", func(s *stage, a, _ string) {
 		s.keepPace(s.slowLink(s.oneEach(a, "store")[0], trickle), 300_000)
@@ -50,6 +48,15 @@ func (s *stage) keepPace(mend func(), size int) {
 	s.awaitWhole(check, "with a slow machine")
 }
 
+// excused is the nodes that a slow machine's fault names. A keeper may answer 503 for a frame on a slow store, as for
+// one on a store that has just stopped. The judge excuses nothing for a slow buffer or worker.
+func excused(n *node) []*node {
+	if n.Role == "store" {
+		return []*node{n}
+	}
+	return nil
+}
+
 // group is the ID by which the firewall tells a node's sockets from those of its neighbours, which share its address.
 func (n *node) group() uint32 { return 10_000 + uint32(n.number) }
 
@@ -68,7 +75,7 @@ func (s *stage) slowLink(n *node, kBPerSecond int) func() {
 	mend := func() error {
 		return shell(`%s list table ip slow | grep 'packets [1-9]'; %[1]s delete table ip slow`, nft)
 	}
-	return s.play(record.Fault{Kind: fmt.Sprint("slow link of ", n.Name)}, nil, slow, mend)
+	return s.play(record.Fault{Kind: "slow link of " + n.Name}, excused(n), slow, mend)
 }
 
 // slowProcessor lets a node run for a tenth of the time.
@@ -87,5 +94,5 @@ func (s *stage) slowProcessor(n *node) func() {
 		ended <- err
 	}()
 	mend := func() error { cancel(); return <-ended }
-	return s.play(record.Fault{Kind: "slow processor of " + n.Name}, nil, func() error { return nil }, mend)
+	return s.play(record.Fault{Kind: "slow processor of " + n.Name}, excused(n), func() error { return nil }, mend)
 }

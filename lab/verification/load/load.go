@@ -94,15 +94,20 @@ func (l *Load) steerSecondPass(ctx context.Context, stop <-chan struct{}) error 
 	ask := func(verb string) bool {
 		turn++
 		from := time.Now()
-		a := l.Client.Do(ctx, http.MethodPost, l.url(keepers[turn/3%len(keepers)], "/passes/"+secondPass+"/"+verb), nil)
+		keeper := keepers[turn/3%len(keepers)]
+		a := l.Client.Command(ctx, http.MethodPost, l.url(keeper, "/passes/"+secondPass+"/"+verb), nil)
 		l.Record.Add(record.Event{Span: record.Since(from), Control: &record.Control{Pass: secondPass, Verb: verb, Status: a.Status}})
 		return a.OK()
 	}
 	for last := false; !last; {
+		var pauseDue <-chan time.Time
+		if !l.Tasks || turn == 0 { // CI plays that load, which has just one pause
+			pauseDue = time.After(9 * time.Second)
+		}
 		select {
 		case <-stop:
 			last = true
-		case <-time.After(9 * time.Second):
+		case <-pauseDue:
 			ask("pause")
 			api.Sleep(ctx, 3*time.Second)
 		}
