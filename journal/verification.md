@@ -2,6 +2,32 @@
 
 [docs/verification.md](../docs/verification.md) describes the check as it is. This file has every run, what each found, and each change that was made to the check after it had failed.
 
+## The runs for release 0.2.0
+
+They were played by a checker who wrote none of the product, three or four parts at once on eight cores. Other work shared the machine, and the load average was mostly 200 to 1,000.
+
+### What failed
+
+| Check | At fault | What was done |
+|---|---|---|
+| `new-members` | **The product and its manual.** Running keepers could not restore the ledger into mostly new members | [Bug 6980](bugs/bug-6980-a-restore-into-new-members.md). The keepers are now restarted first |
+| `worker-commits` | The check. Its rogue worker spoke an older protocol, so 246 of 1,506 cases failed | It speaks today's, and held in 1,266 cases |
+| `repair` hung | The check. Its load did not repeat a resumption that got 428 | It does. The records then showed that **only the first pause of each part had taken effect,** though `4-paused` had held |
+
+[The list of changed tests](changed-tests.md#the-independent-check-before-020) has each change, and one more for bug 708.
+
+### What is new
+
+| Check | Attack | Demand |
+|---|---|---|
+| `slow-machines`, in the part `slow` | A store and a worker get a link of 20 kB/s, and the busier buffer one of 2 MB/s, which carries its frames once but not twice. Each is also stopped for 360 ms of every 400 | While that lasts, new frames reach both sites and get results, and the load's frames become whole. No frame is refused |
+| `attributes`, in `frames` and `parity` | Buffers lose power, each location is destroyed in turn, and stores are destroyed under parity | Each site serves each frame with just its attributes. Other attributes get 409 |
+| `extents`, in `frames` | Six streams begin late, end early, overstep either end or send nothing, while a site is dark. That site then gets its old disks back | Every keeper gives every number its right state, and just the frames that were sent have results |
+| `batches`, in `frames` | Batches mix new, repeated, conflicting and damaged frames, or are cut short. More overfill a buffer that is cut off, which then loses power | Each frame has its own right answer. Each 201 is saved and processed, and each 503 has a loss record |
+| `events`, in every part but `tasks` | A follower takes its cursor to another keeper every 300 ms, through all the faults of the load | It gets what each keeper lists in the end, once and in order, and never 410. The run's opening, end, settling and completions come once, with the right counts |
+
+A slow link drops what exceeds its rate, and adds no delay. It leaves out the clients. A slow worker's programs run at full speed.
+
 ## The runs for release 0.1.0
 
 They were played by a checker who wrote none of the product. The last two rows are independent checks that are not in this repository.
