@@ -52,3 +52,4 @@ Only the last row, and H's last two seeds, were first played after the rule was 
 - A store that really is full still keeps its late copies until new frames leave it time. A keeper that then moves one may ask for it as backfill.
 - The bound also has 0.3 s of the disks' rate, which slow sources can use up in the same way. The stories' disks were too quick to show that, and we did not change it.
 - **Standbys are used beside sound buffers.** In L they took 15 to 24% of the frames, and extra copies were two to three times those of M. By our reading, a buffer with no late frame counts as instant, so one late frame moves a stream. The standby's uplink is then scarce, which rules out parity.
+- Slower stores refused nothing either, in one play each of L with the rule. The fullest buffer reached 119% with `machine=2.5`, 134% with `machine=2`, and 114% with `disk=3`. The p99 was 15 to 17 s, and the link's use 0.89, 0.70 and 0.79.
