@@ -130,3 +130,5 @@ The step `packages` ran three at a time, and so did its compiler. It now compile
 We left out `GORACE=atexit_sleep_ms=0`. While the simulation ends last, a shorter wait in the end-to-end tests gains little, and a test that relies on the pause would fail only now and then.
 
 **A seed gave two histories** during these trials, with `GOGC=50`. That is the third cause of [bug 847](bugs/bug-847-one-seed-two-histories.md).
+
+**`scripts/test quick` had grown** to 535 s on five busy cores, and 2,340 CPU seconds with its builds. It now plays eight simulated schedules, and leaves out three more packages that run real processes. With a warm build cache it then took 220 s, and 520 CPU seconds.
