@@ -51,7 +51,7 @@ func TestAnApplyReplacesAForgedMap(t *testing.T) {
 	forged := *first.Next(file, nil, time.Now())
 	for _, n := range s.Config.Nodes {
 		if n.Addr != "" && n.Name != culprit {
-			tell(n, forged, highestSerial-100)
+			tell(n, forged, highestSerial-1e9) // too far below for repeated applies to count up to the store's
 		}
 	}
 	tell(store, forged, highestSerial)
