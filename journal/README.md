@@ -16,7 +16,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [TCP or QUIC](transport-tcp-or-quic.md) | TCP with BBR | 17.3 MB/s of an 18 MB/s link at 1% loss; QUIC 6.3, CUBIC 4.5 |
 | [Backfill](backfill.md) | One window for the whole link, backfill in pieces | Catch-up in 112 to 124 s, where three rivals took 156 to 177. corbel-sag still misses: 1.21 for an aim of 1.15 |
 | [Scheduling in detail](scheduling-in-detail.md) | The manual gives the rules of the links, and this entry their thresholds | |
-| [What the operators' pages leave out](left-out-of-the-manual.md) | The usual case stays in the manual, and rare cases move here | 25,900 words became about 18,500, against an aim of 13,000 |
+| [What the operators' pages leave out](left-out-of-the-manual.md) | The usual case stays in the manual, and rare cases move here | 25,900 words became about 19,000, against an aim of 13,000 |
 | [Programs](programs-in-detail.md), [passes](passes-in-detail.md) and [clients](clients-in-detail.md) in detail | The manual gives the usual cases, and these entries the rare ones | |
 | [Slow or dead](timeouts.md) | Time out on silence, never on total time | A cut is noticed in 4 s, and a 17 s upload is not mistaken for one |
 | [The disk layout](disk-layout.md) | Segments, with direct I/O from 64 KiB | A file for each small copy costs 3 to 14 times the CPU; 10 M copies reopen in 0.8 s |

@@ -5,7 +5,7 @@
 **What we did.** Installing and the formats each got a page. Five pages were merged into others. The scheduler's thresholds moved to [an entry of their own](scheduling-in-detail.md), and the rare cases to the list below.
 The aim was 13,000 words, and we missed it: the settings, procedures, alerts' cures, formats and installing alone take 9,000. Moving the maintainers' pages out of docs/ would have lowered the count, and helped no reader.
 
-The cases below held at c857a431.
+The cases below are as the manual gave them at c857a431.
 
 ## Runs and the cluster
 
@@ -38,7 +38,7 @@ The cases below held at c857a431.
 - Up to 768 connections without a credential are spared on machines that have sent frames.
 - A keeper that refuses a map's looser safeguards keeps the earlier ones after a restart too. With an empty disk, it trusts the file that was signed for the map, or else its own.
 - A node takes a revocation from one keeper, or from two other machines that agree. One that reaches neither goes by its own disk. Keepers tell a sender of a revoked certificate in the header `Butterfly-Revoked`, even if its token has expired.
-- One identity with the process scope gets half of the room for outputs, and can use up `file_share`.
+- One identity with the process scope is meant to get at most half of the room for outputs, though bug 7041 lets it take more. It can use up `file_share`.
 - A job's sandbox hides Slurm's spool, `SLURM_JWT`, and the sockets of MUNGE and `sackd`.
 - Another node's data directory is not made read-only if it hangs when the program starts. If it is no mount point, `namespaces` may make its whole disk read-only, so that the disk can still be unmounted.
 - Under `landlock`, a program can write through its links, change any task's scratch files, and change the modes of other nodes' files. Under either kind, it can change the scratch files of a worker that started later or has another `$TMPDIR`.
