@@ -213,6 +213,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A review of attributes](review-of-attributes.md) | Four bugs, all mended. One mend leaves more of 6380 open |
 | [A review of batches](review-of-batches.md) | No fault in the product, and one test that no longer fitted |
 | [A review of the live feed, transport alone, and maintenance](review-of-the-feed-and-maintenance.md) | Five faults, all mended |
+| [A review of the mends of bugs 3421, 6060 and 3801](review-of-the-keys-mends.md) | What they cost ordinary users, and two open bugs about room for outputs |
 
 ## Bugs
 
@@ -893,6 +894,8 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [5006](bugs/bug-5006-the-drills-detector-used-a-closing-connection.md): the drill's detector sent a frame on a closing connection
 - [6060](bugs/bug-6060-clients-send-tokens-to-a-revoked-keeper.md): clients sent tokens to a revoked keeper
 - [6920](bugs/bug-6920-a-keepers-key-erases-results.md): a keeper's key can erase results from the ledger (open)
+- [7040](bugs/bug-7040-discards-outrun-a-quota.md): an owner who discards can fill the stores, whatever the quota (open)
+- [7041](bugs/bug-7041-an-owner-takes-more-than-half.md): one owner's passes take more than half of the room for outputs (open)
 - [6205](bugs/bug-6205-one-computer-with-many-addresses.md): one computer with many addresses is founded
 - [6220](bugs/bug-6220-up-releases-an-old-program.md): `up -- PROGRAM` releases an old program without its optional files
 - [6222](bugs/bug-6222-process-substitution.md): a shell can still hide a failure of which the program is never told

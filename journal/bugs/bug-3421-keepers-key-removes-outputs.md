@@ -40,7 +40,7 @@ An owner's discard still cancels the pass, hides its outputs and gives the quota
 | The store waits until it needs the room | A keeper's key can fill a store |
 | The store checks the owner's token | Every store would see tokens that may do far more, which [warrants](../warrants.md) were made to avoid. Stores would also have to record each output's owner |
 
-**Cost.** An owner who writes and discards can use more of the disks than the quota. The kept bytes still count in that owner's share of the room for outputs, and later passes never take the room of frames.
+**Cost.** An owner who writes and discards can use more of the disks than the quota. The kept bytes count in the share of an owner who has no quota, but one with a quota has no share ([bug 7040](bug-7040-discards-outrun-a-quota.md)). Later passes never take the room of frames.
 Discarded outputs are not repaired or moved, so a store that has some is not drained until an admin has freed them.
 
 **Tests.** `TestAKeepersWordAloneDiscardsNoOutput` tries five false warrants. `TestQuotasStopAnOwnerUntilTheyDiscardOrAreRaised` takes a pass through both discards.

@@ -19,7 +19,7 @@ Before a request with a token is written to a keeper, the client asks the other 
 | Senders keep their token, and check each keeper first | Each sender's questions would grow with the square of the keepers |
 | The question's route needs no token | Every route but the health checks and static pages is promised to need a credential |
 
-**Cost.** A new client, and then one request in five seconds, waits for the nearest other keeper. That is a second, once, if all others are silent. It was not timed.
+**Cost.** A new client, and then one request in five seconds, waits for the nearest other keeper. That is a second, once, if all others are silent. [A review](../review-of-the-keys-mends.md) has the times.
 
 **What no client can know.** If no honest keeper answers within the second, the client sees what it would see beside a dark site, where it must be served. The first to answer may also have missed the revocation, or be a second thief.
 An admin's token that the thief has seen can sign false revocations, as it can for nodes. And a buffer is sent the token with its first frame, since no frame waits for a keeper.
