@@ -1,6 +1,8 @@
 """More cases for the senders: small frames share a request, and each keeps its attributes and its own answer."""
 
+import itertools
 import threading
+import time
 
 import pytest
 import test_senders
@@ -101,3 +103,34 @@ def test_only_small_frames_go_together_and_only_to_a_quick_buffer(
         finally:
             queued.set()
     assert (max(lengths), sum(lengths)) == (most, 600)
+
+
+@pytest.mark.parametrize(("size", "connections", "quick"), [(200_000, 4, 1e9), (1000, 4, 0), (1000, 2, 1e9)])
+def test_as_many_requests_are_under_way_as_the_sender_has_connections(
+    buffers: Buffers, monkeypatch: pytest.MonkeyPatch, size: int, connections: int, quick: float
+) -> None:
+    queued, counted, calls, held, data = threading.Event(), threading.Event(), itertools.count(), [], bytes(size)
+
+    def deliver(_: Sender, frames: list, buffer: str = buffers.own.url) -> str:
+        queued.wait()
+        if next(calls) >= 20:
+            held.append(None)
+            counted.wait()
+        for frame in frames:
+            frame.settled = True
+        return buffer
+
+    monkeypatch.setattr(butterfly.sender, "QUICK_UPLOAD", quick)
+    monkeypatch.setattr(Sender, "_deliver_together", deliver)
+    monkeypatch.setattr(Sender, "_deliver", lambda sender, frame: deliver(sender, [frame]))
+    with butterfly.Client(buffers.file()).sender("s000", connections=connections) as sender:
+        try:
+            for frame in range(200):
+                sender.send(1, frame, data)
+            queued.set()
+            until(lambda: len(held) >= connections)
+            time.sleep(0.1)  # for one too many to show itself
+            assert len(held) == connections
+        finally:
+            queued.set()
+            counted.set()
