@@ -102,6 +102,20 @@ func oneDescribedStream() local.Shape {
 	return shape
 }
 
+// firstSuccess repeats a command until it exits 0, and then demands the text of that very answer.
+func (u user) firstSuccess(line, text string) {
+	u.t.Helper()
+	until(u.t, func() error {
+		o := u.pipe(nil, line)
+		if o.code != 0 {
+			return fmt.Errorf("butterfly %s should come to exit 0, but: %s", line, o)
+		} else if !o.says(text) {
+			u.t.Errorf("butterfly %s should say %q, but: %s", line, text, o)
+		}
+		return nil
+	})
+}
+
 func TestAttributesReachProgramsAndReaders(t *testing.T) {
 	shape := oneDescribedStream()
 	shape.Buffers = 2
@@ -135,7 +149,7 @@ func TestAttributesReachProgramsAndReaders(t *testing.T) {
 	must(0, os.MkdirAll(s.dir+"/all", 0o777))
 	must(0, os.WriteFile(s.dir+"/all/full", []byte("the user's own"), 0o600))
 	for range 2 { // the second finds the files of the first
-		s.eventually(0, "get 1 --dir all --names", "5 frames are written under their numbers")
+		s.firstSuccess("get 1 --dir all --names", "5 frames are written under their numbers")
 		s.hasFiles("all", "1.s000.000001", "1.s000.000002", "1.s000.000003", "1.s000.000005", "1.s000.000006",
 			"=1+1;=2", "full", "é 0.raw")
 	}
@@ -144,7 +158,7 @@ func TestAttributesReachProgramsAndReaders(t *testing.T) {
 		t.Error("a named file has the wrong bytes")
 	}
 	const interval = " --since 2027-01-04T10:00:01Z --until 2027-01-04T10:00:03Z"
-	s.eventually(0, "get 1 --dir some --names"+interval, "3 frames have no detector time")
+	s.firstSuccess("get 1 --dir some --names"+interval, "3 frames have no detector time")
 	s.hasFiles("some", "1.s000.000001", "twin")
 	if s.expect(0, "get 1 s000 0-3"+interval) != string(describedFrame(1))+string(describedFrame(2)) {
 		t.Error("other frames than 1 and 2 were chosen")

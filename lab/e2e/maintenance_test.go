@@ -65,7 +65,7 @@ func TestASiteIsStoppedForMaintenanceWithNoAlarm(t *testing.T) {
 	until(t, func() error {
 		status, err := s.client.At(local.Corbel).Status(t.Context())
 		if err == nil && status.Map.Maintenance != nil {
-			return fmt.Errorf("the maintenance goes on: %+v", status.Map.Maintenance)
+			t.Errorf("the maintenance goes on at the keeper that ended it: %+v", status.Map.Maintenance)
 		}
 		return err
 	})
