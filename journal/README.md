@@ -209,6 +209,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A review of the keeper's snapshots](review-of-the-keepers-snapshots.md) | Idle clusters and six recorded plays, and no new bug |
 | [A review of backfill and short uplinks](review-of-backfill-and-short-uplinks.md) | Three bugs, all open, which the new rules brought |
 | [A review of events and max_rate](review-of-events-and-max-rate.md) | One wrong verdict and 6820, both mended |
+| [A review of the last mends](review-of-the-last-mends.md) | Events, file names and slow stores held. One cure repeats for ever, which is bug 7020 |
 | [A review of the batches by recorded history](review-of-batches-by-recorded-history.md) | Three drills of small frames, the recorded checks, and one bug, which is mended |
 | [A review of attributes](review-of-attributes.md) | Four bugs, all mended. One mend leaves more of 6380 open |
 | [A review of batches](review-of-batches.md) | No fault in the product, and one test that no longer fitted |
@@ -913,5 +914,6 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [6581](bugs/bug-6581-crawling-disks-seem-a-short-uplink.md): crawling disks were taken for a short uplink
 - [6820](bugs/bug-6820-frames-that-come-after-all-leave-no-event.md): frames that came after all left no event
 - [6940](bugs/bug-6940-an-unsigned-checksum.md): a bucket with Object Lock at Amazon still got nothing, and what else a reading of the archive's protocols found
+- [7020](bugs/bug-7020-a-cure-that-repeats.md): under a cancelled pass, a rolling calibration's cure repeats for ever (open)
 - [6810](bugs/bug-6810-a-loss-record-overtook-the-question.md): a loss record overtook the question about it
 - [6980](bugs/bug-6980-a-restore-into-new-members.md): the ledger could not be restored into mostly new members

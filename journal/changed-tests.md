@@ -908,7 +908,7 @@ A second reader compared these with those before cc9bac75, by reading. No fault 
 | `test_a_store_that_is_mostly_stopped_is_named` | The same words are demanded of `limits()` and of `status --machines`, and the stalls are the same. It no longer demands that the command names the store as soon as one keeper has, but within 120 s of further stalls. The old demand was wrong, since each keeper counts its own samples |
 | `TestPausingResumingAndCancelling` | The same exit code and words, and the headline is still judged in the very answer that names the pause. **Less strict about time:** the warning had to be there some 3 s after the pause, and now within 3 minutes. It still fails if the warning never comes |
 
-These two changes have had no second reader:
+The second of these changes has since had [a second reader](#a-second-reading-before-020):
 
 | Test | Change |
 |---|---|
@@ -941,7 +941,41 @@ A second reader compared `checkSmallOutputs` in lab/e2e/small_test.go with its f
 
 ## Two stories that name the buffer
 
-`TestARepeatRescuesAFrameThatIsNowhere` and `TestAnEmptiedSiteLearnsWhatIsSavedFromABufferThatHasRestarted` waited until a frame's story no longer had the buffer's name anywhere. A story's stages now name it as a copy's source. Both tests now wait until it has no copy, which is what they meant. They have had no second reader.
+`TestARepeatRescuesAFrameThatIsNowhere` and `TestAnEmptiedSiteLearnsWhatIsSavedFromABufferThatHasRestarted` waited until a frame's story no longer had the buffer's name anywhere. A story's stages now name it as a copy's source. Both tests now wait until it has no copy, which is what they meant. [A second reader](#a-second-reading-before-020) agrees.
+
+## A second reading before 0.2.0
+
+A second reader compared these with their earlier forms. Three were less strict than they had to be, and those demands are restored.
+
+| Test | Verdict |
+|---|---|
+| test_batches.py, in place of test_sender_window.py | Agreed for batches, whose bounds are exact. **It had dropped the bound on requests under way:** a sender with one connection too many passed the whole file. `test_as_many_requests_are_under_way_as_the_sender_has_connections` restores it, and catches that |
+| `TestAFileThatComesBetweenTasksIsNotTheNextFrames`, removed | Agreed. Each task has a directory of its own, and a file in the fixed one fails the task whenever it came. `TestNoLateFileIsTheNextFrames` demands that the next frame has no such file |
+| The waits in test_limits.py and `TestPausingResumingAndCancelling` | Agreed. They demand the same words while the cause lasts. Each keeper reaches its verdict in its own time, so the first answer cannot be judged |
+| `TestASiteIsStoppedForMaintenanceWithNoAlarm` | **Less strict without need.** Corbel's one keeper takes the new map before it answers. The test still repeats a request that fails, but judges the first answer again |
+| `TestAttributesReachProgramsAndReaders` | Agreed for `verify` and `where`. **A `get` that exited 0 with a wrong note was repeated,** and now fails the test |
+| `hasLeftItsBuffer` | Agreed, and a little stricter: it covers every buffer, and the second test no longer takes an error for a story |
+| `TestAFileKeepsItsNameOrTheAttributesBesideIt` | Agreed. It had demanded a spoiled name, and now demands none, with a warning for just those files. It fails without the change |
+| `TestAFollowerOfEventsOutlastsADarkSiteAndAnOutageOfTheLedger` | Agreed, and stricter by two events. The one changed count follows from the late frame |
+| Three kept schedules | Agreed. Each lost only the key `"SparesLedger":false` |
+
+Of the Go tests of 8af883bb, 139 are gone. Most are named above, or in [declared directories](declared-directories.md#retired-tests). These were judged only as groups, so here are their names. The rows on senders, extents and the founding were matched by name alone.
+
+| Gone, without `Test` | Successor, or the feature that went |
+|---|---|
+| ADisastersSurvivorIsJoinedOnRequest, MachinesThatHoldNothingJoinASurvivorUnasked, ASurvivorIsBelievedOnlyOnceTheEmptyMachinesAreStamped, AJoinCallsNoSoundStoreSilent | `--join` went. `TestEmptyMachinesJoinADisastersSurvivorUnasked` |
+| ALongGapIsLostOnceItsStreamHasGoneOnBehindIt, AnOvertakenFrameIsWaitedForWhileItsRunIsOpen, NothingIsLostBetweenStraysWhileTheirStreamComesOn, ALoneFrameCondemnsAGapOnlyWhenTasksCanWaitNoLonger | `TestAGapIsLostTwentySecondsAfterTwentyLaterFrames`, `TestALongGapTakesMoreFramesToConfirm`, `TestAPauseConfirmsNoGap` |
+| ABufferSaysWhichQueuedRunsItFoundOpen, ADiskThatWasLostBeforeARunCostsItNothing, AJoinedStreamsEdgesAreInDoubt..., AKeeperThatNeverKnewABuffersLostDisk..., AnAddedStreamHasLostNothingFromBeforeItExisted, AnEmptyDiskAloneMarksNoRun..., AnEmptyDiskMarksAQueuedRun..., OnlyABufferThatRemembersSays... | Edges are no longer inferred. `TestAStreamThatJoinsOwesEveryFrameUntilItHasAnExtent`, `TestAnAddedStreamOwesEveryFrameUntilItHasAnExtent` |
+| FurtherNamesShowWhichNumberCounts, OnlyAPlainNumberIsAFrames | Numbers are no longer guessed. `TestOnlyNamesThatMatchThePatternAreFrames` |
+| OneDeadBufferHoldsNothingUp | `TestPassesAndBundlesGoOnWithoutADeadBufferAndAreRedone`, `TestAFrameThatWasNeverSentIsDeniedBesideADeadBuffer` |
+| ALateFileIsNotTheNextFrames, AResidentProgramMayStayInItsOutputDirectory | The fixed directory went. `TestNoLateFileIsTheNextFrames`, `TestAResidentTaskThatWritesToTheFixedDirectoryFails` |
+| AProgramThatReadsAheadCannotShiftItsAnswers | An answer must name its attempt. `TestAResidentProgramsAnswersCannotShift` |
+| ASetupRunsOnceForEachOfItsSettings, ATaskHasTheFilesOfItsOwnSetup, OnlyAddedLinesAreNoReplacement | A process has one setup. `TestAProcessRunsOneSetupOnly`, `TestSetupsThatRunAtOnceKeepTheirOwnFiles`, `TestASetupThatFailsIsTriedAgainAndOnlyAFewProcessesAreKept` |
+| AStoppedTaskOfASharedGoProgramEndsBeforeItsNeighbour, ATaskThatWaitedForItsProgramToLoadHasLongerToEnd | `TestATaskOfASharedGoProgramEndsAtItsTimeout`, `TestTheTimeoutDoesNotCountLoading` |
+| TwoVersionsOfAModuleAreTwoBuilds, WhichCommandsAreDoubted, AProgramWhoseLogIsTakenForAScriptStillGivesOutputs | A build goes by what is declared. `TestWhichFilesMakeABuild`, `TestAProgramWhoseCodeCouldChangeUnseenIsRefused` |
+
+The same reader judged the limits. 1366 and 3565 are accepted, and **503 is not**. Bugs 401, 404, 405 and 853 are open, and no limits. Each bug's file has the reasons.
+Every other limit among the known issues has an acceptance above: 110, 213, 701, 703, 802, 869, 913, 1480, 3182, 6103, 6104 and 6381.
 
 ## One timing of a longer route
 

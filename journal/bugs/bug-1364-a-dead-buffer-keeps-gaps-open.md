@@ -32,3 +32,5 @@ The second history exists for each kind of name:
 | A buffer that is cut off refuses frames, or those of ended and deleted runs | It would turn away raw data that it has room for, to spare a reader a 503 about a frame that does not exist |
 
 Where the second history can be ruled out at no such cost, [the fence](../a-fence-for-standbys.md) does so, and the answer is 404 or 410.
+
+**A second reader agrees.** The argument now covers lost and deleted names, which [an earlier reading](../proofs-read-again.md) had missed in it. The 503 is the refusal, a wait has no end, and the only other way out costs frames.

@@ -26,3 +26,6 @@ So some such word is needed, and one command gives it.
 **A deletion from before the upgrade** has no signature. A store that was running then has it on its own disk, but a new store has only other machines' word for it.
 Once no store of that time is left, this is the history of bug 3161, in which a keeper's key has forged the record, and the same argument holds. To refuse the new store, or to give it no copies of the run, would leave frames that can still be undeleted with one copy.
 While an old store is left, it could vouch for the deletion. That much is a choice and no limit: it would be a second kind of warrant, for the one grace that spans the upgrade. Repeating the deletion after the upgrade signs it.
+
+**A second reader agrees** for a replaced authority. Both refusals and the wait are covered, and no machine can tell the two histories apart without a new word from an admin.
+The deletion from before the upgrade rightly stays an open bug. It has no case of its own, since `scripts/known-bugs 3565` plays only the replaced authority.

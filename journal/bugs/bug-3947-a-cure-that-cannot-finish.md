@@ -16,6 +16,6 @@ A cure was always one step of several. The first two are worked out when it is s
 
 **Rejected.** Not counting the inputs that a cancelled pass will never make would call the calibration whole, though a frame that it lacks exists. Two commands joined by `&&` would break programs that split the cure into words.
 
-**What stays.** The calibration itself, under a cancelled pass, is incomplete for good. Its redo is `stalled` at once, and names that pass.
+**What stays.** The calibration itself, under a cancelled pass, is incomplete for good. Its redo is `stalled` at once, and names that pass. A rolling calibration from before the last span has [bug 7020](bug-7020-a-cure-that-repeats.md).
 
 **The test.** `TestACureNamesTheStepThatLetsItFinish`. The tester's script, which runs each cure until the run is whole, passed in both its cases and was then removed.

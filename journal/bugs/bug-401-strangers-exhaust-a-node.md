@@ -31,6 +31,8 @@ We did not give those machines room beyond the 64 MiB, since a stranger on one w
 
 **What is left (open).** Until a machine's first frame since the buffer started, nothing tells it from a stranger. The script now plays that case. Connections beyond the 768 can be closed too.
 
+**A second reader finds it open, and no limit.** A certificate for the detector, or a list of addresses that outlasts a restart, would tell its connections apart, and would cost no frame.
+
 ## All bounds on connections, requests and definitions
 
 This is the detail behind [docs/security.md](../../docs/security.md).

@@ -20,3 +20,5 @@
 **What stays.** A run also begins with a frame, or with an end, and then has a small record with no parameters. Nothing bounds those, since a buffer takes frames of any run. Keepers count separately, so each may let in a few more.
 
 A bound at the buffers was weighed again, and not built. It would have to refuse frames, so a sender with a wrong run number, such as a time, would lose raw data where it now costs memory.
+
+**A second reader finds it open, and no limit.** To refuse such frames or have them wait costs raw data. But nothing shows that every node must keep each such run's record in memory, where it could stay on disk with the run's frames.

@@ -47,3 +47,5 @@ Pacing (bug 963) makes downloads last longer, so 85 at a time for a shared token
 
 **What is left.** At a keeper, a worker's places still follow its `max_slots`. Each honest job waits there on a connection of its own, and the key can sign jobs that look the same.
 `TestAWorkersPlacesAtAKeeperDoNotGrowWithItsSlots` is expected to fail.
+
+**A second reader finds it open, and no limit.** A keeper could refuse a worker's jobs beyond a fixed number, or have them wait, as a store does. That would cost idle slots, and no frame.

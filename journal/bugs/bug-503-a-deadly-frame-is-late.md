@@ -17,3 +17,6 @@ The review's own script, whose deadline is 60 s, still fails: its result took 12
 **Still open.** A sound frame must survive the loss of six workers, so a verdict takes seven deaths. They follow one another, and so do not fit 15 minutes if each takes over about 100 s.
 Running the trials side by side would move that limit, and has not been tried. No rule can remove it, since one death may take longer than the deadline.
 A keeper with fewer than three workers has no such witnesses, and nor has a pass without a success, so there the old waits stand. `scripts/known-bugs 503` shows a death that stands for three minutes.
+
+**A second reader does not accept this as a limit** at 100 s or 30 s. One death looks like preemption, so to refuse the frame then would fail sound ones, and a wait is the lateness itself. That proves a limit only where two deaths in turn do not fit the deadline.
+Below that, the figures come from seven deaths in turn and from the waits between them. Those are choices, and trials side by side have not been tried. So 503 is an open bug.

@@ -29,3 +29,5 @@ The budget was shared by job, and a worker's key can sign any number of jobs. Al
 `TestJobsThatReadNoAnswersHoldUpNoLongAnswer` now demands that the longest answer does not wait beside eight such jobs, and fails without the mend.
 
 Jobs of the same worker still take turns with the hostile ones, as do all if two workers have such jobs. `TestJobsThatReadNoAnswersHoldUpNoJobOfTheirOwnWorker` is expected to fail.
+
+**A second reader finds it open, and no limit.** A keeper could refuse a job that has left an answer unread, or send a long list in pages that hold little memory. Neither would cost a frame.
