@@ -212,6 +212,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A review of the last mends](review-of-the-last-mends.md) | Events, file names and slow stores held. One cure repeats for ever, which is bug 7020 |
 | [A review of the batches by recorded history](review-of-batches-by-recorded-history.md) | Three drills of small frames, the recorded checks, and one bug, which is mended |
 | [A review of attributes](review-of-attributes.md) | Four bugs, all mended. One mend leaves more of 6380 open |
+| [A review of release 0.2.0 and its manual](review-of-the-release.md) | No fault in the product. One way to install was missing from the manual, and so were a few bounds |
 | [A review of batches](review-of-batches.md) | No fault in the product, and one test that no longer fitted |
 | [A review of the live feed, transport alone, and maintenance](review-of-the-feed-and-maintenance.md) | Five faults, all mended |
 | [A review of the mends of bugs 3421, 6060 and 3801](review-of-the-keys-mends.md) | What they cost ordinary users, and two open bugs about room for outputs |

@@ -987,7 +987,7 @@ The case "all networks" of `TestTheKeepersNameWhatLimitsTheCluster` was less str
 
 ## Bounds on the simulation's excuses
 
-All of these are stricter, and none has had a second reader. Each bound is about twice the worst that three draws of the timings showed, or more, so that a new draw does not fail by chance.
+All of these are stricter, by [a second reader](#the-second-reading-of-those-bounds-and-of-cis-steps). Each bound leaves room above the worst that three draws of the timings showed, so that a new draw does not fail by chance.
 
 | Test | Its excuse was | It is now |
 |---|---|---|
@@ -1004,6 +1004,27 @@ The excuses of 3063 (one schedule, a minute), 3145 (one case, a minute) and 1758
 **The first workload of `TestLargeFramesAreRebuiltFromTheirParity` cannot be reliable on real processes.** Under the race detector on five busy cores, frames sent in turn came a second apart, and the stores used 1.25 times their bytes.
 On one busy core they came up to 4.5 s apart, and used 1.74, where the test allows 1.8. A frame waits only five seconds for a group, so a slower machine rightly makes copies.
 `TestLargeFramesThatComeInTurnShareAParity` plays that workload in the simulation, with the same bound and the loss of a store. Thirty seeds used 1.27 to 1.66.
+
+### The second reading of those bounds, and of CI's steps
+
+**Each bound of 0e66742b is stricter.** No seed, workload or demand was changed, and all that used to fail still does. The count is judged in the parent's cleanup, which runs after its parallel subtests.
+One play of these tests with `-full` at b4ab1b17 passed:
+
+| Excuse | Seen | Bound |
+|---|---|---|
+| 3061, with little to spare | 1 of 30 | 8 |
+| 3061, on slow machines | 1 of 60, so it is not mended | 3 |
+| 1637 | 4 of 48, for up to 13.5 s | 12, for 30 s |
+| 4062 | 16 s | A minute |
+| 832 | 83 s | Two minutes |
+| 971 | It did not show | One more attempt for each frame |
+
+The bounds catch a bug that gets several times worse, and not one that gets a little worse. The refusals of seed 24 (3063) are outside the count of eight.
+
+**7e567fae only adds a test, and does not wholly give the first workload back.** It works out the bytes used from the simulation's figures, and so tries no real disk. The test on real processes stays beside it, with its frames sent at once.
+
+**After 705bf59d and 87caff87, CI still plays every test that it played.** The step `packages` now leaves out lab/sim, and no other package, not even those below it. The step `simulation` runs that package with no filter, `-full` only adds tests and seeds, and `scripts/lanes` fails if a step was not played.
+One thing is lost: lab/sim's own test code no longer runs under the race detector. The roles never did there, since the player is built without it. 87caff87 narrows only `quick`, which CI does not use.
 
 ## The independent check before 0.2.0
 
