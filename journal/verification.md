@@ -6,6 +6,21 @@
 
 They were played by a checker who wrote none of the product, three or four parts at once on eight cores. Other work shared the machine, and the load average was mostly 200 to 1,000.
 
+All 24 parts have a verdict, and each held in its last play. **That is not one run of one build.** The seed was 2701101. The plays that count had about 144,000 frames, 35 GB and 305 faults.
+
+| Parts | Built from | Result |
+|---|---|---|
+| `ledger`, `runs`, `disks`, `mistakes`, `disasters`, `users`, `edges`, `owners`, `map`, `eviction`, `passes`, `workers`, `frames` | c857a431 | Held. The first four were played before `events` was added |
+| `access` | c857a431 | **`worker-commits` failed,** and all else held. The probes then held by themselves |
+| `relay` | c857a431 | Held, in a play for each act, to save memory |
+| `repair` | c857a431 for two acts, 61c25926 for two | Held, in three plays. One more **hung,** and another was ended for its memory after its act had held |
+| `strangers` | c857a431, then 61c25926 | **`new-members` failed.** With the new step, the whole part held |
+| `nodes`, `parity`, `overlaps`, `links`, `killer`, `tasks`, `slow` | 61c25926 | Held. The act of `slow` with a fifth of a store's share was added later, and held by itself |
+
+Only `links`, `killer`, `slow`, `strangers`, `tasks` and two acts of `repair` were played with the load's pauses mended. So was `disasters`, again, with seed 2701102, and it held.
+A part took 3 to 11 minutes, and `nodes` 18. A light part used up to 4 GB of memory for its disks, and `disks` 15 GB, since the heavy load lasts as long as the acts do.
+With `sched_autogroup_enabled`, all the parts' clients together get no more of a full machine than one node does, which lengthens the audits.
+
 ### What failed
 
 | Check | At fault | What was done |
@@ -20,13 +35,28 @@ They were played by a checker who wrote none of the product, three or four parts
 
 | Check | Attack | Demand |
 |---|---|---|
-| `slow-machines`, in the part `slow` | A store and a worker get a link of 20 kB/s, and the busier buffer one of 2 MB/s, which carries its frames once but not twice. Each is also stopped for 360 ms of every 400 | While that lasts, new frames reach both sites and get results, and the load's frames become whole. No frame is refused |
+| `slow-machines`, in the part `slow` | A store and a worker get a link of 20 kB/s, a store one of 100 kB/s, and the busier buffer one of 2 MB/s, which carries its frames once but not twice. Each is also stopped for 360 ms of every 400 | While that lasts, new frames reach both sites and get results, and the load's frames become whole. No frame is refused |
 | `attributes`, in `frames` and `parity` | Buffers lose power, each location is destroyed in turn, and stores are destroyed under parity | Each site serves each frame with just its attributes. Other attributes get 409 |
 | `extents`, in `frames` | Six streams begin late, end early, overstep either end or send nothing, while a site is dark. That site then gets its old disks back | Every keeper gives every number its right state, and just the frames that were sent have results |
 | `batches`, in `frames` | Batches mix new, repeated, conflicting and damaged frames, or are cut short. More overfill a buffer that is cut off, which then loses power | Each frame has its own right answer. Each 201 is saved and processed, and each 503 has a loss record |
 | `events`, in every part but `tasks` | A follower takes its cursor to another keeper every 300 ms, through all the faults of the load | It gets what each keeper lists in the end, once and in order, and never 410. The run's opening, end, settling and completions come once, with the right counts |
 
 A slow link drops what exceeds its rate, and adds no delay. It leaves out the clients. A slow worker's programs run at full speed.
+
+### Bugs planted for the new checks
+
+| Planted in the real binary | Caught? |
+|---|---|
+| A store leaves out the attributes of frames of over 1 MiB | Yes, by `attributes`, 36 times |
+| A frame before a stream's extent does not widen it | Yes, by `extents`: "frame 3 is not_in_run, not lost". On that machine it counted as late, which gives exit code 2 |
+| A listing of events skips the one after every fifth cursor | Yes, by `events`, in 172 of 561 cases |
+| A batch's last frame gets 201 though it was refused | **Not at first,** when the act stopped after two refusals. It now goes on to 37, and `batches` caught it |
+| Buffers never find a store slow | **No** |
+| They also never move an order, and no task gets a second attempt for ten minutes | **No,** with either link of a store, or the worker's. Frames were saved 11 to 20 s late. At 20 kB/s the store kept falling silent, so the act at 100 kB/s was added |
+| A late buffer never sends a frame just once | **No.** Frames were saved 8 s late, and none was refused |
+
+So **`slow-machines` has not been seen to fail.** It shows that slow machines cause no loss, refusal, wrong answer or wait of two minutes, and not that any one remedy works.
+In the first of those plays, `3-readable` failed once: a keeper answered 503 for a listed frame, five seconds after a store's link had turned slow. A slow store now has the allowance of a stopped one.
 
 ## The runs for release 0.1.0
 

@@ -99,7 +99,7 @@ func sendBatches(s *stage, a, b string) {
 	heal := s.cut(readout)
 	kept := s.mixBatch()
 	var refused []sample
-	for sent := 0; len(refused) == 0 && sent < 2*Capacity; sent += count * size {
+	for sent := 0; len(refused) < count && sent < 2*Capacity; sent += count * size {
 		batch := s.newBatch(count, size)
 		for i, status := range s.postBatch(batch) {
 			if status == http.StatusCreated {

@@ -11,11 +11,16 @@ import (
 
 // The rates of slow links, in kB/s. A store's and a worker's are a small fraction of their share of the load.
 // A buffer's can carry the busier one's frames once, but not twice.
-const trickle, scantUplink = 20, 2000
+const trickle, fifthOfAShare, scantUplink = 20, 100, 2000
 
 var slowActs = []act{
 	{"a store has a slow link", func(s *stage, a, _ string) {
 		s.keepPace(s.slowLink(s.oneEach(a, "store")[0], trickle), 300_000)
+	}},
+	{"a store has a link for a fifth of its share", func(s *stage, a, _ string) {
+		mend := s.slowLink(s.oneEach(a, "store")[0], fifthOfAShare)
+		s.wait(20) // so that frames which stayed at the store would take minutes
+		s.keepPace(mend, 300_000)
 	}},
 	{"a worker has a slow link", func(s *stage, a, _ string) {
 		s.keepPace(s.slowLink(s.oneEach(a, "worker")[0], trickle), 300_000)

@@ -99,16 +99,16 @@ func (l *Load) steerSecondPass(ctx context.Context, stop <-chan struct{}) error 
 		l.Record.Add(record.Event{Span: record.Since(from), Control: &record.Control{Pass: secondPass, Verb: verb, Status: a.Status}})
 		return a.OK()
 	}
-	for last := false; !last; {
+	for last, paused := false, false; !last; {
 		var pauseDue <-chan time.Time
-		if !l.Tasks || turn == 0 { // CI plays that load, which has just one pause
+		if !l.Tasks || !paused { // CI plays that load, which has just one pause
 			pauseDue = time.After(9 * time.Second)
 		}
 		select {
 		case <-stop:
 			last = true
 		case <-pauseDue:
-			ask("pause")
+			paused = ask("pause")
 			api.Sleep(ctx, 3*time.Second)
 		}
 		for from := time.Now(); !ask("resume"); {
