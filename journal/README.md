@@ -148,7 +148,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [What the control plane costs](control-plane-cost.md) | No change: two savings showed no gain | A keeper uses 0.4 cores at Halcyon's counts; overload still collapses |
 | [The cost at release 0.1.0](cost-at-the-release.md) | No decision: a comparison with f8cda1f | The whole job takes 10.9 CPU s/GB, where it took 15.0; the aim is 7.5 |
 | [The suspected bugs](suspicions.md) | No decision: each suspicion's outcome | Seven bugs, of which three are mended |
-| [The last check](the-last-check.md) | No decision: what an independent check of all the mends played | It found no lost data, and played only a part of lab/verification |
+| [The last check](the-last-check.md) | No decision: what an independent check of all the mends played | It found no lost data, and played only a part of lab/verification. Before 0.2.0, 312 of 323 outside scripts held, one is an open bug, and ten had no verdict |
 
 ## Declaring, and slow machines
 
