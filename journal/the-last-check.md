@@ -23,7 +23,7 @@ The script of 5001 and the last known cases played on later commits, up to `a159
 | Check | Outcome |
 |---|---|
 | The 323 scripts and scenarios of earlier bugs | 312 hold, and 266 of those held at once. That of the open bug 513 fails. Ten have no verdict |
-| The recorded check of senders, maps, parity and retention, seed 70001 | 41 rules held over 1,617 frames and eight faults. Two rules had no case |
+| The recorded check of senders, maps, parity and retention, seed 70001 | 42 rules held over 1,617 frames and eight faults. Two rules had no case |
 | The recorded check of the commands, seed 70002 | 27 rules held over 2,894 frames and six faults |
 | The soak, seed 70003: a store is wiped in a catch-up, and one is capped beside a dark site | No rule was broken over 3,240 frames. None was refused or lost, and the slowest result took 20 s |
 | `scripts/known-bugs --strict` | 34 of 39 cases showed their bugs. The other five are marked as races: 971, 1758, 3063, and two of the three of 3061. The drills of 952 and 6300 were not played |
