@@ -23,8 +23,6 @@ type Owner struct {
 	MaxOutputBytes int64 `json:"max_output_bytes,omitempty"`
 	// Largest is up to 1,000 of its passes, the largest first. Only an answer about this one owner has it.
 	Largest []OwnedPass `json:"largest,omitempty"`
-	// Unfreed is its discarded passes whose outputs still take room, as they do until an admin discards them too.
-	Unfreed []OwnedPass `json:"unfreed,omitempty"`
 }
 
 // An OwnedPass is one of an Owner's passes, and the room that it takes.

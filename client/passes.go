@@ -64,8 +64,7 @@ func (c *Client) CancelPass(ctx context.Context, run uint64, pass string) (Pass,
 	return c.callPass(ctx, http.MethodPost, run, pass, "/cancel", nil)
 }
 
-// DiscardPass cancels a later pass, and gives up its outputs for good. Its results stay.
-// The stores free their room only if the token is an admin's.
+// DiscardPass cancels a later pass, and deletes its outputs for good. Its results stay.
 // Only its owner or an admin may do that.
 func (c *Client) DiscardPass(ctx context.Context, run uint64, pass string) (Pass, error) {
 	return c.callPass(ctx, http.MethodPost, run, pass, "/discard", nil)

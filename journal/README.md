@@ -896,7 +896,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [5006](bugs/bug-5006-the-drills-detector-used-a-closing-connection.md): the drill's detector sent a frame on a closing connection
 - [6060](bugs/bug-6060-clients-send-tokens-to-a-revoked-keeper.md): clients sent tokens to a revoked keeper
 - [6920](bugs/bug-6920-a-keepers-key-erases-results.md): a keeper's key can erase results from the ledger (open)
-- [7040](bugs/bug-7040-discards-outrun-a-quota.md): an owner who discards can fill the stores, whatever the quota (open)
+- [7040](bugs/bug-7040-discards-outrun-a-quota.md): an owner who discards can fill the stores, whatever the quota
 - [7041](bugs/bug-7041-an-owner-takes-more-than-half.md): one owner's passes take more than half of the room for outputs (open)
 - [6205](bugs/bug-6205-one-computer-with-many-addresses.md): one computer with many addresses is founded
 - [6220](bugs/bug-6220-up-releases-an-old-program.md): `up -- PROGRAM` releases an old program without its optional files

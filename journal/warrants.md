@@ -39,7 +39,6 @@ Reading the manifest was rejected, since that may need a tape, and says nothing 
 | Evict | The archive |
 | Drop a copy | A store at each site, or one of its own site if the other is said to have evicted the frame. A draining store drops nothing if the map changed while it asked, since maps could make two stores each other's witnesses |
 | Drop a parity | A store at each site, or one to which its archive has confirmed the frame. A draining store leaves any other parity to a neighbour |
-| Discard a pass's outputs | An admin's signature of the cluster's name, the run and the pass: see [bug 3421](bugs/bug-3421-keepers-key-removes-outputs.md) |
-| Decide outputs, replace the ledger's backups | Nothing |
+| Discard or decide outputs, replace the ledger's backups | Nothing |
 
-The last row is part of open [bug 6920](bugs/bug-6920-a-keepers-key-erases-results.md).
+The last row is open bugs [3421](bugs/bug-3421-keepers-key-removes-outputs.md) and [6920](bugs/bug-6920-a-keepers-key-erases-results.md).

@@ -20,8 +20,7 @@ func init() {
 		Long: `List who owns passes, with their weights and quotas.
 
 With an identity, such as token:physicist or user:SUBJECT, list that owner's passes too,
-the largest first. "butterfly pass discard" gives a pass's bytes back to its owner's quota.
-It also lists the discarded passes whose room an admin has yet to free.`,
+the largest first. "butterfly pass discard" gives a pass's bytes back.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	root.AddCommand(connected(cmd, func(ctx context.Context, s *session, args []string) error {
@@ -60,12 +59,6 @@ func printOwners(w io.Writer, owners []client.Owner) {
 		}
 		for _, p := range o.Largest {
 			cli.Row(w, p.Run, p.Name, p.State, cli.Size(p.OutputBytes))
-		}
-	}
-	for _, o := range owners {
-		for _, p := range o.Unfreed {
-			fmt.Fprintf(w, "The stores keep %s of %s's discarded outputs until an admin runs: "+
-				"butterfly pass discard %d %s\n", cli.Size(p.OutputBytes), firstLine(o.Name), p.Run, p.Name)
 		}
 	}
 }

@@ -30,10 +30,9 @@ func init() {
 			"Its results stay, but it gets no more. It cannot be resumed, and its name cannot be used again in this run.\n"+
 				"It no longer keeps the run from being deleted.",
 			(*client.Client).CancelPass),
-		passCommand("discard", "Give up a later pass's outputs for good, to get their room back",
+		passCommand("discard", "Delete a later pass's outputs for good, to get their room back",
 			"Its owner or an admin may do this. It cannot be undone, and cancels even a complete pass.\n"+
-				"Its results stay, and so do the run's frames and its other passes.\n"+
-				"An owner gets the quota back at once. The stores free the room when an admin discards the pass too.",
+				"Its results stay, and so do the run's frames and its other passes.",
 			(*client.Client).DiscardPass),
 		passCommand("accept-failures", "Commit a pass's failures even though most of its frames fail",
 			"Its suspect failures become plain ones, and are not redone.\n"+

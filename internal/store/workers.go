@@ -12,7 +12,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/base/clock"
 	"github.com/halcyon-daq/butterfly/internal/flow/link"
 	"github.com/halcyon-daq/butterfly/internal/model/frame"
-	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 	"github.com/halcyon-daq/butterfly/internal/transport/permit"
 	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
 	"github.com/halcyon-daq/butterfly/internal/transport/wire"
@@ -93,13 +92,10 @@ func (s *store) putOutput(from wire.Peer, token permit.Token, c frame.Copy, body
 	return err
 }
 
-// discard deletes outputs that an admin has given up. Nothing else can be deleted in this way.
-func (s *store) discard(_ context.Context, _ wire.Peer, req protocol.DiscardRequest) (protocol.Done, error) {
+// discard deletes outputs that were given up. Nothing else can be deleted in this way.
+func (s *store) discard(_ context.Context, _ wire.Peer, req protocol.Selection) (protocol.Done, error) {
 	if !req.Series.Discardable() {
 		return protocol.Done{}, wire.Errorf(http.StatusForbidden, "%s are not the outputs of a later pass", req.Series)
-	}
-	if !s.Identity.CheckAdmin(inventory.DiscardMessage(s.Config.Name, req.Series.Run, req.Series.Pass), req.Warrant) {
-		return protocol.Done{}, wire.Errorf(http.StatusForbidden, "no admin has signed the discard of %s", req.Series)
 	}
 	copies, err := s.storage.Disk.Select(req.Series, req.Frames)
 	if err != nil {

@@ -23,13 +23,13 @@ Two relatives were mended with it. A record of an eviction was believed of a sit
 
 **Cost.** A store keeps one note for each evicted run. A parity stays until its run is deleted if its frames were destroyed. So it does if its store was away during an eviction that has no witness left, such as one before the upgrade, and keepers then keep suggesting its drop.
 
-## A later pass's outputs
+## A later pass's outputs (open)
 
 **How it showed.** A store deleted any later pass's outputs when a keeper told it to.
 
 An owner may discard with nothing but an issuer's token. That token signs nothing, and only a keeper sees it. So a store gets the same message from an honest keeper as from a thief.
 
-**Mend.** A store deletes outputs only under an admin's signature of the cluster's name, the run and the pass. A keeper makes that with the key in the admin's token while it serves `pass discard`, and keeps it in the pass's control, so a store that was away gets it too.
+**A mend that we took back.** [The patch](bug-3421-signed-discards.patch) applies to 533d69ea. With it, a store deletes outputs only under an admin's signature of the cluster's name, the run and the pass. A keeper makes that with the key in the admin's token while it serves `pass discard`, and keeps it in the pass's control, so a store that was away gets it too.
 An owner's discard still cancels the pass, hides its outputs and gives the quota back. The bytes stay until an admin discards the pass as well. `butterfly owners` lists such passes, each with its command.
 
 | Rejected | Why |
@@ -43,5 +43,7 @@ An owner's discard still cancels the pass, hides its outputs and gives the quota
 **Cost.** An owner who writes and discards can use more of the disks than the quota. The kept bytes count in the share of an owner who has no quota, but one with a quota has no share ([bug 7040](bug-7040-discards-outrun-a-quota.md)). Later passes never take the room of frames.
 Discarded outputs are not repaired or moved, so a store that has some is not drained until an admin has freed them.
 
-**Tests.** `TestAKeepersWordAloneDiscardsNoOutput` tries five false warrants. `TestQuotasStopAnOwnerUntilTheyDiscardOrAreRaised` takes a pass through both discards.
-In the simulation an admin now follows each discard of the physicist's, and the outputs must then be gone from every disk, as before.
+**Why it lost.** A tester showed that cost with an ordinary user's token: it stalled everybody's later passes. The mend also broke the promise that an owner gets the room back.
+In return it stopped only a thief with a keeper's key, who can erase the same pass's results anyway, and whose damage can be recomputed. A real mend needs a signature of the owner's that a store can check.
+
+`TestAKeepersWordAloneDiscardsNoOutput` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause, not proven.** Two stores of each site had filled to about 85% before any store refused an output for the share. Only a new output's first copy is checked against it, and a copy from the other site is not. So one emptier store a site may be enough to let the outputs in.
 
-**Cure.** Give the owner `output_bytes`, and free what it discards ([bug 7040](bug-7040-discards-outrun-a-quota.md)).
+**Cure.** Give the owner `output_bytes`.
 
-**Test.** `lab/known/access/discards_outrun_a_quota.py keep`.
+**Test.** `lab/known/access/owner_takes_more_than_half.py`.

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -47,15 +46,6 @@ func TestQuotasStopAnOwnerUntilTheyDiscardOrAreRaised(t *testing.T) {
 	s.expect(0, "pass discard 1 trial"+physicist, "discarded")
 	s.eventually(0, "wait 2 --pass next", "2 results")
 	s.atBothSites(0, "owners token:physicist", "2 next complete 200 kB 1 trial cancelled 0 B")
-	s.atBothSites(0, "owners", "The stores keep 200 kB", "until an admin runs: butterfly pass discard 1 trial")
-	s.expect(0, "pass discard 1 trial")
-	s.expect(0, "pass discard 1 trial"+physicist) // which must not take the admin's warrant back
-	until(t, func() error {
-		if said := s.expect(0, "owners"); strings.Contains(said, "The stores keep") {
-			return errors.New(said)
-		}
-		return nil
-	})
 	s.expect(exitRefused, "reprocess 1 more"+physicist, "have reached their quota")
 
 	limit(cluster.Limit{OutputBytes: 1e9, OwnPasses: 2})

@@ -74,7 +74,6 @@ func (w *world) discardStands(k *process, r *runHistory, pass client.Pass) *Viol
 	if confirmed && !pass.Discarded || pass.Discarded && !allowed {
 		return w.inCalm(4, "%s shows %+v; a discard was confirmed: %t, allowed: %t", k.Name, pass, confirmed, allowed)
 	}
-	w.freeDiscarded(k, r, pass)
 	for _, s := range w.streams {
 		outputs := frame.Series{Run: r.number, Pass: pass.Name, Stream: s.name}
 		if pass.Discarded && !w.storedAnywhere(outputs).Empty() {
@@ -82,16 +81,6 @@ func (w *world) discardStands(k *process, r *runHistory, pass client.Pass) *Viol
 		}
 	}
 	return nil
-}
-
-// freeDiscarded has an admin discard what its owner has, since stores wait for an admin's word.
-func (w *world) freeDiscarded(k *process, r *runHistory, pass client.Pass) {
-	freed := func(c *call) bool {
-		return c.Verb == DiscardPass && c.Pass == pass.Name && c.succeeded() && !c.Physicist
-	}
-	if pass.Discarded && !slices.ContainsFunc(r.calls, freed) {
-		w.call(r, k, Command{At: w.now(), Verb: DiscardPass, Run: r.number, Pass: pass.Name})
-	}
 }
 
 func (w *world) storedAnywhere(name frame.Series) frame.Set {

@@ -93,8 +93,7 @@ func checkRemoval(s *catalog.Source, drained, givenUp bool) error {
 		return fmt.Errorf("%s cannot be removed: it may still have data, or be sent an open run's frames, so %s",
 			s.Name, wait)
 	case s.Leaving():
-		return fmt.Errorf("%s cannot be removed: it may still have data, so %s. "+
-			"First free any discarded outputs that `butterfly owners` lists", s.Name, wait)
+		return fmt.Errorf("%s cannot be removed: it may still have data, so %s", s.Name, wait)
 	case s.Role == cluster.Buffer:
 		return fmt.Errorf("%s cannot be removed: it is in use, and may have data. First apply a file that gives its "+
 			"streams to other buffers, and %s", s.Name, wait)

@@ -446,7 +446,6 @@ components:
         peak_memory: {type: integer, description: "The highest peak_memory of its passes"}
         max_output_bytes: {type: integer, description: "Its quota of output_bytes, if it has one"}
         largest: {type: array, items: {$ref: "#/components/schemas/OwnedPass"}, description: "Up to 1,000 of its passes, the largest first"}
-        unfreed: {type: array, items: {$ref: "#/components/schemas/OwnedPass"}, description: "Its discarded passes whose outputs still take room, as they do until an admin discards them too"}
 
     OwnedPass:
       type: object
@@ -1037,7 +1036,7 @@ paths:
 
   /v1/runs/{run}/passes/{pass}/discard:
     parameters: *pass
-    post: {operationId: discardPass, summary: Cancel a later pass and give up its outputs for good. Its results stay. Only an admin's discard frees the room on the disks, security: *process, parameters: *versioned, responses: *ofPassChange}
+    post: {operationId: discardPass, summary: Cancel a later pass and delete its outputs for good. Its results stay, security: *process, parameters: *versioned, responses: *ofPassChange}
 
   /v1/slices:
     get:

@@ -1,27 +1,20 @@
 package passes
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/model/frame"
-	"github.com/halcyon-daq/butterfly/internal/model/inventory"
 	"github.com/halcyon-daq/butterfly/internal/transport/auth"
 	"github.com/halcyon-daq/butterfly/internal/transport/wire"
 )
 
-// A later pass's owner, or an admin, gives its outputs up by discarding them. The ledger records that, and cancels the
-// pass in the same step. The outputs are then hidden, and count against no quota.
-//
-// A store cannot tell an owner's discard from one that a stolen keeper's key has made up. So it deletes the bytes only
-// once an admin has discarded the pass, whose token signs a warrant. Each site then deletes whatever copies it sees,
-// for as long as the run exists, so one that was away or comes back with an old disk does too.
+// A later pass's owner, or an admin, gets the room of its outputs back by discarding them. The ledger records that, and
+// cancels the pass in the same step. Each site then deletes whatever copies it sees, for as long as the run exists, so
+// one that was away or comes back with an old disk does too.
 
 // DiscardPass gives a pass's outputs up. Its results stay.
 func (m *Manager) DiscardPass(w http.ResponseWriter, r *http.Request, t request.Target) error {
@@ -56,31 +49,18 @@ func (m *Manager) DiscardPass(w http.ResponseWriter, r *http.Request, t request.
 				p.Name)
 		}
 	}
-	warrant, err := m.discardWarrant(r, t)
-	if err != nil {
-		return err
-	}
-	discard := func(c *results.Control) {
-		c.Cancelled, c.Discarded, c.DiscardWarrant = true, true, cmp.Or(warrant, c.DiscardWarrant)
-	}
-	if err := m.commandControl(w, r, t, discard, passes...); err != nil {
+	if err := m.commandControl(
+		w,
+		r,
+		t,
+		func(c *results.Control) { c.Cancelled, c.Discarded = true, true },
+		passes...,
+	); err != nil {
 		return err
 	}
 	m.Log.Warn("a pass's outputs were discarded", "run", t.Run, "pass", t.Pass, "by", wire.Bearer(r), "client",
 		r.RemoteAddr)
 	return m.answerChange(w, r, t)
-}
-
-// discardWarrant signs an admin's discard. It is empty for anybody else's.
-func (m *Manager) discardWarrant(r *http.Request, t request.Target) (cbor.ByteString, error) {
-	if isAdmin := m.Server.Allows(r, auth.Admin, r.URL.Path) == nil; !isAdmin {
-		return "", nil
-	}
-	sign, err := wire.Signer(r)
-	if err != nil {
-		return "", err
-	}
-	return cbor.ByteString(sign(inventory.DiscardMessage(m.Config.Name, t.Run, t.Pass))), nil
 }
 
 // mayDiscard keeps all but admins to their own passes, and to those on which nobody else's work rests.

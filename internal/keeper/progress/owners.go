@@ -26,9 +26,6 @@ func (tr *Tracker) Owners(wanted func(name string) bool) map[string]client.Owner
 			o.CPUSeconds, o.PeakMemory = o.CPUSeconds+p.CPUSeconds, max(o.PeakMemory, p.PeakMemory)
 			if !p.Discarded {
 				owned.OutputBytes = sizes()[p.Name]
-			} else if kept := owned; sizes()[p.Name] > 0 {
-				kept.OutputBytes = sizes()[p.Name]
-				o.Unfreed = append(o.Unfreed, kept)
 			}
 			o.Passes, o.OutputBytes, o.Largest = o.Passes+1, o.OutputBytes+owned.OutputBytes, append(o.Largest, owned)
 			if !p.Over() {

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/halcyon-daq/butterfly/internal/model/frame"
 	"github.com/halcyon-daq/butterfly/internal/model/task"
 )
@@ -35,8 +33,6 @@ type Control struct {
 	AcceptConflict bool `cbor:"5,keyasint,omitempty"`
 	// Discarded says that the pass's outputs were given up, to get their room back. Such a pass is also Cancelled.
 	Discarded bool `cbor:"6,keyasint,omitempty"`
-	// DiscardWarrant is an admin's signature of the discard. Stores keep the outputs until there is one.
-	DiscardWarrant cbor.ByteString `cbor:"17,keyasint,omitempty"`
 	// Validity is set if a file of the prompt pass follows this pass.
 	Validity task.Validity `cbor:"30,keyasint,omitzero"`
 	// Withdrawn is the set, as text, of the outputs that Validity took and that were then waited for in vain.

@@ -10,7 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/transport/protocol"
 )
 
-// deleteDiscarded has the site's stores delete the outputs that an admin has given up.
+// deleteDiscarded has the site's stores delete the outputs that were given up.
 func (u *Service) deleteDiscarded(ctx context.Context) {
 	for clock.Tick(ctx, watch.ChoreEvery) {
 		if u.watch.UpToDate(ctx, watch.Heard(watch.OnResults)) != nil {
@@ -25,10 +25,6 @@ func (u *Service) deleteDiscarded(ctx context.Context) {
 }
 
 func (u *Service) deleteOutputs(ctx context.Context, run uint64, pass string) {
-	warrant := u.db.Control(run, pass).DiscardWarrant.Bytes()
-	if len(warrant) == 0 {
-		return
-	}
 	copies := map[*cluster.Node][]protocol.Selection{}
 	view := u.watch.Snapshot(run)
 	for _, name := range view.Series(run, pass) {
@@ -42,8 +38,7 @@ func (u *Service) deleteOutputs(ctx context.Context, run uint64, pass string) {
 	}
 	for store, selections := range copies {
 		for _, selection := range selections {
-			req := protocol.DiscardRequest{Selection: selection, Warrant: warrant}
-			if _, err := protocol.Discard.Call(ctx, u.Client, store, req); err != nil {
+			if _, err := protocol.Discard.Call(ctx, u.Client, store, selection); err != nil {
 				u.Log.Warn("cannot yet delete discarded outputs", "outputs", selection.Series.String(), "error", err)
 				break
 			}

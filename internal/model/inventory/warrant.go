@@ -41,11 +41,6 @@ func (w Warrant) message(cluster string, run uint64, extents []Extent) []byte {
 	return text
 }
 
-// DiscardMessage is what an admin signs to let stores remove a pass's outputs.
-func DiscardMessage(cluster string, run uint64, pass string) []byte {
-	return fmt.Appendf(nil, "Butterfly discard, version 1: %q %d %q", cluster, run, pass)
-}
-
 // Sign gives a deletion the warrant for its grace, or if it is in none, for all that it has purged.
 func (d *Deletion) Sign(cluster string, run uint64, sign func(message []byte) []byte) {
 	extents := slices.Concat(d.Removed, d.Hidden)

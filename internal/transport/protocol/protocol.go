@@ -66,7 +66,7 @@ var (
 	Digests = method[Selections, []frame.Sum]("digests", cluster.Keeper)
 	Decide  = method[[]frame.Copy, Done]("decide", cluster.Keeper)
 	Drop    = method[DropRequest, Done]("drop", cluster.Keeper)
-	Discard = method[DiscardRequest, Done]("discard", cluster.Keeper)
+	Discard = method[Selection, Done]("discard", cluster.Keeper)
 	BackUp  = method[BackupPart, Done]("back-up", cluster.Keeper)
 	Backups = method[Done, BackupList]("backups", cluster.Keeper)
 	Enlist  = method[Enlistment, Done]("enlist", cluster.Keeper)
@@ -253,13 +253,6 @@ func Batch(frames map[frame.Series]frame.Set) (batches []Selections) {
 		}
 	}
 	return batches
-}
-
-// A DiscardRequest has a store delete some outputs of a later pass.
-type DiscardRequest struct {
-	Selection
-	// Warrant is an admin's signature of inventory.DiscardMessage.
-	Warrant []byte
 }
 
 // A DropRequest suggests that a store drop copies. The store asks the two

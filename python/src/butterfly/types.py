@@ -234,7 +234,6 @@ class Owner(Struct, frozen=True):
     largest: list[OwnedPass] = []
     cpu_s: float = 0.0
     peak_memory: int = 0
-    unfreed: list[OwnedPass] = []
 
 
 class Pass(Struct, frozen=True):

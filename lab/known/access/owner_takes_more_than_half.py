@@ -1,9 +1,7 @@
-"""One owner's passes leave a third of the stores free. The owner begins one pass after another.
-Bug 7040: the owner has a quota, and discards each pass. In the control an admin follows each discard.
-Bug 7041, with `keep`: the owner has no quota, and discards nothing."""
+"""An owner with no quota must leave a third of the stores free (bug 7041). The owner begins one pass after another.
+`control` discards each."""
 
 import shutil
-import sys
 from functools import partial
 
 from access.common import Site, main, own_mounts, shape, verdict
@@ -11,8 +9,6 @@ from cluster import need, until
 from everyday.common import CONTROL
 
 OUTPUTS, PASSES = 40, 16
-KEEP = "keep" in sys.argv
-DISCARDERS = () if KEEP else ("physicist", "admin") if CONTROL else ("physicist",)
 
 
 def begins(c: Site, name: str) -> bool:
@@ -29,8 +25,7 @@ def free_share(c: Site) -> float:
 
 
 def play() -> int:
-    quota = "" if KEEP else "limits:\n  token:physicist: {output_bytes: 50MB}\n"
-    with Site(["head", "-c", "1000000", "/dev/urandom"], shape(2, 3, 2), lambda text: text + quota, {"store": 200}) as c:
+    with Site(["head", "-c", "1000000", "/dev/urandom"], shape(2, 3, 2), lambda text: text, {"store": 200}) as c:
         c.new(1)
         c.send(range(OUTPUTS // 2))
         c.end("ridgeway", OUTPUTS // 2)
@@ -39,8 +34,9 @@ def play() -> int:
             until(f"{name} begins", 60, partial(begins, c, name))
             until(f"{name} ends or stalls", 120, partial(is_over, c, name))
             last = c.state(name)
-            for token in DISCARDERS:
-                need(c.call("POST", f"/runs/1/passes/{name}/discard", token=token)[0] == 200, f"{name} was not discarded")
+            if CONTROL:
+                status = c.call("POST", f"/runs/1/passes/{name}/discard", token="physicist")[0]
+                need(status == 200, f"{name} was not discarded")
             if last["state"] == "stalled":
                 break
         free = free_share(c)
