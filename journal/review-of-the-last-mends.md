@@ -21,6 +21,6 @@ The tests of 6820 failed with each of four parts of its mend taken out, and so d
 ## Seen, and not traced
 
 The last drill caught up in 64 s, where the link allows 20. For 50 s after the source's link had recovered, keepers still named that store.
-A second play with no kill, on two cores, took 95 s, and 15 results were up to 1.2 s late. Both had only three slots at each site, which is too few for that load during the cut.
+A second play with no kill, on two cores, took 95 s, and 15 results were up to 1.2 s late. Both had only three slots at each site, which is too few for that load during the cut. With sixteen slots, no kill and three cores, it passed and caught up in 38 s.
 
 The first plays of both drills shared three cores with each other and with two more clusters. The machine stalled about 30 times, and both failed, with 121 of 640 and 120 of 420 frames lost after requests that timed out. The table has their second plays, each made alone.
