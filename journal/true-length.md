@@ -81,3 +81,15 @@ Later the whole sag was played with 50 MB frames, on thinner stores: `story=sag,
 None of 62,880 frames was refused, and the fullest buffer was at 32%. The debt was repaid in 1,318 s, where the link allows 1,163. Link use was 0.96, live transit 2.6 s at p99 while catching up, and the worst added wait 6.8 s.
 In the sag Ridgeway's stores wrote 1.57 times the data rate and moved 3.16 times it, and needed no parity. The catalog had 8,048 gaps at the peak.
 Two dark hours and their repayment, with six streams of 5 MB on the same stores, were **stopped unfinished** after more than 80 CPU minutes. They had broken no promise, but a play gives its figures only at its end.
+
+## The whole sag, on the testbed
+
+**It passed at c857a431,** on ten hosts with 24 cores, as the file has it. [The report](true-length/true-sag.txt) is of one play. Ridgeway's link had no cap and no delay, and one frame in 1,024 was read back.
+
+All 648,000 frames were saved, none was refused, and each had one result. The added wait was 0.6 s at the median, 1.5 s at p99 and 20.6 s at worst.
+Corbel caught up in 1,512 s, where the link allows 1,187, so the repayment ended 72 s after the detector. Keepers' memory rose for 25 minutes and stayed near 540 MB, with a peak of 635. No node had over 358 descriptors.
+
+**Live transit's p99 was 1,145 s.** Over one frame in a hundred that closed during the catch-up reached Corbel only after twenty minutes, though its result was on time. No short play can show that.
+We infer that a frame which Corbel skips joins the back of its debt. We did not trace it, and it is listed as 6832. The play was before the mends of 6830 and 6900, which may bear on it.
+
+**The judge ran out of 16 GB.** The observers recorded 2.8 GB of catalogs, because of the many short gaps. It finished in four minutes with `GOMEMLIMIT=14GiB`.

@@ -1,11 +1,11 @@
-# true-rate-80.yaml's load and faults, with one stream to a buffer, standbys, and more stores, for 500 hosts of uneven speed.
+# true-rate-80.yaml's load and faults, with one stream to a buffer and more stores, for 500 hosts of uneven speed.
 name: true-rate-240
 seed: 4474
 duration: 120s
 deadline: 120s
 settle: 200s
 cluster:
-  readout: {nodes: 240, buffer: 15s, standby: true}
+  readout: {nodes: 240, buffer: 15s}
   sites:
     ridgeway: {stores: 124, workers: 3100, slots: 25}
     corbel: {stores: 110, workers: 2970, slots: 27}
