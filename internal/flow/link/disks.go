@@ -22,6 +22,9 @@ const (
 	nearbyShare = 2
 	// These are the shares of the time from which a store's disks or its network count as busy, and as full.
 	busyUse, fullUse = 2.0 / 3, 0.8
+	// A store that takes fewer bytes a second leaves its spare network to extra copies and workers' reads.
+	// The line is drawn between two measurements: see journal/the-long-tail.md.
+	quickIntake = 8 * frame.MiB
 )
 
 // A Disk is what the Queue knows of one of the store's.
@@ -77,7 +80,9 @@ func (q *Queue[T]) appetite() (bytes int64) {
 		// The copies under way want a horizon of the intake. With no more than that, a store could never begin another.
 		network := q.intake*horizon.Seconds() + (q.intake+q.Network.Spare)*lasts.Seconds()
 		// Those of slow sources want up to a wantTime of it, and must not keep others from a network that has room.
-		network += min(q.intake, q.Network.Spare) * (wantTime - lasts).Seconds()
+		if q.intake > quickIntake {
+			network += min(q.intake, q.Network.Spare) * (wantTime - lasts).Seconds()
+		}
 		bytes = min(bytes, max(int64(network), minWindow))
 	}
 	return cmp.Or(bytes, math.MaxInt32*frame.MiB)
