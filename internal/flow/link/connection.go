@@ -133,6 +133,10 @@ func (s *source[T]) measure(now time.Time, arrived int64, took time.Duration) {
 // widen gives the source the connections to carry so many more bytes in the seconds that the window lasts. It goes by the quickest connection
 // and not by its own, since those of a full link are all slow, and more would make them slower.
 func (s *source[T]) widen(bytes, lasts float64) {
+	if s.quickest.route.least() > farRoundTrip {
+		// That may be a jam, in which even the quickest seems slow. So the source must earn them by what it delivers.
+		bytes = min(bytes, float64(s.mayWant()))
+	}
 	carries := usualSpeed * s.quickest.bytes * lasts / s.depthTime().Seconds()
 	s.width += min(bytes/max(carries, firstDepth), copyConnections)
 	// One connection may be held to a crawl for seconds after a loss. So all but small copies have a second.

@@ -658,3 +658,14 @@ func TestACopyThatABufferOrdersOpensItsConnectionsTogether(t *testing.T) {
 		}
 	}
 }
+
+// Bug 7081. The round trip has grown to a second, and a copy of 10 MB is to cross in a horizon.
+func TestOnAVeryLongRoundTripOnlyASourceThatDeliversGetsMoreConnections(t *testing.T) {
+	for rate, several := range map[float64]bool{megabyte / 100: false, 10 * megabyte: true} {
+		quickest := &bestDepth{bytes: 8 * megabyte, route: route{earlier: time.Second, latest: time.Second}}
+		s := &source[int]{node: buffer, quickest: quickest, roundTrip: time.Second, rate: rate}
+		if s.widen(10*megabyte, horizon.Seconds()); (s.width > 1) != several {
+			t.Errorf("a source of %.0f bytes a second is given %.1f connections", rate, s.width)
+		}
+	}
+}
