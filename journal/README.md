@@ -919,3 +919,5 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [7020](bugs/bug-7020-a-cure-that-repeats.md): under a cancelled pass, a rolling calibration's cure repeats for ever (open)
 - [6810](bugs/bug-6810-a-loss-record-overtook-the-question.md): a loss record overtook the question about it
 - [6980](bugs/bug-6980-a-restore-into-new-members.md): the ledger could not be restored into mostly new members
+- [7080](the-long-tail.md#slow-stores-do-without-the-rule-bug-7080): a wider bound on a store's wants made slow stores' results later
+- [7081](bugs/bug-7081-a-jam-earned-more-connections.md): a jam's round trip earned its copies more connections

@@ -53,3 +53,18 @@ Only the last row, and H's last two seeds, were first played after the rule was 
 - The bound also has 0.3 s of the disks' rate, which slow sources can use up in the same way. The stories' disks were too quick to show that, and we did not change it.
 - **Standbys are used beside sound buffers.** In L they took 15 to 24% of the frames, and extra copies were two to three times those of M. By our reading, a buffer with no late frame counts as instant, so one late frame moves a stream. The standby's uplink is then scarce, which rules out parity.
 - Slower stores refused nothing either, in one play each of L with the rule. The fullest buffer reached 119% with `machine=2.5`, 134% with `machine=2`, and 114% with `disk=3`. The p99 was 15 to 17 s, and the link's use 0.89, 0.70 and 0.79.
+
+## Slow stores do without the rule (bug 7080)
+
+With the rule, the simulation's `a_full_store_holds_the_window.json` gave a result 2 s too late. Its stores move about 750 kB/s. The frame's only copy took 24 s to reach a neighbour as an extra copy. We played further seeds of that schedule:
+
+| Rule | Seeds | With a late result |
+|---|---|---|
+| For every store | 19 | 3 |
+| Only for a store that is not `Busy` | 15 | 1 |
+| Only for frames, and not for backfill | 15 | 2 |
+| None | 19 | 0 |
+| **Only for a store that takes over 8 MiB/s**, which here is none, after 03760f45 had changed the timings | 7 | 1 |
+
+The latest result came after about 42 s in the mean with the rule, and 37 s without. That suggests a cost, and does not prove one. A late result remains possible without the rule, which is [bug 3061](bugs/bug-3061-late-results-on-slow-machines.md).
+The line at 8 MiB/s only lies between the stores that seemed to lose and those that gained. We did not measure whether quick and full stores lose too, or play the tail's stories again with it.
