@@ -144,7 +144,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Verify, and send from a pipe](verify-and-send.md) | The stores reread, and only checksums travel | No frame crosses the network |
 | [Twelve gigabytes a second](twelve-gigabytes.md) | No decision: the record of the large plays | 3.6 GB/s passed, and 12 GB/s lost 398 of 28,800 frames |
 | [Twelve gigabytes a second, again](twelve-gigabytes-again.md) | 120 buffers and 300 stores, since a host moves 300 MB/s whatever its cores | 8.1 GB/s passed. At 12 GB/s four starved hosts refused 127 frames |
-| [Twelve gigabytes a second, a third time](twelve-gigabytes-a-third-time.md) | One stream to a buffer, and no standbys | |
+| [Twelve gigabytes a second, a third time](twelve-gigabytes-a-third-time.md) | One stream to a buffer, which left too few hosts for the stores | It failed by 19 frames of 28,800, and by 132 with standbys |
 | [What the redesigns cost](cost-of-the-redesigns.md) | No decision: a comparison with f8cda1f | Workers use 74% more CPU in steady.yaml, and the other roles the same |
 | [What the control plane costs](control-plane-cost.md) | No change: two savings showed no gain | A keeper uses 0.4 cores at Halcyon's counts; overload still collapses |
 | [The cost at release 0.1.0](cost-at-the-release.md) | No decision: a comparison with f8cda1f | The whole job takes 10.9 CPU s/GB, where it took 15.0; the aim is 7.5 |

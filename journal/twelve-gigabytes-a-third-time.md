@@ -26,7 +26,7 @@ The testbed gives 500 hosts, and about one in 27 is starved for up to a minute, 
 We had meant to use standbys. But the simulation showed that they [take frames beside sound buffers](the-long-tail.md#what-is-left), which costs extra copies at stores that have little to spare.
 So a fifteenth of the play ran both ways, once each, on the same 36 hosts at 115e2b5f. Both passed with no refusal.
 
-| | [With](twelve-gigabytes-a-third-time/with-standbys.txt) | [Without](twelve-gigabytes-a-third-time/without-standbys.txt) |
+| | [With](twelve-gigabytes-a-third-time/fifteenth-with-standbys.txt) | [Without](twelve-gigabytes-a-third-time/fifteenth-without-standbys.txt) |
 |---|---|---|
 | Live transit at p99; while catching up | 14.9 s; 17.2 s | 7.6 s; 11.2 s |
 | Catch-up, where the link allows 29.8 s | 51.2 s | 43.0 s |
@@ -36,3 +36,55 @@ So a fifteenth of the play ran both ways, once each, on the same 36 hosts at 115
 
 **Chosen:** no standbys, as in true-rate-80. A detector that shares a starved host cannot reach one any better than its buffer can reach a store.
 These were also the first plays on real hosts of [the mend of the long tail](the-long-tail.md). The last rehearsal of this size, with two streams to a buffer, had a p99 of 24 s.
+
+## The plays
+
+**Both failed.** Each column is one play of 4e08e1ce, on 485 hosts with packets of 9,000 bytes. In the survey the median host sent about 240 MB/s. Plain TCP filled Corbel's cap, with 17.9 GB/s of 18. Ridgeway's link had no cap and no delay, and one frame in 256 was read back.
+We listed the hosts by hand: for the first play the survey's best went to the buffers, and for the second those that the first play had starved least. The first play's sag ended up to 9 s late, and both were judged with `--slack 9s`.
+
+The first play lost so little that we tried standbys after all. That was a wrong guess.
+
+| | [As in the file](twelve-gigabytes-a-third-time/true-rate-240.txt) | [With standbys](twelve-gigabytes-a-third-time/true-rate-240-with-standbys.txt) | Aim |
+|---|---|---|---|
+| Frames refused or timed out, of 28,800 | **19,** at 3 buffers | **132,** at 12 | none |
+| Other promises broken | none | none | none |
+| Live transit: p50; p99 while catching up | 2.1 s; **28 s** | 2.8 s; **52 s** | p99 of 3 s |
+| Own wait: p50; worst | **26 s; 110 s** | **26 s; 105 s** | worst of 10 s |
+| Catch-up, over what the link allows | **2.8** | **4.7** | 1.2 |
+| Link use | **0.67** | **0.69** | 0.95 |
+| The cut, planned for 55 to 73 s | 65 to 86 s | 58 to 76 s | |
+
+### Where the time went
+
+| | As in the file | With standbys |
+|---|---|---|
+| Until both sites had every byte | 190 s | 223 s |
+| The limit: when a full link would have repaid the cut | about 130 s | about 121 s, when the last frame had crossed |
+| Buffers were empty: half, nine tenths, the last | 132, 151, 174 s | 132, 148, 220 s |
+| Ridgeway's stores had their last byte | 163, 170, 181 s | 172, 190, 221 s |
+| Corbel's stores had theirs | 169, 181, 190 s | 173, 186, 223 s |
+| A frame's transit; its added wait: median and p99 | 2.1 and 23 s; 26 and 66 s | 2.8 and 45 s; 26 and 72 s |
+| The median buffer's host: in programs, in the kernel, stolen, idle | 9, 24, 7, 59% | 10, 28, 7, 54% |
+| The same, of Ridgeway's stores | 10, 35, 9, 40% | 11, 35, 12, 39% |
+| The same, of Corbel's | 10, 31, 7, 49% | 9, 29, 9, 50% |
+| A buffer's highest fill: median, and nine tenths | 90, 99% | 85, 98% |
+
+The first limit counts 21 dark seconds of 12.6 GB/s, repaid from 86 s on at the 6 GB/s that the cap leaves. The hosts' shares are over the whole time, and they waited 1% for their disks.
+
+**Ridgeway's stores were the limit.** The verdict named their networks in every step from 10 s to 150 s of the first play. A host's tunnel fills while it still has idle cores, and these stores also serve their workers' reads.
+So results fell half a minute behind, and the median buffer filled to 90%. We had reckoned that the stores had a margin of 1.65. That counted each host at its survey's speed, in and out together, and left out parity and backfill.
+
+**Why the last were last, and why frames were lost.** In the first play the three buffers' hosts each lost two thirds of their processor time for 20 s or more, and sent as little as 31 MB/s. A buffer that was already nearly full had no room to ride that out.
+In the second, one host lost half of its time throughout and sent about 25 MB/s. Its detector had 76 of the losses, and its buffer was the last to empty, a minute after the others.
+
+**Standbys made it worse.** Ridgeway took 17.7 GB/s in the cut, where it had taken 15.0. All 132 losses were senders that had no answer in 15 s, and two of the twelve hosts were not starved at all.
+We did not trace why those found no buffer, and it is listed as 6833.
+
+**A play does not foretell stolen time either.** No buffer's host in the second play had lost over a fifth of its time in the first. Two that now lost 39 and 51% had lost 1%.
+
+## What stands in the way
+
+Five hundred of these hosts cannot have both one stream to a buffer and enough stores. With 120 buffers and 300 stores, starved buffers lost 127 frames or more. With 240 and 234, full stores left starved buffers no room, and they lost 19.
+small-hosts.yaml has both, on 731 hosts, and its tenth has passed. Halcyon's real buffers also have six times the room of these.
+
+Butterfly's own share is that a buffer fills to 90% as soon as the stores are busy, and that results then wait for half a minute. We did not try to mend either.
