@@ -1028,7 +1028,7 @@ One thing is lost: lab/sim's own test code no longer runs under the race detecto
 
 ## The independent check before 0.2.0
 
-These changes to lab/verification have had no second reader. [Its journal](verification.md#the-runs-for-release-020) has the runs.
+These changes to lab/verification have had [a second reader](#the-last-second-reading). [Its journal](verification.md#the-runs-for-release-020) has the runs.
 
 | Check | Change | Why | As strict? |
 |---|---|---|---|
@@ -1037,3 +1037,30 @@ These changes to lab/verification have had no second reader. [Its journal](verif
 | `bad-disks`, in one act of `relay` | While both buffers' disks and a store's are failed, a saved frame from before that is excused, if every keeper lists it as missing and `unknown` | Both copies of a pinned frame can be on those disks, in two locations, and the manual has it `unknown` then ([bug 708](bugs/bug-708-four-cases-never-traced.md)). It did not fail in these runs | **Looser, in that case alone.** The frame must stay saved, and is demanded once the disks are back. `TestASavedFrameIsExcusedOnlyIfNoKeeperKnowsOfACopy` bounds it |
 | `parity` | Twelve more frames, which have attributes | To check attributes through a rebuilding | Stricter |
 | `4-paused` | The load repeats a pause or a resumption that gets 428, with the version in that answer | Since aa93a31c every pause but the first got 428, so the check judged one pause a part. If an early pause had got 503, a resumption got 428 for ever and the part hung, as `repair` did once | Stricter: there is a pause every 12 s again. `tasks` keeps its one pause, and no longer sends the refused ones |
+
+## The last second reading
+
+A second reader compared these with their forms at c857a431, by reading alone. Nothing was run, and no test was changed. **Three are less strict than they need be,** and one outside script no longer reaches its bug.
+
+| Check in lab/verification | Verdict |
+|---|---|
+| `4-paused` | Agreed, and stricter. The judge is unchanged, and the repeat after a 428 lies within the request's recorded span |
+| `worker-commits` | Agreed, and stricter. Both kinds of honest report must be committed, so the forgeries cannot pass by being malformed. With the one running lease, the carried forgery now comes first, so the older kind may meet a lease that has ended |
+| `new-members` | Agreed for the manual's new order of steps, which the changelog has. Every demand stays, and frames must be saved after the keepers' restart. It follows a changed procedure, and does not show that bug 6980's cause is gone |
+| `bad-disks` | The old demand was wrong, since that act fails disks in two locations. The excuse holds in that act alone, and the frame is demanded once the disks are back, so no loss can pass. **It is wider than it need be:** it goes by the keepers' own word, and covers even a frame that both sites had before the fault |
+| `parity` | Agreed, and stricter. The old frames and demands stay |
+
+| Outside script | Verdict |
+|---|---|
+| 205, the chain of a pass in conflict | Agreed that the old set-up cannot be had, since a lone site now refuses that opening. **It is not as strict.** After a refusal it ends before the bug's own demand, which is that a calibration made of a stalled prompt pass is not whole. Such a stall still arises when both sites open a run without the ledger, so the script should use that. The bug's four other scripts are unchanged |
+| 2615 | Agreed. With three stores it is its own former control, and says nothing of two. `TestOnlyARehearsalMayBeTooSmall` demands the other half, that two are refused outside a rehearsal |
+| 403 | Agreed. The large task has the same two million inputs, and the bound on a keeper's memory is the same. The prompt pass is now paused, but its results were only printed, and never judged |
+| The history check's rule for joined streams | Agreed, and as exact. A stream that has offered any frame must have each unsent one `lost`, and one that has offered none must have them all `not_in_run` |
+
+| Test of bugs 6060 and 3801 | Verdict |
+|---|---|
+| The repeated `wait` in `TestPausingResumingAndCancelling` | **Less strict without need.** A keeper may not answer within the second, but the command then still exits 3. The test now repeats any outcome, even an exit of 0 for a paused pass. It should demand 3 each time, and repeat only for the words |
+| `test_no_token_is_sent_to_a_revoked_keeper`, in place of `TestNoTokenIsSentToARevokedKeeper` | Agreed for the command and C++, where each try is a new process. It repeats until one try sends no token, since a client rightly waits only a second. **For Python that is too loose:** a process's clients share their verdicts, so one that always sent its first token would pass at the second try. Each try should clear `shared_lookout` |
+| The stand-ins in client_test.go, lookout_test.go and stand_in.py | Agreed. They answer in headers, as keepers now do, and the demands are the same |
+| `TestAnAdminsMapReplacesAnyThatAKeepersKeyHasForged` | Agreed. It searches for the highest serial, where it tried one, and fails where it skipped. The replacing map must now be signed, as the manual says |
+| `TestAnApplyReplacesAForgedMap`, and the expected failure `TestAKeepersKeyErasesNoResult` | Agreed. Their later changes make them stricter: they reach the ledger's real keys, and repeated applies cannot count up to the forged serial |

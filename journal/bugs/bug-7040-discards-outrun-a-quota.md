@@ -7,7 +7,7 @@ With an admin's discard after each of the owner's, 79% stayed free after sixteen
 
 **Cause.** An owner's discard gives the quota back, and frees no room. That mend counts on the owner's share of the room to bound the rest, but `EnforceQuotas` exempts every owner with `output_bytes` from that share. So an owner with a quota can take more than one without.
 
-**Cure.** An admin runs the discards that `butterfly owners` lists.
+**Cure, while it lasted.** An admin ran the discards that `butterfly owners` listed.
 
 **Tried.** We ended the exemption once an owner's kept and discarded outputs together reach the quota. The owner then stalled at the share, with 27% and 29% free. That is too little gain for a change to the keeper, since the share itself is loose ([bug 7041](bug-7041-an-owner-takes-more-than-half.md)).
 Counting discarded bytes against the quota would bound them, but an owner would then wait for an admin.

@@ -31,7 +31,7 @@ In those cases the key is harmless only once its holder cannot answer at that ad
 
 ## Why the rest is a limit
 
-*No second reader has checked this yet.* What is left has three parts. In none does the catalog call the frame saved, since no store takes it from a revoked key.
+[A second reader](#the-second-readers-verdict) accepts this only in part. What is left has three parts. In none does the catalog call the frame saved, since no store takes it from a revoked key.
 
 1. **No node that knows of the revocation can be heard.** Take two histories. In the first the buffer is sound, and all else is dark. In the second a thief has its key, and answers as the buffer would. The sender gets the same bytes in both, and so acts alike.
    If it refuses the acknowledgement, it calls every frame of an outage undelivered, although the buffer exists to take just those. If it waits for a keeper's word, it must keep the outage's frames in memory, and loses frames in the first history once that is full. Only to believe the buffer costs no frame.
@@ -39,6 +39,17 @@ In those cases the key is harmless only once its holder cannot answer at that ad
 3. **A plain HTTP sender.** None of our code runs between it and the thief. The true buffer's 201 is no fault: it has the frame on its disk, and passes it on with its next certificate. If it refused, that sender would lose the frame.
 
 The first part is wider today than the proof demands. Other buffers know of revocations too, and a sender could ask them while both sites are dark. That has not been built. It would not help in the known case, which has one buffer.
+
+### The second reader's verdict
+
+**Only a core is proven, so 706 stays an open bug.** This is by reading.
+
+| Part | Does the proof cover refusing and waiting? |
+|---|---|
+| No node that knows can be heard | Yes. To refuse, or to deliver and not call the frame durable, fails every flush in a sound outage. To wait holds the readout back. Both break the promise that a sender goes on while no site takes frames. The known case is of this kind |
+| A node that knows could be heard | No. The sender asks no other buffer, and goes on after the first keeper's answer, though that keeper may be behind |
+| The five seconds | No, only one round trip is proven. A sender could ask afresh before its flush returns, and report the frames that it still keeps. No frame would wait for that |
+| A plain HTTP sender | Yes. None of our code could refuse or wait beside the thief, and the true buffer's refusal would cost the frame |
 
 ## A false revocation
 Since [bug 3165](bug-3165-a-keepers-key-revokes.md)'s mend, no node's key can make one, so this test signs the lie with an admin's token.

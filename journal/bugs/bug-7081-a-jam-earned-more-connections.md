@@ -15,3 +15,5 @@ A trace showed a store's busy connections double seven seconds into the jam, wit
 The test's limit depends on its control, and was 228 to 273.
 
 **Its cost.** The slowest live frame took 4 to 13 s in those six plays. In seed 0 it took 13.1 s, where it had taken 4.4, and catching up took 23 s as before. We did not measure a sound route of over 300 ms in the simulation or on real hosts.
+
+**A second reader's doubt, by reading alone.** The capped bytes also decide whether a copy gets its second connection. A source whose first connection crawls after a loss has a low rate, so beyond 300 ms it can lose just the connection that was meant to rescue it. That may be the cost above. The unit test's source has no connection, so it does not reach that rule.
