@@ -1064,3 +1064,8 @@ A second reader compared these with their forms at c857a431, by reading alone. N
 | The stand-ins in client_test.go, lookout_test.go and stand_in.py | Agreed. They answer in headers, as keepers now do, and the demands are the same |
 | `TestAnAdminsMapReplacesAnyThatAKeepersKeyHasForged` | Agreed. It searches for the highest serial, where it tried one, and fails where it skipped. The replacing map must now be signed, as the manual says |
 | `TestAnApplyReplacesAForgedMap`, and the expected failure `TestAKeepersKeyErasesNoResult` | Agreed. Their later changes make them stricter: they reach the ledger's real keys, and repeated applies cannot count up to the forged serial |
+
+## A wait that must give up
+
+The last second reader found that the repeated `wait` of `TestPausingResumingAndCancelling` would also pass over an exit of 0, and that three others could run out of time before any keeper had answered.
+Those four and one more now use `timesOut`. It demands the old exit code and words, and repeats only a wait that no keeper answered. Each passed once with the race detector. It has no second reader.

@@ -171,6 +171,21 @@ func (u user) eventually(code int, line string, texts ...string) string {
 	return o.out
 }
 
+// timesOut is expect for a wait that must give up. It repeats only one whose time ran out before any keeper answered.
+func (u user) timesOut(line string, texts ...string) {
+	u.t.Helper()
+	until(u.t, func() error {
+		o := u.pipe(nil, line)
+		if o.code == exitUnfinished && o.says("no keeper has given an answer") {
+			return fmt.Errorf("butterfly %s: %s", line, o)
+		}
+		if o.code != exitUnfinished || !o.says(texts...) {
+			u.t.Fatalf("butterfly %s should exit %d and say %q, but: %s", line, exitUnfinished, texts, o)
+		}
+		return nil
+	})
+}
+
 // send sends frames of frameSize through a pipe, and returns their bytes.
 func (u user) send(run int, stream string, first, count int) []byte {
 	u.t.Helper()

@@ -160,7 +160,7 @@ func TestAnOpeningThatTheLedgerNeverSawIsNotOverruledInSilence(t *testing.T) {
 	p.awaitPage()
 	p.send(1, "s000", 1, 1)
 	p.eventually(0, "run end 1 --frames 2")
-	p.expect(exitUnfinished, "wait 1 --timeout 3s", "stalled")
+	p.timesOut("wait 1 --timeout 3s", "stalled")
 	if pass := p.pass("1 prompt"); pass.Done != 1 {
 		t.Errorf("the pass went on: %+v", pass)
 	}
@@ -207,7 +207,7 @@ func TestPausingResumingAndCancelling(t *testing.T) {
 	})
 	stays("pass pause 1 prompt", "prompt", client.Paused)
 	p.expect(0, "pass pause 1 prompt", "is paused")
-	p.eventually(exitUnfinished, "wait 1 --timeout 1s", "pass resume 1 prompt")
+	p.timesOut("wait 1 --timeout 1s", "pass resume 1 prompt")
 	// On a slow machine the deadline passes first, and its alarm takes the headline.
 	if said := p.eventually(0, "status", "The prompt pass of run 1 is paused"); !strings.Contains(said,
 		"A prompt pass is paused") && !strings.Contains(said, "Results are late") {
@@ -400,7 +400,7 @@ func TestAConflictHaltsAPassFromTheMomentThatTheLedgerReturns(t *testing.T) {
 	}
 	p.each("", cluster.Ledger, p.StartNode)
 	p.eventually(0, "pass show 1 prompt", "is stalled")
-	p.expect(exitUnfinished, "wait 1 --timeout 3s", "stalled")
+	p.timesOut("wait 1 --timeout 3s", "stalled")
 	if pass := p.pass("1 prompt"); pass.Done != 1 {
 		t.Errorf("the pass went on: %+v", pass)
 	}

@@ -99,7 +99,7 @@ func TestDestroyedOutputsAreMadeAgainUnasked(t *testing.T) {
 	}
 	u.each(local.Corbel, cluster.Store, u.StartNode)
 	u.awaitPass("1 prompt --site corbel", func(p client.Pass) bool { return p.OutputsUnreadable == 2 })
-	u.expect(exitUnfinished, "wait 1 --site corbel --timeout 3s", "2 outputs cannot be read")
+	u.timesOut("wait 1 --site corbel --timeout 3s", "2 outputs cannot be read")
 
 	u.each(local.Ridgeway, cluster.Store, u.StartNode)
 	u.requireMadeAgain(true)

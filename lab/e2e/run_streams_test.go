@@ -108,7 +108,7 @@ func TestARunIsNotWholeWhileTheBufferOfAStreamThatItLeftOutIsSilent(t *testing.T
 	must(0, s.Kill(buffer))
 	s.expect(0, "run end 1 --frames 1")
 	s.expect(exitUnfinished, "gaps 1", buffer)
-	s.expect(exitUnfinished, "wait 1 --timeout 3s", buffer)
+	s.timesOut("wait 1 --timeout 3s", buffer)
 	must(0, s.StartNode(buffer))
 	s.expect(0, "wait 1")
 	s.eventually(0, "gaps 1")
