@@ -8,7 +8,6 @@ import (
 )
 
 // cores keeps to one play for each core, since plays that share a core spoil each other's caches.
-// scripts/lanes changes our cores while we run, and the runtime's GOMAXPROCS follows that.
 var cores struct {
 	queue sync.Mutex
 	taken atomic.Int64
@@ -18,6 +17,8 @@ var cores struct {
 func takeCore() (release func()) {
 	cores.queue.Lock()
 	defer cores.queue.Unlock()
+	// scripts/lanes changes our cores while we run. GOMAXPROCS would follow that, but package testing has fixed it.
+	runtime.SetDefaultGOMAXPROCS()
 	for cores.taken.Load() >= int64(runtime.GOMAXPROCS(0)) {
 		time.Sleep(10 * time.Millisecond)
 	}
