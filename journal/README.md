@@ -80,7 +80,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Outputs by the batch](outputs-by-the-batch.md) | A small output comes in its worker's report, and a keeper stores and commits many at once | Four calls for each result become a few for each batch |
 | [A keeper with a year of runs](keeper-at-scale.md) | Settled runs are reviewed one at a time; long spans of frames share a home | Their ranges take 63 MB of heap, down from 463 |
 | [A store serves new frames from memory](recent-copies.md) | It keeps up to 1.5 s of what it writes, and only while new copies are read | Bytes read for each one written: 0.93, then 0.47 |
-| [The failures at their true length](true-length.md) | No verdict on the testbed. On one machine the sag passed, and so did the outage at a tenth of its size. With 240 streams on five cores it was not repaid in time | Memory levels off; a sag leaves many short gaps |
+| [The failures at their true length](true-length.md) | Both passed on ten hosts, with 240 streams of small frames, after several plays that failed or had no verdict | A sag leaves many short gaps, and some live frames wait for its whole repayment |
 | [A store uses all of its disks at once](many-disks.md) | Each copy writes for itself, in runs, on a disk that will finish it soon | Four capped disks of 0.60 GB/s: 0.11, then 0.46 to 0.50 |
 | [Where frames go within a site](placement.md) | Spans of 16 frames that double as a run grows, over 12 to 32 stores | The busiest store has 1.06 of the mean, down from 1.67 |
 | [Ten times the frames, for real](ten-times.md) | One shared program for each worker; polls gather news | 60,000 slots in 60 processes; 9 ms of CPU a frame |

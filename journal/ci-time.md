@@ -132,3 +132,5 @@ We left out `GORACE=atexit_sleep_ms=0`. While the simulation ends last, a shorte
 **A seed gave two histories** during these trials, with `GOGC=50`. That is the third cause of [bug 847](bugs/bug-847-one-seed-two-histories.md).
 
 **`scripts/test quick` had grown** to 535 s on five busy cores, and 2,340 CPU seconds with its builds. It now plays eight simulated schedules, and leaves out three more packages that run real processes. With a warm build cache it then took 220 s, and 520 CPU seconds.
+
+**One play a core nearly cost CI its 90 minutes.** The first whole run kept to ten plays, also when it had all 32 cores, because package testing fixes `GOMAXPROCS` at its start. `takeCore` now asks the runtime again.

@@ -3,7 +3,7 @@
 **Problem.** Butterfly had never run for longer than a quarter of an hour, and Halcyon's sag lasts 20 minutes and its outage two hours. Whatever grows with time would not have shown.
 
 We played both on ten small hosts of the testbed, with 240 streams, 90 s buffers, 10 s of work a frame, and a new run every 11 minutes. [The plot](scale/true-length.png) has both.
-**Neither play has a verdict,** because each time the testbed lost the host with the detector's record. The figures are the nodes' own metrics.
+Both passed later, as the last two sections say. **Neither of these first plays has a verdict,** because each time the testbed lost the host with the detector's record. The figures are the nodes' own metrics.
 
 | | [true-sag.yaml](../scenarios/testbed/true-sag.yaml), at `0b7f00f8` | [true-length.yaml](../scenarios/testbed/true-length.yaml), at `b64de13` |
 |---|---|---|
@@ -93,3 +93,13 @@ Corbel caught up in 1,512 s, where the link allows 1,187, so the repayment ended
 We infer that a frame which Corbel skips joins the back of its debt. We did not trace it, and it is listed as 6832. The play was before the mends of 6830 and 6900, which may bear on it.
 
 **The judge ran out of 16 GB.** The observers recorded 2.8 GB of catalogs, because of the many short gaps. It finished in four minutes with `GOMEMLIMIT=14GiB`.
+
+## The two dark hours, on the testbed
+
+**They passed at c857a431,** on ten hosts with 33 cores, as the file has it. [The report](true-length/true-length.txt) is of one play. Every link had 50 ms and 0.1% loss, and none had a cap. One frame in 1,024 was read back.
+
+Corbel was dark for 7,199 s. All 1,958,400 frames were saved in the end, none was refused, and each had one result. Butterfly's own wait was 0.55 s at the median and 3.4 s at worst.
+Corbel caught up in 1,029 s, which was 129 s after the detector stopped. That is about 1,700 owed frames a second, and live transit meanwhile had a p99 of 0.7 s.
+
+Ridgeway's keeper had 508 MB after half an hour, and then grew by about 75 MB an hour, so it had not levelled off. The largest keeper peaked at 724 MB. Ridgeway's ledger member grew from 109 to 176 MB of memory. We did not record its disk.
+No node had over 291 descriptors, and the late rise of the first play did not come again.

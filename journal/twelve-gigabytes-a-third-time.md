@@ -88,3 +88,8 @@ Five hundred of these hosts cannot have both one stream to a buffer and enough s
 small-hosts.yaml has both, on 731 hosts, and its tenth has passed. Halcyon's real buffers also have six times the room of these.
 
 Butterfly's own share is that a buffer fills to 90% as soon as the stores are busy, and that results then wait for half a minute. We did not try to mend either.
+
+## Cost
+
+All these plays shared one cluster, and took 890 core-hours. The two at 12 GB/s took about 660 of them, of which starting the hosts took over a quarter. The running total is 1,879 of 3,000.
+About 65 went on hosts that were already destroyed, which still count while the two dark hours hold the cluster. Play those in a cluster of their own.
