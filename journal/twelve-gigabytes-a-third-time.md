@@ -91,5 +91,5 @@ Butterfly's own share is that a buffer fills to 90% as soon as the stores are bu
 
 ## Cost
 
-All these plays shared one cluster, and took 890 core-hours. The two at 12 GB/s took about 660 of them, of which starting the hosts took over a quarter. The running total is 1,879 of 3,000.
+All these plays shared one cluster, and took 890 core-hours. The two at 12 GB/s took about 670 of them, of which starting the hosts took over a quarter. The running total is 1,879 of 3,000.
 About 65 went on hosts that were already destroyed, which still count while the two dark hours hold the cluster. Play those in a cluster of their own.
