@@ -134,3 +134,4 @@ We left out `GORACE=atexit_sleep_ms=0`. While the simulation ends last, a shorte
 **`scripts/test quick` had grown** to 535 s on five busy cores, and 2,340 CPU seconds with its builds. It now plays eight simulated schedules, and leaves out three more packages that run real processes. With a warm build cache it then took 220 s, and 520 CPU seconds.
 
 **One play a core nearly cost CI its 90 minutes.** The first whole run kept to ten plays, also when it had all 32 cores, because package testing fixes `GOMAXPROCS` at its start. `takeCore` now asks the runtime again.
+That run took 69 minutes, once the simulation's limit had been raised by hand at minute 59. The simulation cost 37,800 CPU seconds, where it had cost 57,000. The machine is the same, but these are single runs.
