@@ -68,3 +68,16 @@ None had to be retired: those of the worker's old view hold once they declare th
 | The soak, and the first recorded check | Bundles of outputs are not judged as frames. In the check, a stream that joins a run owes all its frames |
 
 Some hold because the product now refuses loudly, and gives no output to judge: 202, 2110, 2118, one script of 2120, and the half-written file of 110.
+
+## The released build
+
+The product of 4e08e1ce was played once more, with nothing changed in the checks. The two kinds of check shared the machine, at loads up to 581, so these were not quiet cores.
+
+| Check | Outcome |
+|---|---|
+| All 24 parts of lab/verification, seed 2701102, ten at a time | 117 of 118 checks held, over 137,550 frames and 306 faults. It took 17 minutes, and exited with "not everything held" |
+| Both recorded checks, seeds 71706 and 71707 | No rule was broken, over 1,778 and 2,775 frames |
+| The soak, seed 71708 | No rule was broken over 3,240 frames |
+
+The one broken case was a control of `worker-commits`, at a load of 459. The probe's report under its own lease should have been committed, and the output was that of an honest worker's attempt. No forged output was reported as committed.
+We infer that the lease had lapsed. We neither traced it nor played it again. The outside scripts and `known-bugs --strict` were not played again on this build.

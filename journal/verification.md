@@ -884,3 +884,5 @@ This is the detail behind [docs/verification.md](../docs/verification.md).
 - **OIDC** and WLCG scopes, a ticket after its store restarts, a caller's check of whom it has reached, a client that stops reading, and a node that lies within its role.
 - **[Operations](../docs/operations.md)**: a rolling restart or upgrade, adding or removing a buffer, applying a program or a setting, and that deleting a run frees room. Also most of the cluster file's mistakes, a directory's lock and owner, what `init` writes, and [deploy/](../deploy).
 - **Most commands** and exit codes, the manifest's columns, the Go, Python and C++ clients, the dashboard, metrics and alerts, the bytes of ranges, real grid tools, `checksum`, `demo`, `bench`, `drill` and `up`.
+
+The released build's own run is in [the last check](the-last-check.md#the-released-build).
